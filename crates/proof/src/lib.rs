@@ -1,0 +1,1 @@
+//! What a proof is about, and how one is made and checked.
