@@ -1,0 +1,1 @@
+//! A coordinator: one of the few nodes that replicate the market and keep its data.
