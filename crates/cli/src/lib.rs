@@ -1,0 +1,50 @@
+//! The `coppice` command line: it parses arguments, calls the other crates and prints the result.
+//!
+//! Every command keeps three conventions. Results go to stdout, as text or with `--json` as one
+//! object a line. Logs and progress go to stderr. A [`failure::Failure`] has a stable code, says
+//! what to do next, and picks the [`failure::Exit`] status.
+
+mod commands;
+pub mod failure;
+mod logging;
+pub mod output;
+pub mod runtime;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::output::Output;
+
+const AFTER_HELP: &str = "\
+Exit status:
+  0  done
+  1  failed: a proof is invalid, a promise was broken, or this machine had an error
+  2  a bad argument, file or password
+  3  refused by the network; nothing changed
+  4  the batch is final, but was late
+  5  the network gave no answer; a request may still take effect";
+
+/// An open proving network for rollups: staked provers, leased jobs, one proof for each batch.
+#[derive(Parser)]
+#[command(name = "coppice", version, max_term_width = 100, after_help = AFTER_HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// Runs the command that this process's arguments name.
+pub fn main() -> ExitCode {
+    let Cli { command, output } = Cli::parse();
+    logging::start(command.log_level(), output);
+    match command.run(output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(failure) => {
+            output.fail(&failure);
+            ExitCode::from(failure.exit as u8)
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! The `coppice` binary.
+
+fn main() -> std::process::ExitCode {
+    coppice::main()
+}

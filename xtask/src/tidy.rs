@@ -1,0 +1,74 @@
+//! The rules of style that neither rustfmt nor clippy can enforce.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+
+/// A longer file holds more than one idea.
+const MOST_LINES: usize = 500;
+
+/// Attributes that switch a test or a warning off, where it should have been fixed.
+const SWITCHES: [&str; 3] = ["ignore", "allow(dead_code", "allow(unused"];
+
+pub(crate) fn check(root: &Path) -> Result<()> {
+    eprintln!("==> tidy");
+    let mut report = Vec::new();
+    for path in sources(root)? {
+        let name = path.strip_prefix(root)?.display();
+        let source = fs::read_to_string(&path)?;
+        report.extend(complaints(&source).iter().map(|complaint| format!("{name}: {complaint}")));
+    }
+    ensure!(report.is_empty(), "the tree is untidy:\n{}", report.join("\n"));
+    Ok(())
+}
+
+fn sources(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let (path, name) = (entry.path(), entry.file_name());
+        if name == "target" || name.as_encoded_bytes().starts_with(b".") {
+            continue;
+        }
+        if entry.file_type()?.is_dir() {
+            found.extend(sources(&path)?);
+        } else if path.extension().is_some_and(|kind| kind == "rs" || kind == "proto") {
+            found.push(path);
+        }
+    }
+    found.sort();
+    Ok(found)
+}
+
+fn complaints(source: &str) -> Vec<String> {
+    let mut complaints = Vec::new();
+    let lines = source.lines().count();
+    if lines > MOST_LINES {
+        complaints.push(format!("{lines} lines is over {MOST_LINES}; split it by concept"));
+    }
+    for (number, line) in (1..).zip(source.lines().map(str::trim)) {
+        let attribute = line.strip_prefix("#[").or_else(|| line.strip_prefix("#!["));
+        if attribute.is_some_and(|text| SWITCHES.iter().any(|switch| text.starts_with(switch))) {
+            complaints.push(format!("line {number}: `{line}` hides a problem; fix or delete it"));
+        }
+    }
+    complaints
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_may_reach_the_limit_but_not_pass_it() {
+        assert!(complaints(&"line\n".repeat(MOST_LINES)).is_empty());
+        assert_eq!(complaints(&"line\n".repeat(MOST_LINES + 1)).len(), 1);
+    }
+
+    #[test]
+    fn a_switched_off_test_is_reported_with_its_line() {
+        let source = format!("#[test]\n    #[{} = \"slow\"]\nfn skipped() {{}}", SWITCHES[0]);
+        assert!(complaints(&source)[0].starts_with("line 2:"));
+    }
+}
