@@ -1,1 +1,30 @@
 //! What a proof is about, and how one is made and checked.
+//!
+//! A batch's [`Transactions`] are split over the leaves of a binary tree of some [`Depth`]. Each
+//! node of the tree is a job, and each job has a [`Statement`]: *these transactions take the rollup
+//! from this state to that one*. A batch's [`Manifest`] holds the leaves' statements, and a merge's
+//! follows from its children's. A [`ProofSystem`] proves and checks statements; nothing else ever
+//! looks inside a proof.
+//!
+//! This crate has no I/O, clocks or floats, so every replica gets the same answer from it.
+
+mod binary;
+mod digest;
+mod ids;
+mod manifest;
+mod name;
+mod profile;
+mod statement;
+mod system;
+mod transactions;
+mod tree;
+
+pub use digest::{Address, Digest, InvalidHex, ProofId, State};
+pub use ids::{BatchId, JobId, Sequence, Work};
+pub use manifest::{Leaf, Manifest};
+pub use name::{InvalidName, RollupName, SystemName};
+pub use profile::{Profile, Settings, SettingsTooLong};
+pub use statement::{Mismatch, Statement, Task};
+pub use system::{Cancelled, CheckError, Part, Proof, ProofSystem, ProveError, Systems};
+pub use transactions::{InvalidTransactions, Transactions};
+pub use tree::{Depth, InvalidDepth, Position};

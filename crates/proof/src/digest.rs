@@ -1,0 +1,140 @@
+//! Hashes and addresses: hexadecimal in text formats, raw in binary ones.
+
+use std::{fmt, str::FromStr};
+
+use derive_more::{Display, FromStr};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::binary;
+
+/// Text that does not spell a digest or an address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("expected 0x and {digits} hexadecimal digits")]
+pub struct InvalidHex {
+    digits: usize,
+}
+
+macro_rules! fixed_bytes {
+    ($(#[$doc:meta])* $name:ident, $length:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::From)]
+        pub struct $name(pub [u8; $length]);
+
+        impl $name {
+            /// All zeroes.
+            pub const ZERO: Self = Self([0; $length]);
+
+            /// The raw bytes.
+            pub const fn as_bytes(&self) -> &[u8; $length] {
+                &self.0
+            }
+        }
+
+        impl TryFrom<&[u8]> for $name {
+            type Error = std::array::TryFromSliceError;
+
+            fn try_from(bytes: &[u8]) -> Result<Self, Self::Error> {
+                bytes.try_into().map(Self)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = InvalidHex;
+
+            fn from_str(text: &str) -> Result<Self, InvalidHex> {
+                let bytes = binary::read_hex(text).and_then(|bytes| bytes.try_into().ok());
+                bytes.map(Self).ok_or(InvalidHex { digits: 2 * $length })
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                binary::write_hex(&self.0, formatter)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    self.0.serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    binary::parse(deserializer)
+                } else {
+                    Deserialize::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+fixed_bytes! {
+    /// A BLAKE3 hash.
+    Digest, 32
+}
+
+fixed_bytes! {
+    /// An account: the Ethereum address of its key.
+    Address, 20
+}
+
+impl Digest {
+    /// Hashes raw bytes.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+
+    /// Hashes a value's canonical encoding. The `domain` keeps values of different meaning apart,
+    /// even when they encode alike.
+    pub fn of_value(domain: &str, value: &impl Serialize) -> Self {
+        let encoded = postcard::to_extend(&(domain, value), Vec::with_capacity(512));
+        Self::of(&encoded.expect("our types have a postcard encoding"))
+    }
+}
+
+/// What a merge knows its child by. The proof system derives it from a valid proof.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    FromStr,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+)]
+pub struct ProofId(pub Digest);
+
+/// The commitment to a rollup's state between two transactions.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Display,
+    FromStr,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+)]
+pub struct State(pub Digest);

@@ -1,0 +1,70 @@
+//! What a rollup registers about the way its batches are proved.
+
+use std::{fmt, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+use crate::{Depth, SystemName, binary};
+
+/// A rollup's choice of proof system and tree.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Profile {
+    /// The proof system.
+    pub system: SystemName,
+    /// The depth of every batch's tree.
+    pub depth: Depth,
+    /// Whatever else that proof system wants to know.
+    pub settings: Settings,
+}
+
+/// Bytes that only the proof system understands. Cheap to clone.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Settings(Arc<[u8]>);
+
+/// Settings that are too long to travel with every task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a proof system's settings take at most {} bytes", Settings::MAX_BYTES)]
+pub struct SettingsTooLong;
+
+impl Settings {
+    /// The longest that settings may be.
+    pub const MAX_BYTES: usize = 256;
+
+    /// Wraps a proof system's own encoding.
+    pub fn new(bytes: &[u8]) -> Result<Self, SettingsTooLong> {
+        if bytes.len() > Self::MAX_BYTES { Err(SettingsTooLong) } else { Ok(Self(bytes.into())) }
+    }
+
+    /// The proof system's own encoding.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Settings {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        binary::write_hex(&self.0, formatter)
+    }
+}
+
+impl Serialize for Settings {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(&format_args!("{self:?}"))
+        } else {
+            self.0.serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Settings {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = if deserializer.is_human_readable() {
+            binary::read_hex(&String::deserialize(deserializer)?)
+                .ok_or_else(|| D::Error::custom("expected 0x and hexadecimal digits"))?
+        } else {
+            Vec::deserialize(deserializer)?
+        };
+        Self::new(&bytes).map_err(D::Error::custom)
+    }
+}

@@ -1,0 +1,138 @@
+//! The seam between the network and whatever makes its proofs.
+
+use std::{collections::BTreeMap, fmt, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchId, Manifest, Position, Profile, ProofId, State, SystemName, Task, Transactions};
+
+/// A way to prove statements and to check the proofs.
+///
+/// Every method may block on the CPU, and none may panic, whatever bytes it is given. All but the
+/// two that prove are pure functions of their arguments, since coordinators have to agree on them.
+pub trait ProofSystem: fmt::Debug + Send + Sync {
+    /// The name by which rollups choose this system.
+    fn name(&self) -> SystemName;
+
+    /// Whether a rollup may register `profile`.
+    fn validate(&self, profile: &Profile) -> Result<(), CheckError>;
+
+    /// Runs `transactions` from `start`, and says what each leaf has to prove and what that costs.
+    /// It rejects a batch that cannot be proved.
+    fn describe(
+        &self,
+        profile: &Profile,
+        start: State,
+        transactions: &Transactions,
+    ) -> Result<Manifest, CheckError>;
+
+    /// Proves a leaf from its [range](Manifest::input_range) of the batch. An `input` that is not
+    /// the statement's is rejected.
+    fn prove_leaf(
+        &self,
+        task: &Task,
+        input: &[u8],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError>;
+
+    /// Proves a merge from its left and right child, which the caller has checked.
+    fn merge(
+        &self,
+        task: &Task,
+        children: &[Proof; 2],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError>;
+
+    /// Checks that `proof` is the work that `task` asks for.
+    fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError>;
+
+    /// What [`ProofSystem::assemble`] needs of a batch's accepted proofs.
+    fn parts(&self, profile: &Profile) -> Vec<Part>;
+
+    /// Builds a batch's final proof from the bytes of its [parts](ProofSystem::parts), in that
+    /// order. A whole proof may stand where only a prefix was asked for.
+    fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError>;
+
+    /// Checks that `proof` covers exactly `transactions`, run from `start`, and returns the state
+    /// after them. Every argument but `proof` must come from the checker's own records.
+    fn check_final(
+        &self,
+        profile: &Profile,
+        batch: BatchId,
+        start: State,
+        transactions: &Transactions,
+        proof: &[u8],
+    ) -> Result<State, CheckError>;
+}
+
+/// Asked now and then during proving. Once it says yes, the proving stops.
+pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
+
+/// A job's proof, with what it takes to check it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Proof {
+    /// What it proves, and whose work it is.
+    pub task: Task,
+    /// The proof itself.
+    pub bytes: Bytes,
+}
+
+/// The beginning of one accepted proof, which goes into the final proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Part {
+    /// The job whose proof is needed.
+    pub position: Position,
+    /// How many of its first bytes are needed, at most.
+    pub prefix: usize,
+}
+
+/// Why a check did not pass.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CheckError {
+    /// The input is bad, and every checker will say so.
+    #[error("{0}")]
+    Rejected(String),
+    /// This checker cannot tell just now. That is never grounds for a slash.
+    #[error("the proof system is unavailable: {0}")]
+    Unavailable(String),
+}
+
+impl CheckError {
+    /// A rejection for `reason`.
+    pub fn rejected(reason: impl ToString) -> Self {
+        Self::Rejected(reason.to_string())
+    }
+}
+
+/// Why no proof was made.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProveError {
+    /// The caller no longer wanted it.
+    #[error("the proving was cancelled")]
+    Cancelled,
+    /// The inputs do not fit the task, or the proof system is unavailable.
+    #[error(transparent)]
+    Failed(#[from] CheckError),
+}
+
+/// The proof systems of one network, by name. Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct Systems(Arc<BTreeMap<SystemName, Arc<dyn ProofSystem>>>);
+
+impl Systems {
+    /// Adds `system`, in place of any other of its name.
+    #[must_use]
+    pub fn with(mut self, system: impl ProofSystem + 'static) -> Self {
+        Arc::make_mut(&mut self.0).insert(system.name(), Arc::new(system));
+        self
+    }
+
+    /// The system called `name`. The genesis file lists a network's systems, so asking for any
+    /// other is bad input.
+    pub fn get(&self, name: SystemName) -> Result<&Arc<dyn ProofSystem>, CheckError> {
+        self.0.get(&name).ok_or_else(|| {
+            CheckError::Rejected(format!("this network has no proof system called \"{name}\""))
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! A batch's transactions, and how they are shared out among its leaves.
+
+use std::{fmt, iter, ops::Range};
+
+use bytes::Bytes;
+
+use crate::{Depth, Digest};
+
+const PREFIX: usize = size_of::<u32>();
+
+/// Bytes that are not a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidTransactions {
+    /// There is nothing to prove.
+    #[error("a batch needs at least one transaction")]
+    Empty,
+    /// The last transaction is shorter than its prefix says.
+    #[error("the batch ends in the middle of a transaction")]
+    Truncated,
+    /// Offsets into the batch would not fit 32 bits.
+    #[error("a batch must be smaller than 4 GiB")]
+    TooLarge,
+}
+
+/// One or more opaque transactions in their canonical encoding: each one's length as four
+/// big-endian bytes, then the transaction. Cheap to clone.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Transactions {
+    encoded: Bytes,
+    count: u32,
+}
+
+impl Transactions {
+    /// Encodes `transactions`, in order.
+    pub fn new(
+        transactions: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<Self, InvalidTransactions> {
+        let mut encoded = Vec::new();
+        for transaction in transactions {
+            let transaction = transaction.as_ref();
+            encoded.extend(narrow(transaction.len())?.to_be_bytes());
+            encoded.extend_from_slice(transaction);
+        }
+        Self::decode(encoded.into())
+    }
+
+    /// Takes on bytes that are already encoded, without copying them.
+    pub fn decode(encoded: Bytes) -> Result<Self, InvalidTransactions> {
+        narrow(encoded.len())?;
+        let (count, end) = spans(&encoded).fold((0, 0), |(count, _), span| (count + 1, span.end));
+        if end != encoded.len() {
+            return Err(InvalidTransactions::Truncated);
+        }
+        if count == 0 {
+            return Err(InvalidTransactions::Empty);
+        }
+        Ok(Self { encoded, count })
+    }
+
+    /// The canonical encoding.
+    pub fn bytes(&self) -> &Bytes {
+        &self.encoded
+    }
+
+    /// The hash of the canonical encoding.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.encoded)
+    }
+
+    /// How many transactions there are.
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// Each transaction, in order.
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        spans(&self.encoded).map(|span| &self.encoded[span])
+    }
+
+    /// Each leaf's range of the encoding, from the left. Their counts of transactions differ by one
+    /// at most, so with fewer transactions than leaves some ranges are empty.
+    pub fn split(&self, depth: Depth) -> impl Iterator<Item = Range<usize>> {
+        let (count, leaves) = (u64::from(self.count), u64::from(depth.leaves()));
+        let mut spans = spans(&self.encoded);
+        let mut end = 0;
+        (0..leaves).map(move |leaf| {
+            let share = (leaf + 1) * count / leaves - leaf * count / leaves;
+            let start = end;
+            end = spans.by_ref().take(share as usize).last().map_or(start, |span| span.end);
+            start..end
+        })
+    }
+}
+
+impl fmt::Debug for Transactions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} transactions in {} bytes", self.count, self.encoded.len())
+    }
+}
+
+fn narrow(length: usize) -> Result<u32, InvalidTransactions> {
+    u32::try_from(length).map_err(|_| InvalidTransactions::TooLarge)
+}
+
+/// Where each whole transaction lies in `encoded`, without its prefix.
+fn spans(encoded: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    let mut offset = 0;
+    iter::from_fn(move || {
+        let (prefix, rest) = encoded[offset..].split_first_chunk()?;
+        let transaction = rest.get(..u32::from_be_bytes(*prefix) as usize)?;
+        let start = offset + PREFIX;
+        offset = start + transaction.len();
+        Some(start..offset)
+    })
+}
