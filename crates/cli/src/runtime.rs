@@ -38,14 +38,3 @@ impl StopSignals {
         }
     }
 }
-
-/// Ties this process to the parent that holds its stdin.
-///
-/// The kernel closes that pipe however the parent ends, so even SIGKILL leaves no child behind.
-pub fn exit_when_stdin_closes() {
-    std::thread::spawn(|| {
-        // An error means as surely as the end of the input does that the parent is gone.
-        let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-        std::process::exit(0);
-    });
-}
