@@ -118,7 +118,7 @@ impl Digest {
     Ord,
     Hash,
     Serialize,
-    Deserialize,
+    Deserialize
 )]
 pub struct ProofId(pub Digest);
 
@@ -135,6 +135,6 @@ pub struct ProofId(pub Digest);
     Ord,
     Hash,
     Serialize,
-    Deserialize,
+    Deserialize
 )]
 pub struct State(pub Digest);

@@ -19,7 +19,7 @@ use crate::{Position, RollupName};
     Display,
     FromStr,
     Serialize,
-    Deserialize,
+    Deserialize
 )]
 pub struct Sequence(pub u64);
 
@@ -32,9 +32,7 @@ impl Sequence {
 }
 
 /// One batch of one rollup.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
 #[display("{rollup}/{sequence}")]
 pub struct BatchId {
     /// Whose batch it is.
@@ -51,9 +49,7 @@ impl BatchId {
 }
 
 /// One leaf or merge of one batch.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
 #[display("{batch}/{position}")]
 pub struct JobId {
     /// The batch that it helps to prove.
@@ -78,7 +74,7 @@ pub struct JobId {
     Sum,
     Display,
     Serialize,
-    Deserialize,
+    Deserialize
 )]
 #[display("{_0} ms")]
 pub struct Work(pub u64);

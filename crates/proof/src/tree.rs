@@ -11,9 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct InvalidDepth;
 
 /// How many levels of merges a tree has. At depth 0 its one leaf is its root.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
 #[serde(try_from = "u8")]
 pub struct Depth(u8);
 
@@ -89,9 +87,7 @@ impl FromStr for Depth {
 ///
 /// Positions arrive from strangers, so no method here panics on one that no tree has.
 /// [`Depth::slot`] says whether a tree has it.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
 #[display("{level}.{index}")]
 pub struct Position {
     /// 0 for a leaf, and one more for each merge above it.

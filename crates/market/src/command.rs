@@ -1,0 +1,216 @@
+//! What the log holds, once its signatures have been recovered.
+//!
+//! Recovering a signer says who spoke. Whether they had the right to is decided by the market.
+
+use bytes::Bytes;
+use coppice_proof::{
+    Address, BatchId, Digest, Manifest, Profile, ProofId, RollupName, State, SystemName,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, LeaseId, LeaseTime, Span, Timestamp};
+
+/// One input to the market.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// An account's owner moves money or changes a setting.
+    Order(Signed<Order>),
+    /// A prover says how many jobs it can hold.
+    Announce(Signed<Announcement>),
+    /// A prover turns an offer into a lease.
+    Claim(Signed<Claim>),
+    /// An operator submits a batch, which a majority has checked and stored.
+    Submit(Vetted<Submission, BatchFinding>),
+    /// A prover delivers a proof, which a majority has checked and stored.
+    Deliver(Vetted<Delivery, ProofFinding>),
+    /// A coordinator reads its clock.
+    Reading(Reading),
+    /// A coordinator has stopped hearing about some leases.
+    Hint(Hint),
+}
+
+/// A client's request, and who signed it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Signed<T> {
+    /// The account that the request acts for.
+    pub account: Address,
+    /// The key that signed: the account's own, its hot key, or a stranger's.
+    pub signer: Address,
+    /// The digest of the signed payload, which tells a repeat from a conflict.
+    pub digest: Digest,
+    /// The payload and signature as they arrived. The market keeps it as evidence, unread.
+    pub envelope: Bytes,
+    /// What is asked.
+    pub request: T,
+}
+
+/// An instruction that only an account's owner may give.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// Counts the account's orders from 0, so that each applies once.
+    pub nonce: u64,
+    /// What to do.
+    pub instruction: Instruction,
+}
+
+/// What an [`Order`] does.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Instruction {
+    /// Tops the balance up from the faucet.
+    Faucet,
+    /// Pays another account.
+    Transfer {
+        /// Who is paid.
+        to: Address,
+        /// How much.
+        amount: Amount,
+    },
+    /// Moves money from the balance into stake.
+    Stake(Amount),
+    /// Starts the delay after which stake may be withdrawn.
+    Unbond(Amount),
+    /// Moves unbonded stake back to the balance.
+    Withdraw(Amount),
+    /// Names the key that may work and submit batches for this account, or revokes it.
+    Authorize(Option<Address>),
+    /// Registers a rollup that this account operates and pays for.
+    Register(Registration),
+}
+
+/// A rollup's terms.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// Its name, which is its id.
+    pub name: RollupName,
+    /// How its batches are proved.
+    pub profile: Profile,
+    /// The state before its first batch.
+    pub start: State,
+    /// From a batch's seal to its deadline.
+    pub window: Span,
+    /// The most batches that may be accepted and not yet final.
+    pub backlog_limit: u32,
+}
+
+/// A prover's capacity. Announcing also lifts the pause that follows a lapsed offer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Announcement {
+    /// Must grow from one announcement to the next, so that an old one cannot be replayed.
+    pub serial: u64,
+    /// How many jobs it can hold at once, counting those that it holds now. Zero stops offers.
+    pub slots: u32,
+    /// The proof systems that it runs.
+    pub systems: Vec<SystemName>,
+}
+
+/// A prover's promise to deliver the job that it was offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// The offer.
+    pub lease: LeaseId,
+}
+
+/// A sealed batch. Its identity is `batch` and `data`: a resend may carry another seal time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Submission {
+    /// The rollup and sequence number.
+    pub batch: BatchId,
+    /// The encoded transactions.
+    pub data: Blob,
+    /// When the window started, by the operator's clock.
+    pub sealed_at: Timestamp,
+}
+
+/// A finished proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    /// The lease under which it was made.
+    pub lease: LeaseId,
+    /// The proof's bytes.
+    pub proof: Blob,
+}
+
+/// Names bytes that are stored beside the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Blob {
+    /// The digest of the bytes.
+    pub digest: Digest,
+    /// How many there are.
+    pub size: u64,
+}
+
+impl Blob {
+    /// The name of `bytes`.
+    pub fn of(bytes: &[u8]) -> Blob {
+        Blob { digest: Digest::of(bytes), size: bytes.len() as u64 }
+    }
+}
+
+/// A request, with what coordinators found in its bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Vetted<T, Finding> {
+    /// The request.
+    pub signed: Signed<T>,
+    /// What was found.
+    pub finding: Finding,
+    /// The verdicts whose signatures cover exactly this request and this finding.
+    pub verdicts: Vec<Verdict>,
+}
+
+/// A batch is well formed, and this is what there is to prove.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchFinding {
+    /// The profile under which it was described.
+    pub profile: Profile,
+    /// Its leaves and their work.
+    pub manifest: Manifest,
+}
+
+/// The result of checking a proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProofFinding {
+    /// The digest of the [`coppice_proof::Task`] against which it was checked.
+    pub task: Digest,
+    /// The proof's id if it is valid, and nothing if it is bad.
+    pub valid: Option<ProofId>,
+}
+
+/// One coordinator's word that it reached a finding and has the bytes on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// Who signed.
+    pub coordinator: Address,
+    /// The verdict dies with this boot, since the disk may not have come back.
+    pub boot: BootId,
+    /// After this, the coordinator may have deleted the bytes.
+    pub expires_at: Timestamp,
+    /// The coordinator's lease clock when it first had the bytes.
+    pub received_at: LeaseTime,
+}
+
+/// Drawn at random each time a coordinator starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BootId(pub u64);
+
+/// A coordinator's signed reading of its clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    /// Who signed.
+    pub coordinator: Address,
+    /// Its present boot.
+    pub boot: BootId,
+    /// How many of its readings the market has applied. A reading signed ahead of time, or
+    /// replayed, has the wrong number.
+    pub serial: u64,
+    /// What its clock said.
+    pub time: Timestamp,
+}
+
+/// A coordinator's signed note that heartbeats have stopped. It can only bring a race forward.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hint {
+    /// Who signed.
+    pub coordinator: Address,
+    /// The leases that went silent.
+    pub leases: Vec<LeaseId>,
+}

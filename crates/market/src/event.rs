@@ -1,0 +1,113 @@
+//! What applying a command caused. Every replica sees the same events in the same order.
+
+use coppice_proof::{Address, BatchId, Profile, ProofId, Sequence};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Amount, Assignment, BatchRecord, Blob, Entry, LeaseId, LeaseRecord, LeaseTime, OrderRecord,
+    Slash, Timestamp,
+};
+
+/// Something that happened in the market.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// Money moved.
+    Entry(Entry),
+    /// An order was applied.
+    Order(OrderRecord),
+    /// A batch was admitted, marked late or finalized.
+    Rollup(Box<RollupEvent>),
+    /// A batch is final, and these are the proofs from which its final proof is assembled. It comes
+    /// just before the [`RollupEvent`] that says so.
+    Proved(Box<ProvedBatch>),
+    /// A final batch's last lease has ended, so the market needs none of its bytes any more.
+    Closed(BatchId),
+    /// A job was offered to a prover.
+    Offered(Box<Assignment>),
+    /// An offer became a lease.
+    Claimed {
+        /// The lease.
+        lease: LeaseId,
+        /// Its holder.
+        prover: Address,
+        /// When its bond is forfeit.
+        expires_at: LeaseTime,
+    },
+    /// An offer was not claimed in time, and its prover is paused. A late claim may yet succeed.
+    Lapsed {
+        /// The offer.
+        lease: LeaseId,
+        /// Whom it was made to.
+        prover: Address,
+    },
+    /// An offer or lease is over for good. Each ends exactly once.
+    Ended(Box<LeaseRecord>),
+    /// A prover lost stake.
+    Slashed(Box<Slash>),
+}
+
+/// One step in a rollup's story, as its readers follow it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollupEvent {
+    /// Counts the rollup's events from 0, with no gaps.
+    pub cursor: u64,
+    /// When it happened.
+    pub time: Timestamp,
+    /// What happened.
+    pub change: BatchChange,
+    /// The batch, as it stood afterwards.
+    pub batch: BatchRecord,
+}
+
+impl RollupEvent {
+    /// The batch's number.
+    pub fn sequence(&self) -> Sequence {
+        self.batch.admission.batch.sequence
+    }
+}
+
+/// What a [`RollupEvent`] reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BatchChange {
+    /// The batch was accepted.
+    Admitted,
+    /// Its deadline passed. It goes on proving.
+    Late,
+    /// It is proved, and so is every batch before it.
+    Final,
+}
+
+/// When a batch became final, and what that gave back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finality {
+    /// When.
+    pub at: Timestamp,
+    /// The part of the fee that no prover earned.
+    pub refund: Amount,
+    /// The id of the root's proof.
+    pub root: ProofId,
+}
+
+/// A final batch's accepted proofs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvedBatch {
+    /// The batch.
+    pub batch: BatchId,
+    /// How it was proved.
+    pub profile: Profile,
+    /// Its transactions.
+    pub data: Blob,
+    /// One proof for each job, in the order of [`coppice_proof::Depth::positions`].
+    pub proofs: Vec<AcceptedProof>,
+}
+
+/// The proof that won a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptedProof {
+    /// Who made it.
+    pub prover: Address,
+    /// What its parent is bound to.
+    pub id: ProofId,
+    /// Its bytes.
+    pub blob: Blob,
+}

@@ -1,0 +1,96 @@
+//! The ledger as an auditor reads it.
+
+use coppice_proof::{Address, BatchId, RollupName};
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, LeaseId, Timestamp};
+
+/// One movement of money. Replaying every entry from serial 0 gives every balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Counts entries from 0, with no gaps.
+    pub serial: u64,
+    /// When it was made.
+    pub time: Timestamp,
+    /// Where the money left.
+    pub from: Pot,
+    /// Where it arrived.
+    pub to: Pot,
+    /// How much.
+    pub amount: Amount,
+    /// Why.
+    pub reason: Reason,
+}
+
+/// A place where money can be.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
+pub enum Pot {
+    /// The source of opening balances and of the faucet's money. Nothing returns to it.
+    #[display("mint")]
+    Mint,
+    /// What an account may spend.
+    #[display("balance of {_0}")]
+    Balance(Address),
+    /// What a prover has at risk.
+    #[display("stake of {_0}")]
+    Stake(Address),
+    /// Stake on its way out, and still at risk.
+    #[display("unbonding stake of {_0}")]
+    Unbonding(Address),
+    /// A batch's fee, until it is earned or refunded.
+    #[display("escrow of {_0}")]
+    Escrow(BatchId),
+    /// Slashes and registration fees. Nothing leaves it.
+    #[display("burnt")]
+    Burnt,
+}
+
+impl Pot {
+    /// The account that owns it, if one does.
+    pub fn account(&self) -> Option<Address> {
+        match *self {
+            Pot::Balance(account) | Pot::Stake(account) | Pot::Unbonding(account) => Some(account),
+            Pot::Mint | Pot::Escrow(_) | Pot::Burnt => None,
+        }
+    }
+}
+
+/// Why money moved.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// An opening balance.
+    #[display("genesis")]
+    Genesis,
+    /// The faucet.
+    #[display("faucet")]
+    Faucet,
+    /// A payment between accounts.
+    #[display("transfer")]
+    Transfer,
+    /// Stake was deposited.
+    #[display("stake")]
+    Stake,
+    /// Stake began to unbond.
+    #[display("unbond")]
+    Unbond,
+    /// Unbonded stake was withdrawn.
+    #[display("withdrawal")]
+    Withdrawal,
+    /// A rollup was registered.
+    #[display("registration of {_0}")]
+    Registration(RollupName),
+    /// A batch was admitted.
+    #[display("fee")]
+    Fee,
+    /// What was left of a fee at finality.
+    #[display("refund")]
+    Refund,
+    /// A lease won its job.
+    #[display("reward for {_0}")]
+    Reward(LeaseId),
+    /// A lease expired or forged. One slash makes two entries if it reaches unbonding stake.
+    #[display("slash for {_0}")]
+    Slash(LeaseId),
+}

@@ -1,0 +1,41 @@
+//! The answers to commands that were accepted.
+
+use coppice_proof::{BatchId, State};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, LeaseOutcome, LeaseTime, Timestamp};
+
+/// What an accepted command did. A repeat of the command gets the same receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Receipt {
+    /// The order, announcement, reading or hint has been applied.
+    Applied,
+    /// The claim made a lease.
+    Leased {
+        /// When its bond is forfeit.
+        expires_at: LeaseTime,
+    },
+    /// The claim came after the job had stopped wanting a prover. The prover should drop the job.
+    NotNeeded,
+    /// The batch is accepted and will be proved.
+    Admitted(Admission),
+    /// The delivery ended its lease: won, discharged or forged.
+    Delivered(LeaseOutcome),
+}
+
+/// The terms on which a batch was accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The batch.
+    pub batch: BatchId,
+    /// When it was accepted.
+    pub admitted_at: Timestamp,
+    /// When it becomes late.
+    pub deadline: Timestamp,
+    /// What was escrowed.
+    pub fee: Amount,
+    /// The rollup's state before it.
+    pub start: State,
+    /// The rollup's state after it.
+    pub end: State,
+}

@@ -1,0 +1,121 @@
+//! Why a command was refused. A refusal changes nothing and is not remembered.
+
+use coppice_proof::{Address, BatchId, RollupName, Sequence, SystemName};
+use strum::{EnumDiscriminants, EnumIter, EnumString, IntoStaticStr};
+
+use crate::{Amount, LeaseId, LeaseOutcome, Span};
+
+/// A refused command. Each message says what to do next, and [`Refusal::code`] is stable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, EnumDiscriminants)]
+#[strum_discriminants(name(RefusalCode), derive(Hash, EnumIter, EnumString, IntoStaticStr))]
+#[strum_discriminants(strum(serialize_all = "snake_case"), allow(missing_docs))]
+#[strum_discriminants(doc = "The kind of a [`Refusal`]. Its name in snake case never changes.")]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Refusal {
+    #[error("{signer} may not sign for {account}; use that account's key, or authorize this one")]
+    NotAuthorized { account: Address, signer: Address },
+    #[error("a hot key can work but cannot move money or change settings; use the owner's key")]
+    OwnerOnly,
+    #[error("the account's next nonce is {expected}; sign the order again with it")]
+    NonceGap { expected: u64 },
+    #[error("nonce {nonce} was used by a different order; sign this one with the next nonce")]
+    NonceConflict { nonce: u64 },
+    #[error("a later announcement has been applied; use a serial above {latest}")]
+    StaleAnnouncement { latest: u64 },
+    #[error("{name} must be between {least} and {most}; change it and send again")]
+    OutOfRange { name: &'static str, least: u64, most: u64 },
+
+    #[error("this needs {needed} and the balance is {available}; fund the account first")]
+    InsufficientFunds { needed: Amount, available: Amount },
+    #[error("this needs {needed} of free stake and there is {available}; deposit more stake")]
+    InsufficientStake { needed: Amount, available: Amount },
+    #[error(
+        "only {free} of the stake is free of bonds; wait for its leases to end, or ask for less"
+    )]
+    StakeBonded { free: Amount },
+    #[error("only {unbonded} has been unbonded; unbond the stake first, then wait out the delay")]
+    NotUnbonded { unbonded: Amount },
+    #[error("the stake is still unbonding; try again in {retry_after}")]
+    StillUnbonding { retry_after: Span },
+    #[error("this network's faucet is off or dry; ask someone to transfer money to you")]
+    NoFaucet,
+    #[error("the faucet only tops a balance up to {limit}; spend some of it first")]
+    AlreadyFunded { limit: Amount },
+
+    #[error("the name {0} is taken; register another")]
+    RollupExists(RollupName),
+    #[error("there is no rollup called {0}; check the name, or register it")]
+    UnknownRollup(RollupName),
+    #[error("{0} belongs to another account; sign with its operator's key")]
+    NotYourRollup(RollupName),
+    #[error("this network does not run the proof system {0}; pick one from its genesis file")]
+    UnknownSystem(SystemName),
+    #[error("the rollup's next batch is number {}; submit that one first", expected.0)]
+    SequenceGap { expected: Sequence },
+    #[error("batch {0} was accepted with other transactions; submit these under the next number")]
+    BatchConflict(BatchId),
+    #[error("the batch is empty; submit at least one transaction")]
+    EmptyBatch,
+    #[error("{size} bytes is over the limit of {limit}; send something smaller")]
+    TooLarge { size: u64, limit: u64 },
+    #[error("{limit} batches are already waiting to be final; try again in {retry_after}")]
+    BacklogFull { limit: u32, retry_after: Span },
+
+    #[error("{0} was never offered; claim only what the work stream offers")]
+    UnknownLease(LeaseId),
+    #[error("{0} was offered to another prover; work only on your own offers")]
+    NotYourLease(LeaseId),
+    #[error("{0} has not been claimed; claim it, then deliver")]
+    NotClaimed(LeaseId),
+    #[error("{lease} has ended ({outcome}); drop the job")]
+    LeaseEnded { lease: LeaseId, outcome: LeaseOutcome },
+    #[error("the proof for {0} arrived after its expiry; drop the job")]
+    LeaseExpired(LeaseId),
+    #[error("a different proof was already delivered for {0}; drop the job")]
+    DeliveryConflict(LeaseId),
+
+    #[error("{live} of the {needed} verdicts needed are still good; send the request again")]
+    TooFewVerdicts { live: usize, needed: usize },
+    #[error("the verdicts are about something other than this request; send the request again")]
+    VerdictMismatch,
+    #[error("{0} is not a coordinator; check the node's key against the genesis file")]
+    NotCoordinator(Address),
+    #[error("the coordinator's next reading is number {expected}; catch up and sign that one")]
+    StaleReading { expected: u64 },
+
+    /// The market keeps only open work. The gateway answers these from history, with
+    /// [`crate::OrderRecord::answer`] and its like, so a client never sees this.
+    #[error("this was settled long ago; ask history for the answer")]
+    Forgotten,
+}
+
+impl Refusal {
+    /// The stable code.
+    pub fn code(&self) -> RefusalCode {
+        self.into()
+    }
+
+    /// When the same request is likely to succeed, if waiting is all that it needs.
+    pub fn retry_after(&self) -> Option<Span> {
+        match self {
+            Refusal::BacklogFull { retry_after, .. } | Refusal::StillUnbonding { retry_after } => {
+                Some(*retry_after)
+            }
+            _ => None,
+        }
+    }
+
+    /// Refuses `value` unless it lies in `least..=most`.
+    pub fn check_range(
+        name: &'static str,
+        value: u64,
+        least: u64,
+        most: u64,
+    ) -> Result<(), Refusal> {
+        if (least..=most).contains(&value) {
+            Ok(())
+        } else {
+            Err(Refusal::OutOfRange { name, least, most })
+        }
+    }
+}

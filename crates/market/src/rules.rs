@@ -1,0 +1,157 @@
+//! The constants of one network, and the prices and times that follow from them.
+
+use coppice_proof::{Depth, Manifest, Position, Work};
+use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString};
+
+use crate::time::scale;
+use crate::{Amount, Span};
+
+/// When the market gives a job to more than one prover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Display, EnumString)]
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Policy {
+    /// As soon as its lease is overdue or its batch cannot afford to wait and see.
+    #[default]
+    Race,
+    /// Only after its lease has expired.
+    Timeout,
+    /// Always: every job is leased twice.
+    Duplicate,
+}
+
+/// What the genesis file fixes about the market.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rules {
+    /// When a job goes to more than one prover.
+    pub policy: Policy,
+    /// The reward for one second of work.
+    pub price: Amount,
+    /// The stake with which a prover may start.
+    pub minimum_stake: Amount,
+    /// What registering a rollup costs. It is burnt, and keeps names from being free to hoard.
+    pub registration_fee: Amount,
+    /// The largest batch, in bytes.
+    pub max_batch_bytes: u64,
+    /// The largest proof of one job, in bytes.
+    pub max_proof_bytes: u64,
+    /// The largest backlog limit that a rollup may register.
+    pub max_backlog_limit: u32,
+    /// The most jobs that one prover may hold at once.
+    pub max_slots: u32,
+    /// How many times faster than the reference prover this network's time is meant to run. It is
+    /// 1 except in sped-up drills, and only converts [`Work`] to time.
+    pub speedup: u32,
+    /// How often each coordinator commits a reading of its clock.
+    pub reading_interval: Span,
+    /// How often a prover tells its coordinator which leases it is working on.
+    pub heartbeat_interval: Span,
+    /// The most that the lease clock moves in one step.
+    pub lease_clock_step: Span,
+    /// How long an offer waits for its claim.
+    pub offer_lifetime: Span,
+    /// What every lease is allowed for the network, on top of its time for proving.
+    pub lease_allowance: Span,
+    /// How long after expiry a slash settles, which gives a proof received in time room to commit.
+    pub slash_delay: Span,
+    /// The longest that a verdict may vouch for stored bytes.
+    pub verdict_lifetime: Span,
+    /// How long unbonded stake stays within reach of a slash.
+    pub unbonding_delay: Span,
+}
+
+impl Default for Rules {
+    fn default() -> Rules {
+        Rules {
+            policy: Policy::default(),
+            price: Amount(1_000),
+            minimum_stake: Amount(1_000_000),
+            registration_fee: Amount(100_000),
+            max_batch_bytes: 64 << 20,
+            max_proof_bytes: 4 << 20,
+            max_backlog_limit: 10_000,
+            max_slots: 4_096,
+            speedup: 1,
+            reading_interval: Span(100),
+            heartbeat_interval: Span(500),
+            lease_clock_step: Span::seconds(1),
+            offer_lifetime: Span::seconds(2),
+            lease_allowance: Span::seconds(10),
+            slash_delay: Span::seconds(10),
+            verdict_lifetime: Span::seconds(60),
+            unbonding_delay: Span::seconds(120),
+        }
+    }
+}
+
+/// The share of a batch's rewards that is escrowed on top of them for contested jobs, and the
+/// premium that one such job earns: a racer often loses, so winning must pay more.
+const PREMIUM_DIVISOR: u64 = 4;
+
+impl Rules {
+    /// The same rules with every duration divided by `factor`.
+    ///
+    /// Readings and heartbeats stop at 10 ms, below which they would only load the machine. A
+    /// verdict's lifetime and the slash delay cover Raft's own delays, so they keep some real time.
+    pub fn sped_up(self, factor: u32) -> Rules {
+        let divide =
+            |span: Span, floor: u64| span.scaled(1, factor.into()).max(Span(floor).min(span));
+        Rules {
+            speedup: self.speedup.saturating_mul(factor),
+            reading_interval: divide(self.reading_interval, 10),
+            heartbeat_interval: divide(self.heartbeat_interval, 10),
+            lease_clock_step: divide(self.lease_clock_step, 20),
+            offer_lifetime: divide(self.offer_lifetime, 1),
+            lease_allowance: divide(self.lease_allowance, 1),
+            slash_delay: divide(self.slash_delay, 2_000),
+            verdict_lifetime: divide(self.verdict_lifetime, 10_000),
+            unbonding_delay: divide(self.unbonding_delay, 1),
+            ..self
+        }
+    }
+
+    /// How long the reference prover takes over `work`.
+    pub fn time_for(&self, work: Work) -> Span {
+        Span(work.0).scaled(1, self.speedup.into())
+    }
+
+    /// The reward for a job of `work`, which is never nothing.
+    pub fn reward(&self, work: Work) -> Amount {
+        self.price.scaled(work.0, 1_000).max(Amount(1))
+    }
+
+    /// What a contested job earns on top of its reward.
+    pub fn premium(&self, work: Work) -> Amount {
+        self.reward(work).scaled(1, PREMIUM_DIVISOR)
+    }
+
+    /// What a batch escrows: every job's reward and premium. Premiums not earned are refunded.
+    pub fn fee(&self, depth: Depth, leaf: Work, merge: Work) -> Amount {
+        let most =
+            |work, jobs| scale(self.reward(work).0.saturating_add(self.premium(work).0), jobs, 1);
+        let leaves = u64::from(depth.leaves());
+        Amount(most(leaf, leaves).saturating_add(most(merge, leaves - 1)))
+    }
+
+    /// The stake below which a prover gets no offers. It is less than the minimum, so that one
+    /// stall does not end a newcomer's career.
+    pub fn working_stake(&self) -> Amount {
+        self.minimum_stake.scaled(1, 2)
+    }
+
+    /// The bond for a lease: the batch's dearest reward at a leaf, five times that at level 8, and
+    /// never more than the working stake covers.
+    pub fn bond(&self, manifest: &Manifest, position: Position) -> Amount {
+        let dearest = self.reward(manifest.leaf_work.max(manifest.merge_work));
+        let base = dearest.min(self.working_stake().scaled(1, 5));
+        base.scaled(u64::from(position.level) + 2, 2)
+    }
+
+    /// What a forgery costs, where an expiry would have cost `bond`.
+    pub fn forgery_slash(&self, bond: Amount) -> Amount {
+        bond.scaled(10, 1).max(self.minimum_stake)
+    }
+}

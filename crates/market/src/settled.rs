@@ -1,0 +1,153 @@
+//! What history keeps of settled work, and how a repeated request is answered from it.
+//!
+//! The market's memory depends on open work alone. It answers a request about anything older with
+//! [`Refusal::Forgotten`], and the gateway finds the record and calls its `answer`.
+
+use bytes::Bytes;
+use coppice_proof::{Address, Digest, Task};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Admission, Amount, Blob, Claim, Delivery, Finality, LeaseId, LeaseOutcome, LeaseTime, Order,
+    Receipt, Refusal, Signed, Submission, Timestamp,
+};
+
+/// An order that was applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderRecord {
+    /// Whose order.
+    pub account: Address,
+    /// Its number.
+    pub nonce: u64,
+    /// Its payload's digest.
+    pub digest: Digest,
+}
+
+impl OrderRecord {
+    /// The answer to another order with this account and nonce.
+    pub fn answer(&self, order: &Signed<Order>) -> Result<Receipt, Refusal> {
+        if order.digest == self.digest {
+            Ok(Receipt::Applied)
+        } else {
+            Err(Refusal::NonceConflict { nonce: self.nonce })
+        }
+    }
+}
+
+/// A batch that was accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchRecord {
+    /// Its terms.
+    pub admission: Admission,
+    /// Its transactions.
+    pub data: Blob,
+    /// How many of them there are.
+    pub transaction_count: u32,
+    /// When its window started.
+    pub sealed_at: Timestamp,
+    /// Whether its deadline passed before it was final.
+    pub late: bool,
+    /// Set once it is final.
+    pub finality: Option<Finality>,
+}
+
+impl BatchRecord {
+    /// The answer to another submission under this number.
+    pub fn answer(&self, submission: &Submission) -> Result<Receipt, Refusal> {
+        if submission.data == self.data {
+            Ok(Receipt::Admitted(self.admission))
+        } else {
+            Err(Refusal::BatchConflict(submission.batch))
+        }
+    }
+}
+
+/// An offer or lease that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseRecord {
+    /// Which one.
+    pub lease: LeaseId,
+    /// Whose.
+    pub prover: Address,
+    /// When it was offered.
+    pub offered_at: LeaseTime,
+    /// When it was claimed and when it was to expire, if it was claimed.
+    pub term: Option<Term>,
+    /// When it ended.
+    pub ended_at: LeaseTime,
+    /// How it ended.
+    pub outcome: LeaseOutcome,
+    /// The proof that ended it, if one did.
+    pub proof: Option<Blob>,
+}
+
+/// The time for which a lease binds its prover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    /// When the claim was applied.
+    pub claimed_at: LeaseTime,
+    /// When the bond is forfeit.
+    pub expires_at: LeaseTime,
+}
+
+impl LeaseRecord {
+    /// The answer to a claim of this lease.
+    pub fn answer_claim(&self, claim: &Signed<Claim>) -> Result<Receipt, Refusal> {
+        self.check_holder(claim.account)?;
+        Ok(self
+            .term
+            .map_or(Receipt::NotNeeded, |term| Receipt::Leased { expires_at: term.expires_at }))
+    }
+
+    /// The answer to a delivery under this lease.
+    pub fn answer_delivery(&self, delivery: &Signed<Delivery>) -> Result<Receipt, Refusal> {
+        self.check_holder(delivery.account)?;
+        match self.proof {
+            Some(proof) if proof == delivery.request.proof => Ok(Receipt::Delivered(self.outcome)),
+            Some(_) => Err(Refusal::DeliveryConflict(self.lease)),
+            None => Err(Refusal::LeaseEnded { lease: self.lease, outcome: self.outcome }),
+        }
+    }
+
+    fn check_holder(&self, account: Address) -> Result<(), Refusal> {
+        if account == self.prover { Ok(()) } else { Err(Refusal::NotYourLease(self.lease)) }
+    }
+}
+
+/// Stake that a prover lost, and why. A lease is slashed at most once, so it names the slash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slash {
+    /// The lease.
+    pub lease: LeaseId,
+    /// Who lost stake.
+    pub prover: Address,
+    /// How much was burnt.
+    pub amount: Amount,
+    /// When.
+    pub time: Timestamp,
+    /// What anyone needs to check that it was deserved.
+    pub evidence: Evidence,
+}
+
+/// The grounds for a [`Slash`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// The prover claimed the lease and no majority received a valid proof before its expiry.
+    Expiry {
+        /// The prover's signed claim.
+        claim: Bytes,
+        /// The lease's times.
+        term: Term,
+        /// When the slash settled.
+        settled_at: LeaseTime,
+    },
+    /// The prover signed for a proof that fails its check.
+    Forgery {
+        /// The prover's signed delivery.
+        delivery: Bytes,
+        /// What the proof had to prove.
+        task: Box<Task>,
+        /// The bad proof. Coordinators keep these bytes for good.
+        proof: Blob,
+    },
+}

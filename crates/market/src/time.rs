@@ -1,0 +1,78 @@
+//! The market's two clocks, as two types that cannot be mixed up.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use derive_more::Display;
+use serde::{Deserialize, Serialize};
+
+/// A length of time, in milliseconds.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
+#[display("{}.{:03}s", _0 / 1000, _0 % 1000)]
+pub struct Span(pub u64);
+
+impl Span {
+    /// No time at all.
+    pub const ZERO: Span = Span(0);
+
+    /// A whole number of seconds.
+    pub const fn seconds(seconds: u64) -> Span {
+        Span(seconds.saturating_mul(1000))
+    }
+
+    /// This span times `numerator / denominator`, rounded down.
+    pub fn scaled(self, numerator: u64, denominator: u64) -> Span {
+        Span(scale(self.0, numerator, denominator))
+    }
+}
+
+impl From<Duration> for Span {
+    fn from(duration: Duration) -> Span {
+        Span(u64::try_from(duration.as_millis()).unwrap_or(u64::MAX))
+    }
+}
+
+impl From<Span> for Duration {
+    fn from(span: Span) -> Duration {
+        Duration::from_millis(span.0)
+    }
+}
+
+/// Majority time, in milliseconds since the Unix epoch. Deadlines run on it.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
+pub struct Timestamp(pub u64);
+
+/// Milliseconds for which the market has been in service. Offers and leases run on it, so an
+/// outage expires nothing.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
+pub struct LeaseTime(pub u64);
+
+/// Times come from strangers, so all arithmetic on them saturates instead of panicking.
+macro_rules! saturating_arithmetic {
+    ($($time:ident),*) => {$(
+        impl Add<Span> for $time {
+            type Output = $time;
+            fn add(self, span: Span) -> $time {
+                $time(self.0.saturating_add(span.0))
+            }
+        }
+
+        impl Sub for $time {
+            type Output = Span;
+            fn sub(self, earlier: $time) -> Span {
+                Span(self.0.saturating_sub(earlier.0))
+            }
+        }
+    )*};
+}
+
+saturating_arithmetic!(Span, Timestamp, LeaseTime);
+
+/// `value * numerator / denominator`, rounded down and saturating.
+pub(crate) fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
+    let exact = u128::from(value) * u128::from(numerator) / u128::from(denominator.max(1));
+    u64::try_from(exact).unwrap_or(u64::MAX)
+}

@@ -1,0 +1,210 @@
+//! What readers are told about the market's present state.
+
+use std::ops::Range;
+
+use coppice_proof::{Address, ProofId, Sequence, State, SystemName, Task};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Amount, Assignment, BatchFinding, BatchRecord, Blob, BootId, Receipt, Registration, Timestamp,
+};
+
+/// An account's money. An account that was never used has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountView {
+    /// The nonce that its next order must carry.
+    pub next_nonce: u64,
+    /// What it may spend.
+    pub balance: Amount,
+    /// Its stake, bonds included.
+    pub stake: Amount,
+    /// The part of its stake that offers and leases have locked.
+    pub bonded: Amount,
+    /// Stake on its way out.
+    pub unbonding: Amount,
+    /// When that may be withdrawn.
+    pub withdrawable_at: Timestamp,
+    /// The key that may work for it.
+    pub hot_key: Option<Address>,
+}
+
+/// A prover that has announced itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProverView {
+    /// The serial of its latest announcement.
+    pub announcement_serial: u64,
+    /// How many jobs it can hold.
+    pub slots: u32,
+    /// The proof systems that it runs.
+    pub systems: Vec<SystemName>,
+    /// Why it is or is not getting offers.
+    pub standing: Standing,
+    /// What it has done so far.
+    pub tally: Tally,
+    /// Its open offers and leases.
+    pub assignments: Vec<Assignment>,
+}
+
+/// Whether a prover can be offered a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Standing {
+    /// It has a free slot.
+    Ready,
+    /// Every slot is taken.
+    Busy,
+    /// It announced no slots.
+    Stopped,
+    /// It let an offer lapse. Announcing again, or claiming that offer, lifts the pause.
+    Paused,
+    /// Its free stake would not cover another bond.
+    ShortOfStake,
+}
+
+/// A prover's lifetime totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Jobs won.
+    pub won: u64,
+    /// Leases that expired.
+    pub expired: u64,
+    /// Bad proofs.
+    pub forged: u64,
+    /// All its rewards.
+    pub rewards: Amount,
+    /// All its slashes.
+    pub slashed: Amount,
+}
+
+/// A registered rollup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollupView {
+    /// Its terms.
+    pub registration: Registration,
+    /// The account that submits and pays.
+    pub operator: Address,
+    /// The number that its next batch must carry.
+    pub next_sequence: Sequence,
+    /// Every batch before this one is final, and no other.
+    pub next_final: Sequence,
+    /// The state after its latest accepted batch.
+    pub state: State,
+    /// The cursor that its next event will carry.
+    pub next_cursor: u64,
+}
+
+/// A batch's progress.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchView {
+    /// The batch.
+    pub record: BatchRecord,
+    /// One entry for each level, from the leaves up.
+    pub levels: Vec<LevelProgress>,
+    /// When it should be final. Nothing once it is, or while no prover is available.
+    pub estimate: Option<Timestamp>,
+}
+
+/// How far one level of a tree has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LevelProgress {
+    /// Jobs at this level.
+    pub jobs: u16,
+    /// Those that some prover is working on.
+    pub leased: u16,
+    /// Those with an accepted proof.
+    pub proved: u16,
+}
+
+/// The fleet against the load. Deadlines are promised up to three quarters of honest capacity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Headroom {
+    /// Provers that hold a job or could be offered one.
+    pub provers: u64,
+    /// Their slots.
+    pub slots: u64,
+    /// The slots that are taken.
+    pub busy_slots: u64,
+    /// Jobs that could start now and are waiting for a prover.
+    pub waiting_jobs: u64,
+    /// Batches accepted and not yet final.
+    pub open_batches: u64,
+}
+
+/// The ledger's totals. Conservation means that `minted` equals the sum of the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supply {
+    /// The serial that the next entry will carry.
+    pub next_serial: u64,
+    /// All money ever made.
+    pub minted: Amount,
+    /// What accounts hold as balance, stake and unbonding stake.
+    pub held: Amount,
+    /// What open batches hold.
+    pub escrowed: Amount,
+    /// What was destroyed.
+    pub burnt: Amount,
+}
+
+/// What the market knows of a coordinator.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoordinatorView {
+    /// The boot of its latest reading. Only verdicts from this boot count.
+    pub boot: Option<BootId>,
+    /// The serial that its next reading must carry.
+    pub next_serial: u64,
+    /// Its latest reading.
+    pub time: Timestamp,
+}
+
+/// Where a job's inputs are stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Inputs {
+    /// A leaf proves part of its batch's data.
+    Leaf {
+        /// The whole batch.
+        data: Blob,
+        /// The leaf's bytes within it.
+        range: Range<usize>,
+    },
+    /// A merge joins two accepted proofs, the left one first.
+    Merge(Box<[Child; 2]>),
+}
+
+/// An accepted proof, with what is needed to check it again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Child {
+    /// What it proves.
+    pub task: Task,
+    /// Its id.
+    pub id: ProofId,
+    /// Its bytes.
+    pub blob: Blob,
+}
+
+/// What a coordinator learns before it spends disk or CPU on a request's bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Preview<T> {
+    /// The request would be accepted as things stand. Vet its bytes against this.
+    Vet(T),
+    /// The request has been applied already, with this result.
+    Answered(Receipt),
+}
+
+/// What a batch's bytes are vetted against, to give a [`BatchFinding`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BatchTask {
+    /// The rollup's profile.
+    pub profile: coppice_proof::Profile,
+    /// The state after the rollup's previous batch.
+    pub start: State,
+}
+
+impl BatchTask {
+    /// Whether `finding` describes a batch under these terms, with a leaf for each position.
+    pub fn matches(&self, finding: &BatchFinding) -> bool {
+        finding.profile == self.profile
+            && finding.manifest.start == self.start
+            && finding.manifest.leaves.len() == usize::from(self.profile.depth.leaves())
+    }
+}
