@@ -1,0 +1,209 @@
+//! The stand-in: proofs that cost real CPU time to make and microseconds to check.
+//!
+//! ```text
+//! seed  = H(profile, statement, both children's ids, prover, difficulty)
+//! hit   = a nonce for which H(seed, the hit's number, nonce) is under the target
+//! seal  = prover, 64 hits, checksum
+//! id    = H(seed, seal)
+//! proof = seal, then padding drawn from the id
+//! ```
+//!
+//! The prover's address in the seed stops theft, and the children's ids stop a merge from being
+//! computed early. A seal shows effort on a statement, not that it is true, nor that its children
+//! were valid. So the checker derives every statement itself, and a batch's final proof carries
+//! every seal of the tree, without padding, in the order of [`Depth::positions`].
+//!
+//! [`Depth::positions`]: crate::Depth::positions
+
+mod puzzle;
+mod settings;
+
+use bytes::Bytes;
+
+pub use puzzle::calibrate;
+use puzzle::{Puzzle, SEAL_BYTES, Seal};
+pub use settings::{StandInConfig, StandInSettings};
+
+use crate::{
+    BatchId, Cancelled, CheckError, Digest, Leaf, Manifest, Part, Profile, Proof, ProofId,
+    ProofSystem, ProveError, State, Statement, SystemName, Task, Transactions,
+};
+
+/// The stand-in proof system, as one network has configured it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StandIn {
+    config: StandInConfig,
+}
+
+impl StandIn {
+    /// The name by which rollups choose the stand-in.
+    pub const NAME: &str = "stand-in";
+
+    /// The stand-in of the network whose genesis file holds `config`.
+    pub fn new(config: StandInConfig) -> Self {
+        Self { config }
+    }
+
+    /// Does the work that `task` asks for, without looking at its inputs.
+    pub fn solve(&self, task: &Task, cancelled: Cancelled<'_>) -> Result<Bytes, ProveError> {
+        let settings = self.config.admit(&task.profile)?;
+        let puzzle = self.puzzle(task, &settings);
+        let seal = puzzle.solve(cancelled).ok_or(ProveError::Cancelled)?;
+        let mut proof = vec![0; settings.proof_length()];
+        proof[..SEAL_BYTES].copy_from_slice(&seal);
+        padding(puzzle.id(&seal)).fill(&mut proof[SEAL_BYTES..]);
+        Ok(proof.into())
+    }
+
+    fn puzzle(&self, task: &Task, settings: &StandInSettings) -> Puzzle {
+        let is_leaf = task.statement.job.position.is_leaf();
+        let work = if is_leaf { settings.leaf_work } else { settings.merge_work };
+        Puzzle::new(task, self.config.hashes(work))
+    }
+}
+
+impl ProofSystem for StandIn {
+    fn name(&self) -> SystemName {
+        name()
+    }
+
+    fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+        self.config.admit(profile).map(drop)
+    }
+
+    fn describe(
+        &self,
+        profile: &Profile,
+        start: State,
+        transactions: &Transactions,
+    ) -> Result<Manifest, CheckError> {
+        let StandInSettings { leaf_work, merge_work, .. } = self.config.admit(profile)?;
+        let mut state = start;
+        let leaves = transactions.split(profile.depth).map(|range| {
+            let input_end = u32::try_from(range.end).expect("a batch is smaller than 4 GiB");
+            let digest = Digest::of(&transactions.bytes()[range]);
+            state = execute(state, digest);
+            Leaf { transactions: digest, after: state, input_end }
+        });
+        let (leaves, transaction_count) = (leaves.collect(), transactions.count());
+        Ok(Manifest { start, leaves, transaction_count, leaf_work, merge_work })
+    }
+
+    fn prove_leaf(
+        &self,
+        task: &Task,
+        input: &[u8],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let Statement { transactions, before, after, .. } = task.statement;
+        if Digest::of(input) != transactions {
+            return Err(CheckError::rejected("the input is not this leaf's transactions").into());
+        }
+        if execute(before, transactions) != after {
+            return Err(CheckError::rejected("the transactions lead to another state").into());
+        }
+        self.solve(task, cancelled)
+    }
+
+    fn merge(
+        &self,
+        task: &Task,
+        [left, right]: &[Proof; 2],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let merged = Statement::merge(&left.task.statement, &right.task.statement);
+        if merged.map_err(CheckError::rejected)? != task.statement {
+            return Err(CheckError::rejected("the children add up to another statement").into());
+        }
+        self.solve(task, cancelled)
+    }
+
+    fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
+        let settings = self.config.admit(&task.profile)?;
+        let (length, expected) = (proof.len(), settings.proof_length());
+        let (seal, rest) = proof
+            .split_first_chunk()
+            .filter(|_| length == expected)
+            .ok_or_else(|| wrong_length(length, expected))?;
+        let id = self.puzzle(task, &settings).check(seal).map_err(CheckError::rejected)?;
+        if !is_padding(id, rest) {
+            return Err(CheckError::rejected("the padding does not belong to the seal"));
+        }
+        puzzle::burn(settings.check_hashes);
+        Ok(id)
+    }
+
+    fn parts(&self, profile: &Profile) -> Vec<Part> {
+        profile.depth.positions().map(|position| Part { position, prefix: SEAL_BYTES }).collect()
+    }
+
+    fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
+        let seals: Option<Vec<_>> = parts.iter().map(|part| part.get(..SEAL_BYTES)).collect();
+        seals
+            .filter(|seals| seals.len() == profile.depth.jobs())
+            .map(|seals| seals.concat().into())
+            .ok_or_else(|| CheckError::rejected("a final proof needs the seal of every job"))
+    }
+
+    fn check_final(
+        &self,
+        profile: &Profile,
+        batch: BatchId,
+        start: State,
+        transactions: &Transactions,
+        proof: &[u8],
+    ) -> Result<State, CheckError> {
+        let settings = self.config.admit(profile)?;
+        let depth = profile.depth;
+        if proof.len() != depth.jobs() * SEAL_BYTES {
+            return Err(wrong_length(proof.len(), depth.jobs() * SEAL_BYTES));
+        }
+        let manifest = self.describe(profile, start, transactions)?;
+        let seals: &[Seal] = proof.as_chunks().0;
+        let mut proved: Vec<(Statement, ProofId)> = Vec::with_capacity(depth.jobs());
+        for (position, seal) in depth.positions().zip(seals) {
+            let proved_at = |child| proved[depth.slot(child).expect("a child is in the tree")];
+            let (statement, children) = match position.children().map(|pair| pair.map(proved_at)) {
+                None => (manifest.leaf_statement(batch, position.index), None),
+                Some([(left, left_id), (right, right_id)]) => (
+                    Statement::merge(&left, &right).expect("one manifest's statements chain"),
+                    Some([left_id, right_id]),
+                ),
+            };
+            let prover = puzzle::prover(seal);
+            let task = Task { profile: profile.clone(), statement, children, prover };
+            let id = self.puzzle(&task, &settings).check(seal);
+            let id = id.map_err(|flaw| CheckError::Rejected(format!("job {position}: {flaw}")))?;
+            proved.push((statement, id));
+        }
+        Ok(manifest.end())
+    }
+}
+
+fn name() -> SystemName {
+    StandIn::NAME.parse().expect("the stand-in's name is a name")
+}
+
+/// The toy rollup: its state is a hash chain over its transactions.
+fn execute(before: State, transactions: Digest) -> State {
+    State(Digest::of_value("stand-in state", &(before, transactions)))
+}
+
+/// Padding is drawn from the id, so it cannot be compressed, and a seal has only one valid proof.
+fn padding(id: ProofId) -> blake3::OutputReader {
+    blake3::Hasher::new_keyed(id.0.as_bytes()).finalize_xof()
+}
+
+fn is_padding(id: ProofId, bytes: &[u8]) -> bool {
+    let mut stream = padding(id);
+    let mut buffer = [0; 4096];
+    bytes.chunks(buffer.len()).all(|chunk| {
+        let expected = &mut buffer[..chunk.len()];
+        stream.fill(expected);
+        expected == chunk
+    })
+}
+
+fn wrong_length(length: usize, expected: usize) -> CheckError {
+    CheckError::Rejected(format!("the proof has {length} bytes instead of {expected}"))
+}

@@ -1,0 +1,103 @@
+//! A batch that honest provers have proved from its leaves to its root.
+
+use bytes::Bytes;
+use coppice_proof::*;
+
+pub(crate) const START: State = State(Digest::ZERO);
+pub(crate) const NEVER: Cancelled<'static> = &|| false;
+
+/// So little work that the puzzle is at its easiest, where a forger has the best odds.
+pub(crate) fn settings() -> StandInSettings {
+    StandInSettings::new(Work(2), Work(1))
+}
+
+pub(crate) fn batch(rollup: &str, sequence: u64) -> BatchId {
+    BatchId { rollup: rollup.parse().expect("a valid name"), sequence: Sequence(sequence) }
+}
+
+pub(crate) fn payments(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("payment {number}")).collect()
+}
+
+pub(crate) fn at(level: u8, index: u16) -> Position {
+    Position { level, index }
+}
+
+pub(crate) fn solve(task: &Task) -> Bytes {
+    StandIn::default().solve(task, NEVER).expect("the profile is valid")
+}
+
+#[track_caller]
+pub(crate) fn assert_rejected<T: std::fmt::Debug>(outcome: Result<T, CheckError>) {
+    assert!(matches!(outcome, Err(CheckError::Rejected(_))), "{outcome:?}");
+}
+
+pub(crate) struct Tree {
+    pub(crate) profile: Profile,
+    pub(crate) batch: BatchId,
+    pub(crate) transactions: Transactions,
+    pub(crate) manifest: Manifest,
+    proofs: Vec<Proof>,
+}
+
+impl Tree {
+    /// Kestrel's batch 7, in eight leaves.
+    pub(crate) fn small() -> Self {
+        let depth = Depth::new(3).expect("a valid depth");
+        Self::prove(settings().profile(depth), batch("kestrel", 7), &payments(20))
+    }
+
+    pub(crate) fn prove(profile: Profile, batch: BatchId, transactions: &[String]) -> Self {
+        let system = StandIn::default();
+        let transactions = Transactions::new(transactions).expect("a valid batch");
+        let manifest = system.describe(&profile, START, &transactions).expect("a valid profile");
+        let mut tree = Self { profile, batch, transactions, manifest, proofs: Vec::new() };
+        for position in tree.profile.depth.positions() {
+            let proof = tree.prove_job(position).expect("an honest job is provable");
+            tree.proofs.push(proof);
+        }
+        tree
+    }
+
+    fn prove_job(&self, position: Position) -> Result<Proof, ProveError> {
+        let system = StandIn::default();
+        let (profile, prover) = (self.profile.clone(), Address([position.index as u8; 20]));
+        let Some(children) = position.children() else {
+            let statement = self.manifest.leaf_statement(self.batch, position.index);
+            let task = Task { profile, statement, children: None, prover };
+            let input = &self.transactions.bytes()[self.manifest.input_range(position.index)];
+            return Ok(Proof { bytes: system.prove_leaf(&task, input, NEVER)?, task });
+        };
+        let [left, right] = children.map(|child| self.proof(child));
+        let statement = Statement::merge(&left.task.statement, &right.task.statement);
+        let statement = statement.map_err(CheckError::rejected)?;
+        let task =
+            Task { profile, statement, children: Some(children.map(|c| self.id(c))), prover };
+        Ok(Proof { bytes: system.merge(&task, &[left, right], NEVER)?, task })
+    }
+
+    pub(crate) fn proof(&self, position: Position) -> Proof {
+        self.proofs[self.profile.depth.slot(position).expect("a job of this tree")].clone()
+    }
+
+    pub(crate) fn id(&self, position: Position) -> ProofId {
+        let Proof { task, bytes } = self.proof(position);
+        StandIn::default().check(&task, &bytes).expect("an honest proof passes")
+    }
+
+    /// The final proof, with `replacements` in place of the honest proofs of their jobs.
+    pub(crate) fn final_proof(&self, replacements: &[(Position, Bytes)]) -> Bytes {
+        let system = StandIn::default();
+        let part = |Part { position, prefix }| {
+            let replacement = replacements.iter().find(|(replaced, _)| *replaced == position);
+            let bytes = replacement.map_or(self.proof(position).bytes, |(_, bytes)| bytes.clone());
+            bytes.slice(..prefix)
+        };
+        let parts: Vec<_> = system.parts(&self.profile).into_iter().map(part).collect();
+        system.assemble(&self.profile, &parts).expect("every part is there")
+    }
+
+    pub(crate) fn check_final(&self, proof: &[u8]) -> Result<State, CheckError> {
+        StandIn::default().check_final(&self.profile, self.batch, START, &self.transactions, proof)
+    }
+}
