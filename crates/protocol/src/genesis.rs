@@ -1,0 +1,158 @@
+//! The genesis file: everything that a network's coordinators must agree on before it starts.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use coppice_market::{Amount, Genesis, Rules};
+use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, Systems};
+use serde::{Deserialize, Serialize};
+
+use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId};
+
+const VERSION: u32 = 1;
+
+/// Room in a message for all that is not a proof or a batch's data.
+const OVERHEAD_BYTES: usize = 64 << 10;
+
+/// A network's founding document.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisFile {
+    /// The version of this format.
+    pub version: u32,
+    /// What people call the network. It also sets apart two that are otherwise alike.
+    pub name: String,
+    /// What the faucet tops an account's balance up to, if there is a faucet.
+    pub faucet: Option<Amount>,
+    /// The founding coordinators. Each one's number is its place in this list, from 0.
+    pub coordinators: Vec<Member>,
+    /// The market's constants.
+    #[serde(default)]
+    pub rules: Rules,
+    /// The stand-in proof system's constants.
+    #[serde(default)]
+    pub stand_in: StandInConfig,
+    /// Opening balances.
+    #[serde(default)]
+    pub balances: BTreeMap<Address, Amount>,
+}
+
+/// A founding coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// The address of its key.
+    pub address: Address,
+    /// Where clients reach it: `http://host:port`.
+    pub rpc_url: String,
+    /// Where the other coordinators reach it: `host:port`.
+    pub peer: String,
+}
+
+/// Why a genesis file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisFileError {
+    /// The file cannot be read.
+    #[error("cannot read the genesis file {0}: {1}")]
+    Io(PathBuf, io::Error),
+    /// Its contents are wrong, in the way described.
+    #[error("bad genesis file: {0}")]
+    Invalid(String),
+}
+
+impl GenesisFile {
+    /// A network with the default rules, no money and no faucet.
+    pub fn new(name: impl Into<String>, coordinators: Vec<Member>) -> Self {
+        Self {
+            version: VERSION,
+            name: name.into(),
+            faucet: None,
+            coordinators,
+            rules: Rules::default(),
+            stand_in: StandInConfig::default(),
+            balances: BTreeMap::new(),
+        }
+    }
+
+    /// Reads and validates a file.
+    pub fn load(path: &Path) -> Result<Self, GenesisFileError> {
+        let text = fs::read_to_string(path);
+        Self::from_toml(&text.map_err(|error| GenesisFileError::Io(path.into(), error))?)
+    }
+
+    /// Parses and validates a file's text.
+    pub fn from_toml(text: &str) -> Result<Self, GenesisFileError> {
+        let file: Self = toml::from_str(text).map_err(invalid)?;
+        file.validate().map(|()| file)
+    }
+
+    /// The file's text.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every field has a TOML form")
+    }
+
+    /// Checks that a network could start from this.
+    pub fn validate(&self) -> Result<(), GenesisFileError> {
+        if self.version != VERSION {
+            return Err(invalid(format!("this program reads only `version = {VERSION}`")));
+        }
+        let mut seen = BTreeSet::new();
+        for Member { address, rpc_url, peer } in &self.coordinators {
+            if !seen.insert(address) {
+                return Err(invalid(format!("{address} is listed twice; give each its own key")));
+            }
+            if !rpc_url.strip_prefix("http://").is_some_and(is_host_and_port) {
+                return Err(invalid(format!("write rpc_url \"{rpc_url}\" as http://host:port")));
+            }
+            if !is_host_and_port(peer) {
+                return Err(invalid(format!("write peer \"{peer}\" as host:port")));
+            }
+        }
+
+        // A job's inputs are a whole batch at most, or two proofs.
+        let room = (MAX_RESPONSE_BYTES - OVERHEAD_BYTES) as u64;
+        if self.rules.max_batch_bytes > room || self.rules.max_proof_bytes > room / 2 {
+            let limits = format!("keep max_batch_bytes within {room}, and max_proof_bytes half so");
+            return Err(invalid(limits));
+        }
+        self.market().validate().map_err(invalid)
+    }
+
+    /// The network's id. It hashes the values, so comments and layout do not change it.
+    pub fn id(&self) -> NetworkId {
+        NetworkId(Digest::of_value("genesis", self))
+    }
+
+    /// The state in which the market starts.
+    pub fn market(&self) -> Genesis {
+        Genesis {
+            rules: self.rules.clone(),
+            coordinators: self.coordinators.iter().map(|member| member.address).collect(),
+            systems: BTreeSet::from([StandIn::new(self.stand_in).name()]),
+            balances: self.balances.clone(),
+            faucet: self.faucet,
+        }
+    }
+
+    /// The network's proof systems.
+    pub fn systems(&self) -> Systems {
+        Systems::default().with(StandIn::new(self.stand_in))
+    }
+
+    /// The largest message that a coordinator of this network needs to accept.
+    pub fn max_request_bytes(&self) -> usize {
+        MAX_CHUNK_BYTES.max(self.rules.max_proof_bytes as usize) + OVERHEAD_BYTES
+    }
+}
+
+fn is_host_and_port(text: &str) -> bool {
+    text.rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}
+
+fn invalid(reason: impl ToString) -> GenesisFileError {
+    GenesisFileError::Invalid(reason.to_string())
+}

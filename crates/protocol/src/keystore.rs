@@ -1,0 +1,123 @@
+//! Encrypted keystores in Ethereum's format (Web3 Secret Storage, version 3).
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use coppice_proof::Address;
+use eth_keystore::{EthKeystore, KdfparamsType};
+use serde_json::Value;
+use tempfile::NamedTempFile;
+use zeroize::Zeroizing;
+
+use crate::Key;
+
+/// Why a keystore could not be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum KeystoreError {
+    /// The password does not open the file.
+    #[error("the password does not open {0}: check it and try again")]
+    WrongPassword(PathBuf),
+    /// A file is already there, and may hold the only copy of a key.
+    #[error("{0} already exists: choose another name, or remove it if its key is not needed")]
+    Exists(PathBuf),
+    /// The file is something else.
+    #[error("{0} is not an Ethereum keystore: {1}")]
+    Invalid(PathBuf, String),
+    /// The file system failed.
+    #[error("cannot use the keystore {0}: {1}")]
+    Io(PathBuf, io::Error),
+}
+
+/// Encrypts `key` into a new file that only its owner can read. Never overwrites.
+pub fn save(path: &Path, key: &Key, password: &str) -> Result<(), KeystoreError> {
+    write_new(path, key, password).map_err(|error| match error.kind() {
+        io::ErrorKind::AlreadyExists if path.exists() => KeystoreError::Exists(path.into()),
+        _ => KeystoreError::Io(path.into(), error),
+    })
+}
+
+/// Writes beside `path` and renames, so that a crash never leaves half a key under its name.
+fn write_new(path: &Path, key: &Key, password: &str) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    fs::create_dir_all(directory)?;
+    let draft = NamedTempFile::new_in(directory)?;
+    let name = draft.path().file_name().and_then(|name| name.to_str());
+    eth_keystore::encrypt_key(directory, &mut rand_core::OsRng, key.secret(), password, name)
+        .map_err(io::Error::other)?;
+
+    // Geth's optional address field lets wallets be listed without their passwords.
+    let mut document: Value = serde_json::from_slice(&fs::read(&draft)?)?;
+    document["address"] = hex::encode(key.address().as_bytes()).into();
+    fs::write(&draft, document.to_string())?;
+
+    draft.as_file().sync_all()?;
+    draft.persist_noclobber(&path)?;
+    File::open(directory)?.sync_all()
+}
+
+/// Decrypts the key in a keystore, whether Coppice, geth or Foundry wrote it.
+pub fn load(path: &Path, password: &str) -> Result<Key, KeystoreError> {
+    // The library indexes these two fields without looking at their lengths.
+    let EthKeystore { crypto, .. } = read(path)?;
+    let (KdfparamsType::Pbkdf2 { dklen, .. } | KdfparamsType::Scrypt { dklen, .. }) =
+        crypto.kdfparams;
+    if dklen < 32 || crypto.cipherparams.iv.len() < 16 {
+        return Err(invalid(path, "its derived key or its initial vector is too short"));
+    }
+
+    match eth_keystore::decrypt_key(path, password).map(Zeroizing::new) {
+        Ok(secret) => Key::from_secret(&secret).map_err(|error| invalid(path, error)),
+        Err(eth_keystore::KeystoreError::MacMismatch) => {
+            Err(KeystoreError::WrongPassword(path.into()))
+        }
+        Err(error) => Err(invalid(path, error)),
+    }
+}
+
+/// The address that a keystore states in the clear, if it does. Only [`load`] proves it.
+pub fn address(path: &Path) -> Result<Option<Address>, KeystoreError> {
+    let document: Value = read(path)?;
+    Ok(document["address"].as_str().and_then(|address| address.parse().ok()))
+}
+
+fn read<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T, KeystoreError> {
+    let text = fs::read(path).map_err(|error| KeystoreError::Io(path.into(), error))?;
+    serde_json::from_slice(&text).map_err(|error| invalid(path, error))
+}
+
+fn invalid(path: &Path, reason: impl ToString) -> KeystoreError {
+    KeystoreError::Invalid(path.into(), reason.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saved_key_opens_with_its_password_and_is_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("wallets/operator");
+        let key = Key::random();
+        save(&path, &key, "sesame").unwrap();
+
+        assert!(matches!(save(&path, &Key::random(), "sesame"), Err(KeystoreError::Exists(_))));
+        assert!(matches!(load(&path, "barley"), Err(KeystoreError::WrongPassword(_))));
+        assert_eq!(load(&path, "sesame").unwrap().address(), key.address());
+        assert_eq!(address(&path).unwrap(), Some(key.address()));
+    }
+
+    #[test]
+    fn a_damaged_keystore_is_an_error_and_not_a_panic() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("operator");
+        save(&path, &Key::random(), "sesame").unwrap();
+        let damaged = fs::read_to_string(&path).unwrap().replace(r#""dklen":32"#, r#""dklen":8"#);
+        fs::write(&path, damaged).unwrap();
+
+        assert!(matches!(load(&path, "sesame"), Err(KeystoreError::Invalid(..))));
+    }
+}

@@ -1,0 +1,43 @@
+//! What clients and coordinators say to each other.
+//!
+//! The schema in `proto/` is the contract, and [`proto`] is generated from it. Programs work with
+//! the market's own types and the few that this crate adds, and cross to the schema's with [`Wire`]
+//! at the last moment. A write travels as a [`SignedRequest`], made with a [`Key`] for the one
+//! network that a [`GenesisFile`] describes. Whatever goes wrong comes back as an [`ApiError`].
+
+mod error;
+mod genesis;
+mod key;
+pub mod keystore;
+mod read;
+mod request;
+mod wire;
+mod work;
+
+use std::time::Duration;
+
+pub use error::{ApiError, ErrorCode};
+pub use genesis::{GenesisFile, GenesisFileError, Member};
+pub use key::{InvalidKey, InvalidSignature, Key, NetworkId, Purpose, Signature};
+pub use read::{LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport, WatchQuery};
+pub use request::{Action, BatchPiece, ProofUpload, SignedRequest};
+pub use wire::{Malformed, Wire};
+pub use work::{Heartbeat, Hello, JobInputs, Notice, Welcome, WorkReport};
+
+/// The messages, client and server generated from `proto/`.
+#[allow(missing_docs, clippy::large_enum_variant, clippy::too_many_lines, reason = "generated")]
+pub mod proto {
+    tonic::include_proto!("coppice.v1");
+}
+
+/// The longest that a response stream stays silent while its coordinator is well.
+pub const PULSE: Duration = Duration::from_secs(1);
+
+/// The most items in a page, or in one message of a stream.
+pub const MAX_PAGE: usize = 1_000;
+
+/// The largest chunk of a batch's data.
+pub const MAX_CHUNK_BYTES: usize = 1 << 20;
+
+/// The largest response. The genesis file's limits on batches and proofs must fit within it.
+pub const MAX_RESPONSE_BYTES: usize = 256 << 20;

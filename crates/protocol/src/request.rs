@@ -1,0 +1,139 @@
+//! Signed requests: how a client seals an [`Action`], and how a coordinator opens it.
+
+use bytes::Bytes;
+use coppice_market::{Announcement, Claim, Command, Delivery, Order, Refusal, Signed, Submission};
+use coppice_proof::{Address, Digest};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ApiError, ErrorCode, Hello, Key, Malformed, NetworkId, Purpose, Signature, Wire, proto,
+};
+
+/// Payloads go into the log as they are, unknown fields and all, so their size is capped.
+const MAX_PAYLOAD_BYTES: u64 = 2_048;
+
+/// What a request asks for.
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::From, derive_more::TryInto)]
+pub enum Action {
+    /// An owner moves money or changes a setting.
+    Order(Order),
+    /// A prover says how many jobs it can hold.
+    Announce(Announcement),
+    /// A prover turns an offer into a lease.
+    Claim(Claim),
+    /// An operator submits a batch.
+    Submit(Submission),
+    /// A prover delivers a proof.
+    Deliver(Delivery),
+    /// A prover opens its work stream.
+    Hello(Hello),
+}
+
+/// What is signed.
+pub(crate) struct Request {
+    pub(crate) account: Address,
+    pub(crate) action: Action,
+}
+
+/// A request as it travels and as the log keeps it. Nothing in it counts until it is opened.
+///
+/// The network and the signer could both be inferred. Stating them lets a mistake be named, where
+/// recovery alone would only produce a stranger's address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedRequest {
+    /// The network that it was signed for.
+    pub network: NetworkId,
+    /// The encoded account and action.
+    pub payload: Bytes,
+    /// Who claims to have signed.
+    pub signer: Address,
+    /// Their signature over the network and the payload.
+    pub signature: Signature,
+}
+
+impl SignedRequest {
+    /// Signs `action` on behalf of `account`, with its own key or its hot key.
+    pub fn new(key: &Key, network: NetworkId, account: Address, action: impl Into<Action>) -> Self {
+        let request: proto::Request = Request { account, action: action.into() }.to_wire();
+        let payload = Bytes::from(request.encode_to_vec());
+        let signature = key.sign(Purpose::REQUEST, network, &payload);
+        Self { network, payload, signer: key.address(), signature }
+    }
+
+    /// Checks the signature, and reads the action as a `T`: an [`Action`], or one kind of it.
+    ///
+    /// Whether the signer may act for the account is for the market to decide.
+    pub fn open<T: TryFrom<Action>>(&self, network: NetworkId) -> Result<Signed<T>, ApiError> {
+        if self.network != network {
+            return Err(ApiError::wrong_network(self.network, network));
+        }
+        let size = self.payload.len() as u64;
+        if size > MAX_PAYLOAD_BYTES {
+            return Err(Refusal::TooLarge { size, limit: MAX_PAYLOAD_BYTES }.into());
+        }
+        if self.signature.recover(Purpose::REQUEST, network, &self.payload) != Ok(self.signer) {
+            return Err(ApiError::bad_signature(self.signer));
+        }
+
+        let request = proto::Request::decode(&self.payload[..]).map_err(Malformed::new)?;
+        let Request { account, action } = Request::from_wire(request)?;
+        Ok(Signed {
+            account,
+            signer: self.signer,
+            digest: Digest::of(&self.payload),
+            envelope: self.encode(),
+            request: action.try_into().map_err(|_| misdirected())?,
+        })
+    }
+
+    /// Opens a request that needs no vetting: an order, an announcement or a claim.
+    pub fn open_command(&self, network: NetworkId) -> Result<Command, ApiError> {
+        let Signed { account, signer, digest, envelope, request } = self.open(network)?;
+        Ok(match request {
+            Action::Order(request) => {
+                Command::Order(Signed { account, signer, digest, envelope, request })
+            }
+            Action::Announce(request) => {
+                Command::Announce(Signed { account, signer, digest, envelope, request })
+            }
+            Action::Claim(request) => {
+                Command::Claim(Signed { account, signer, digest, envelope, request })
+            }
+            Action::Submit(_) | Action::Deliver(_) | Action::Hello(_) => return Err(misdirected()),
+        })
+    }
+
+    /// The protobuf encoding, which is how a slash's evidence holds a request.
+    pub fn encode(&self) -> Bytes {
+        Wire::<proto::SignedRequest>::to_wire(self.clone()).encode_to_vec().into()
+    }
+
+    /// The inverse of [`SignedRequest::encode`].
+    pub fn decode(encoded: Bytes) -> Result<Self, Malformed> {
+        Self::from_wire(proto::SignedRequest::decode(encoded).map_err(Malformed::new)?)
+    }
+}
+
+fn misdirected() -> ApiError {
+    let message = "this call takes another kind of action; see `Action` in request.proto";
+    ApiError::new(ErrorCode::Malformed, message)
+}
+
+/// One message of a batch's upload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BatchPiece {
+    /// The first: a signed [`Submission`], so that it can be refused before its data is read.
+    Request(SignedRequest),
+    /// The next bytes of the data.
+    Chunk(Bytes),
+}
+
+/// A proof on its way in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProofUpload {
+    /// A signed [`Delivery`].
+    pub request: SignedRequest,
+    /// The bytes that it names.
+    pub proof: Bytes,
+}

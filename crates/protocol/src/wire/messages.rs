@@ -1,0 +1,146 @@
+//! Which of our types each message of the schema stands for.
+
+use bytes::Bytes;
+use coppice_market::*;
+use coppice_proof::{
+    Address, BatchId, JobId, Position, Profile, Proof, ProofId, RollupName, Statement, Task,
+};
+
+use super::{Malformed, Wire, field, macros::*, present};
+use crate::{
+    Action, BatchPiece, GenesisFile, Heartbeat, Hello, JobInputs, LedgerPage, LedgerQuery,
+    MarketStatus, NodeStatus, Notice, ProofUpload, SignedRequest, SlashReport, WatchQuery, Welcome,
+    WorkReport, proto, request::Request,
+};
+
+structs! {
+    // proof.proto
+    BatchId { rollup, sequence }
+    Position { level, index }
+    JobId { batch, position }
+    Blob { digest, size }
+    Profile { system, depth, settings }
+    Statement { job, transactions, before, after }
+    Task { profile, statement, children, prover }
+    Proof { task, bytes }
+
+    // request.proto
+    SignedRequest { network, payload, signer, signature }
+    Request { account, action }
+    ProofUpload { request, proof }
+
+    // account.proto
+    AccountView as Account {
+        next_nonce, balance, stake, bonded, unbonding, withdrawable_at, hot_key
+    }
+    Order { nonce, instruction }
+
+    // rollup.proto
+    Registration { name, profile, start, window, backlog_limit }
+    RollupView as Rollup { registration, operator, next_sequence, next_final, state, next_cursor }
+    WatchQuery { rollup, cursor }
+    RollupEvent { cursor, time, change, batch }
+
+    // batch.proto
+    Submission { batch, data, sealed_at }
+    Admission { batch, admitted_at, deadline, fee, start, end }
+    BatchRecord as Batch { admission, data, transaction_count, sealed_at, late, finality }
+    Finality { at, refund, root }
+    BatchView as BatchStatus { record, levels, estimate }
+    LevelProgress { jobs, leased, proved }
+
+    // lease.proto
+    LeaseId { job, attempt }
+    Assignment { lease, task, work, reward, bond, offered_at, time_allowed, expires_at }
+    Claim { lease }
+    Delivery { lease, proof }
+    Term { claimed_at, expires_at }
+    LeaseRecord { lease, prover, offered_at, term, ended_at, outcome, proof }
+
+    // work.proto
+    Announcement { serial, slots, systems }
+    ProverView as Prover { announcement_serial, slots, systems, standing, tally, assignments }
+    Tally { won, expired, forged, rewards, slashed }
+    Hello {}
+    Heartbeat { leases }
+    Welcome { now, heartbeat_interval, prover }
+
+    // ledger.proto
+    LedgerQuery { from, account, limit }
+    LedgerPage { entries, next }
+    Entry { serial, time, from, to, amount, reason }
+
+    // slash.proto
+    SlashReport { slash, proof }
+    Slash { lease, prover, amount, time, evidence }
+
+    // network.proto
+    NodeStatus { network, coordinator, ready, leader, term, applied, version }
+    MarketStatus { time, lease_time, headroom, supply }
+    Headroom { provers, slots, busy_slots, waiting_jobs, open_batches }
+    Supply { next_serial, minted, held, escrowed, burnt }
+}
+
+oneofs! {
+    Action in action {
+        Order(order), Announce(announce), Claim(claim), Submit(submit), Deliver(deliver),
+        Hello(hello)
+    }
+    BatchPiece in batch_piece { Request(request), Chunk(chunk) }
+    WorkReport in work_report { Hello(hello), Heartbeat(heartbeat) }
+    Receipt in receipt {
+        Applied, Leased { expires_at }, NotNeeded, Admitted(admitted), Delivered(delivered)
+    }
+    Instruction in instruction {
+        Faucet, Transfer { to, amount }, Stake(stake), Unbond(unbond), Withdraw(withdraw),
+        Authorize(authorize), Register(register)
+    }
+    LeaseOutcome in lease_outcome {
+        Won { reward }, Discharged, Cancelled, Lapsed, Expired { slashed }, Forged { slashed }
+    }
+    Notice in notice { Welcome(welcome), Offered(offered), Lapsed(lapsed), Ended(ended) }
+    JobInputs in job_inputs { Leaf(leaf), Merge(merge) }
+    Pot in pot { Mint, Balance(balance), Stake(stake), Unbonding(unbonding), Escrow(escrow), Burnt }
+    Reason in reason {
+        Genesis, Faucet, Transfer, Stake, Unbond, Withdrawal, Registration(registration), Fee,
+        Refund, Reward(reward), Slash(slash)
+    }
+    Evidence in evidence { Expiry { claim, term, settled_at }, Forgery { delivery, task, proof } }
+}
+
+enums! {
+    BatchChange { Admitted, Late, Final }
+    Standing { Ready, Busy, Stopped, Paused, ShortOfStake }
+}
+
+wrapped! {
+    Address as AccountQuery.address;
+    Option<Address> as HotKey.address;
+    RollupName as RollupQuery.name;
+    Option<RollupName> as RollupsQuery.after;
+    Vec<RollupView> as RollupPage.rollups;
+    Vec<RollupEvent> as RollupEvents.events;
+    Bytes as FinalProof.bytes;
+    Vec<Notice> as WorkUpdate.notices;
+}
+
+convert!(Option<[ProofId; 2]> as Vec<Bytes>, |ids| ids.map_or(Vec::new(), Vec::from).to_wire(), |ids| {
+    match Vec::from_wire(ids)?[..] {
+        [] => Ok(None),
+        [left, right] => Ok(Some([left, right])),
+        _ => Err(Malformed::new("a job has two children or none")),
+    }
+});
+
+convert!(
+    [Proof; 2] as proto::Children,
+    |[left, right]| proto::Children { left: left.to_wire(), right: right.to_wire() },
+    |wire| Ok([field("left", wire.left)?, field("right", wire.right)?])
+);
+
+// The id is for clients that cannot work it out. Ours can, and so need not trust it.
+convert!(
+    GenesisFile as proto::Network,
+    |file| proto::Network { id: file.id().to_wire(), genesis: file.to_toml() },
+    |wire| GenesisFile::from_toml(&wire.genesis).map_err(Malformed::new)
+);

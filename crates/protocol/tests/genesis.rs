@@ -1,0 +1,45 @@
+//! The genesis file, as its author meets it.
+
+use coppice_market::Amount;
+use coppice_protocol::{GenesisFile, Key};
+
+const SMALLEST: &str = r#"
+version = 1
+name = "grove"
+
+[[coordinators]]
+address = "0x2c7536e3605d9c16a7a3d7b1898e529396a65c23"
+rpc_url = "http://oak.example:7400"
+peer = "oak.example:7500"
+"#;
+
+#[test]
+fn the_id_follows_the_values_and_not_the_layout() {
+    let mut file = GenesisFile::from_toml(SMALLEST).unwrap();
+    assert_eq!(GenesisFile::from_toml(&file.to_toml()).unwrap().id(), file.id());
+
+    let before = file.id();
+    file.balances.insert(Key::random().address(), Amount(u64::MAX));
+    assert_ne!(file.id(), before);
+    assert_eq!(GenesisFile::from_toml(&file.to_toml()).unwrap(), file);
+}
+
+#[test]
+fn a_bad_file_is_refused_with_the_name_of_its_fault() {
+    let coordinator = &SMALLEST[SMALLEST.find("[[").unwrap()..];
+    let faults = [
+        (SMALLEST.replace("version = 1", "version = 2"), "version = 1"),
+        (SMALLEST.replace("name", "nmae"), "nmae"),
+        (SMALLEST.replace("http://", "ftp://"), "rpc_url"),
+        (SMALLEST.replace(":7500", ""), "peer"),
+        (SMALLEST.replace(coordinator, "coordinators = []"), "coordinators"),
+        (format!("{SMALLEST}{coordinator}"), "listed twice"),
+        (format!("{SMALLEST}[rules]\nprise = 1"), "prise"),
+        (format!("{SMALLEST}[rules]\nminimum_stake = 0"), "minimum_stake"),
+        (format!("{SMALLEST}[rules]\nmax_proof_bytes = 1_000_000_000"), "max_proof_bytes"),
+    ];
+    for (text, name) in faults {
+        let message = GenesisFile::from_toml(&text).unwrap_err().to_string();
+        assert!(message.contains(name), "{message}");
+    }
+}

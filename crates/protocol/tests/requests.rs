@@ -1,0 +1,105 @@
+//! Signed requests and errors, as they cross the wire.
+
+use coppice_market::{Amount, Claim, Command, Instruction, Order, Refusal, RefusalCode, Span};
+use coppice_proof::Digest;
+use coppice_protocol::{
+    Action, ApiError, ErrorCode, Key, NetworkId, Purpose, SignedRequest, Wire, proto,
+};
+use proptest::prelude::*;
+use prost::Message;
+use tonic::Status;
+
+const NETWORK: NetworkId = NetworkId(Digest::ZERO);
+const ORDER: Order = Order { nonce: 7, instruction: Instruction::Stake(Amount(500)) };
+
+fn order_by(key: &Key) -> SignedRequest {
+    SignedRequest::new(key, NETWORK, key.address(), ORDER)
+}
+
+fn signed_payload(payload: Vec<u8>) -> SignedRequest {
+    let key = Key::from_seed(b"anyone");
+    let signature = key.sign(Purpose::REQUEST, NETWORK, &payload);
+    SignedRequest { network: NETWORK, payload: payload.into(), signer: key.address(), signature }
+}
+
+fn error_of(request: &SignedRequest) -> ApiError {
+    request.open::<Action>(NETWORK).expect_err("the request is bad")
+}
+
+#[test]
+fn a_request_opens_to_what_was_signed_and_keeps_its_envelope_as_evidence() {
+    let (owner, hot) = (Key::random(), Key::random());
+    let request = SignedRequest::new(&hot, NETWORK, owner.address(), ORDER);
+
+    let Ok(Command::Order(signed)) = request.open_command(NETWORK) else { panic!("not an order") };
+    assert_eq!((signed.account, signed.signer), (owner.address(), hot.address()));
+    assert_eq!(signed.request, ORDER);
+    assert_eq!(SignedRequest::decode(signed.envelope), Ok(request));
+}
+
+#[test]
+fn a_request_for_another_network_is_refused_even_if_relabelled() {
+    let key = Key::random();
+    let foreign = SignedRequest::new(&key, NetworkId(Digest::of(b"other")), key.address(), ORDER);
+    assert_eq!(error_of(&foreign).code, ErrorCode::WrongNetwork);
+
+    let relabelled = SignedRequest { network: NETWORK, ..foreign };
+    assert_eq!(error_of(&relabelled).code, ErrorCode::BadSignature);
+}
+
+#[test]
+fn a_request_cannot_borrow_another_signer() {
+    let borrowed = SignedRequest { signer: Key::random().address(), ..order_by(&Key::random()) };
+    assert_eq!(error_of(&borrowed).code, ErrorCode::BadSignature);
+}
+
+#[test]
+fn an_action_of_the_wrong_kind_is_malformed() {
+    let error = order_by(&Key::random()).open::<Claim>(NETWORK).unwrap_err();
+    assert_eq!(error.code, ErrorCode::Malformed);
+}
+
+#[test]
+fn a_padded_payload_is_too_large() {
+    assert!(error_of(&signed_payload(vec![0; 4_096])).is(RefusalCode::TooLarge));
+}
+
+#[test]
+fn a_malformed_field_is_named() {
+    let lease = "kestrel/0/0.0/0".parse().unwrap();
+    let mut action: proto::Action = Action::Claim(Claim { lease }).to_wire();
+    let Some(proto::action::Kind::Claim(claim)) = &mut action.kind else { panic!("not a claim") };
+    claim.lease.as_mut().unwrap().job.as_mut().unwrap().position.as_mut().unwrap().level = 256;
+    let request = proto::Request { account: vec![0; 20].into(), action: Some(action) };
+
+    let message = error_of(&signed_payload(request.encode_to_vec())).message;
+    assert!(message.starts_with("action.claim.lease.job.position.level: 256 is"), "{message}");
+}
+
+#[test]
+fn every_error_survives_a_grpc_status() {
+    let backlog = Refusal::BacklogFull { limit: 3, retry_after: Span(1_500) };
+    let plain = ErrorCode::all().map(|code| ApiError::new(code, "do this"));
+    for error in plain.chain([backlog.into()]) {
+        assert_eq!(ApiError::from(Status::from(error.clone())), error);
+    }
+}
+
+#[test]
+fn a_broken_connection_is_no_answer() {
+    let error = ApiError::from(Status::unknown("connection reset"));
+    assert!(error.retryable && error.is(ErrorCode::Unavailable));
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_payload_never_panics(at: prop::sample::Index, byte: u8, cut: prop::sample::Index) {
+        let mut payload = order_by(&Key::from_seed(b"anyone")).payload.to_vec();
+        *at.get_mut(&mut payload) = byte;
+        payload.truncate(cut.index(payload.len()) + 1);
+
+        if let Err(error) = signed_payload(payload).open::<Action>(NETWORK) {
+            prop_assert_eq!(error.code, ErrorCode::Malformed);
+        }
+    }
+}
