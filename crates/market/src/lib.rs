@@ -1,14 +1,52 @@
-//! The market.
+//! The market: who has what money, which batches are open, and who is proving which job.
+//!
+//! A [`Market`] is a pure function of the commands applied to it. It has no sockets, files, clocks,
+//! floats or hash maps, so every replica and every auditor that applies the same log reaches the
+//! same state and sees the same [`Event`]s. No command can make it panic: a bad one gets a
+//! [`Refusal`] and changes nothing. Every command is safe to send twice.
+//!
+//! # The life of a job
+//!
+//! ```text
+//!            ┌─ lapses ─▶ prover paused, nothing lost
+//!  wanted ─▶ offer ── claim ─▶ lease ─┬─ first valid proof ──────▶ won: the one reward
+//!    ▲                                ├─ another wins before due ▶ cancelled, without blame
+//!    │                                ├─ valid, but overdue ─────▶ discharged
+//!    ├──── overdue or silent ◀────────┤
+//!    ├──── bad proof ◀────────────────┼──────────────────────────▶ forged: slashed
+//!    └──── expiry ◀───────────────────┴──────────────────────────▶ expired: bond slashed
+//! ```
+//!
+//! A leaf is wanted once its batch is admitted, and a merge once both children are proved. When
+//! the root is proved and every earlier batch of the rollup is final, the batch is final.
+//!
+//! # Where things are
+//!
+//! - `commands/` has a file for each [`Command`]: first what refuses it, then what it does.
+//! - `lease/` takes a lease from its offer to its end, and `finality` a batch.
+//! - `schedule/` decides which job goes to which prover, and when a job is raced.
+//! - `ledger/` holds the money, and `clock` the time.
 
+mod account;
 mod amount;
+mod batch;
+mod clock;
 mod command;
+mod commands;
+mod estimate;
 mod event;
+mod finality;
 mod genesis;
 mod lease;
 mod ledger;
+mod market;
+mod prover;
+mod read;
 mod receipt;
 mod refusal;
+mod rollup;
 mod rules;
+mod schedule;
 mod settled;
 mod time;
 mod view;
@@ -19,6 +57,7 @@ pub use event::*;
 pub use genesis::{Genesis, GenesisError};
 pub use lease::terms::*;
 pub use ledger::entry::{Entry, Pot, Reason};
+pub use market::Market;
 pub use receipt::{Admission, Receipt};
 pub use refusal::{Refusal, RefusalCode};
 pub use rules::{Policy, Rules};

@@ -106,7 +106,7 @@ impl Refusal {
     }
 
     /// Refuses `value` unless it lies in `least..=most`.
-    pub fn check_range(
+    pub(crate) fn check_range(
         name: &'static str,
         value: u64,
         least: u64,

@@ -202,7 +202,7 @@ pub struct BatchTask {
 
 impl BatchTask {
     /// Whether `finding` describes a batch under these terms, with a leaf for each position.
-    pub fn matches(&self, finding: &BatchFinding) -> bool {
+    pub(crate) fn matches(&self, finding: &BatchFinding) -> bool {
         finding.profile == self.profile
             && finding.manifest.start == self.start
             && finding.manifest.leaves.len() == usize::from(self.profile.depth.leaves())

@@ -1,1 +1,144 @@
+//! A lease, from its offer to its end.
+//!
+//! A lease has two times. At *due* the job may be raced, and nobody is punished. At *expiry* the
+//! bond is forfeit. A lease that is overdue stays binding even after another prover has won the
+//! job, or racing would let every staller off.
+
+mod alarm;
+mod end;
+mod offer;
 pub(crate) mod terms;
+
+use bytes::Bytes;
+use coppice_proof::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Batch;
+use crate::{Amount, Assignment, LeaseId, LeaseTime, Market, Refusal, Rules, Span, Term};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lease {
+    pub attempt: u32,
+    pub prover: Address,
+    pub bond: Amount,
+    pub offered_at: LeaseTime,
+    pub due_at: LeaseTime,
+    pub time_allowed: Span,
+    pub phase: Phase,
+    /// Whether the lease clock has passed `due_at` with the lease still open.
+    pub overdue: bool,
+    /// Whether a coordinator has stopped hearing about it.
+    pub silent: bool,
+    /// The prover's signed claim, kept as evidence in case it expires.
+    pub claim: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    Offered,
+    /// Unclaimed for too long. It holds nothing, and is kept only for a late claim.
+    Lapsed,
+    Held(Term),
+    /// Past expiry, with its slash not yet settled.
+    Expired(Term),
+}
+
+impl Phase {
+    pub(crate) fn term(self) -> Option<Term> {
+        match self {
+            Phase::Held(term) | Phase::Expired(term) => Some(term),
+            Phase::Offered | Phase::Lapsed => None,
+        }
+    }
+
+    pub(crate) fn takes_a_slot(self) -> bool {
+        matches!(self, Phase::Offered | Phase::Held(_))
+    }
+
+    fn locks_a_bond(self) -> bool {
+        self != Phase::Lapsed
+    }
+}
+
+impl Lease {
+    /// When its present phase runs out.
+    fn phase_ends_at(&self, rules: &Rules) -> Option<LeaseTime> {
+        match self.phase {
+            Phase::Offered => Some(self.offered_at + rules.offer_lifetime),
+            Phase::Lapsed => None,
+            Phase::Held(term) => Some(term.expires_at),
+            Phase::Expired(term) => Some(term.expires_at + rules.slash_delay),
+        }
+    }
+
+    /// When it will become overdue, if it still can.
+    fn falls_due_at(&self) -> Option<LeaseTime> {
+        (self.phase.takes_a_slot() && !self.overdue).then_some(self.due_at)
+    }
+
+    pub(crate) fn assignment(&self, id: LeaseId, batch: &Batch, rules: &Rules) -> Assignment {
+        let work = batch.manifest.work(id.job.position);
+        Assignment {
+            lease: id,
+            task: batch.task(id.job.position, self.prover),
+            work,
+            reward: rules.reward(work),
+            bond: self.bond,
+            offered_at: self.offered_at,
+            time_allowed: self.time_allowed,
+            expires_at: self.phase.term().map(|term| term.expires_at),
+        }
+    }
+}
+
+impl Market {
+    /// Looks up a lease that a stranger names, and tells one that has ended from one that never was.
+    pub(crate) fn find_lease(&self, id: LeaseId) -> Result<(&Batch, &Lease), Refusal> {
+        let unknown = || Refusal::UnknownLease(id);
+        let rollup = self.rollups.find(id.job.batch.rollup).map_err(|_| unknown())?;
+        let Some(batch) = rollup.batches.get(&id.job.batch.sequence) else {
+            let closed = id.job.batch.sequence < rollup.next_sequence;
+            return Err(if closed { Refusal::Forgotten } else { unknown() });
+        };
+        let contest = batch.contest(id.job.position).ok_or_else(unknown)?;
+        match contest.find(id.attempt) {
+            Some(lease) => Ok((batch, lease)),
+            None if id.attempt < contest.next_attempt => Err(Refusal::Forgotten),
+            None => Err(unknown()),
+        }
+    }
+
+    pub(crate) fn find_own_lease(
+        &self,
+        id: LeaseId,
+        account: Address,
+    ) -> Result<(&Batch, &Lease), Refusal> {
+        let (batch, lease) = self.find_lease(id)?;
+        if lease.prover == account { Ok((batch, lease)) } else { Err(Refusal::NotYourLease(id)) }
+    }
+
+    pub(crate) fn lease_mut(&mut self, id: LeaseId) -> &mut Lease {
+        self.rollups.contest_mut(id.job).lease_mut(id.attempt)
+    }
+
+    /// Moves a lease to another phase, taking or freeing its prover's slot and bond to match.
+    pub(crate) fn enter_phase(&mut self, id: LeaseId, phase: Phase) {
+        let lease = self.lease_mut(id);
+        let (address, bond) = (lease.prover, lease.bond);
+        let before = std::mem::replace(&mut lease.phase, phase);
+        if (before.takes_a_slot(), before.locks_a_bond())
+            == (phase.takes_a_slot(), phase.locks_a_bond())
+        {
+            return;
+        }
+        self.update_prover(address, |prover| {
+            prover.busy_slots += u32::from(phase.takes_a_slot());
+            prover.busy_slots -= u32::from(before.takes_a_slot());
+            if phase.locks_a_bond() && prover.bonds.insert(id) {
+                prover.bonded += bond;
+            } else if !phase.locks_a_bond() && prover.bonds.remove(&id) {
+                prover.bonded -= bond;
+            }
+        });
+    }
+}

@@ -1,0 +1,155 @@
+//! One batch's tree of jobs.
+
+use coppice_proof::{Address, BatchId, Depth, Manifest, Position, Profile, Statement, Task, Work};
+use serde::{Deserialize, Serialize};
+
+use crate::lease::{Lease, Phase};
+use crate::{AcceptedProof, BatchRecord, Child, Inputs, LeaseTime};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub record: BatchRecord,
+    pub profile: Profile,
+    pub manifest: Manifest,
+    /// Leases that have not ended, over all its jobs.
+    pub open_leases: u32,
+    /// The work of the jobs that are not proved yet.
+    pub work_left: Work,
+    jobs: Vec<Job>,
+}
+
+/// Both parts are boxed, so that a batch waiting in a long backlog costs little memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Job {
+    contest: Option<Box<Contest>>,
+    proved: Option<Box<(Statement, AcceptedProof)>>,
+}
+
+/// The attempts at one job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Contest {
+    /// Those that have not ended, oldest first.
+    pub leases: Vec<Lease>,
+    pub next_attempt: u32,
+    /// How many have been claimed.
+    pub claims: u32,
+    pub expiries: u32,
+    pub forgeries: u32,
+    /// This job's entry among the market's alarms.
+    pub alarm: Option<LeaseTime>,
+}
+
+impl Contest {
+    pub(crate) fn find(&self, attempt: u32) -> Option<&Lease> {
+        self.leases.iter().find(|lease| lease.attempt == attempt)
+    }
+
+    pub(crate) fn lease_mut(&mut self, attempt: u32) -> &mut Lease {
+        let lease = self.leases.iter_mut().find(|lease| lease.attempt == attempt);
+        lease.expect("the caller has just seen this lease")
+    }
+
+    /// The offers and leases that some prover should be working on.
+    pub(crate) fn active(&self) -> impl Iterator<Item = &Lease> {
+        self.leases.iter().filter(|lease| lease.phase.takes_a_slot())
+    }
+
+    /// Whether `prover` is already answerable for this job.
+    pub(crate) fn involves(&self, prover: Address) -> bool {
+        self.leases.iter().any(|lease| lease.prover == prover && lease.phase != Phase::Lapsed)
+    }
+}
+
+impl Batch {
+    pub(crate) fn new(record: BatchRecord, profile: Profile, manifest: Manifest) -> Batch {
+        let works = profile.depth.positions().map(|position| manifest.work(position).0);
+        Batch {
+            record,
+            open_leases: 0,
+            work_left: Work(works.fold(0, u64::saturating_add)),
+            jobs: vec![Job::default(); profile.depth.jobs()],
+            profile,
+            manifest,
+        }
+    }
+
+    pub(crate) fn id(&self) -> BatchId {
+        self.record.admission.batch
+    }
+
+    pub(crate) fn depth(&self) -> Depth {
+        self.profile.depth
+    }
+
+    pub(crate) fn contest(&self, position: Position) -> Option<&Contest> {
+        self.job(position)?.contest.as_deref()
+    }
+
+    pub(crate) fn contest_mut(&mut self, position: Position) -> &mut Contest {
+        self.job_mut(position).contest.get_or_insert_default()
+    }
+
+    pub(crate) fn proof(&self, position: Position) -> Option<AcceptedProof> {
+        self.proved(position).map(|&(_, proof)| proof)
+    }
+
+    /// Pins the job's proof. Its parent is bound to this one, whatever valid proofs come later.
+    pub(crate) fn accept(&mut self, position: Position, proof: AcceptedProof) {
+        let statement = self.statement(position).expect("a job is leased only once it is ready");
+        let earlier = self.job_mut(position).proved.replace(Box::new((statement, proof)));
+        assert!(earlier.is_none(), "a job is won once");
+        self.work_left = Work(self.work_left.0.saturating_sub(self.manifest.work(position).0));
+    }
+
+    /// Whether the job is in this tree and has its inputs.
+    pub(crate) fn is_ready(&self, position: Position) -> bool {
+        let mut children = position.children().into_iter().flatten();
+        self.job(position).is_some() && children.all(|child| self.proved(child).is_some())
+    }
+
+    /// What `prover` must prove to win a job that is ready.
+    pub(crate) fn task(&self, position: Position, prover: Address) -> Task {
+        let id = |child| self.proof(child).expect("the job is ready").id;
+        Task {
+            profile: self.profile.clone(),
+            statement: self.statement(position).expect("the job is ready"),
+            children: position.children().map(|children| children.map(id)),
+            prover,
+        }
+    }
+
+    pub(crate) fn inputs(&self, position: Position) -> Option<Inputs> {
+        let child = |child| {
+            let AcceptedProof { prover, id, blob } = self.proof(child).expect("the job is ready");
+            Child { task: self.task(child, prover), id, blob }
+        };
+        self.is_ready(position).then(|| match position.children() {
+            Some(children) => Inputs::Merge(Box::new(children.map(child))),
+            None => Inputs::Leaf {
+                data: self.record.data,
+                range: self.manifest.input_range(position.index),
+            },
+        })
+    }
+
+    fn statement(&self, position: Position) -> Option<Statement> {
+        let Some([left, right]) = position.children() else {
+            return Some(self.manifest.leaf_statement(self.id(), position.index));
+        };
+        let merged = Statement::merge(&self.proved(left)?.0, &self.proved(right)?.0);
+        Some(merged.expect("siblings from one manifest always chain"))
+    }
+
+    fn proved(&self, position: Position) -> Option<&(Statement, AcceptedProof)> {
+        self.job(position)?.proved.as_deref()
+    }
+
+    fn job(&self, position: Position) -> Option<&Job> {
+        Some(&self.jobs[self.depth().slot(position)?])
+    }
+
+    fn job_mut(&mut self, position: Position) -> &mut Job {
+        let slot = self.depth().slot(position).expect("the position is in this tree");
+        &mut self.jobs[slot]
+    }
+}

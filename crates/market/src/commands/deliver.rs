@@ -1,0 +1,69 @@
+//! A prover delivers a proof, and a majority of coordinators says whether it is valid.
+
+use coppice_proof::Task;
+
+use crate::lease::Phase;
+use crate::{
+    Delivery, LeaseOutcome, Market, Preview, ProofFinding, Receipt, Refusal, Signed, Vetted,
+};
+
+impl Market {
+    /// What this delivery's proof must be checked against. It comes from the market's own state,
+    /// never from the prover.
+    pub fn preview_delivery(&self, signed: &Signed<Delivery>) -> Result<Preview<Task>, Refusal> {
+        self.deliverable(signed).map(|(task, _)| Preview::Vet(task))
+    }
+
+    fn deliverable(&self, signed: &Signed<Delivery>) -> Result<(Task, Phase), Refusal> {
+        self.may_work(signed.account, signed.signer)?;
+        let Delivery { lease: id, proof } = signed.request;
+        let (batch, lease) = self.find_own_lease(id, signed.account)?;
+        if lease.phase.term().is_none() {
+            return Err(Refusal::NotClaimed(id));
+        }
+        if proof.size > self.rules.max_proof_bytes {
+            return Err(Refusal::TooLarge { size: proof.size, limit: self.rules.max_proof_bytes });
+        }
+        Ok((batch.task(id.job.position, lease.prover), lease.phase))
+    }
+
+    pub(crate) fn deliver(
+        &mut self,
+        vetted: Vetted<Delivery, ProofFinding>,
+    ) -> Result<Receipt, Refusal> {
+        let Vetted { signed, finding, verdicts } = vetted;
+        let Delivery { lease: id, proof } = signed.request;
+        let (task, phase) = self.deliverable(&signed)?;
+        // A verdict on some other task says nothing against this prover.
+        if finding.task != task.digest() {
+            return Err(Refusal::VerdictMismatch);
+        }
+        self.clock.check_majority(&verdicts)?;
+        if let (Phase::Expired(term), Some(_)) = (phase, finding.valid) {
+            // It takes a majority to call a proof late, so no one coordinator can cost a bond.
+            let late = verdicts.iter().filter(|verdict| verdict.received_at >= term.expires_at);
+            if self.clock.count_live(late) >= self.clock.majority() {
+                return Err(Refusal::LeaseExpired(id));
+            }
+        }
+
+        let already_won = self.rollups.batch(id.job.batch).proof(id.job.position).is_some();
+        let outcome = match finding.valid {
+            None => self.punish_forgery(id, signed.envelope, task, proof),
+            Some(proof_id) if !already_won => self.win(id, proof_id, proof),
+            Some(_) => {
+                self.end_lease(id, LeaseOutcome::Discharged, Some(proof));
+                LeaseOutcome::Discharged
+            }
+        };
+        self.review(id.job);
+        if matches!(outcome, LeaseOutcome::Won { .. }) {
+            let parent = id.job.position.parent();
+            if self.rollups.batch(id.job.batch).is_ready(parent) {
+                self.review(id.job.batch.job(parent));
+            }
+            self.finalize(id.job.batch.rollup);
+        }
+        Ok(Receipt::Delivered(outcome))
+    }
+}

@@ -1,0 +1,13 @@
+//! A file for each command.
+//!
+//! Each has a preview, which holds every reason to refuse and changes nothing, and then the change
+//! itself, which cannot fail. Coordinators run the same previews to keep junk out of the log and
+//! off their disks.
+
+mod announce;
+mod claim;
+mod deliver;
+mod hint;
+mod orders;
+mod reading;
+mod submit;

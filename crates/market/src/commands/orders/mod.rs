@@ -1,0 +1,82 @@
+//! Orders: what only an account's owner may do. A nonce makes each apply once.
+
+mod authorize;
+mod payments;
+mod register;
+mod staking;
+
+use coppice_proof::Address;
+
+use crate::{
+    Amount, Event, Instruction, Market, Order, OrderRecord, Pot, Preview, Reason, Receipt, Refusal,
+    Signed,
+};
+
+/// The money that an order moves.
+struct Movement {
+    from: Pot,
+    to: Pot,
+    amount: Amount,
+    reason: Reason,
+}
+
+impl Market {
+    /// What applying this order would do.
+    pub fn preview_order(&self, signed: &Signed<Order>) -> Result<Preview<()>, Refusal> {
+        self.check_order(signed).map(|_| Preview::Vet(()))
+    }
+
+    fn check_order(&self, signed: &Signed<Order>) -> Result<Option<Movement>, Refusal> {
+        let account = signed.account;
+        self.may_work(account, signed.signer)?;
+        if signed.signer != account {
+            return Err(Refusal::OwnerOnly);
+        }
+        let expected = self.account_state(account).next_nonce;
+        if signed.request.nonce < expected {
+            return Err(Refusal::Forgotten);
+        }
+        if signed.request.nonce > expected {
+            return Err(Refusal::NonceGap { expected });
+        }
+        match &signed.request.instruction {
+            Instruction::Faucet => self.check_faucet(account).map(Some),
+            Instruction::Transfer { to, amount } => {
+                self.check_transfer(account, *to, *amount).map(Some)
+            }
+            Instruction::Stake(amount) => self.check_stake(account, *amount).map(Some),
+            Instruction::Unbond(amount) => self.check_unbond(account, *amount).map(Some),
+            Instruction::Withdraw(amount) => self.check_withdraw(account, *amount).map(Some),
+            Instruction::Authorize(_) => self.check_authorize(account).map(|()| None),
+            Instruction::Register(registration) => {
+                self.check_register(account, registration).map(Some)
+            }
+        }
+    }
+
+    pub(crate) fn order(&mut self, signed: Signed<Order>) -> Result<Receipt, Refusal> {
+        if let Some(Movement { from, to, amount, reason }) = self.check_order(&signed)? {
+            self.pay(from, to, amount, reason);
+        }
+        let Signed { account, digest, request: Order { nonce, instruction }, .. } = signed;
+        self.accounts.entry(account).or_default().next_nonce = nonce + 1;
+        self.follow_up(account, instruction);
+        self.events.push(Event::Order(OrderRecord { account, nonce, digest }));
+        Ok(Receipt::Applied)
+    }
+
+    /// What an order does besides moving money.
+    fn follow_up(&mut self, account: Address, instruction: Instruction) {
+        match instruction {
+            Instruction::Faucet | Instruction::Transfer { .. } | Instruction::Withdraw(_) => {}
+            Instruction::Stake(_) => self.stake_changed(account),
+            Instruction::Unbond(_) => self.start_unbonding(account),
+            Instruction::Authorize(hot_key) => self.authorize(account, hot_key),
+            Instruction::Register(registration) => self.register(account, registration),
+        }
+    }
+}
+
+fn check_positive(amount: Amount) -> Result<(), Refusal> {
+    Refusal::check_range("the amount", amount.0, 1, u64::MAX)
+}

@@ -1,0 +1,69 @@
+//! Stake goes in at once and comes out in two steps, so that nobody can leave ahead of a slash.
+
+use coppice_proof::Address;
+
+use super::{Movement, check_positive};
+use crate::{Amount, Market, Pot, Reason, Refusal};
+
+impl Market {
+    pub(super) fn check_stake(
+        &self,
+        account: Address,
+        amount: Amount,
+    ) -> Result<Movement, Refusal> {
+        check_positive(amount)?;
+        self.ledger.check_balance(account, amount)?;
+        Ok(Movement {
+            from: Pot::Balance(account),
+            to: Pot::Stake(account),
+            amount,
+            reason: Reason::Stake,
+        })
+    }
+
+    pub(super) fn check_unbond(
+        &self,
+        account: Address,
+        amount: Amount,
+    ) -> Result<Movement, Refusal> {
+        check_positive(amount)?;
+        let (from, free) = (Pot::Stake(account), self.free_stake(account));
+        if amount > self.ledger.amount(from) {
+            return Err(Refusal::InsufficientStake { needed: amount, available: free });
+        }
+        if amount > free {
+            return Err(Refusal::StakeBonded { free });
+        }
+        Ok(Movement { from, to: Pot::Unbonding(account), amount, reason: Reason::Unbond })
+    }
+
+    pub(super) fn start_unbonding(&mut self, account: Address) {
+        let withdrawable_at = self.clock.now() + self.rules.unbonding_delay;
+        self.accounts.entry(account).or_default().withdrawable_at = withdrawable_at;
+        self.stake_changed(account);
+    }
+
+    pub(super) fn check_withdraw(
+        &self,
+        account: Address,
+        amount: Amount,
+    ) -> Result<Movement, Refusal> {
+        check_positive(amount)?;
+        let from = Pot::Unbonding(account);
+        let unbonded = self.ledger.amount(from);
+        if amount > unbonded {
+            return Err(Refusal::NotUnbonded { unbonded });
+        }
+        let withdrawable_at = self.account_state(account).withdrawable_at;
+        if self.clock.now() < withdrawable_at {
+            return Err(Refusal::StillUnbonding {
+                retry_after: withdrawable_at - self.clock.now(),
+            });
+        }
+        // Any open lease could end in a forgery, whose slash reaches beyond its bond.
+        if self.bonded(account) > Amount::ZERO {
+            return Err(Refusal::StakeBonded { free: Amount::ZERO });
+        }
+        Ok(Movement { from, to: Pot::Balance(account), amount, reason: Reason::Withdrawal })
+    }
+}

@@ -1,0 +1,16 @@
+//! A coordinator reads its clock. This is the only way in which time passes.
+
+use crate::{Market, Reading, Receipt, Refusal};
+
+impl Market {
+    pub(crate) fn reading(&mut self, reading: Reading) -> Result<Receipt, Refusal> {
+        let expected = self.clock.coordinator(reading.coordinator)?.next_serial;
+        if reading.serial != expected {
+            return Err(Refusal::StaleReading { expected });
+        }
+        self.clock.advance(reading, self.rules.lease_clock_step);
+        self.mark_late();
+        self.ring_alarms();
+        Ok(Receipt::Applied)
+    }
+}

@@ -1,0 +1,98 @@
+//! An operator submits a sealed batch.
+
+use coppice_proof::{BatchId, Position};
+
+use crate::batch::Batch;
+use crate::{
+    Admission, BatchChange, BatchFinding, BatchRecord, BatchTask, Market, Pot, Preview, Reason,
+    Receipt, Refusal, Signed, Span, Submission, Vetted,
+};
+
+/// Majority time trails the operator's clock a little. A seal further ahead than this is pulled
+/// back, so that a wrong clock cannot put off being marked late.
+const MAX_SEAL_LEAD: Span = Span::seconds(5);
+
+impl Market {
+    /// What this batch's bytes must be vetted against. Its fee is known only afterwards.
+    pub fn preview_submission(
+        &self,
+        signed: &Signed<Submission>,
+    ) -> Result<Preview<BatchTask>, Refusal> {
+        self.may_work(signed.account, signed.signer)?;
+        let Submission { batch: id, data, .. } = signed.request;
+        let rollup = self.rollups.find(id.rollup)?;
+        if rollup.operator != signed.account {
+            return Err(Refusal::NotYourRollup(id.rollup));
+        }
+        if id.sequence < rollup.next_sequence {
+            let batch = rollup.batches.get(&id.sequence).ok_or(Refusal::Forgotten)?;
+            return batch.record.answer(&signed.request).map(Preview::Answered);
+        }
+        if id.sequence > rollup.next_sequence {
+            return Err(Refusal::SequenceGap { expected: rollup.next_sequence });
+        }
+        if data.size == 0 {
+            return Err(Refusal::EmptyBatch);
+        }
+        if data.size > self.rules.max_batch_bytes {
+            return Err(Refusal::TooLarge { size: data.size, limit: self.rules.max_batch_bytes });
+        }
+        let limit = rollup.registration.backlog_limit;
+        if rollup.backlog() >= u64::from(limit) {
+            let oldest = self.time_to_final(BatchId { sequence: rollup.next_final, ..id });
+            let retry_after =
+                oldest.unwrap_or(rollup.registration.window).max(self.rules.reading_interval);
+            return Err(Refusal::BacklogFull { limit, retry_after });
+        }
+        Ok(Preview::Vet(BatchTask {
+            profile: rollup.registration.profile.clone(),
+            start: rollup.state,
+        }))
+    }
+
+    pub(crate) fn submit(
+        &mut self,
+        vetted: Vetted<Submission, BatchFinding>,
+    ) -> Result<Receipt, Refusal> {
+        let Vetted { signed, finding, verdicts } = vetted;
+        match self.preview_submission(&signed)? {
+            Preview::Answered(receipt) => return Ok(receipt),
+            Preview::Vet(task) if !task.matches(&finding) => return Err(Refusal::VerdictMismatch),
+            Preview::Vet(_) => self.clock.check_majority(&verdicts)?,
+        }
+        let BatchFinding { profile, manifest } = finding;
+        if manifest.transaction_count == 0 {
+            return Err(Refusal::EmptyBatch);
+        }
+        let fee = self.rules.fee(profile.depth, manifest.leaf_work, manifest.merge_work);
+        self.ledger.check_balance(signed.account, fee)?;
+
+        let Submission { batch: id, data, sealed_at } = signed.request;
+        let now = self.clock.now();
+        let sealed_at = sealed_at.min(now + MAX_SEAL_LEAD);
+        let rollup = self.rollups.get_mut(id.rollup);
+        let deadline = sealed_at + rollup.registration.window;
+        let (start, end) = (manifest.start, manifest.end());
+        let admission = Admission { batch: id, admitted_at: now, deadline, fee, start, end };
+        let transaction_count = manifest.transaction_count;
+        let record = BatchRecord {
+            admission,
+            data,
+            transaction_count,
+            sealed_at,
+            late: false,
+            finality: None,
+        };
+        let leaves = profile.depth.leaves();
+        rollup.batches.insert(id.sequence, Batch::new(record, profile, manifest));
+        rollup.next_sequence = id.sequence.next();
+        rollup.state = end;
+
+        self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);
+        self.tell_readers(id, BatchChange::Admitted);
+        self.deadlines.insert((deadline, id));
+        self.mark_late();
+        self.enqueue_new((0..leaves).map(|index| id.job(Position::leaf(index))));
+        Ok(Receipt::Admitted(admission))
+    }
+}

@@ -1,0 +1,56 @@
+//! What the passing of time does to leases. Each job has one alarm, set for its next such moment.
+
+use coppice_proof::JobId;
+
+use super::Phase;
+use crate::{LeaseId, LeaseTime, Market};
+
+impl Market {
+    pub(crate) fn ring_alarms(&mut self) {
+        let now = self.clock.lease_time();
+        while let Some(&(_, job)) = self.alarms.first().filter(|(at, _)| *at <= now) {
+            let leases = &self.rollups.contest_mut(job).leases;
+            for attempt in leases.iter().map(|lease| lease.attempt).collect::<Vec<_>>() {
+                self.age(LeaseId { job, attempt }, now);
+            }
+            self.review(job);
+        }
+    }
+
+    /// Sets the job's alarm for its leases' next moment, or for `wish` if that is sooner.
+    pub(crate) fn set_alarm(&mut self, job: JobId, wish: Option<LeaseTime>) {
+        let contest = self.rollups.contest_mut(job);
+        let moments = contest
+            .leases
+            .iter()
+            .flat_map(|lease| [lease.falls_due_at(), lease.phase_ends_at(&self.rules)]);
+        let next = moments.chain([wish]).flatten().min();
+        let before = std::mem::replace(&mut contest.alarm, next);
+        if before != next {
+            if let Some(at) = before {
+                self.alarms.remove(&(at, job));
+            }
+            self.alarms.extend(next.map(|at| (at, job)));
+        }
+    }
+
+    fn age(&mut self, id: LeaseId, now: LeaseTime) {
+        // One lapse can push an older lapsed offer out of the list.
+        let Ok((_, lease)) = self.find_lease(id) else { return };
+        let phase = lease.phase;
+        let falls_due = lease.falls_due_at().is_some_and(|at| at <= now);
+        let phase_ends = lease.phase_ends_at(&self.rules).is_some_and(|at| at <= now);
+        if falls_due {
+            self.lease_mut(id).overdue = true;
+        }
+        match phase {
+            Phase::Offered if phase_ends => self.lapse(id),
+            Phase::Held(term) if phase_ends => {
+                self.rollups.contest_mut(id.job).expiries += 1;
+                self.enter_phase(id, Phase::Expired(term));
+            }
+            Phase::Expired(term) if phase_ends => self.settle_expiry(id, term),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The ways in which a lease ends. Each removes it, which is why it is paid or slashed only once.
+
+use bytes::Bytes;
+use coppice_proof::{Address, JobId, ProofId, Task};
+
+use super::Phase;
+use crate::{
+    AcceptedProof, Amount, Blob, Event, Evidence, LeaseId, LeaseOutcome, LeaseRecord, Market, Pot,
+    Reason, Slash, Term,
+};
+
+impl Market {
+    /// Pays the job's one reward, pins its proof, and lets the other provers go.
+    pub(crate) fn win(&mut self, id: LeaseId, proof_id: ProofId, blob: Blob) -> LeaseOutcome {
+        let JobId { batch: batch_id, position } = id.job;
+        let prover = self.lease_mut(id).prover;
+        let batch = self.rollups.batch_mut(batch_id);
+        batch.accept(position, AcceptedProof { prover, id: proof_id, blob });
+
+        let work = batch.manifest.work(position);
+        let mut reward = self.rules.reward(work);
+        if batch.contest_mut(position).claims > 1 {
+            reward += self.rules.premium(work);
+        }
+        self.pay(Pot::Escrow(batch_id), Pot::Balance(prover), reward, Reason::Reward(id));
+        self.end_lease(id, LeaseOutcome::Won { reward }, Some(blob));
+        self.release_losers(id.job);
+        LeaseOutcome::Won { reward }
+    }
+
+    fn release_losers(&mut self, job: JobId) {
+        let leases = self.rollups.contest_mut(job).leases.iter();
+        let released = leases.filter_map(|lease| match lease.phase {
+            Phase::Lapsed => Some((lease.attempt, LeaseOutcome::Lapsed)),
+            Phase::Offered => Some((lease.attempt, LeaseOutcome::Cancelled)),
+            Phase::Held(_) if !lease.overdue => Some((lease.attempt, LeaseOutcome::Cancelled)),
+            Phase::Held(_) | Phase::Expired(_) => None,
+        });
+        for (attempt, outcome) in released.collect::<Vec<_>>() {
+            self.end_lease(LeaseId { job, attempt }, outcome, None);
+        }
+    }
+
+    pub(super) fn settle_expiry(&mut self, id: LeaseId, term: Term) {
+        let settled_at = self.clock.lease_time();
+        let lease = self.lease_mut(id);
+        let (prover, bond) = (lease.prover, lease.bond);
+        let evidence = Evidence::Expiry { claim: lease.claim.clone(), term, settled_at };
+        self.slash(id, prover, bond, evidence);
+        self.end_lease(id, LeaseOutcome::Expired { slashed: bond }, None);
+    }
+
+    pub(crate) fn punish_forgery(
+        &mut self,
+        id: LeaseId,
+        delivery: Bytes,
+        task: Task,
+        proof: Blob,
+    ) -> LeaseOutcome {
+        let lease = self.lease_mut(id);
+        let (prover, bond) = (lease.prover, lease.bond);
+        // The bonds of its other leases are spoken for.
+        let within_reach =
+            bond + self.free_stake(prover) + self.ledger.amount(Pot::Unbonding(prover));
+        let slashed = self.rules.forgery_slash(bond).min(within_reach);
+        self.slash(
+            id,
+            prover,
+            slashed,
+            Evidence::Forgery { delivery, task: Box::new(task), proof },
+        );
+        self.rollups.contest_mut(id.job).forgeries += 1;
+        self.end_lease(id, LeaseOutcome::Forged { slashed }, Some(proof));
+        LeaseOutcome::Forged { slashed }
+    }
+
+    /// Burns stake, so that nobody gains by causing a slash.
+    fn slash(&mut self, lease: LeaseId, prover: Address, amount: Amount, evidence: Evidence) {
+        let from_stake = amount.min(self.lease_mut(lease).bond + self.free_stake(prover));
+        self.pay(Pot::Stake(prover), Pot::Burnt, from_stake, Reason::Slash(lease));
+        self.pay(Pot::Unbonding(prover), Pot::Burnt, amount - from_stake, Reason::Slash(lease));
+        let time = self.clock.now();
+        self.events.push(Event::Slashed(Box::new(Slash { lease, prover, amount, time, evidence })));
+    }
+
+    /// Frees what the lease held and forgets it. The caller reviews the job afterwards.
+    pub(crate) fn end_lease(&mut self, id: LeaseId, outcome: LeaseOutcome, proof: Option<Blob>) {
+        let ended_at = self.clock.lease_time();
+        let lease = self.lease_mut(id).clone();
+        let record = LeaseRecord {
+            lease: id,
+            prover: lease.prover,
+            offered_at: lease.offered_at,
+            term: lease.phase.term(),
+            ended_at,
+            outcome,
+            proof,
+        };
+        self.learn(&record);
+        self.enter_phase(id, Phase::Lapsed);
+
+        let batch = self.rollups.batch_mut(id.job.batch);
+        batch.open_leases -= 1;
+        let leases = &mut batch.contest_mut(id.job.position).leases;
+        leases.retain(|lease| lease.attempt != id.attempt);
+        leases.shrink_to_fit();
+        self.events.push(Event::Ended(Box::new(record)));
+    }
+}

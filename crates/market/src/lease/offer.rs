@@ -1,0 +1,52 @@
+//! Making an offer, and letting it lapse.
+
+use bytes::Bytes;
+use coppice_proof::{Address, JobId};
+
+use super::{Lease, Phase};
+use crate::schedule::Times;
+use crate::{Event, LeaseId, LeaseOutcome, Market};
+
+/// How many of a job's lapsed offers are kept for a late claim.
+const MAX_LAPSED: usize = 4;
+
+impl Market {
+    pub(crate) fn offer(&mut self, job: JobId, prover: Address, times: Times) {
+        let now = self.clock.lease_time();
+        let batch = self.rollups.batch_mut(job.batch);
+        let id = LeaseId { job, attempt: batch.contest_mut(job.position).next_attempt };
+        let lease = Lease {
+            attempt: id.attempt,
+            prover,
+            bond: self.rules.bond(&batch.manifest, job.position),
+            offered_at: now,
+            due_at: now + times.due,
+            time_allowed: times.allowed,
+            // It holds nothing until it enters its first phase, below.
+            phase: Phase::Lapsed,
+            overdue: false,
+            silent: false,
+            claim: Bytes::new(),
+        };
+        self.events.push(Event::Offered(Box::new(lease.assignment(id, batch, &self.rules))));
+        batch.open_leases += 1;
+        let contest = batch.contest_mut(job.position);
+        contest.next_attempt += 1;
+        contest.leases.push(lease);
+        self.enter_phase(id, Phase::Offered);
+    }
+
+    /// Frees the job and pauses the prover, which has probably gone away.
+    pub(super) fn lapse(&mut self, id: LeaseId) {
+        let prover = self.lease_mut(id).prover;
+        self.update_prover(prover, |prover| prover.paused_by = Some(id));
+        self.enter_phase(id, Phase::Lapsed);
+        self.events.push(Event::Lapsed { lease: id, prover });
+
+        let leases = &self.rollups.contest_mut(id.job).leases;
+        let mut lapsed = leases.iter().rev().filter(|lease| lease.phase == Phase::Lapsed);
+        if let Some(attempt) = lapsed.nth(MAX_LAPSED).map(|oldest| oldest.attempt) {
+            self.end_lease(LeaseId { attempt, ..id }, LeaseOutcome::Lapsed, None);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Questions that change nothing.
+
+use coppice_proof::{Address, BatchId, JobId, RollupName};
+
+use crate::batch::Batch;
+use crate::rollup::Rollup;
+use crate::{
+    AccountView, Assignment, BatchView, Blob, CoordinatorView, Headroom, Inputs, LeaseId,
+    LeaseTime, LevelProgress, Market, Pot, ProverView, RollupView, Rules, Supply, Timestamp,
+};
+
+impl Market {
+    /// The network's constants.
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    /// The latest time that a majority of coordinators has reached.
+    pub fn now(&self) -> Timestamp {
+        self.clock.now()
+    }
+
+    /// The clock on which offers and leases run.
+    pub fn lease_time(&self) -> LeaseTime {
+        self.clock.lease_time()
+    }
+
+    /// How many coordinators make a majority.
+    pub fn majority(&self) -> usize {
+        self.clock.majority()
+    }
+
+    /// One coordinator, if it is a member.
+    pub fn coordinator(&self, address: Address) -> Option<CoordinatorView> {
+        self.clock.coordinator(address).ok()
+    }
+
+    /// Every member.
+    pub fn coordinators(&self) -> impl Iterator<Item = (Address, CoordinatorView)> {
+        self.clock.coordinators().iter().map(|(&address, &view)| (address, view))
+    }
+
+    /// An account's money and settings.
+    pub fn account(&self, address: Address) -> AccountView {
+        let account = self.account_state(address);
+        AccountView {
+            next_nonce: account.next_nonce,
+            balance: self.ledger.amount(Pot::Balance(address)),
+            stake: self.ledger.amount(Pot::Stake(address)),
+            bonded: self.bonded(address),
+            unbonding: self.ledger.amount(Pot::Unbonding(address)),
+            withdrawable_at: account.withdrawable_at,
+            hot_key: account.hot_key,
+        }
+    }
+
+    /// A prover, if it has ever announced itself.
+    pub fn prover(&self, address: Address) -> Option<ProverView> {
+        let prover = self.fleet.find(address)?;
+        Some(ProverView {
+            announcement_serial: prover.announced.map_or(0, |(serial, _)| serial),
+            slots: prover.slots,
+            systems: prover.systems.clone(),
+            standing: prover.standing(),
+            tally: prover.tally,
+            assignments: prover.bonds.iter().filter_map(|&id| self.assignment(id)).collect(),
+        })
+    }
+
+    /// An offer or lease that its prover should be working on: not lapsed, expired or ended.
+    pub fn assignment(&self, id: LeaseId) -> Option<Assignment> {
+        let (batch, lease) = self.find_lease(id).ok()?;
+        lease.phase.takes_a_slot().then(|| lease.assignment(id, batch, &self.rules))
+    }
+
+    /// One rollup.
+    pub fn rollup(&self, name: RollupName) -> Option<RollupView> {
+        self.rollups.find(name).ok().map(rollup_view)
+    }
+
+    /// Every rollup, by name.
+    pub fn rollups(&self) -> impl Iterator<Item = RollupView> {
+        self.rollups.iter().map(rollup_view)
+    }
+
+    /// A batch's progress. Once it has been closed, only history knows it.
+    pub fn batch(&self, id: BatchId) -> Option<BatchView> {
+        let batch = self.rollups.find_batch(id)?;
+        let time_left = batch.record.finality.is_none().then(|| self.time_to_final(id)).flatten();
+        let estimate = time_left.map(|span| self.now() + span);
+        Some(BatchView { record: batch.record, levels: progress(batch), estimate })
+    }
+
+    /// Where the inputs of a job are stored, once it is ready and until its batch is closed.
+    pub fn inputs(&self, job: JobId) -> Option<Inputs> {
+        self.rollups.find_batch(job.batch)?.inputs(job.position)
+    }
+
+    /// Every blob that an open batch depends on.
+    pub fn open_blobs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
+        self.rollups.iter().flat_map(|rollup| rollup.batches.values()).flat_map(|batch| {
+            let proofs = batch.depth().positions().filter_map(|position| batch.proof(position));
+            let blobs = proofs.map(|proof| proof.blob).chain([batch.record.data]);
+            blobs.map(|blob| (batch.id(), blob))
+        })
+    }
+
+    /// The fleet against the load.
+    pub fn headroom(&self) -> Headroom {
+        let fleet = self.fleet.totals();
+        Headroom {
+            provers: fleet.provers,
+            slots: fleet.slots,
+            busy_slots: fleet.busy_slots,
+            waiting_jobs: self.queue.jobs_waiting(),
+            open_batches: self.rollups.iter().map(Rollup::backlog).sum(),
+        }
+    }
+
+    /// The ledger's totals.
+    pub fn supply(&self) -> Supply {
+        self.ledger.supply()
+    }
+}
+
+fn rollup_view(rollup: &Rollup) -> RollupView {
+    RollupView {
+        registration: rollup.registration.clone(),
+        operator: rollup.operator,
+        next_sequence: rollup.next_sequence,
+        next_final: rollup.next_final,
+        state: rollup.state,
+        next_cursor: rollup.next_cursor,
+    }
+}
+
+fn progress(batch: &Batch) -> Vec<LevelProgress> {
+    let mut levels = vec![LevelProgress::default(); usize::from(batch.depth().get()) + 1];
+    for position in batch.depth().positions() {
+        let level = &mut levels[usize::from(position.level)];
+        level.jobs += 1;
+        if batch.proof(position).is_some() {
+            level.proved += 1;
+        } else if batch.contest(position).is_some_and(|contest| contest.active().next().is_some()) {
+            level.leased += 1;
+        }
+    }
+    levels
+}

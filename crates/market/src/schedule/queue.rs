@@ -1,0 +1,97 @@
+//! The jobs that want a prover, in the order in which they get one.
+//!
+//! When provers are short, rollups take turns by the work that each has been served, whatever
+//! windows they declare. A rollup that was quiet rejoins level with the rest instead of cashing in
+//! its absence. Within a rollup the oldest batch and the highest level go first.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_proof::{BatchId, JobId, Position, RollupName, Sequence, SystemName, Work};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Queue {
+    lanes: BTreeMap<RollupName, Lane>,
+    /// Rollups compete only with those that need the same provers.
+    turns: BTreeMap<SystemName, Turns>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Lane {
+    system: SystemName,
+    served: u128,
+    jobs: BTreeSet<Place>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Turns {
+    /// The rollups with a job waiting, least served first.
+    waiting: BTreeSet<(u128, RollupName)>,
+    /// How much the rollup that went last had been served.
+    level: u128,
+}
+
+/// A job's place within its rollup.
+type Place = (Sequence, Reverse<u8>, u16);
+
+fn place(job: JobId) -> Place {
+    (job.batch.sequence, Reverse(job.position.level), job.position.index)
+}
+
+impl Queue {
+    pub(crate) fn add_rollup(&mut self, name: RollupName, system: SystemName) {
+        self.lanes.insert(name, Lane { system, served: 0, jobs: BTreeSet::new() });
+        self.turns.entry(system).or_default();
+    }
+
+    pub(crate) fn contains(&self, job: JobId) -> bool {
+        self.lanes[&job.batch.rollup].jobs.contains(&place(job))
+    }
+
+    pub(crate) fn jobs_waiting(&self) -> u64 {
+        self.lanes.values().map(|lane| lane.jobs.len() as u64).sum()
+    }
+
+    pub(crate) fn rollups_waiting(&self, system: SystemName) -> u64 {
+        self.turns[&system].waiting.len() as u64
+    }
+
+    pub(super) fn set(&mut self, job: JobId, waiting: bool) {
+        let name = job.batch.rollup;
+        let (lane, turns) = self.lane(name);
+        if waiting && lane.jobs.insert(place(job)) && lane.jobs.len() == 1 {
+            lane.served = lane.served.max(turns.level);
+            turns.waiting.insert((lane.served, name));
+        } else if !waiting && lane.jobs.remove(&place(job)) && lane.jobs.is_empty() {
+            turns.waiting.remove(&(lane.served, name));
+        }
+    }
+
+    /// The job whose turn it is, among the proof systems that `has_prover`.
+    pub(super) fn next(
+        &self,
+        has_prover: impl Fn(SystemName) -> bool,
+    ) -> Option<(SystemName, JobId)> {
+        self.turns.iter().find_map(|(&system, turns)| {
+            let &(_, rollup) = turns.waiting.first().filter(|_| has_prover(system))?;
+            let &(sequence, Reverse(level), index) = self.lanes[&rollup].jobs.first()?;
+            Some((system, BatchId { rollup, sequence }.job(Position { level, index })))
+        })
+    }
+
+    /// Counts an offer against the turn of a rollup that is waiting.
+    pub(super) fn charge(&mut self, name: RollupName, work: Work) {
+        let (lane, turns) = self.lane(name);
+        turns.waiting.remove(&(lane.served, name));
+        turns.level = lane.served;
+        lane.served += u128::from(work.0.max(1));
+        turns.waiting.insert((lane.served, name));
+    }
+
+    fn lane(&mut self, name: RollupName) -> (&mut Lane, &mut Turns) {
+        let lane = self.lanes.get_mut(&name).expect("a rollup gets its lane when it registers");
+        let turns = self.turns.get_mut(&lane.system).expect("a lane's system has its turns");
+        (lane, turns)
+    }
+}
