@@ -1,0 +1,126 @@
+//! The forger: delivers a bad proof after the normal proving time.
+
+use bytes::Bytes;
+use coppice_proof::{
+    Address, Cancelled, Digest, Position, ProofId, ProveError, StandIn, StandInSettings, State,
+    Task, Work,
+};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+
+use super::{Conduct, Opportunity, Plan};
+
+/// A way to make a bad proof. Most are full-effort proofs of something slightly different.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Forgery {
+    /// Noise of the right length, under the forger's name.
+    Garbage,
+    /// The first half of a valid proof.
+    Truncated,
+    /// A valid proof with bytes after it.
+    Oversized,
+    /// A proof under an easier profile.
+    TooLittleWork,
+    /// Another prover's proof, with the forger's name written over it.
+    Stolen,
+    /// The proof of the neighbouring job.
+    OtherJob,
+    /// The proof of the same job in the next batch.
+    OtherBatch,
+    /// A proof over other transactions.
+    OtherTransactions,
+    /// A proof that ends in the wrong state.
+    FalseEndState,
+    /// A merge with its children the wrong way round.
+    SwappedChildren,
+    /// A merge of one child with itself.
+    DuplicatedChild,
+    /// A merge over a child that the network never accepted.
+    UnacceptedChild,
+    /// A merge made before its children existed.
+    Premature,
+    /// A subtree passed off as the whole.
+    Subtree,
+}
+
+impl Forgery {
+    /// Every kind. Those from [`Self::SwappedChildren`] on need a merge.
+    const ALL: [Self; 14] = [
+        Self::Garbage,
+        Self::Truncated,
+        Self::Oversized,
+        Self::TooLittleWork,
+        Self::Stolen,
+        Self::OtherJob,
+        Self::OtherBatch,
+        Self::OtherTransactions,
+        Self::FalseEndState,
+        Self::SwappedChildren,
+        Self::DuplicatedChild,
+        Self::UnacceptedChild,
+        Self::Premature,
+        Self::Subtree,
+    ];
+
+    /// The kinds that are possible at `level`.
+    pub fn at_level(level: u8) -> &'static [Self] {
+        if level == 0 { &Self::ALL[..Self::SwappedChildren as usize] } else { &Self::ALL }
+    }
+
+    /// Makes the bad proof for `task`, at about the cost of a good one.
+    pub fn commit(
+        self,
+        system: &StandIn,
+        task: &Task,
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let mut proof = Vec::from(system.solve(&self.misstate(task.clone())?, cancelled)?);
+        let name = task.prover.as_bytes();
+        match self {
+            Self::Garbage => blake3::Hasher::new().finalize_xof().fill(&mut proof[name.len()..]),
+            Self::Truncated => proof.truncate(proof.len() / 2),
+            Self::Oversized => proof.extend_from_slice(name),
+            Self::Stolen => proof[..name.len()].copy_from_slice(name),
+            _ => {}
+        }
+        Ok(proof.into())
+    }
+
+    /// The task that the forger really works on.
+    fn misstate(self, mut task: Task) -> Result<Task, ProveError> {
+        let lie = Digest::of(b"a lie");
+        let job = &mut task.statement.job;
+        match self {
+            Self::Garbage | Self::Truncated | Self::Oversized => {}
+            Self::TooLittleWork => {
+                let settings = StandInSettings::of(&task.profile)?;
+                // Nothing is less than 1 ms, but the proof must still be for another profile.
+                let least = Work(if settings.leaf_work == Work(1) { 2 } else { 1 });
+                let cheap = StandInSettings { leaf_work: least, merge_work: least, ..settings };
+                task.profile = cheap.profile(task.profile.depth);
+            }
+            Self::Stolen => task.prover = Address(task.prover.0.map(|byte| !byte)),
+            Self::OtherJob => job.position = job.position.sibling(),
+            Self::OtherBatch => job.batch.sequence = job.batch.sequence.next(),
+            Self::OtherTransactions => task.statement.transactions = lie,
+            Self::FalseEndState => task.statement.after = State(lie),
+            Self::SwappedChildren => task.children = task.children.map(|[left, right]| [right, left]),
+            Self::DuplicatedChild => task.children = task.children.map(|[left, _]| [left, left]),
+            Self::UnacceptedChild => {
+                task.children = task.children.map(|[left, _]| [left, ProofId(lie)]);
+            }
+            Self::Premature => task.children = None,
+            Self::Subtree => {
+                job.position = job.position.children().map_or(Position::leaf(0), |[left, _]| left);
+            }
+        }
+        Ok(task)
+    }
+}
+
+pub(super) fn plan(honest: Plan, job: Opportunity, draws: &mut impl Rng) -> Plan {
+    let kind = Forgery::at_level(job.level).choose(draws).expect("every level has forgeries");
+    Plan { conduct: Conduct::Forge(*kind), ..honest }
+}

@@ -1,0 +1,118 @@
+//! What a prover does with a lease, as a plan made the moment that the offer arrives.
+//!
+//! A plan only says what happens when. The simulator turns it into events and the drill into
+//! sleeps, so both face the same enemy. Each kind of misbehaviour is a file that changes the
+//! honest plan.
+
+mod drag;
+mod forge;
+mod sandbag;
+mod stall;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand_distr::LogNormal;
+use serde::{Deserialize, Serialize};
+
+pub use forge::Forgery;
+
+use crate::cast::{Draws, Prover};
+use crate::scenario::{ProverGroup, Workload};
+
+/// How a prover treats one lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Conduct {
+    /// It proves and delivers.
+    Honest,
+    /// It goes silent about the lease partway.
+    Stall,
+    /// It reports progress and never delivers.
+    Drag,
+    /// It holds a valid proof back until just before expiry.
+    Sandbag,
+    /// It delivers a bad proof of this kind.
+    Forge(Forgery),
+}
+
+/// What the prover knows of a job when it is offered, in scenario time.
+#[derive(Clone, Copy, Debug)]
+pub struct Opportunity {
+    /// The time since the run began.
+    pub now: Duration,
+    /// The job's level.
+    pub level: u8,
+    /// The job's mean proving time at speed 1.
+    pub work: Duration,
+    /// How long from now the lease would expire.
+    pub expires_in: Duration,
+}
+
+/// What will happen to a lease unless it ends first. Times count from the start of the work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// The outcome of the draw.
+    pub conduct: Conduct,
+    /// How long this attempt takes this prover.
+    pub proving: Duration,
+    /// When the proof is sent. If never, the slot stays busy until the lease ends.
+    pub delivers_after: Option<Duration>,
+    /// When heartbeats stop naming the lease.
+    pub silent_after: Option<Duration>,
+}
+
+/// One prover's source of plans.
+#[derive(Debug)]
+pub struct Character {
+    group: Arc<ProverGroup>,
+    speed: f64,
+    luck: LogNormal<f64>,
+    draws: Draws,
+}
+
+impl Character {
+    /// The character of `prover`, before its first lease.
+    pub fn new(prover: &Prover, workload: &Workload) -> Self {
+        let luck = LogNormal::from_mean_cv(1.0, workload.spread);
+        Self {
+            group: Arc::clone(&prover.group),
+            speed: prover.speed,
+            luck: luck.expect("the scenario's validation bounds the spread"),
+            draws: prover.draws("leases"),
+        }
+    }
+
+    /// Draws the proving time and the conduct for one lease.
+    pub fn plan(&mut self, job: Opportunity) -> Plan {
+        let proving = job.work.mul_f64(self.draws.sample(self.luck) / self.speed);
+        let delivers_after = Some(proving);
+        let honest = Plan { conduct: Conduct::Honest, proving, delivers_after, silent_after: None };
+
+        let group = &self.group;
+        if job.now < group.from || !(group.min_level..=group.max_level).contains(&job.level) {
+            return honest;
+        }
+        // The four chances lie end to end, so that one draw picks at most one of them.
+        let mut draw: f64 = self.draws.random();
+        let mut falls_in = |chance| {
+            draw -= chance;
+            draw < 0.0
+        };
+        if falls_in(group.stall) {
+            stall::plan(honest, &mut self.draws)
+        } else if falls_in(group.drag) {
+            drag::plan(honest)
+        } else if falls_in(group.sandbag) {
+            sandbag::plan(honest, job)
+        } else if falls_in(group.forge) {
+            forge::plan(honest, job, &mut self.draws)
+        } else {
+            honest
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,58 @@
+//! The rollups and provers of one run, drawn from the scenario's seed.
+//!
+//! The simulator and the drill play the same cast. Every actor draws from a stream of its own, so
+//! what one does never changes another's luck, whichever process it lives in.
+
+mod delay;
+mod operator;
+mod prover;
+mod rollup;
+mod seed;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use operator::{Operator, Submission};
+pub use prover::{Prover, Visit};
+pub use rollup::Rollup;
+pub use seed::{Draws, Seed};
+
+use crate::scenario::Scenario;
+
+/// Everyone who takes part in a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cast {
+    /// The source of every draw.
+    pub seed: Seed,
+    /// The rollups, in the order of the file.
+    pub rollups: Vec<Rollup>,
+    /// The provers, in the order of the file. A prover's number is its index.
+    pub provers: Vec<Prover>,
+}
+
+impl Cast {
+    /// Draws the cast of a valid scenario.
+    pub fn draw(scenario: &Scenario) -> Self {
+        let seed = Seed(scenario.seed);
+        let rollups = scenario.rollups.iter().flat_map(|group| Rollup::all_of(group, scenario));
+        let groups = scenario.provers.iter().flat_map(|group| {
+            std::iter::repeat_n(Arc::new(group.clone()), group.count as usize)
+        });
+        let provers = (0..).zip(groups).map(|(number, group)| Prover::draw(seed, number, group));
+        Self { seed, rollups: rollups.collect(), provers: provers.collect() }
+    }
+
+    /// The numbers, ascending, of the `share` of all provers that the scenario's `fault`th fault
+    /// cuts off.
+    pub fn provers_cut_by(&self, fault: usize, share: f64) -> Vec<usize> {
+        let count = (self.provers.len() as f64 * share).round() as usize;
+        let mut draws = self.seed.draws("fault", fault as u64);
+        let mut cut = rand::seq::index::sample(&mut draws, self.provers.len(), count).into_vec();
+        cut.sort_unstable();
+        cut
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,64 @@
+//! One prover: how fast it is, and when it is there.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand_distr::Exp1;
+use serde::{Deserialize, Serialize};
+
+use super::{Draws, Seed};
+use crate::scenario::ProverGroup;
+
+/// A prover of the cast. [`crate::adversary::Character`] decides what it does with a lease.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prover {
+    /// Its place among all the provers of the run.
+    pub number: u32,
+    /// Its slots, stake and habits.
+    pub group: Arc<ProverGroup>,
+    /// How many times faster it is than the reference prover.
+    pub speed: f64,
+    seed: Seed,
+}
+
+/// A stretch of time for which a prover is online.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Visit {
+    /// When it connects.
+    pub from: Duration,
+    /// When it vanishes without notice, if it ever does.
+    pub until: Option<Duration>,
+}
+
+impl Prover {
+    pub(super) fn draw(seed: Seed, number: u32, group: Arc<ProverGroup>) -> Self {
+        let [slowest, fastest] = group.speed;
+        let speed = seed.draws("speed", number.into()).random_range(slowest..=fastest);
+        Self { number, group, speed, seed }
+    }
+
+    /// This prover's own stream of draws for `purpose`.
+    pub fn draws(&self, purpose: &str) -> Draws {
+        self.seed.draws(purpose, self.number.into())
+    }
+
+    /// Its stake, in the units of the network's `minimum`.
+    pub fn stake(&self, minimum: u64) -> u64 {
+        (minimum as f64 * self.group.stake).round() as u64
+    }
+
+    /// Its visits in order, from `join` to `leave`: endless for one that comes and goes for ever.
+    /// Times online and away are exponential.
+    pub fn visits(&self) -> impl Iterator<Item = Visit> + Send + use<> {
+        let ProverGroup { join, leave, uptime, downtime, .. } = *self.group;
+        let mut draws = self.draws("presence");
+        let mut next = Some(join);
+        std::iter::from_fn(move || {
+            let from = next.filter(|&from| leave.is_none_or(|leave| from < leave))?;
+            let vanishes = uptime.map(|mean| from + mean.mul_f64(draws.sample(Exp1)));
+            next = vanishes.map(|gone| gone + downtime.mul_f64(draws.sample(Exp1)));
+            Some(Visit { from, until: vanishes.into_iter().chain(leave).min() })
+        })
+    }
+}

@@ -1,0 +1,73 @@
+//! One rollup: when it seals, and what.
+
+use std::time::Duration;
+
+use coppice_proof::{RollupName, Sequence};
+use rand::{Rng, RngCore};
+use serde::{Deserialize, Serialize};
+
+use super::Seed;
+use crate::scenario::{RollupGroup, Scenario};
+
+/// A rollup of the cast.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rollup {
+    /// Its name on the network.
+    pub name: RollupName,
+    /// Its window, backlog limit and batch size.
+    pub group: RollupGroup,
+    /// A leaf's mean proving time at speed 1, with the rollup's weight.
+    pub leaf: Duration,
+    /// A merge's mean proving time at speed 1, with the rollup's weight.
+    pub merge: Duration,
+    first_seal: Duration,
+    stop: Duration,
+    seed: Seed,
+}
+
+impl Rollup {
+    pub(super) fn all_of(group: &RollupGroup, scenario: &Scenario) -> impl Iterator<Item = Self> {
+        (0..).zip(group.names()).map(move |(index, name)| {
+            let turn = if group.stagger { index } else { 0 };
+            Self {
+                name: name.parse().expect("the scenario's validation checks every name"),
+                group: group.clone(),
+                leaf: scenario.work.leaf.mul_f64(group.weight),
+                merge: scenario.work.merge.mul_f64(group.weight),
+                first_seal: group.start + group.every * turn / group.count,
+                stop: group.stop.map_or(scenario.duration, |stop| stop.min(scenario.duration)),
+                seed: Seed(scenario.seed),
+            }
+        })
+    }
+
+    /// The seal time of each batch, in order. A burst repeats a time.
+    pub fn seals(&self) -> impl Iterator<Item = Duration> + Send + use<> {
+        let (stop, RollupGroup { every, burst, .. }) = (self.stop, &self.group);
+        let (every, burst) = (*every, *burst as usize);
+        std::iter::successors(Some(self.first_seal), move |&seal| Some(seal + every))
+            .take_while(move |&seal| seal < stop)
+            .flat_map(move |seal| std::iter::repeat_n(seal, burst))
+    }
+
+    /// The transactions of one batch, about 150 fresh bytes each. They depend on nothing but the
+    /// seed, the rollup and the number, so a checker can make them again.
+    pub fn transactions(&self, sequence: Sequence) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let mut draws = self.seed.draws(&format!("transactions of {}", self.name), sequence.0);
+        (0..self.group.transactions).map(move |_| {
+            let mut transaction = vec![0; draws.random_range(100..=200)];
+            draws.fill_bytes(&mut transaction);
+            transaction
+        })
+    }
+
+    /// One leaf and eight merges in a row at speed 1, against which stretch is measured.
+    pub fn critical_path(&self) -> Duration {
+        self.leaf + 8 * self.merge
+    }
+
+    /// One attempt at every job of a batch, at speed 1.
+    pub fn work_per_batch(&self) -> Duration {
+        256 * self.leaf + 255 * self.merge
+    }
+}

@@ -1,0 +1,63 @@
+use std::time::Duration;
+
+use coppice_proof::Sequence;
+
+use super::*;
+use crate::scenario::tests::minimal;
+
+fn seconds(times: impl Iterator<Item = Duration>) -> Vec<u64> {
+    times.map(|time| time.as_secs()).collect()
+}
+
+#[test]
+fn a_staggered_group_spreads_its_bursts_until_it_stops() {
+    let cast = Cast::draw(&minimal(
+        "[[rollups]]\nname = 'hot'\ncount = 2\nstagger = true\nevery = '20s'\nburst = 2
+         start = '5s'\nstop = '45s'\ntransactions = 1\nwindow = '1m'\nbacklog_limit = 1",
+    ));
+    let [tern, first, second] = &cast.rollups[..] else { panic!("three rollups") };
+    assert_eq!(seconds(tern.seals()), [0, 30]);
+    assert_eq!((first.name.as_str(), seconds(first.seals())), ("hot-0", vec![5, 5, 25, 25]));
+    assert_eq!((second.name.as_str(), seconds(second.seals())), ("hot-1", vec![15, 15, 35, 35]));
+}
+
+#[test]
+fn a_refused_batch_takes_the_next_seal_under_the_same_number() {
+    let mut operator = Operator::new(&Cast::draw(&minimal("")).rollups[0]);
+    let at = |seconds| Submission { sequence: Sequence(0), sealed: Duration::from_secs(seconds) };
+    assert_eq!(operator.pending(), Some(at(0)));
+    assert_eq!(operator.pending(), Some(at(0)), "no answer changes nothing");
+    operator.refused();
+    assert_eq!(operator.pending(), Some(at(30)));
+    operator.accepted();
+    assert_eq!((operator.pending(), operator.batches_accepted()), (None, 1));
+}
+
+#[test]
+fn transactions_are_fresh_for_each_batch_and_can_be_made_again() {
+    let rollup = Cast::draw(&minimal("")).rollups.remove(0);
+    let batch = |number| rollup.transactions(Sequence(number)).collect::<Vec<_>>();
+    assert_eq!(batch(0).len(), 10);
+    assert_eq!(batch(0), batch(0));
+    assert_ne!(batch(0), batch(1));
+}
+
+#[test]
+fn a_prover_comes_and_goes_only_between_joining_and_leaving() {
+    let cast = Cast::draw(&minimal("join = '1m'\nleave = '9h'\nuptime = '90s'\ndowntime = '30s'"));
+    let visits: Vec<_> = cast.provers[0].visits().collect();
+    assert_eq!(visits[0].from, Duration::from_mins(1));
+    assert!(visits.iter().all(|visit| visit.until.unwrap() <= Duration::from_hours(9)));
+    let online: Duration = visits.iter().map(|visit| visit.until.unwrap() - visit.from).sum();
+    assert!((0.7..0.8).contains(&online.div_duration_f64(Duration::from_hours(9))));
+
+    let steady: Vec<_> = Cast::draw(&minimal("")).provers[0].visits().collect();
+    assert_eq!(steady, [Visit { from: Duration::ZERO, until: None }]);
+}
+
+#[test]
+fn each_fault_cuts_off_its_own_exact_share() {
+    let cast = Cast::draw(&minimal("count = 40"));
+    assert_eq!(cast.provers_cut_by(0, 0.25).len(), 10);
+    assert_ne!(cast.provers_cut_by(0, 0.25), cast.provers_cut_by(1, 0.25));
+}

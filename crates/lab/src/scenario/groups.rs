@@ -1,0 +1,115 @@
+//! The `[[rollups]]` and `[[provers]]` tables.
+
+use std::time::Duration;
+
+use coppice_proof::Depth;
+use serde::{Deserialize, Serialize};
+
+use super::one;
+
+/// A group of like rollups.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RollupGroup {
+    /// The rollup's name, or the stem of the names if there are several.
+    pub name: String,
+    /// How many rollups.
+    #[serde(default = "one")]
+    pub count: u32,
+    /// The time between seals.
+    #[serde(with = "humantime_serde")]
+    pub every: Duration,
+    /// Batches per seal.
+    #[serde(default = "one")]
+    pub burst: u32,
+    /// The first seal.
+    #[serde(default, with = "humantime_serde")]
+    pub start: Duration,
+    /// No seals from then on.
+    #[serde(default, with = "humantime_serde")]
+    pub stop: Option<Duration>,
+    /// Spreads the group's seals over `every`.
+    #[serde(default)]
+    pub stagger: bool,
+    /// Transactions per batch.
+    pub transactions: u32,
+    /// From the seal to the deadline.
+    #[serde(with = "humantime_serde")]
+    pub window: Duration,
+    /// The most accepted batches that are not yet final.
+    pub backlog_limit: u32,
+    /// Multiplies proving times, and so the fee.
+    #[serde(default = "one")]
+    pub weight: f64,
+}
+
+impl RollupGroup {
+    /// The names of the group's rollups: `hot-0`, `hot-1` and so on if there are several.
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        (0..self.count).map(|index| match self.count {
+            1 => self.name.clone(),
+            _ => format!("{}-{index}", self.name),
+        })
+    }
+}
+
+/// A group of like provers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProverGroup {
+    /// The group's name in the report.
+    pub name: String,
+    /// How many provers.
+    #[serde(default = "one")]
+    pub count: u32,
+    /// The range from which each prover's speed is drawn, once.
+    #[serde(default = "reference_speed")]
+    pub speed: [f64; 2],
+    /// Jobs at once.
+    #[serde(default = "one")]
+    pub slots: u16,
+    /// Stake, as a multiple of the minimum.
+    #[serde(default = "one")]
+    pub stake: f64,
+    /// When each stakes and starts.
+    #[serde(default, with = "humantime_serde")]
+    pub join: Duration,
+    /// When each vanishes for good and asks for its stake back.
+    #[serde(default, with = "humantime_serde")]
+    pub leave: Option<Duration>,
+    /// The mean time online before vanishing without notice.
+    #[serde(default, with = "humantime_serde")]
+    pub uptime: Option<Duration>,
+    /// The mean time away.
+    #[serde(default, with = "humantime_serde")]
+    pub downtime: Duration,
+    /// The chance per lease of going silent about it.
+    #[serde(default)]
+    pub stall: f64,
+    /// The chance per lease of reporting progress and never delivering.
+    #[serde(default)]
+    pub drag: f64,
+    /// The chance per lease of delivering just before expiry.
+    #[serde(default)]
+    pub sandbag: f64,
+    /// The chance per lease of delivering a bad proof.
+    #[serde(default)]
+    pub forge: f64,
+    /// When misbehaviour begins.
+    #[serde(default, with = "humantime_serde")]
+    pub from: Duration,
+    /// The lowest level at which it misbehaves.
+    #[serde(default)]
+    pub min_level: u8,
+    /// The highest level at which it misbehaves.
+    #[serde(default = "root_level")]
+    pub max_level: u8,
+}
+
+fn reference_speed() -> [f64; 2] {
+    [1.0, 1.0]
+}
+
+fn root_level() -> u8 {
+    Depth::FULL.get()
+}

@@ -1,0 +1,170 @@
+//! Refuses values that cannot work, naming the key.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use coppice_proof::{Depth, RollupName};
+
+use super::{Fault, FaultKind, ProverGroup, RollupGroup, Scenario, ScenarioError, Target};
+
+const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+/// Speeds and weights stay within a range in which no proving time overflows.
+const FACTOR: RangeInclusive<f64> = 0.001..=1000.0;
+const LONGEST: Duration = Duration::from_hours(365 * 24);
+const MOST_IN_A_GROUP: f64 = 1e6;
+
+type Checked = Result<(), ScenarioError>;
+
+/// The table whose keys are being checked, as the prefix of their names.
+struct Table(String);
+
+impl Table {
+    fn named(name: &str) -> Self {
+        Self(format!("{name}."))
+    }
+
+    fn entry(name: &str, index: usize) -> Self {
+        Self(format!("{name}[{index}]."))
+    }
+
+    fn require(&self, holds: bool, key: &str, requirement: &str) -> Checked {
+        if holds {
+            return Ok(());
+        }
+        let key = format!("{}{key}", self.0);
+        Err(ScenarioError::Invalid { key, requirement: requirement.to_owned() })
+    }
+
+    fn within(&self, key: &str, value: impl Into<f64>, range: RangeInclusive<f64>) -> Checked {
+        let requirement = format!("must be from {} to {}", range.start(), range.end());
+        self.require(range.contains(&value.into()), key, &requirement)
+    }
+
+    fn moment(&self, key: &str, value: Duration) -> Checked {
+        self.require(value <= LONGEST, key, "must be at most a year")
+    }
+
+    fn span(&self, key: &str, value: Duration) -> Checked {
+        self.require(value >= Duration::from_millis(1), key, "must be at least 1ms")?;
+        self.moment(key, value)
+    }
+}
+
+impl Scenario {
+    /// Checks every value. Needed only for a scenario that was built or changed in code.
+    pub fn validate(&self) -> Result<(), ScenarioError> {
+        let top = Table(String::new());
+        top.span("duration", self.duration)?;
+        top.require((1..=15).contains(&self.coordinators), "coordinators", "must be from 1 to 15")?;
+        top.require(!self.rollups.is_empty(), "rollups", "must have at least one group")?;
+        top.require(!self.provers.is_empty(), "provers", "must have at least one group")?;
+
+        let work = Table::named("work");
+        work.span("leaf", self.work.leaf)?;
+        work.span("merge", self.work.merge)?;
+        work.within("spread", self.work.spread, 0.0..=10.0)?;
+        work.moment("check", self.work.check)?;
+
+        let network = Table::named("network");
+        network.moment("rtt", self.network.rtt)?;
+        network.moment("jitter", self.network.jitter)?;
+        network.within("loss", self.network.loss, 0.0..=0.9)?;
+
+        let mut names = BTreeSet::new();
+        for (index, group) in self.rollups.iter().enumerate() {
+            rollups(&Table::entry("rollups", index), group, &mut names)?;
+        }
+        let mut names = BTreeSet::new();
+        for (index, group) in self.provers.iter().enumerate() {
+            let table = Table::entry("provers", index);
+            table.require(names.insert(&group.name), "name", "is used by an earlier group")?;
+            provers(&table, group)?;
+        }
+        for (index, each) in self.faults.iter().enumerate() {
+            fault(&Table::entry("faults", index), each, self.coordinators)?;
+        }
+
+        let expect = Table::named("expect");
+        let limit = |key, value: Option<f64>| {
+            expect.require(value.is_none_or(|value| value >= 0.0), key, "must not be negative")
+        };
+        limit("stretch_p99", self.expect.stretch_p99)?;
+        limit("extra_work", self.expect.extra_work)?;
+        expect.within("on_time", self.expect.on_time.unwrap_or_default(), SHARE)
+    }
+}
+
+fn rollups(table: &Table, group: &RollupGroup, names: &mut BTreeSet<String>) -> Checked {
+    table.within("count", group.count, 0.0..=MOST_IN_A_GROUP)?;
+    for name in group.names() {
+        let requirement = "must make names of 1 to 32 bytes, without '/' or control characters";
+        table.require(name.parse::<RollupName>().is_ok(), "name", requirement)?;
+        table.require(names.insert(name), "name", "is used by an earlier rollup")?;
+    }
+    table.span("every", group.every)?;
+    table.within("burst", group.burst, 1.0..=MOST_IN_A_GROUP)?;
+    table.moment("start", group.start)?;
+    table.require(group.transactions >= 1, "transactions", "must be at least 1")?;
+    table.span("window", group.window)?;
+    table.require(group.backlog_limit >= 1, "backlog_limit", "must be at least 1")?;
+    table.within("weight", group.weight, FACTOR)
+}
+
+fn provers(table: &Table, group: &ProverGroup) -> Checked {
+    let [slowest, fastest] = group.speed;
+    table.within("count", group.count, 0.0..=MOST_IN_A_GROUP)?;
+    table.within("speed", slowest, FACTOR)?;
+    table.within("speed", fastest, FACTOR)?;
+    table.require(slowest <= fastest, "speed", "must be [min, max], the lesser first")?;
+    table.require(group.slots >= 1, "slots", "must be at least 1")?;
+    table.within("stake", group.stake, 1.0..=1e6)?;
+    table.moment("join", group.join)?;
+    let joins_first = group.leave.is_none_or(|leave| leave >= group.join);
+    table.require(joins_first, "leave", "must not come before `join`")?;
+    table.moment("leave", group.leave.unwrap_or_default())?;
+    table.span("uptime", group.uptime.unwrap_or(LONGEST))?;
+    table.moment("downtime", group.downtime)?;
+
+    let chances = [
+        ("stall", group.stall),
+        ("drag", group.drag),
+        ("sandbag", group.sandbag),
+        ("forge", group.forge),
+    ];
+    let mut total = 0.0;
+    for (key, chance) in chances {
+        table.within(key, chance, SHARE)?;
+        total += chance;
+        // Chances such as 0.1, 0.2 and 0.7 add up to a hair over 1 in binary.
+        let requirement = "brings the sum of `stall`, `drag`, `sandbag` and `forge` above 1";
+        table.require(total <= 1.0 + 1e-9, key, requirement)?;
+    }
+    table.within("max_level", group.max_level, 0.0..=Depth::FULL.get().into())?;
+    table.within("min_level", group.min_level, 0.0..=group.max_level.into())
+}
+
+fn fault(table: &Table, fault: &Fault, coordinators: usize) -> Checked {
+    use FaultKind::{CutProvers, Partition, Skew};
+
+    table.moment("at", fault.at)?;
+    table.moment("duration", fault.duration)?;
+    let needed = format!("is needed by a `{}` fault", fault.kind);
+    table.require(fault.target.is_some() || fault.kind == CutProvers, "target", &needed)?;
+    table.require(fault.share.is_some() || fault.kind != CutProvers, "share", &needed)?;
+    table.require(fault.offset.is_some() || fault.kind != Skew, "offset", &needed)?;
+
+    let meaningless = format!("means nothing to a `{}` fault: remove it", fault.kind);
+    let takes_share = matches!(fault.kind, Partition | CutProvers);
+    table.require(fault.share.is_none() || takes_share, "share", &meaningless)?;
+    table.require(fault.offset.is_none() || fault.kind == Skew, "offset", &meaningless)?;
+    table.require(fault.target.is_none() || fault.kind != CutProvers, "target", &meaningless)?;
+
+    table.within("share", fault.share.unwrap_or_default(), SHARE)?;
+    if let Some(Target::Nodes(nodes)) = &fault.target {
+        let requirement = format!("must list distinct nodes from 0 to {}", coordinators - 1);
+        let valid: BTreeSet<_> = nodes.iter().filter(|&&node| node < coordinators).collect();
+        table.require(valid.len() == nodes.len(), "target", &requirement)?;
+    }
+    Ok(())
+}
