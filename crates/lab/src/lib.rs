@@ -2,5 +2,8 @@
 
 pub mod adversary;
 pub mod cast;
+mod checker;
 pub mod observation;
+pub mod report;
 pub mod scenario;
+mod story;

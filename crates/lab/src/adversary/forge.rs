@@ -106,7 +106,9 @@ impl Forgery {
             Self::OtherBatch => job.batch.sequence = job.batch.sequence.next(),
             Self::OtherTransactions => task.statement.transactions = lie,
             Self::FalseEndState => task.statement.after = State(lie),
-            Self::SwappedChildren => task.children = task.children.map(|[left, right]| [right, left]),
+            Self::SwappedChildren => {
+                task.children = task.children.map(|[left, right]| [right, left])
+            }
             Self::DuplicatedChild => task.children = task.children.map(|[left, _]| [left, left]),
             Self::UnacceptedChild => {
                 task.children = task.children.map(|[left, _]| [left, ProofId(lie)]);

@@ -12,16 +12,25 @@ const RETRANSMISSION_FLOOR: Duration = Duration::from_millis(200);
 const RETRANSMISSION_CEILING: Duration = Duration::from_mins(2);
 
 impl Network {
-    /// Draws one message's delay in one direction. Each loss costs a retransmission timeout,
-    /// which doubles as TCP's does.
+    /// Draws one message's delay in one direction. Each loss costs a retransmission timeout.
     pub fn one_way(&self, draws: &mut impl Rng) -> Duration {
         let jitter = self.jitter.as_nanos() as f64 * draws.random::<f64>();
-        let mut delay = (self.rtt + Duration::from_nanos(jitter as u64)) / 2;
-        let mut timeout = self.rtt + RETRANSMISSION_FLOOR;
-        while self.loss > 0.0 && draws.random_bool(self.loss) {
-            delay += timeout;
-            timeout = RETRANSMISSION_CEILING.min(2 * timeout);
+        let transit = (self.rtt + Duration::from_nanos(jitter as u64)) / 2;
+        if self.loss == 0.0 {
+            return transit;
         }
-        delay
+        transit + self.timeouts().take_while(|_| draws.random_bool(self.loss)).sum()
+    }
+
+    /// The delay from losses that only one message in a billion exceeds.
+    pub fn worst_retransmissions(&self) -> Duration {
+        self.timeouts().take(1e-9_f64.log(self.loss).ceil() as usize).sum()
+    }
+
+    /// The wait after each loss in a row, which doubles as TCP's does.
+    fn timeouts(&self) -> impl Iterator<Item = Duration> + use<> {
+        std::iter::successors(Some(self.rtt + RETRANSMISSION_FLOOR), |&timeout| {
+            Some(RETRANSMISSION_CEILING.min(2 * timeout))
+        })
     }
 }

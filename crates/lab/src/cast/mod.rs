@@ -36,9 +36,10 @@ impl Cast {
     pub fn draw(scenario: &Scenario) -> Self {
         let seed = Seed(scenario.seed);
         let rollups = scenario.rollups.iter().flat_map(|group| Rollup::all_of(group, scenario));
-        let groups = scenario.provers.iter().flat_map(|group| {
-            std::iter::repeat_n(Arc::new(group.clone()), group.count as usize)
-        });
+        let groups = scenario
+            .provers
+            .iter()
+            .flat_map(|group| std::iter::repeat_n(Arc::new(group.clone()), group.count as usize));
         let provers = (0..).zip(groups).map(|(number, group)| Prover::draw(seed, number, group));
         Self { seed, rollups: rollups.collect(), provers: provers.collect() }
     }

@@ -1,0 +1,101 @@
+//! Only a bad proof or an expired held lease is slashed: never an unclaimed offer, a cancelled
+//! lease, a valid proof delivered before expiry, or time lost to an outage of the market.
+
+use std::time::Duration;
+
+use coppice_market::{Entry, Evidence, LeaseOutcome, Slash};
+
+use super::{Findings, Promise};
+use crate::story::{JobStory, LeaseStory, Story};
+
+pub(super) struct FairSlashes;
+
+type Grounds = Result<(), &'static str>;
+
+impl Promise for FairSlashes {
+    fn review(&mut self, job: &JobStory, story: &Story, found: &mut Findings) {
+        for lease in &job.leases {
+            let Some((read_at, entry)) = lease.slashes.first() else { continue };
+            let mut grounds = lease.evidence.as_ref().map_or(Ok(()), |it| evidence(lease, it));
+            if story.provers.contains_key(&lease.prover) {
+                grounds = conduct(lease, slashed_by(*read_at, entry, story), story).and(grounds);
+            }
+            if let Err(objection) = grounds {
+                found.add(format!("{} was slashed for {}, {objection}", lease.prover, lease.id));
+            }
+        }
+    }
+}
+
+/// The latest moment at which the slash can have been made.
+fn slashed_by(read_at: Duration, entry: &Entry, story: &Story) -> Duration {
+    if story.weather.clocks_are_true() {
+        read_at.min(story.run.timeline.moment(entry.time) + story.weather.tolerance)
+    } else {
+        read_at
+    }
+}
+
+/// Holds the slash against what the prover really did.
+fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
+    let claimed = lease.claim_sent.ok_or("an offer that it had not claimed, or was done with")?;
+    require(!lease.declined || lease.granted.is_some(), "though its claim was declined")?;
+    require(lease.rewards.is_empty(), "which had won")?;
+    match lease.outcome() {
+        Some(LeaseOutcome::Cancelled) => return Err("which was cancelled"),
+        Some(LeaseOutcome::Lapsed) => return Err("an offer that lapsed"),
+        Some(LeaseOutcome::Won { .. } | LeaseOutcome::Discharged) => {
+            return Err("though its proof was accepted");
+        }
+        _ => {}
+    }
+    if lease.forgery_sent.is_some() {
+        return Ok(());
+    }
+    let is_forgery = |slash: &Slash| matches!(slash.evidence, Evidence::Forgery { .. });
+    let accused = matches!(lease.outcome(), Some(LeaseOutcome::Forged { .. }))
+        || lease.evidence.as_deref().is_some_and(is_forgery);
+    require(!accused, "for a forgery that it never sent")?;
+
+    let Some(expiry) = earliest_expiry(lease, story) else { return Ok(()) };
+    let step = story.run.timeline.length(story.run.rules.lease_clock_step);
+    let outages = story.weather.outages(claimed..slashed_by.max(claimed));
+    let lost: Duration = outages.map(|outage| outage.saturating_sub(step)).sum();
+    require(expiry <= slashed_by, "before it could have expired")?;
+    require(expiry + lost <= slashed_by, "whose time ran out in an outage of the market")?;
+
+    // A delivery that was never answered may never have arrived.
+    let (Some(sent), Some(answered)) = (lease.valid_proof_sent, lease.delivery_refused) else {
+        return Ok(());
+    };
+    let had_time = sent + story.weather.tolerance < expiry && story.weather.is_calm(sent..expiry);
+    require(answered >= expiry && !had_time, "though it delivered a valid proof before expiry")
+}
+
+/// A moment before which the lease cannot have expired, by an outside clock. The lease clock may
+/// have been behind when the claim was applied, and have caught up since.
+pub(super) fn earliest_expiry(lease: &LeaseStory, story: &Story) -> Option<Duration> {
+    let allowed = story.run.timeline.length(lease.time_allowed? - story.run.rules.lease_clock_step);
+    Some(lease.claim_sent? + allowed.saturating_sub(story.weather.tolerance))
+}
+
+/// Holds the published evidence against itself, the ledger and what the prover was told.
+fn evidence(lease: &LeaseStory, slash: &Slash) -> Grounds {
+    require(slash.amount == lease.slashed(), "by another amount than its evidence says")?;
+    match &slash.evidence {
+        Evidence::Expiry { term, settled_at, .. } => {
+            require(*settled_at >= term.expires_at, "before the expiry in its evidence")?;
+            let as_told = lease.granted.is_none_or(|(_, told)| told == term.expires_at)
+                && lease.time_allowed.is_none_or(|told| term.claimed_at + told <= term.expires_at);
+            require(as_told, "under another expiry than it was told")
+        }
+        Evidence::Forgery { task, .. } => require(
+            task.prover == lease.prover && task.statement.job == lease.id.job,
+            "on evidence about another job or prover",
+        ),
+    }
+}
+
+fn require(holds: bool, objection: &'static str) -> Grounds {
+    if holds { Ok(()) } else { Err(objection) }
+}

@@ -1,0 +1,47 @@
+//! A lease has one holder, and a job has no more live leases than its policy allows.
+
+use std::time::Duration;
+
+use coppice_market::Policy;
+use itertools::Itertools;
+
+use super::fair_slashes::earliest_expiry;
+use super::{Findings, Promise};
+use crate::story::{JobStory, LeaseStory, Story};
+
+pub(super) struct OneHolder;
+
+impl Promise for OneHolder {
+    fn review(&mut self, job: &JobStory, story: &Story, found: &mut Findings) {
+        for (first, second) in job.leases.iter().tuple_combinations() {
+            if first.id == second.id {
+                found.add(format!("both {} and {} had {}", first.prover, second.prover, first.id));
+            }
+        }
+        let policy = story.run.rules.policy;
+        let allowed = match policy {
+            Policy::Timeout => 1,
+            Policy::Duplicate => 2,
+            // A race widens for as long as the job keeps failing.
+            Policy::Race => return,
+        };
+        let live = most_live_leases(job, story);
+        if live > allowed {
+            found.add(format!("{} had {live} live leases under the {policy} policy", job.id));
+        }
+    }
+}
+
+/// The most leases of `job` that were certainly live at one moment.
+pub(crate) fn most_live_leases(job: &JobStory, story: &Story) -> usize {
+    // Any valid proof may have won the moment that it was sent.
+    let proved = job.leases.iter().filter_map(|lease| lease.valid_proof_sent).min();
+    let term = |lease: &LeaseStory| {
+        let ends =
+            [earliest_expiry(lease, story).or(Some(Duration::ZERO)), lease.forgery_sent, proved];
+        Some(lease.granted?.0..ends.into_iter().flatten().min()?)
+    };
+    let terms = job.leases.iter().filter_map(term);
+    let live_at = |moment| terms.clone().filter(|term| term.contains(&moment)).count();
+    terms.clone().map(|term| live_at(term.start)).max().unwrap_or(0)
+}

@@ -1,0 +1,90 @@
+//! How well rollups were served.
+
+use coppice_proof::{BatchId, Sequence};
+use serde::Serialize;
+
+use crate::cast::Rollup;
+use crate::story::{BatchStory, Story};
+
+/// What became of the batches of one rollup, or of all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Service {
+    /// Batches that their operator was told were accepted.
+    pub accepted: u64,
+    /// Those that a reader saw final.
+    pub finalized: u64,
+    /// Those that the network marked late.
+    pub late: u64,
+    /// Refused submissions, so a batch refused twice counts twice.
+    pub refused: u64,
+    /// The share of accepted batches that a reader saw final inside the window.
+    pub on_time: f64,
+    /// From the seal until a reader saw the batch final.
+    pub seal_to_final_s: Latency,
+}
+
+/// A distribution of times, in seconds. All zero if there were none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Latency {
+    /// The median.
+    pub p50: f64,
+    /// The 99th percentile.
+    pub p99: f64,
+    /// The longest.
+    pub max: f64,
+}
+
+impl Service {
+    pub(super) fn of<'a>(rollups: impl IntoIterator<Item = &'a Rollup>, story: &Story) -> Self {
+        let mut service = Self::default();
+        let (mut on_time, mut seconds) = (0, Vec::new());
+        for rollup in rollups {
+            for batch in batches_of(rollup, story) {
+                service.refused += batch.refusals;
+                service.accepted += u64::from(batch.accepted.is_some());
+                service.late += u64::from(batch.accepted.is_some() && batch.seen_late.is_some());
+                if let Some(taken) = batch.seal_to_final() {
+                    service.finalized += 1;
+                    on_time += u64::from(taken <= rollup.group.window);
+                    seconds.push(taken.as_millis() as f64 / 1000.0);
+                }
+            }
+        }
+        let [p50, p99, max] = percentiles(seconds, [50, 99, 100]);
+        let on_time = share(on_time as f64, service.accepted);
+        Self { on_time, seal_to_final_s: Latency { p50, p99, max }, ..service }
+    }
+
+    /// The share on time, with refusals counted as misses.
+    pub(super) fn on_time_of_sealed(&self) -> f64 {
+        share((self.on_time * self.accepted as f64).round(), self.accepted + self.refused)
+    }
+}
+
+pub(super) fn stretch_p99(story: &Story) -> f64 {
+    let stretches = story.rollups.values().flat_map(|rollup| {
+        let taken = batches_of(rollup, story).filter_map(BatchStory::seal_to_final);
+        taken.map(|taken| taken.div_duration_f64(rollup.critical_path()))
+    });
+    let [p99] = percentiles(stretches.collect(), [99]);
+    p99
+}
+
+fn batches_of<'a>(rollup: &Rollup, story: &'a Story) -> impl Iterator<Item = &'a BatchStory> {
+    let numbered = |number| BatchId { rollup: rollup.name, sequence: Sequence(number) };
+    story.batches.range(numbered(0)..=numbered(u64::MAX)).map(|(_, batch)| batch)
+}
+
+/// Of nothing, nothing was missed.
+fn share(part: f64, whole: u64) -> f64 {
+    if whole == 0 { 1.0 } else { part / whole as f64 }
+}
+
+/// By nearest rank, so each is a value that really occurred.
+fn percentiles<const N: usize>(mut values: Vec<f64>, percents: [usize; N]) -> [f64; N] {
+    values.sort_by(f64::total_cmp);
+    percents.map(|percent| {
+        let rank = (values.len() * percent).div_ceil(100);
+        rank.checked_sub(1).map_or(0.0, |index| values[index])
+    })
+}

@@ -1,0 +1,101 @@
+//! Turns a stream of observations into a report.
+
+use std::time::Duration;
+
+use super::batches::{self, Service};
+use super::gaps::Gaps;
+use super::provers::Payroll;
+use super::{Report, Run, expect};
+use crate::checker::{Checker, most_live_leases};
+use crate::observation::Observation;
+use crate::story::{JobStory, Story};
+
+/// Follows one run's history, which must come in order of time.
+pub struct Judge {
+    story: Story,
+    checker: Checker,
+    payroll: Payroll,
+    gaps: Gaps,
+    wasted_work: Duration,
+    redone_jobs: u64,
+    most_live_leases: usize,
+}
+
+impl Judge {
+    /// A judge of `run` that has seen nothing yet.
+    pub fn new(run: Run) -> Self {
+        Self {
+            story: Story::new(run),
+            checker: Checker::new(),
+            payroll: Payroll::default(),
+            gaps: Gaps::default(),
+            wasted_work: Duration::ZERO,
+            redone_jobs: 0,
+            most_live_leases: 0,
+        }
+    }
+
+    /// Takes the next observation.
+    pub fn observe(&mut self, observation: Observation) {
+        self.checker.observe(&observation, &self.story);
+        self.gaps.observe(&observation, &self.story);
+        self.story.absorb(&observation);
+        for job in self.story.take_settled_jobs() {
+            self.review(&job);
+        }
+    }
+
+    /// Ends the history.
+    pub fn finish(mut self) -> Report {
+        for job in self.story.take_all_jobs() {
+            self.review(&job);
+        }
+        let Self { story, checker, payroll, gaps, wasted_work, .. } = self;
+        let Run { scenario, rules, timeline, burn } = &story.run;
+        let rollups = story.rollups.values().map(|rollup| (rollup, Service::of([rollup], &story)));
+        let rollups: Vec<_> = rollups.collect();
+        let needed_work: f64 = rollups
+            .iter()
+            .map(|(rollup, service)| {
+                rollup.work_per_batch().as_secs_f64() * service.accepted as f64
+            })
+            .sum();
+        let mut report = Report {
+            seed: scenario.seed,
+            speedup: timeline.speedup,
+            burn: *burn,
+            policy: rules.policy,
+            service: Service::of(story.rollups.values(), &story),
+            on_time_worst: rollups.iter().map(|(_, it)| it.on_time_of_sealed()).fold(1.0, f64::min),
+            stretch_p99: batches::stretch_p99(&story),
+            extra_work: if needed_work > 0.0 {
+                wasted_work.as_secs_f64() / needed_work
+            } else {
+                0.0
+            },
+            redone_jobs: self.redone_jobs,
+            most_live_leases: self.most_live_leases,
+            rollups: rollups
+                .into_iter()
+                .map(|(it, service)| (it.name.to_string(), service))
+                .collect(),
+            provers: payroll.by_group(&story),
+            faults: gaps.finish(&story),
+            violations: checker.conclude(&story),
+            unmet: Vec::new(),
+        };
+        report.unmet = expect::unmet(&scenario.expect, &report);
+        report
+    }
+
+    fn review(&mut self, job: &JobStory) {
+        self.checker.review(job, &self.story);
+        self.payroll.review(job);
+        let losers = job.leases.iter().filter(|lease| lease.won_at().is_none());
+        self.wasted_work += losers.map(|lease| lease.honest_work).sum();
+        self.redone_jobs += u64::from(job.redone_by().is_some());
+        if job.leases.len() > self.most_live_leases {
+            self.most_live_leases = self.most_live_leases.max(most_live_leases(job, &self.story));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The report of a run, computed from what clients sent and got back.
+//!
+//! `scenarios/README.md` defines its keys. A [`Judge`] takes the history as a stream, and ends by
+//! giving the [`Report`], with the history checker's findings in it.
+
+mod batches;
+mod expect;
+mod gaps;
+mod judge;
+mod provers;
+mod text;
+
+use std::collections::BTreeMap;
+
+use coppice_market::Policy;
+use serde::Serialize;
+
+pub use batches::{Latency, Service};
+pub use expect::Unmet;
+pub use gaps::FaultReport;
+pub use judge::Judge;
+pub use provers::Earnings;
+
+pub use crate::checker::Violation;
+pub use crate::story::Run;
+
+/// What came of a run. It serialises as `--json` prints it, and displays as text for people.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    /// The seed that was played.
+    pub seed: u64,
+    /// How much faster than real time it ran. The report is in scenario time.
+    pub speedup: u32,
+    /// Whether provers hashed throughout.
+    pub burn: bool,
+    /// When the market gave a job to more than one prover.
+    pub policy: Policy,
+    /// How all the rollups together were served.
+    #[serde(flatten)]
+    pub service: Service,
+    /// The share on time for the worst-served rollup, with refusals counted as misses.
+    pub on_time_worst: f64,
+    /// The 99th percentile of seal-to-final over the critical path.
+    pub stretch_p99: f64,
+    /// Proving spent on well-behaved leases that did not win, over one attempt at every job.
+    pub extra_work: f64,
+    /// Jobs leased again after a proof was acknowledged.
+    pub redone_jobs: u64,
+    /// The most leases that one job certainly had at one moment.
+    pub most_live_leases: usize,
+    /// How each rollup was served.
+    pub rollups: BTreeMap<String, Service>,
+    /// How each group of provers fared.
+    pub provers: BTreeMap<String, Earnings>,
+    /// The faults that struck before the run ended.
+    pub faults: Vec<FaultReport>,
+    /// The broken promises.
+    pub violations: Vec<Violation>,
+    /// The limits in `[expect]` that were missed.
+    pub unmet: Vec<Unmet>,
+}
+
+impl Report {
+    /// Whether no promise was broken and `[expect]` holds, which is what exit code 0 means.
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.unmet.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,103 @@
+//! The report as people read it.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Earnings, FaultReport, Latency, Report, Service, Unmet, Violation};
+
+/// With more rollups than this, only the worst served are listed. `--json` has them all.
+const MOST_ROLLUPS_LISTED: usize = 12;
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Self { seed, policy, speedup, .. } = self;
+        let proving = if self.burn { "burnt in full" } else { "mostly waited out" };
+        writeln!(out, "seed {seed}, {policy} policy, speedup {speedup}, proving time {proving}\n")?;
+        self.write_rollups(out)?;
+        self.write_provers(out)?;
+        for FaultReport { kind, at_s, longest_gap_s } in &self.faults {
+            writeln!(out, "{kind} at {at_s} s: writes paused for at most {longest_gap_s:.2} s")?;
+        }
+        if !self.faults.is_empty() {
+            writeln!(out)?;
+        }
+        writeln!(out, "on time, worst rollup  {}", percent(self.on_time_worst))?;
+        writeln!(out, "stretch, p99           {:.3}", self.stretch_p99)?;
+        writeln!(out, "extra work             {}", percent(self.extra_work))?;
+        writeln!(out, "jobs redone            {}\n", self.redone_jobs)?;
+        for Violation { promise, evidence } in &self.violations {
+            writeln!(out, "BROKEN {promise}: {evidence}")?;
+        }
+        for Unmet { key, limit, got } in &self.unmet {
+            writeln!(out, "MISSED {key} = {limit}: got {got:.4}")?;
+        }
+        match (self.violations.is_empty(), self.unmet.is_empty()) {
+            (true, true) => writeln!(out, "Passed: no promise was broken, and [expect] holds."),
+            (true, false) => {
+                writeln!(out, "Failed: no promise was broken, but [expect] is missed.")
+            }
+            (false, _) => writeln!(out, "Failed: a promise was broken."),
+        }
+    }
+}
+
+impl Report {
+    fn write_rollups(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let mut rollups: Vec<_> =
+            self.rollups.iter().map(|(name, it)| (name.as_str(), it)).collect();
+        let mut heading = "rollup";
+        if rollups.len() > MOST_ROLLUPS_LISTED {
+            rollups.sort_by(|(_, first), (_, second)| {
+                let by_time = second.seal_to_final_s.p99.total_cmp(&first.seal_to_final_s.p99);
+                first.on_time_of_sealed().total_cmp(&second.on_time_of_sealed()).then(by_time)
+            });
+            rollups.truncate(MOST_ROLLUPS_LISTED);
+            heading = "worst rollups";
+        }
+        let rows = rollups.into_iter().chain([("all", &self.service)]).map(|(name, service)| {
+            let Service { accepted, finalized, late, refused, on_time, seal_to_final_s } = *service;
+            let Latency { p50, p99, max } = seal_to_final_s;
+            let counts = [accepted, finalized, late, refused].map(|count| count.to_string());
+            let times = [p50, p99, max].map(|seconds| format!("{seconds:.1} s"));
+            [&[name.to_owned()][..], &counts, &[percent(on_time)], &times].concat()
+        });
+        let headings =
+            [heading, "accepted", "final", "late", "refused", "on time", "p50", "p99", "max"];
+        write_table(out, &headings, rows)
+    }
+
+    fn write_provers(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let rows = self.provers.iter().map(|(name, earnings)| {
+            let Earnings { jobs_won, rewards, slashed, provers_never_paid } = *earnings;
+            let counts = [jobs_won, rewards.0, slashed.0, provers_never_paid];
+            [&[name.clone()][..], &counts.map(|count| count.to_string())].concat()
+        });
+        write_table(out, &["provers", "jobs won", "rewards", "slashed", "never paid"], rows)
+    }
+}
+
+/// Names on the left and figures on the right, then a blank line.
+fn write_table(
+    out: &mut Formatter<'_>,
+    headings: &[&str],
+    rows: impl Iterator<Item = Vec<String>>,
+) -> fmt::Result {
+    let headings = headings.iter().map(ToString::to_string).collect();
+    let rows: Vec<Vec<String>> = std::iter::once(headings).chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+    for row in &rows {
+        for (column, cell) in row.iter().enumerate() {
+            let width = width(column).unwrap_or(0);
+            match column {
+                0 => write!(out, "{cell:<width$}")?,
+                _ => write!(out, "  {cell:>width$}")?,
+            }
+        }
+        writeln!(out)?;
+    }
+    writeln!(out)
+}
+
+/// Rounds down, so that one miss in ten thousand never reads as 100%.
+fn percent(share: f64) -> String {
+    format!("{:.2}%", (share * 10_000.0 + 1e-6).floor() / 100.0)
+}

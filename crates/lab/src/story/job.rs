@@ -1,0 +1,156 @@
+//! What provers and auditors know of one job.
+
+use std::time::Duration;
+
+use coppice_market::{Amount, Entry, LeaseId, LeaseOutcome, LeaseTime, Slash, Span};
+use coppice_proof::{Address, JobId};
+
+use crate::adversary::Conduct;
+use crate::observation::Step;
+
+/// Every offer of one job.
+pub(crate) struct JobStory {
+    pub(crate) id: JobId,
+    /// The job was rewarded and its story forgotten. This one holds only what was heard later.
+    pub(crate) reopened: bool,
+    /// One for each lease and prover. Two provers under one lease would make two.
+    pub(crate) leases: Vec<LeaseStory>,
+    pub(super) last_heard: Duration,
+}
+
+/// One offer or lease. Each time is the first at which that happened.
+pub(crate) struct LeaseStory {
+    pub(crate) id: LeaseId,
+    pub(crate) prover: Address,
+    pub(crate) time_allowed: Option<Span>,
+    pub(crate) claim_sent: Option<Duration>,
+    /// When the claim was known to be granted, and the expiry that it stated.
+    pub(crate) granted: Option<(Duration, LeaseTime)>,
+    pub(crate) declined: bool,
+    /// Proving done in good faith, at speed 1.
+    pub(crate) honest_work: Duration,
+    pub(crate) valid_proof_sent: Option<Duration>,
+    pub(crate) forgery_sent: Option<Duration>,
+    pub(crate) delivery_refused: Option<Duration>,
+    /// When the prover learnt how it ended.
+    pub(crate) ended: Option<(Duration, LeaseOutcome)>,
+    /// A different ending, of which the prover was told later.
+    pub(crate) revised: Option<LeaseOutcome>,
+    /// Its ledger entries, each with the time at which it was read.
+    pub(crate) rewards: Vec<(Duration, Entry)>,
+    pub(crate) slashes: Vec<(Duration, Entry)>,
+    pub(crate) evidence: Option<Box<Slash>>,
+}
+
+impl JobStory {
+    pub(super) fn new(id: JobId, reopened: bool) -> Self {
+        Self { id, reopened, leases: Vec::with_capacity(1), last_heard: Duration::ZERO }
+    }
+
+    pub(super) fn lease(&mut self, id: LeaseId, prover: Address) -> &mut LeaseStory {
+        let is_it = |lease: &LeaseStory| lease.id.attempt == id.attempt && lease.prover == prover;
+        let index = self.leases.iter().position(is_it).unwrap_or_else(|| {
+            self.leases.push(LeaseStory::new(id, prover));
+            self.leases.len() - 1
+        });
+        &mut self.leases[index]
+    }
+
+    /// The first lease known to have won, and when that became known.
+    pub(crate) fn first_win(&self) -> Option<(Duration, &LeaseStory)> {
+        let wins = self.leases.iter().filter_map(|lease| Some((lease.won_at()?, lease)));
+        wins.min_by_key(|&(at, _)| at)
+    }
+
+    /// A lease that was asked for after a proof of the job was acknowledged, and still granted.
+    ///
+    /// The claim is what counts, because an offer may have been on its way all the while.
+    pub(crate) fn redone_by(&self) -> Option<&LeaseStory> {
+        let acknowledged = if self.reopened { Duration::ZERO } else { self.first_win()?.0 };
+        self.leases.iter().find(|lease| {
+            lease.granted.is_some() && lease.claim_sent.is_some_and(|sent| sent > acknowledged)
+        })
+    }
+
+    /// Whether it has been paid for, and the ledger and the observed provers agree on each lease.
+    pub(super) fn is_settled(&self, is_observed: impl Fn(&Address) -> bool) -> bool {
+        (self.reopened || self.leases.iter().any(|lease| !lease.rewards.is_empty()))
+            && self.leases.iter().all(|lease| lease.is_settled() || !is_observed(&lease.prover))
+    }
+}
+
+impl LeaseStory {
+    fn new(id: LeaseId, prover: Address) -> Self {
+        Self {
+            id,
+            prover,
+            time_allowed: None,
+            claim_sent: None,
+            granted: None,
+            declined: false,
+            honest_work: Duration::ZERO,
+            valid_proof_sent: None,
+            forgery_sent: None,
+            delivery_refused: None,
+            ended: None,
+            revised: None,
+            rewards: Vec::new(),
+            slashes: Vec::new(),
+            evidence: None,
+        }
+    }
+
+    pub(super) fn absorb(&mut self, at: Duration, step: Step) {
+        fn first<T>(known: &mut Option<T>, value: T) {
+            known.get_or_insert(value);
+        }
+        match step {
+            Step::Offered { time_allowed } => first(&mut self.time_allowed, time_allowed),
+            Step::Claiming => first(&mut self.claim_sent, at),
+            Step::Leased { expires_at } => first(&mut self.granted, (at, expires_at)),
+            Step::Declined => self.declined = true,
+            Step::Worked { conduct: Conduct::Honest, work } => self.honest_work += work,
+            Step::Worked { .. } => {}
+            Step::Delivering { valid: true } => first(&mut self.valid_proof_sent, at),
+            Step::Delivering { valid: false } => first(&mut self.forgery_sent, at),
+            Step::DeliveryRefused => first(&mut self.delivery_refused, at),
+            Step::Ended(outcome) if self.outcome().is_some_and(|known| known != outcome) => {
+                self.revised = Some(outcome);
+            }
+            Step::Ended(outcome) => first(&mut self.ended, (at, outcome)),
+        }
+    }
+
+    pub(crate) fn outcome(&self) -> Option<LeaseOutcome> {
+        self.ended.map(|(_, outcome)| outcome)
+    }
+
+    /// When its prover or an auditor first knew that it had won.
+    pub(crate) fn won_at(&self) -> Option<Duration> {
+        let told = self.ended.filter(|(_, outcome)| matches!(outcome, LeaseOutcome::Won { .. }));
+        let paid = self.rewards.first().map(|&(at, _)| at);
+        told.map(|(at, _)| at).into_iter().chain(paid).min()
+    }
+
+    /// What the ledger paid for it.
+    pub(crate) fn rewarded(&self) -> Amount {
+        self.rewards.iter().map(|(_, entry)| entry.amount).sum()
+    }
+
+    /// What the ledger took for it.
+    pub(crate) fn slashed(&self) -> Amount {
+        self.slashes.iter().map(|(_, entry)| entry.amount).sum()
+    }
+
+    fn is_settled(&self) -> bool {
+        match self.outcome() {
+            _ if self.claim_sent.is_none() => true,
+            Some(LeaseOutcome::Won { .. }) => !self.rewards.is_empty(),
+            Some(LeaseOutcome::Expired { slashed } | LeaseOutcome::Forged { slashed }) => {
+                self.slashed() >= slashed
+            }
+            Some(_) => true,
+            None => self.declined || !self.rewards.is_empty() || !self.slashes.is_empty(),
+        }
+    }
+}
