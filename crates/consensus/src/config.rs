@@ -1,0 +1,43 @@
+//! What a replica is told when it starts.
+
+use std::time::Duration;
+
+use crate::{Members, NodeId};
+
+/// How to run one replica.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This node.
+    pub id: NodeId,
+    /// Whom to ask first when the disk is empty: usually the founders. May include this node.
+    pub peers: Members,
+    /// The source of all chance in the replica. It must be different on every start.
+    pub seed: u64,
+    /// Passes the boot gate on the word of a bare majority, for when a member is gone for good
+    /// and no leader is left. Commands are lost if a disk in that majority is old or empty.
+    pub trust_disk: bool,
+    /// Followers give up on a silent leader after three to four times this long.
+    pub election_timeout: Duration,
+    /// A snapshot is taken when the log has grown by this much, or by the size of the last
+    /// snapshot if that is more. The log is kept back to the snapshot before the last.
+    pub snapshot_after_bytes: u64,
+}
+
+impl Config {
+    /// Settings that suit round trips of up to 150 ms.
+    pub fn new(id: NodeId, peers: Members, seed: u64) -> Self {
+        Self {
+            id,
+            peers,
+            seed,
+            trust_disk: false,
+            election_timeout: Duration::from_millis(300),
+            snapshot_after_bytes: 32 << 20,
+        }
+    }
+
+    /// How long a leader may go unheard before anybody campaigns against it.
+    pub(crate) fn leader_silence(&self) -> Duration {
+        self.election_timeout * 3
+    }
+}

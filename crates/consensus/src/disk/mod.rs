@@ -1,0 +1,107 @@
+//! Where a replica keeps its log and snapshot: in files, or on a simulated disk.
+
+mod directory;
+mod simulated;
+mod snapshot_file;
+mod write_ahead_log;
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use openraft::{EntryPayload, Membership};
+
+pub use self::simulated::SimulatedDisk;
+use crate::error::Alarm;
+use crate::raft::{Entry, LeaderId, Log, LogId, SnapshotMeta, Vote};
+use crate::{Fatal, Members, NodeId};
+
+/// A disk, opened for one run of one replica.
+pub struct Disk {
+    pub(crate) log: Box<dyn LogStore>,
+    pub(crate) snapshots: Box<dyn SnapshotStore>,
+    /// The snapshot that was read, and checked, when the disk was opened.
+    pub(crate) snapshot: Option<SavedSnapshot>,
+}
+
+impl Disk {
+    /// Opens a directory of the replica's own, creating it if need be, and checks all that is in it.
+    /// Damaged contents are set aside, and the replica fetches them again from its peers.
+    pub async fn open(directory: &Path) -> Result<Self, Fatal> {
+        let directory = directory.to_owned();
+        blocking(move || directory::open(&directory)).await
+    }
+
+    /// Makes this the disk of a founder of a new cluster. Do it once on every founder, each time
+    /// with the same `founders`; the cluster starts when all of them are running.
+    pub async fn found(self, founders: &Members) -> Result<(), Fatal> {
+        assert!(!founders.is_empty(), "a cluster needs a voter");
+        if self.snapshot.is_some() || self.log.summary() != Summary::default() {
+            return Err(Fatal::AlreadyFounded);
+        }
+        // No leader has term 0, so every founder can write this same first entry by itself.
+        let log_id = LogId::new(LeaderId { term: 0, node_id: NodeId(0) }, 0);
+        let payload = EntryPayload::Membership(Membership::from(founders.clone()));
+        let alarm = Alarm::default();
+        let log = Log::open(self.log, alarm.clone()).await?;
+        match log.write_and_sync([Change::Append(Entry { log_id, payload })]).await {
+            Ok(()) => Ok(()),
+            Err(_) => Err(alarm.raised().await),
+        }
+    }
+}
+
+/// A log whose changes are visible at once, and durable in order once synced.
+pub(crate) trait LogStore: Send {
+    fn summary(&self) -> Summary;
+    fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_>;
+    fn write(&mut self, change: Change) -> io::Result<()>;
+    /// Returns at once, and reports later. Syncs finish in the order in which they began.
+    fn sync(&mut self, done: Synced) -> io::Result<()>;
+}
+
+pub(crate) type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+#[derive(Clone)]
+pub(crate) enum Change {
+    Vote(Vote),
+    Append(Entry),
+    TruncateAfter(Option<LogId>),
+    Purge(LogId),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Summary {
+    pub(crate) vote: Option<Vote>,
+    pub(crate) purged: Option<LogId>,
+    /// The last entry, even if it has been purged.
+    pub(crate) last: Option<LogId>,
+}
+
+/// Holds one snapshot, and replaces it atomically and durably.
+#[async_trait]
+pub(crate) trait SnapshotStore: Send + Sync {
+    async fn save(&self, snapshot: SavedSnapshot) -> io::Result<()>;
+    async fn load(&self) -> io::Result<SavedSnapshot>;
+}
+
+#[derive(Clone)]
+pub(crate) struct SavedSnapshot {
+    pub(crate) meta: SnapshotMeta,
+    pub(crate) state: Bytes,
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(done) => done,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and takes our caller with it.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+fn damaged(what: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.to_string())
+}

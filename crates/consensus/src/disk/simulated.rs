@@ -1,0 +1,183 @@
+//! A disk in memory, on tokio's clock, that keeps only what was synced.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{Change, Disk, LogStore, SavedSnapshot, SnapshotStore, Summary, Synced};
+use crate::raft::Entry;
+
+/// A disk for simulations. It outlives the replicas that run on it, and clones are the same disk.
+#[derive(Clone, Default)]
+pub struct SimulatedDisk(Arc<Mutex<Device>>);
+
+#[derive(Clone, Default)]
+struct Device {
+    log: Contents,
+    snapshot: Option<SavedSnapshot>,
+    sync_time: Duration,
+    full: bool,
+    /// Counts power cuts. A write begun before one never lands.
+    cuts: u64,
+}
+
+impl SimulatedDisk {
+    /// An empty disk on which every sync takes `sync_time`.
+    pub fn new(sync_time: Duration) -> Self {
+        Self(Arc::new(Mutex::new(Device { sync_time, ..Device::default() })))
+    }
+
+    /// Cuts the power to whichever replica had the disk, and opens it for the next.
+    pub fn open(&self) -> Disk {
+        self.cut_power();
+        let device = self.0.lock();
+        let mount = Mount { disk: self.clone(), cuts: device.cuts };
+        let (syncs, begun) = mpsc::unbounded_channel();
+        tokio::spawn(mount.clone().finish_syncs(begun));
+        let log = CachedLog { cache: device.log.clone(), unsynced: Vec::new(), syncs };
+        Disk { log: Box::new(log), snapshots: Box::new(mount), snapshot: device.snapshot.clone() }
+    }
+
+    /// Loses whatever has not been synced. The replica's syncs never finish from now on.
+    pub fn cut_power(&self) {
+        self.0.lock().cuts += 1;
+    }
+
+    /// A separate disk with what this one holds now. Start on it later to roll a node back.
+    pub fn backup(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
+    /// While the disk is full, every sync fails.
+    pub fn set_full(&self, full: bool) {
+        self.0.lock().full = full;
+    }
+
+    /// Changes how long syncs take.
+    pub fn set_sync_time(&self, sync_time: Duration) {
+        self.0.lock().sync_time = sync_time;
+    }
+}
+
+/// One replica's use of the disk, which ends with the next power cut.
+#[derive(Clone)]
+struct Mount {
+    disk: SimulatedDisk,
+    cuts: u64,
+}
+
+struct Sync {
+    begun: Instant,
+    changes: Vec<Change>,
+    done: Synced,
+}
+
+impl Mount {
+    fn sync_time(&self) -> Duration {
+        self.disk.0.lock().sync_time
+    }
+
+    /// Returns nothing if the power has been cut.
+    fn land(&self, write: impl FnOnce(&mut Device)) -> Option<io::Result<()>> {
+        let mut device = self.disk.0.lock();
+        if device.cuts != self.cuts {
+            return None;
+        }
+        if device.full {
+            return Some(Err(io::ErrorKind::StorageFull.into()));
+        }
+        write(&mut device);
+        Some(Ok(()))
+    }
+
+    /// Nothing lands after a failed sync, since it would leave a hole in the log.
+    async fn finish_syncs(self, mut syncs: mpsc::UnboundedReceiver<Sync>) {
+        while let Some(Sync { begun, changes, done }) = syncs.recv().await {
+            sleep_until(begun + self.sync_time()).await;
+            let landed =
+                self.land(|device| changes.into_iter().for_each(|change| device.log.apply(change)));
+            match landed {
+                Some(Ok(())) => done(Ok(())),
+                Some(failure) => return done(failure),
+                None => return,
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl SnapshotStore for Mount {
+    async fn save(&self, snapshot: SavedSnapshot) -> io::Result<()> {
+        sleep(self.sync_time()).await;
+        let landed = self.land(|device| device.snapshot = Some(snapshot));
+        landed.unwrap_or_else(|| Err(io::Error::other("the power is cut")))
+    }
+
+    async fn load(&self) -> io::Result<SavedSnapshot> {
+        self.disk.0.lock().snapshot.clone().ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+}
+
+struct CachedLog {
+    cache: Contents,
+    unsynced: Vec<Change>,
+    /// Raft keeps few appends in flight, which bounds this queue.
+    syncs: mpsc::UnboundedSender<Sync>,
+}
+
+impl LogStore for CachedLog {
+    fn summary(&self) -> Summary {
+        self.cache.summary
+    }
+
+    fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_> {
+        Box::new(self.cache.entries.range(indexes).map(|(_, entry)| Ok(entry.clone())))
+    }
+
+    fn write(&mut self, change: Change) -> io::Result<()> {
+        self.cache.apply(change.clone());
+        self.unsynced.push(change);
+        Ok(())
+    }
+
+    fn sync(&mut self, done: Synced) -> io::Result<()> {
+        let changes = std::mem::take(&mut self.unsynced);
+        _ = self.syncs.send(Sync { begun: Instant::now(), changes, done });
+        Ok(())
+    }
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    summary: Summary,
+    entries: BTreeMap<u64, Entry>,
+}
+
+impl Contents {
+    fn apply(&mut self, change: Change) {
+        let summary = &mut self.summary;
+        match change {
+            Change::Vote(vote) => summary.vote = Some(vote),
+            Change::Append(entry) => {
+                summary.last = Some(entry.log_id);
+                self.entries.insert(entry.log_id.index, entry);
+            }
+            Change::TruncateAfter(last) => {
+                summary.last = summary.last.min(last).max(summary.purged);
+                self.entries.split_off(&last.map_or(0, |last| last.index + 1));
+            }
+            Change::Purge(through) => {
+                summary.purged = summary.purged.max(Some(through));
+                summary.last = summary.last.max(summary.purged);
+                self.entries = self.entries.split_off(&(through.index + 1));
+            }
+        }
+    }
+}

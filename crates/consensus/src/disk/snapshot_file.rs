@@ -1,0 +1,62 @@
+//! A snapshot on disk: the BLAKE3 hash of all that follows, a version byte, Raft's description of
+//! the snapshot in postcard, and then the application's bytes.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use super::directory::sync_directory;
+use super::{SavedSnapshot, SnapshotStore, blocking, damaged};
+
+const VERSION: u8 = 1;
+/// Syncing as we go keeps the log's own syncs from queueing behind one enormous write.
+const SYNC_EVERY_BYTES: usize = 4 << 20;
+
+#[derive(Clone)]
+pub(super) struct SnapshotFile(pub(super) PathBuf);
+
+impl SnapshotFile {
+    pub(super) fn read(&self) -> io::Result<SavedSnapshot> {
+        let bytes = Bytes::from(fs::read(&self.0)?);
+        let checked = bytes.split_first_chunk().filter(|(hash, rest)| blake3::hash(rest) == **hash);
+        let (_, contents) = checked.ok_or_else(|| damaged("the snapshot fails its checksum"))?;
+        let Some((&VERSION, contents)) = contents.split_first() else {
+            return Err(io::ErrorKind::Unsupported.into());
+        };
+        let (meta, state) = postcard::take_from_bytes(contents).map_err(damaged)?;
+        Ok(SavedSnapshot { meta, state: bytes.slice_ref(state) })
+    }
+
+    fn write(&self, snapshot: &SavedSnapshot) -> io::Result<()> {
+        let header =
+            postcard::to_extend(&snapshot.meta, vec![VERSION]).map_err(io::Error::other)?;
+        let hash = blake3::Hasher::new().update(&header).update(&snapshot.state).finalize();
+        let draft = self.0.with_extension("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(hash.as_bytes())?;
+        file.write_all(&header)?;
+        for stretch in snapshot.state.chunks(SYNC_EVERY_BYTES) {
+            file.write_all(stretch)?;
+            file.sync_data()?;
+        }
+        file.sync_all()?;
+        fs::rename(&draft, &self.0)?;
+        sync_directory(self.0.parent().expect("the file is in a directory"))
+    }
+}
+
+#[async_trait]
+impl SnapshotStore for SnapshotFile {
+    async fn save(&self, snapshot: SavedSnapshot) -> io::Result<()> {
+        let file = self.clone();
+        blocking(move || file.write(&snapshot)).await
+    }
+
+    async fn load(&self) -> io::Result<SavedSnapshot> {
+        let file = self.clone();
+        blocking(move || file.read()).await
+    }
+}

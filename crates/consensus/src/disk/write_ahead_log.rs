@@ -1,0 +1,136 @@
+//! The log in files, kept by raft-log, which checksums each record and syncs on its own thread.
+
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft_log::RaftLog;
+use raft_log::api::raft_log_writer::RaftLogWriter;
+use raft_log::codeq::{Decode, Encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Change, LogStore, Summary, Synced, damaged};
+use crate::MAX_MESSAGE_BYTES;
+use crate::raft::{Entry, LogId, Vote};
+
+/// Space is given back a whole file at a time.
+const FILE_BYTES: usize = 8 << 20;
+const CACHE_BYTES: usize = 16 << 20;
+
+pub(super) struct WriteAheadLog(RaftLog<Records>);
+
+impl WriteAheadLog {
+    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        let mut config = raft_log::Config::new(directory.display());
+        config.log_cache_capacity = Some(CACHE_BYTES);
+        config.wal.chunk_max_size = Some(FILE_BYTES);
+        config.wal.read_buffer_size = Some(FILE_BYTES);
+        // Commands are batched before they get here; waiting for more would only add latency.
+        config.wal.flush_batch_wait = Some(Duration::ZERO);
+        RaftLog::open(Arc::new(config)).map(Self)
+    }
+}
+
+impl LogStore for WriteAheadLog {
+    fn summary(&self) -> Summary {
+        let state = self.0.log_state();
+        Summary {
+            vote: state.vote().map(|vote| vote.0),
+            purged: state.purged().map(|id| id.0),
+            last: state.last().map(|id| id.0),
+        }
+    }
+
+    fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_> {
+        Box::new(self.0.read(indexes.start, indexes.end).map(|record| {
+            let (Field(log_id), Field(payload)) = record?;
+            Ok(Entry { log_id, payload: postcard::from_bytes(&payload).map_err(damaged)? })
+        }))
+    }
+
+    fn write(&mut self, change: Change) -> io::Result<()> {
+        match change {
+            Change::Vote(vote) => self.0.save_vote(Field(vote))?,
+            Change::Append(entry) => {
+                let payload = postcard::to_stdvec(&entry.payload).map_err(io::Error::other)?;
+                self.0.append([(Field(entry.log_id), Field(payload.into()))])?
+            }
+            Change::TruncateAfter(last) if last >= self.summary().last => return Ok(()),
+            Change::TruncateAfter(last) => {
+                self.0.truncate(last.map_or(0, |last| last.index + 1))?
+            }
+            Change::Purge(through) => self.0.purge(Field(through))?,
+        };
+        Ok(())
+    }
+
+    fn sync(&mut self, done: Synced) -> io::Result<()> {
+        self.0.flush(true, Some(WhenSynced(Some(done))))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Records;
+
+impl raft_log::Types for Records {
+    type LogId = Field<LogId>;
+    type LogPayload = Field<Bytes>;
+    type Vote = Field<Vote>;
+    type Callback = WhenSynced;
+    type UserData = ();
+
+    fn log_index(log_id: &Self::LogId) -> u64 {
+        log_id.0.index
+    }
+
+    fn payload_size(payload: &Self::LogPayload) -> u64 {
+        payload.0.len() as u64
+    }
+}
+
+/// Reports a failure even if the syncing thread dies without calling it.
+struct WhenSynced(Option<Synced>);
+
+impl raft_log::Callback for WhenSynced {
+    fn send(mut self, outcome: io::Result<()>) {
+        self.0.take().expect("a callback is called once")(outcome);
+    }
+}
+
+impl Drop for WhenSynced {
+    fn drop(&mut self) {
+        if let Some(done) = self.0.take() {
+            done(Err(io::Error::other("the log could not be written")));
+        }
+    }
+}
+
+/// Part of a record: a length, then postcard.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Field<T>(T);
+
+impl<T: Serialize> Encode for Field<T> {
+    fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {
+        let bytes = postcard::to_stdvec(&self.0).map_err(io::Error::other)?;
+        let prefix = (bytes.len() as u32).encode(&mut writer)?;
+        writer.write_all(&bytes)?;
+        Ok(prefix + bytes.len())
+    }
+}
+
+impl<T: DeserializeOwned> Decode for Field<T> {
+    fn decode<R: Read>(mut reader: R) -> io::Result<Self> {
+        // The record's checksum comes last, so this length is not yet to be trusted.
+        let length = u32::decode(&mut reader)? as usize;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(damaged("a record of the log is impossibly long"));
+        }
+        let mut bytes = vec![0; length];
+        reader.read_exact(&mut bytes)?;
+        postcard::from_bytes(&bytes).map(Self).map_err(damaged)
+    }
+}

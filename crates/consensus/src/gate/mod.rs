@@ -1,0 +1,139 @@
+//! The boot gate: how a node that may have forgotten its promises rejoins without breaking them.
+//!
+//! A Raft node promises two things: not to follow a leader older than one it voted for, and not to
+//! vote for a candidate that lacks an entry it acknowledged. An old or empty disk forgets both, and
+//! an old disk looks like any other. So on every start a node does this:
+//!
+//! 1. It stays silent, answering only probes, until it has learnt a [`Floor`]: a vote and a log
+//!    position at least as high as anything it may have promised that could still matter.
+//!    - If there is a leader, the leader commits a fresh entry. It does so without us, so a
+//!      majority of *others* now stands behind that leader and that entry. They are the floor.
+//!    - If not, the node hears from every member, twice over. See [`survey`].
+//! 2. It saves the floor's vote as its own and starts Raft. It takes entries and snapshots, but does
+//!    not campaign, and votes only for candidates whose logs reach the floor.
+//! 3. When its own log reaches the floor, on disk, the gate is open.
+//!
+//! This is safe while the nodes that have lost data and not yet passed the gate are a minority.
+
+mod survey;
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+pub(crate) use self::survey::{Floor, Report, Roster};
+use self::survey::{Round, conclude};
+use crate::disk::Change;
+use crate::node::Node;
+use crate::raft::{LogId, Raft, Vote};
+use crate::wire::Request;
+use crate::{Fatal, Gate, LogIndex, Member, Members, leader};
+
+const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+const ROUND_PAUSE: Duration = Duration::from_millis(50);
+
+/// Asks the others, for as long as it takes, what this node may have forgotten.
+pub(crate) async fn learn_floor(node: &Node) -> Floor {
+    let config = &node.config;
+    if config.trust_disk {
+        tracing::warn!(
+            node = %config.id,
+            "told to trust this disk: a bare majority will do, and commands may be lost"
+        );
+    }
+    let mut earlier = Round::from([(config.id, node.found_on_disk.clone())]);
+    loop {
+        let (latest, contacts) = probe(node, &earlier).await;
+        let waiting = match conclude(&earlier, &latest, config.trust_disk) {
+            Ok(floor) => return floor,
+            Err(waiting) => waiting,
+        };
+        if let Some(floor) = barrier(node, &latest, &contacts).await {
+            return floor;
+        }
+        // Those who answered just now need only answer again, which is no news.
+        if latest.keys().eq(earlier.keys()) {
+            node.set_gate(waiting);
+            sleep(ROUND_PAUSE).await;
+        }
+        earlier = latest;
+    }
+}
+
+/// Binds this node to the floor. Raft must not start before this returns.
+pub(crate) async fn adopt(node: &Node, floor: Floor) -> Result<(), Fatal> {
+    if let Some(leader_id) = floor.vote.filter(|_| floor.vote > node.found_on_disk.vote) {
+        // Uncommitted, or a node could take itself for a leader on hearsay.
+        node.log.write_and_sync([Change::Vote(Vote { leader_id, committed: false })]).await?;
+    }
+    set_log_floor(node, floor.log);
+    Ok(())
+}
+
+/// Waits for the log to reach the floor, and opens the gate.
+pub(crate) async fn catch_up(node: &Node, raft: &Raft) {
+    loop {
+        let floor = *node.log_floor.lock();
+        tokio::select! {
+            biased;
+            () = node.log.synced_through(floor) => break,
+            floor = survey_again(node) => set_log_floor(node, floor.log),
+        }
+    }
+    *node.log_floor.lock() = None;
+    *node.leader_seen.lock() = Instant::now();
+    raft.runtime_config().elect(true);
+    node.set_gate(Gate::Open);
+}
+
+/// A floor may name an entry that only a leader held, and lost in a crash. Nobody could reach it,
+/// so a node that sits without a leader asks everybody again.
+async fn survey_again(node: &Node) -> Floor {
+    let mut earlier = Round::from([(node.config.id, node.found_on_disk.clone())]);
+    loop {
+        sleep(node.config.election_timeout).await;
+        if node.status.borrow().leader.is_none() {
+            let (latest, _) = probe(node, &earlier).await;
+            match conclude(&earlier, &latest, node.config.trust_disk) {
+                Ok(floor) => return floor,
+                Err(_) => earlier = latest,
+            }
+        }
+    }
+}
+
+fn set_log_floor(node: &Node, floor: Option<LogId>) {
+    *node.log_floor.lock() = floor;
+    node.set_gate(Gate::CatchingUp(LogIndex(floor.map_or(0, |floor| floor.index))));
+}
+
+/// One round of probes, to the configured peers and to everybody that the last round named.
+async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
+    let mut rosters: Vec<_> =
+        earlier.values().filter_map(|report| report.roster.as_ref()).collect();
+    rosters.sort_by_key(|roster| roster.entry);
+    let mut contacts = node.config.peers.clone();
+    contacts.extend(rosters.into_iter().flat_map(|roster| roster.members.clone()));
+    contacts.entry(node.config.id).or_default();
+
+    let probes = contacts.iter().map(async |(&id, contact)| {
+        let report = match id == node.config.id {
+            true => node.report().await,
+            false => {
+                node.peers.ask(&Member::new(id, contact), &Request::Probe, PROBE_PATIENCE).await
+            }
+        };
+        report.ok().map(|report| (id, report))
+    });
+    (join_all(probes).await.into_iter().flatten().collect(), contacts)
+}
+
+/// Has the latest leader in the round, if there is one, commit a fresh entry.
+async fn barrier(node: &Node, round: &Round, contacts: &Members) -> Option<Floor> {
+    let leaders = round.iter().filter(|(_, report)| report.leading);
+    let (&id, _) = leaders.max_by_key(|(_, report)| report.vote)?;
+    let leader = Member::new(id, contacts.get(&id)?);
+    let committed = node.peers.ask(&leader, &Request::Barrier, leader::PATIENCE / 2).await;
+    committed.ok().map(Floor::at_barrier)
+}

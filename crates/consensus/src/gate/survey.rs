@@ -1,0 +1,145 @@
+//! Finding the floor when there is no leader. This part of the gate has no I/O.
+//!
+//! Every member must answer, since any of them may be a candidate or a leader that still counts a
+//! promise which we have forgotten.
+//!
+//! And every member must answer twice, in consecutive rounds, without restarting in between. The
+//! answers in one round are not simultaneous: an entry can reach a node that has answered, be
+//! committed, and be lost by a node that has yet to answer. With two rounds there is an instant, the
+//! one between them, from which each member remembers everything until its second answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+
+use crate::member::Boot;
+use crate::raft::{LeaderId, Log, LogId, SnapshotMeta, StoredMembership};
+use crate::{Gate, Members, NodeId};
+
+/// What a node must respect in place of the promises that it may have forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Floor {
+    pub(super) vote: Option<LeaderId>,
+    pub(super) log: Option<LogId>,
+}
+
+impl Floor {
+    pub(super) fn at_barrier(entry: LogId) -> Self {
+        Self { vote: Some(entry.leader_id), log: Some(entry) }
+    }
+}
+
+/// A node's answer to a probe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) boot: Boot,
+    pub(crate) vote: Option<LeaderId>,
+    pub(crate) last: Option<LogId>,
+    /// The last membership in its log, which only an empty disk lacks.
+    pub(crate) roster: Option<Roster>,
+    pub(crate) leading: bool,
+}
+
+impl Report {
+    pub(crate) fn of_disk(
+        boot: Boot,
+        log: &Log,
+        snapshot: Option<SnapshotMeta>,
+    ) -> io::Result<Self> {
+        const READ_WEIGHT: usize = 1 << 20;
+        let summary = log.summary()?;
+        let SnapshotMeta { last_log_id, mut last_membership } = snapshot.unwrap_or_default();
+        let mut next = last_log_id.map_or(0, |last| last.index + 1);
+        while let entries = log.read(next, u64::MAX, READ_WEIGHT)?
+            && !entries.is_empty()
+        {
+            for entry in entries {
+                next = entry.log_id.index + 1;
+                if let EntryPayload::Membership(members) = entry.payload {
+                    last_membership = StoredMembership::new(Some(entry.log_id), members);
+                }
+            }
+        }
+        Ok(Self {
+            boot,
+            vote: summary.vote.map(|vote| vote.leader_id),
+            last: summary.last.max(last_log_id),
+            roster: Roster::of(&last_membership),
+            leading: false,
+        })
+    }
+}
+
+/// A membership, and the entry that made it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub(super) entry: LogId,
+    /// One set of voters, or two in the middle of a change.
+    pub(super) voters: Vec<BTreeSet<NodeId>>,
+    /// Voters and learners.
+    pub(super) members: Members,
+}
+
+impl Roster {
+    pub(crate) fn of(stored: &StoredMembership) -> Option<Self> {
+        let membership = stored.membership();
+        Some(Self {
+            entry: (*stored.log_id())?,
+            voters: membership.get_joint_config().clone(),
+            members: membership.nodes().map(|(id, contact)| (*id, contact.clone())).collect(),
+        })
+    }
+
+    fn is_voter(&self, id: NodeId) -> bool {
+        self.voters.iter().any(|voters| voters.contains(&id))
+    }
+
+    fn has_majority(&self, round: &Round, counts: impl Fn(&Report) -> bool) -> bool {
+        self.voters.iter().all(|voters| {
+            2 * voters.iter().filter(|id| round.get(id).is_some_and(&counts)).count() > voters.len()
+        })
+    }
+}
+
+/// The answers to one round of probes, this node's own among them.
+pub(super) type Round = BTreeMap<NodeId, Report>;
+
+/// The floor, if two consecutive rounds establish one; otherwise what stands in the way.
+pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Result<Floor, Gate> {
+    let rosters = || latest.values().filter_map(|report| report.roster.as_ref());
+    let empty = || {
+        let empty = latest.iter().filter(|(_, report)| report.roster.is_none());
+        Gate::TooManyEmpty(empty.map(|(id, _)| *id).collect())
+    };
+    let newest = rosters().max_by_key(|roster| roster.entry).ok_or_else(empty)?;
+
+    let mut steady = latest.clone();
+    steady.retain(|id, report| earlier.get(id).is_some_and(|before| before.boot == report.boot));
+
+    // Until a majority holds the newest membership, a node that it drops could still be elected.
+    let holds_newest =
+        |report: &Report| report.roster.as_ref().is_some_and(|held| held.entry == newest.entry);
+    let established = newest.has_majority(latest, holds_newest);
+    let in_force = rosters().filter(|roster| !established || roster.entry == newest.entry);
+    let members = in_force.flat_map(|roster| roster.members.keys().copied());
+    let awaited: BTreeSet<NodeId> = members.filter(|id| !steady.contains_key(id)).collect();
+
+    let enough = awaited.is_empty() || (trust_disk && newest.has_majority(&steady, |_| true));
+    if !enough {
+        return Err(Gate::WaitingFor(awaited));
+    }
+    if !trust_disk && !newest.has_majority(latest, |report| report.roster.is_some()) {
+        return Err(empty());
+    }
+
+    // A learner cannot campaign, so a floor that only it reaches would block every election. Its
+    // log counts only if it was leading, on its way out.
+    let voters = latest.iter().filter(|(id, _)| newest.is_voter(**id)).map(|(_, report)| report);
+    let leaders = earlier.values().chain(latest.values()).filter(|report| report.leading);
+    Ok(Floor {
+        vote: earlier.values().chain(latest.values()).filter_map(|report| report.vote).max(),
+        log: voters.chain(leaders).filter_map(|report| report.last).max(),
+    })
+}

@@ -1,0 +1,41 @@
+//! A replicated log of opaque commands, applied in the same order on every node.
+//!
+//! An application supplies a [`StateMachine`], a [`Transport`] and a [`Disk`], and gets a
+//! [`Replica`]. Any replica takes proposals and serves linearizable reads; which one leads is this
+//! crate's business. Underneath is Raft (openraft, over raft-log), and none of its types escape.
+//!
+//! Raft assumes that a disk never forgets. Ours may come back old or empty, so every start passes
+//! the boot [`Gate`], and a cluster exists only because somebody called [`Disk::found`].
+//!
+//! Time comes from `tokio::time` and chance from [`Config::seed`]. On a [`SimulatedDisk`], a paused
+//! clock and one thread, a run repeats exactly.
+
+mod batcher;
+mod config;
+mod disk;
+mod error;
+mod gate;
+mod leader;
+mod lifecycle;
+mod member;
+mod membership;
+mod node;
+mod propose;
+mod raft;
+mod read;
+mod replica;
+mod serve;
+mod state_machine;
+mod status;
+mod transport;
+mod wire;
+
+pub use config::Config;
+pub use disk::{Disk, SimulatedDisk};
+pub use error::{BoxError, Fatal, Unavailable};
+pub use member::{Member, Members, NodeId};
+pub use propose::MAX_COMMAND_BYTES;
+pub use replica::Replica;
+pub use state_machine::{Committed, LogIndex, StateMachine};
+pub use status::{Gate, Status};
+pub use transport::{Lane, MAX_MESSAGE_BYTES, Transport};

@@ -1,0 +1,101 @@
+//! A replica's life: through the boot gate, then housekeeping until something fatal happens.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant as _, RaftMetrics};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::Node;
+use crate::raft::{self, Machine, Raft, Types};
+use crate::{Fatal, Members, gate};
+
+/// Raft's figures change with every entry, and nobody needs the status that fresh.
+const STATUS_PAUSE: Duration = Duration::from_millis(10);
+/// A leader's silence changes nothing in Raft's figures, so they are also read this often.
+const STATUS_REFRESH: Duration = Duration::from_millis(100);
+
+pub(crate) async fn run(node: Arc<Node>, machine: Machine) {
+    let fatal = tokio::select! {
+        biased;
+        fatal = node.alarm.raised() => fatal,
+        Err(fatal) = live(&node, machine) => fatal,
+    };
+    tracing::error!(node = %node.config.id, "stopping: {fatal}");
+    node.alarm.raise(fatal);
+    if let Some(raft) = node.raft.get() {
+        _ = raft.shutdown().await;
+    }
+    node.status.send_modify(|status| status.leader = None);
+}
+
+async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
+    let floor = gate::learn_floor(node).await;
+    gate::adopt(node, floor).await?;
+    let started = raft::start(node, machine).await?;
+    let raft = node.raft.get_or_init(|| started);
+    tokio::select! {
+        biased;
+        fatal = publish_status(node, raft) => Err(fatal),
+        fatal = compact(node, raft) => fatal.map_err(|error| Fatal::Raft(error.to_string())),
+        never = async {
+            gate::catch_up(node, raft).await;
+            std::future::pending().await
+        } => never,
+    }
+}
+
+/// Runs until Raft stops, and says why it did.
+async fn publish_status(node: &Node, raft: &Raft) -> Fatal {
+    let mut figures = raft.metrics();
+    loop {
+        if let Err(error) = publish(node, &figures.borrow_and_update()) {
+            return error;
+        }
+        sleep(STATUS_PAUSE).await;
+        if let Ok(Err(_)) = timeout(STATUS_REFRESH, figures.changed()).await {
+            return Fatal::Raft("its main task ended".into());
+        }
+    }
+}
+
+fn publish(node: &Node, figures: &RaftMetrics<Types>) -> Result<(), Fatal> {
+    figures.running_state.as_ref().map_err(|error| Fatal::Raft(error.to_string()))?;
+    let heard = match figures.state.is_leader() {
+        true => figures.last_quorum_acked,
+        false => figures.last_leader_contact,
+    };
+    let lately = heard.is_some_and(|heard| heard.elapsed() < node.config.leader_silence());
+    let leader = figures.current_leader.filter(|_| lately);
+    if leader.is_some() {
+        *node.leader_seen.lock() = Instant::now();
+    }
+    let membership = figures.membership_config.membership();
+    let (voters, learners): (Members, Members) = membership
+        .nodes()
+        .map(|(id, contact)| (*id, contact.clone()))
+        .partition(|(id, _)| membership.voter_ids().any(|voter| voter == *id));
+    node.status.send_if_modified(|status| {
+        if status.leader != leader {
+            tracing::info!(node = %node.config.id, ?leader, term = figures.current_term, "leader changed");
+        }
+        let gate = status.gate.clone();
+        let now = crate::Status { gate, leader, term: figures.current_term, voters, learners };
+        std::mem::replace(status, now) != *status
+    });
+    Ok(())
+}
+
+/// Entries vary too much in size for Raft's policy, which counts them. Keeping the log back to the
+/// previous snapshot lets a follower that was briefly away do without a snapshot.
+async fn compact(node: &Node, raft: &Raft) -> Result<Infallible, openraft::errors::Fatal<Types>> {
+    loop {
+        node.snapshots.wanted().await;
+        if let Some(previous) = node.snapshots.latest().and_then(|meta| meta.last_log_id) {
+            raft.trigger().purge_log(previous.index).await?;
+        }
+        raft.trigger().snapshot().await?;
+    }
+}

@@ -1,0 +1,84 @@
+//! Changing who leads and who belongs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::timeout;
+
+use crate::node::Node;
+use crate::raft::Raft;
+use crate::{Members, NodeId, Unavailable, leader};
+
+/// Long enough to send a newcomer a large snapshot.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Passes the lead to the voter with the longest log, if this node leads and is not alone.
+pub(crate) async fn hand_over(node: &Node) -> Result<(), Unavailable> {
+    let id = node.config.id;
+    let Some(raft) = node.raft.get() else { return Ok(()) };
+    let Some(heir) = heir(raft, id) else { return Ok(()) };
+    raft.trigger().transfer_leader(heir).await.or(Err(Unavailable::Stopped))?;
+    let mut status = node.status.subscribe();
+    let succeeded = status.wait_for(|status| status.leader.is_some_and(|leader| leader != id));
+    timeout(leader::PATIENCE, succeeded).await.map(drop).or(Err(Unavailable::TimedOut))
+}
+
+fn heir(raft: &Raft, id: NodeId) -> Option<NodeId> {
+    let figures = raft.metrics().borrow_watched().clone();
+    let (matched, heard) = (figures.replication?, figures.heartbeat?);
+    let others = figures.membership_config.voter_ids().filter(|voter| *voter != id);
+    others.max_by_key(|voter| (matched.get(voter).copied(), heard.get(voter).copied()))
+}
+
+/// Newcomers catch up as learners, the voters change by joint consensus, and those who leave are
+/// learners again before they are dropped. The boot gate relies on that last stage: a node stays
+/// on the roster for as long as it may still be leading.
+///
+/// Every stage is safe to repeat, so the next leader can finish what this one began.
+pub(crate) async fn change(node: &Node, voters: Members) -> Result<(), Unavailable> {
+    let raft = node.raft.get().filter(|raft| raft.is_leader()).ok_or(Unavailable::NotLeader)?;
+    let wanted: BTreeSet<NodeId> = voters.keys().copied().collect();
+    let present: BTreeSet<NodeId> = raft.voter_ids().collect();
+    let newcomers: BTreeSet<NodeId> = &wanted - &present;
+
+    let admitted = commit(raft, ChangeMembers::SetNodes(voters)).await?;
+    let patience = raft.wait(Some(CATCH_UP_PATIENCE));
+    let caught_up = patience.metrics(
+        |figures| {
+            let Some(matched) = &figures.replication else { return true };
+            newcomers.iter().all(|id| matched.get(id).is_some_and(|last| *last >= Some(admitted)))
+        },
+        "newcomers catch up",
+    );
+    if caught_up.await.is_err() {
+        // A cold start waits for learners too, so one that never came must not linger.
+        commit(raft, ChangeMembers::RemoveNodes(newcomers)).await?;
+        return Err(Unavailable::TimedOut);
+    }
+
+    commit(raft, ChangeMembers::ReplaceAllVoters(wanted.clone())).await?;
+    if !wanted.contains(&node.config.id) {
+        hand_over(node).await?;
+        return Err(Unavailable::NotLeader);
+    }
+    commit(raft, ChangeMembers::RemoveNodes(raft.learner_ids().collect())).await.map(drop)
+}
+
+async fn commit(
+    raft: &Raft,
+    change: ChangeMembers<NodeId, String>,
+) -> Result<crate::raft::LogId, Unavailable> {
+    let keep_leavers_as_learners = true;
+    let changed =
+        timeout(leader::PATIENCE, raft.change_membership(change, keep_leavers_as_learners));
+    match changed.await.or(Err(Unavailable::TimedOut))? {
+        Ok(written) => Ok(written.log_id),
+        Err(error) if error.forward_to_leader().is_some() => Err(Unavailable::NotLeader),
+        Err(error) => {
+            tracing::warn!("the membership did not change: {error}");
+            Err(Unavailable::Overloaded)
+        }
+    }
+}

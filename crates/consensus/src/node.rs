@@ -1,0 +1,72 @@
+//! The state that a replica's tasks share.
+
+use std::sync::OnceLock;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::error::Alarm;
+use crate::gate::{Report, Roster};
+use crate::member::Boot;
+use crate::raft::transfer::Incoming;
+use crate::raft::{Log, LogId, Raft, Snapshots};
+use crate::wire::{Answer, Peers, Refusal};
+use crate::{Config, Gate, LogIndex, Status};
+
+pub(crate) struct Node {
+    pub(crate) config: Config,
+    pub(crate) peers: Peers,
+    pub(crate) log: Log,
+    pub(crate) snapshots: Snapshots,
+    pub(crate) alarm: Alarm,
+    /// What the disk held at boot, which stays true until Raft starts.
+    pub(crate) found_on_disk: Report,
+    /// Unset while the boot gate keeps this node silent.
+    pub(crate) raft: OnceLock<Raft>,
+    /// While catching up, the least log that a candidate needs for this node's vote.
+    pub(crate) log_floor: Mutex<Option<LogId>>,
+    pub(crate) status: watch::Sender<Status>,
+    /// When `status` last named a leader, or when the gate opened if that is later.
+    pub(crate) leader_seen: Mutex<Instant>,
+    pub(crate) applied: watch::Receiver<LogIndex>,
+    pub(crate) incoming: Mutex<Incoming>,
+}
+
+impl Node {
+    pub(crate) fn boot(&self) -> Boot {
+        self.found_on_disk.boot
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.status.borrow().gate == Gate::Open
+    }
+
+    pub(crate) fn set_gate(&self, gate: Gate) {
+        if self.status.borrow().gate != gate {
+            tracing::info!(node = %self.config.id, "boot gate: {gate}");
+            self.status.send_modify(|status| status.gate = gate);
+        }
+    }
+
+    pub(crate) async fn applied_through(&self, entry: LogId) {
+        if self.applied.clone().wait_for(|applied| applied.0 >= entry.index).await.is_err() {
+            // The state machine is gone, and our caller's task is about to follow it.
+            std::future::pending().await
+        }
+    }
+
+    /// Raft's own view includes entries that it has sent to others but not yet synced.
+    pub(crate) async fn report(&self) -> Answer<Report> {
+        let Some(raft) = self.raft.get() else { return Ok(self.found_on_disk.clone()) };
+        let boot = self.boot();
+        let report = raft.with_raft_state(move |state| Report {
+            boot,
+            vote: Some(state.vote_ref().leader_id),
+            last: state.log_ids.last().copied(),
+            roster: Roster::of(state.membership_state.effective()),
+            leading: state.server_state.is_leader(),
+        });
+        report.await.or(Err(Refusal::Stopped))
+    }
+}

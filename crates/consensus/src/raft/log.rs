@@ -1,0 +1,170 @@
+//! Raft's log and vote, on whichever [`LogStore`] the disk provides.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogState, RaftLogReader};
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+
+use super::{Entry, LogId, Types, Vote, weigh};
+use crate::disk::{Change, LogStore, Summary};
+use crate::error::Alarm;
+
+/// An append is closed by the entry that takes it to this weight.
+const FULL_APPEND_WEIGHT: usize = 1 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Log {
+    /// Emptied by `close`, since Raft's tasks may hold clones for a while after it stops.
+    store: Arc<Mutex<Option<Box<dyn LogStore>>>>,
+    written: watch::Sender<Option<LogId>>,
+    synced: watch::Sender<Option<LogId>>,
+    alarm: Alarm,
+}
+
+impl Log {
+    pub(crate) async fn open(store: Box<dyn LogStore>, alarm: Alarm) -> Result<Self, crate::Fatal> {
+        let store = Arc::new(Mutex::new(Some(store)));
+        let log = Self { store, written: Default::default(), synced: Default::default(), alarm };
+        // What a killed process wrote may have reached no further than the page cache.
+        match log.write_and_sync([]).await {
+            Ok(()) => Ok(log),
+            Err(_) => Err(log.alarm.raised().await),
+        }
+    }
+
+    pub(crate) fn close(&self) {
+        self.store.lock().take();
+    }
+
+    pub(crate) fn summary(&self) -> io::Result<Summary> {
+        self.with_store(|store| Ok(store.summary()))
+    }
+
+    pub(crate) async fn written_through(&self, entry: Option<LogId>) {
+        _ = self.written.subscribe().wait_for(|last| *last >= entry).await;
+    }
+
+    pub(crate) async fn synced_through(&self, entry: Option<LogId>) {
+        _ = self.synced.subscribe().wait_for(|last| *last >= entry).await;
+    }
+
+    /// The entries from `start`, until `end` or until they weigh `limit`.
+    pub(crate) fn read(&self, start: u64, end: u64, limit: usize) -> io::Result<Vec<Entry>> {
+        self.with_store(|store| {
+            let (mut entries, mut weight) = (Vec::new(), 0);
+            for entry in store.read(start..end.max(start)) {
+                let entry = entry?;
+                weight += weigh(&entry);
+                entries.push(entry);
+                if weight >= limit {
+                    break;
+                }
+            }
+            Ok(entries)
+        })
+    }
+
+    pub(crate) async fn write_and_sync(
+        &self,
+        changes: impl IntoIterator<Item = Change>,
+    ) -> io::Result<()> {
+        let (done, synced) = oneshot::channel();
+        self.write(changes, move |outcome| _ = done.send(outcome))?;
+        synced
+            .await
+            .map_err(|_| self.alarm.raise(io::Error::other("the log's writer has stopped")))?
+    }
+
+    fn write(
+        &self,
+        changes: impl IntoIterator<Item = Change>,
+        when_synced: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) -> io::Result<()> {
+        let (synced, alarm) = (self.synced.clone(), self.alarm.clone());
+        self.with_store(|store| {
+            changes.into_iter().try_for_each(|change| store.write(change))?;
+            let last = store.summary().last;
+            self.written.send_replace(last);
+            store.sync(Box::new(move |outcome| {
+                when_synced(match outcome {
+                    Ok(()) => {
+                        synced.send_replace(last);
+                        Ok(())
+                    }
+                    Err(error) => Err(alarm.raise(error)),
+                });
+            }))
+        })
+    }
+
+    fn with_store<T>(&self, act: impl FnOnce(&mut dyn LogStore) -> io::Result<T>) -> io::Result<T> {
+        let mut store = self.store.lock();
+        let store = store.as_mut().ok_or_else(|| io::Error::other("the log is closed"))?;
+        act(store.as_mut()).map_err(|error| self.alarm.raise(error))
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let start = match range.start_bound() {
+            Bound::Included(index) => *index,
+            Bound::Excluded(index) => index.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(index) => index.saturating_add(1),
+            Bound::Excluded(index) => *index,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.read(start, end, usize::MAX)
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.read(start, end, FULL_APPEND_WEIGHT)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.summary()?.vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let summary = self.summary()?;
+        Ok(LogState { last_purged_log_id: summary.purged, last_log_id: summary.last })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write_and_sync([Change::Vote(*vote)]).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        self.write(entries.into_iter().map(Change::Append), |outcome| flushed.io_completed(outcome))
+    }
+
+    /// Synced, because a snapshot that contradicts the dropped entries may be saved next.
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.write_and_sync([Change::TruncateAfter(last)]).await
+    }
+
+    async fn purge(&mut self, through: LogId) -> io::Result<()> {
+        self.write([Change::Purge(through)], drop)
+    }
+}

@@ -1,0 +1,80 @@
+//! The adapters between openraft and this crate's seams, and the settings that it runs with.
+
+mod log;
+mod machine;
+mod network;
+mod snapshots;
+pub(crate) mod transfer;
+
+use std::sync::Arc;
+
+use openraft::SnapshotPolicy;
+use openraft::impls::TokioRuntime;
+use openraft::type_config::alias;
+use openraft_rt::deterministic_rng::DeterministicRng;
+
+pub(crate) use self::log::Log;
+pub(crate) use self::machine::Machine;
+pub(crate) use self::snapshots::{SnapshotData, Snapshots};
+use crate::node::Node;
+use crate::propose::Batch;
+use crate::{Config, Fatal, NodeId};
+
+/// Tokio, with election timeouts drawn from a seed.
+pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
+
+openraft::declare_raft_types!(
+    pub(crate) Types: D = Batch, R = (), NodeId = NodeId, Node = String, AsyncRuntime = Runtime
+);
+
+pub(crate) type Raft = openraft::Raft<Types, Machine>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LeaderId = alias::LeaderIdOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
+
+/// Roughly what an entry costs to store, send and replay, in bytes.
+pub(crate) fn weigh(entry: &Entry) -> usize {
+    const ENTRY_OVERHEAD: usize = 128;
+    match &entry.payload {
+        openraft::EntryPayload::Normal(batch) => ENTRY_OVERHEAD + batch.weight(),
+        _ => ENTRY_OVERHEAD,
+    }
+}
+
+/// Starts Raft as a follower that will not campaign until the boot gate lets it.
+pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> {
+    let settings =
+        settings(&node.config).validate().map_err(|error| Fatal::Raft(error.to_string()))?;
+    let network = network::Network { peers: node.peers.clone(), snapshots: node.snapshots.clone() };
+    let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);
+    raft.await.map_err(|error| Fatal::Raft(error.to_string()))
+}
+
+fn settings(config: &Config) -> openraft::Config {
+    let timeout = config.election_timeout.as_millis() as u64;
+    openraft::Config {
+        heartbeat_interval: timeout / 4,
+        election_timeout_min: timeout,
+        election_timeout_max: timeout * 2,
+        // A node that was cut off must not depose a healthy leader when it returns.
+        enable_pre_vote: Some(true),
+        // A leader that can send but not hear must fall silent, or nobody would replace it.
+        quorum_loss_probe_interval: Some(timeout * 4),
+        // These three are the boot gate's. Without it, the first would lose data.
+        allow_log_reversion: Some(true),
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        // Snapshots and purges are triggered by size instead.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        // Each piece of a snapshot has a time limit of its own.
+        install_snapshot_timeout: 3_600_000,
+        max_payload_entries: 4096,
+        backoff: Some("10ms 20ms ...160ms".into()),
+        ..openraft::Config::default()
+    }
+}

@@ -1,0 +1,153 @@
+//! Raft's messages, sent over the transport.
+
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+
+use super::{Snapshot, SnapshotData, Snapshots, Types, Vote, transfer};
+use crate::wire::{Appended, Peers, Request};
+use crate::{Member, NodeId};
+
+/// Appends in flight to one follower. When all are taken, the next carries everything that has
+/// piled up meanwhile, so a slow link or disk costs latency but never builds a backlog.
+const APPEND_WINDOW: usize = 16;
+const APPEND_PATIENCE: Duration = Duration::from_secs(3);
+const CONTROL_PATIENCE: Duration = Duration::from_secs(1);
+
+type Sent<T> = Result<T, RPCError<Types>>;
+
+pub(super) struct Network {
+    pub(super) peers: Peers,
+    pub(super) snapshots: Snapshots,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, id: NodeId, contact: &String) -> Link {
+        Link {
+            to: Member::new(id, contact),
+            peers: self.peers.clone(),
+            snapshots: self.snapshots.clone(),
+        }
+    }
+}
+
+pub(super) struct Link {
+    to: Member,
+    peers: Peers,
+    snapshots: Snapshots,
+}
+
+impl Link {
+    async fn ask<T: DeserializeOwned>(&self, request: Request, patience: Duration) -> Sent<T> {
+        let answer = self.peers.ask(&self.to, &request, patience).await;
+        answer.map_err(|refusal| Unreachable::new(&refusal).into())
+    }
+
+    async fn append(
+        &self,
+        append: AppendEntriesRequest<Types>,
+        pipelined: bool,
+    ) -> Sent<AppendResult<Types>> {
+        let patience = if append.entries.is_empty() && !pipelined {
+            CONTROL_PATIENCE
+        } else {
+            APPEND_PATIENCE
+        };
+        Ok(match self.ask(Request::Append { append, pipelined }, patience).await? {
+            Appended::Through(last) => Ok(last),
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+            Appended::Conflict { at, hint } => {
+                Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
+            }
+        })
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        append: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<AppendResult<Types>> {
+        self.append(append, false).await
+    }
+
+    /// Answers come back in the order of their requests, and end with the first failure.
+    fn stream_append<'s, S>(
+        &'s mut self,
+        appends: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, Sent<BoxStream<'s, Sent<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let link = &*self;
+        let answers = appends.enumerate().map(|(place, append)| link.append(append, place > 0));
+        let answers = Some(answers.buffered(APPEND_WINDOW).boxed());
+        let until_failure = futures::stream::unfold(answers, async |answers| {
+            let mut answers = answers?;
+            let answer = answers.next().await?;
+            let rest = matches!(answer, Ok(Ok(_))).then_some(answers);
+            Some((answer, rest))
+        });
+        futures::future::ready(Ok(until_failure.boxed())).boxed()
+    }
+
+    async fn vote(
+        &mut self,
+        ballot: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        self.ask(Request::Vote(ballot), CONTROL_PATIENCE).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        ballot: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<VoteResponse<Types>> {
+        self.ask(Request::PreVote(ballot), CONTROL_PATIENCE).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        hand_over: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<TransferLeaderResponse<Types>> {
+        self.ask(Request::HandOver(hand_over), CONTROL_PATIENCE).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        Snapshot { meta, snapshot }: Snapshot,
+        cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let send = async {
+            let state = self.snapshots.contents(&meta, snapshot).await;
+            let state = state.map_err(|error| Unreachable::new(&error))?;
+            let installed = transfer::send(&self.peers, &self.to, vote, meta, state).await;
+            Ok(installed.map_err(|refusal| Unreachable::new(&refusal))?)
+        };
+        tokio::select! {
+            biased;
+            closed = cancelled => Err(closed.into()),
+            installed = send => installed,
+        }
+    }
+}

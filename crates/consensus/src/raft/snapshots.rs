@@ -1,0 +1,113 @@
+//! The latest snapshot, and when to take the next.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::SnapshotMeta;
+use crate::disk::{SavedSnapshot, SnapshotStore};
+use crate::error::Alarm;
+
+/// Raft asks for the current snapshot between two applies, which is no time to read a large file.
+pub(crate) enum SnapshotData {
+    OnDisk,
+    InMemory(Bytes),
+}
+
+#[derive(Clone)]
+pub(crate) struct Snapshots(Arc<Shared>);
+
+struct Shared {
+    /// Locked across a whole save, so that an older snapshot cannot replace a newer one.
+    store: tokio::sync::Mutex<Option<Box<dyn SnapshotStore>>>,
+    progress: Mutex<Progress>,
+    interval: u64,
+    wanted: Notify,
+    alarm: Alarm,
+}
+
+#[derive(Default)]
+struct Progress {
+    latest: Option<SnapshotMeta>,
+    latest_bytes: u64,
+    weight_since: u64,
+}
+
+impl Snapshots {
+    pub(crate) fn new(store: Box<dyn SnapshotStore>, interval: u64, alarm: Alarm) -> Self {
+        let store = tokio::sync::Mutex::new(Some(store));
+        Self(Arc::new(Shared {
+            store,
+            progress: Mutex::default(),
+            interval,
+            wanted: Notify::new(),
+            alarm,
+        }))
+    }
+
+    pub(crate) fn latest(&self) -> Option<SnapshotMeta> {
+        self.0.progress.lock().latest.clone()
+    }
+
+    /// Waits until a new snapshot should be taken.
+    pub(crate) async fn wanted(&self) {
+        self.0.wanted.notified().await;
+    }
+
+    pub(super) fn note_applied(&self, weight: usize) {
+        let mut progress = self.0.progress.lock();
+        progress.weight_since += weight as u64;
+        if progress.weight_since >= self.0.interval.max(progress.latest_bytes) {
+            progress.weight_since = 0;
+            self.0.wanted.notify_one();
+        }
+    }
+
+    pub(super) fn note_saved(&self, snapshot: &SavedSnapshot) {
+        let mut progress = self.0.progress.lock();
+        progress.latest = Some(snapshot.meta.clone());
+        progress.latest_bytes = snapshot.state.len() as u64;
+    }
+
+    pub(super) async fn save(&self, snapshot: &SavedSnapshot) -> io::Result<()> {
+        let store = self.0.store.lock().await;
+        let store = store.as_ref().ok_or_else(closed)?;
+        if self.latest().is_none_or(|latest| latest.last_log_id <= snapshot.meta.last_log_id) {
+            store.save(snapshot.clone()).await.map_err(|error| self.0.alarm.raise(error))?;
+            self.note_saved(snapshot);
+        }
+        Ok(())
+    }
+
+    /// Fails if the snapshot has been replaced, or is damaged; then a new one is asked for.
+    pub(super) async fn contents(
+        &self,
+        meta: &SnapshotMeta,
+        data: SnapshotData,
+    ) -> io::Result<Bytes> {
+        if let SnapshotData::InMemory(state) = data {
+            return Ok(state);
+        }
+        match self.0.store.lock().await.as_ref().ok_or_else(closed)?.load().await {
+            Ok(saved) if saved.meta == *meta => Ok(saved.state),
+            Ok(_) => Err(io::Error::other("the snapshot has been replaced")),
+            Err(error) => {
+                tracing::warn!("the snapshot cannot be read, and will be taken again: {error}");
+                self.0.wanted.notify_one();
+                Err(error)
+            }
+        }
+    }
+
+    /// Waits for a save in progress, and allows no more.
+    pub(crate) async fn close(&self) {
+        self.0.store.lock().await.take();
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the snapshot store is closed")
+}

@@ -1,0 +1,96 @@
+//! Sends a snapshot in pieces, a few at a time, and puts them together at the other end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt};
+use openraft::raft::SnapshotResponse;
+use serde::{Deserialize, Serialize};
+
+use super::{LogId, SnapshotMeta, Types, Vote};
+use crate::Member;
+use crate::wire::{Answer, Peers, Refusal, Request};
+
+const PIECE_BYTES: usize = 1 << 20;
+const MAX_PIECES: u32 = 4096;
+const PIECES_IN_FLIGHT: usize = 4;
+const PIECE_PATIENCE: Duration = Duration::from_secs(5);
+/// A lost piece is sent again, or a large snapshot would never cross a lossy link.
+const PIECE_ATTEMPTS: usize = 3;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub(crate) vote: Vote,
+    snapshot: Option<LogId>,
+    number: u32,
+    bytes: Bytes,
+}
+
+pub(super) async fn send(
+    peers: &Peers,
+    to: &Member,
+    vote: Vote,
+    meta: SnapshotMeta,
+    state: Bytes,
+) -> Answer<SnapshotResponse<Types>> {
+    let pieces = state.len().div_ceil(PIECE_BYTES).max(1);
+    let sent = futures::stream::iter(0..pieces).map(|number| {
+        let bytes = state.slice(number * PIECE_BYTES..state.len().min((number + 1) * PIECE_BYTES));
+        send_piece(
+            peers,
+            to,
+            Piece { vote, snapshot: meta.last_log_id, number: number as u32, bytes },
+        )
+    });
+    sent.buffered(PIECES_IN_FLIGHT).try_collect::<()>().await?;
+    // The receiver must save and decode it all: allow for as little as 10 MB a second.
+    let patience = PIECE_PATIENCE + Duration::from_millis(100) * pieces as u32;
+    peers
+        .ask(to, &Request::InstallSnapshot { vote, meta, length: state.len() as u64 }, patience)
+        .await
+}
+
+async fn send_piece(peers: &Peers, to: &Member, piece: Piece) -> Answer<()> {
+    let request = Request::SnapshotPiece(piece);
+    for _ in 0..PIECE_ATTEMPTS {
+        match peers.ask(to, &request, PIECE_PATIENCE).await {
+            Err(Refusal::Unreachable) => {}
+            answer => return answer,
+        }
+    }
+    Err(Refusal::Unreachable)
+}
+
+/// The pieces of one snapshot: the latest, from the latest leader.
+#[derive(Default)]
+pub(crate) struct Incoming {
+    source: Option<(Vote, Option<LogId>)>,
+    pieces: BTreeMap<u32, Bytes>,
+}
+
+impl Incoming {
+    pub(crate) fn add(&mut self, piece: Piece) -> Answer<()> {
+        let source = Some((piece.vote, piece.snapshot));
+        if source < self.source || piece.number >= MAX_PIECES || piece.bytes.len() > PIECE_BYTES {
+            return Err(Refusal::OutOfOrder);
+        }
+        if source != self.source {
+            *self = Self { source, pieces: BTreeMap::new() };
+        }
+        self.pieces.insert(piece.number, piece.bytes);
+        Ok(())
+    }
+
+    pub(crate) fn take(&mut self, vote: Vote, meta: &SnapshotMeta, length: u64) -> Answer<Bytes> {
+        let held: usize = self.pieces.values().map(Bytes::len).sum();
+        if self.source != Some((vote, meta.last_log_id)) || held as u64 != length {
+            return Err(Refusal::OutOfOrder);
+        }
+        let mut state = BytesMut::with_capacity(held);
+        std::mem::take(&mut self.pieces)
+            .into_values()
+            .for_each(|piece| state.extend_from_slice(&piece));
+        Ok(state.freeze())
+    }
+}

@@ -1,0 +1,47 @@
+//! Linearizable reads on any replica.
+//!
+//! The leader confirms with a majority that it still leads and names its commit point; the reader
+//! waits until its own replica has applied that far. No clock is trusted. One such exchange serves
+//! all the readers that arrived before it began.
+
+use std::sync::Arc;
+
+use tokio::sync::{mpsc, oneshot};
+
+use crate::node::Node;
+use crate::wire::Request;
+use crate::{Unavailable, batcher, leader};
+
+const MAX_WAITING_READERS: usize = 1 << 16;
+
+type Reader = oneshot::Sender<Result<(), Unavailable>>;
+
+pub(crate) struct ReadBarrier(mpsc::Sender<Reader>);
+
+impl ReadBarrier {
+    /// Returns the barrier and the task that serves it.
+    pub(crate) fn new(node: Arc<Node>) -> (Self, impl Future<Output = ()>) {
+        let (queue, readers) = mpsc::channel(MAX_WAITING_READERS);
+        let weigh = |_: &Reader| batcher::FULL_WEIGHT / MAX_WAITING_READERS;
+        (Self(queue), batcher::run(readers, weigh, move |readers| release(node.clone(), readers)))
+    }
+
+    pub(crate) async fn pass(&self) -> Result<(), Unavailable> {
+        let (reader, released) = oneshot::channel();
+        self.0.try_send(reader).map_err(|error| match error {
+            mpsc::error::TrySendError::Full(_) => Unavailable::Overloaded,
+            mpsc::error::TrySendError::Closed(_) => Unavailable::Stopped,
+        })?;
+        released.await.unwrap_or(Err(Unavailable::Stopped))
+    }
+}
+
+async fn release(node: Arc<Node>, readers: Vec<Reader>) {
+    let caught_up = tokio::time::timeout(leader::PATIENCE, async {
+        let committed = leader::ask(&node, || Request::ReadIndex).await?;
+        node.applied_through(committed).await;
+        Ok(())
+    });
+    let outcome = caught_up.await.unwrap_or(Err(Unavailable::TimedOut));
+    readers.into_iter().for_each(|reader| _ = reader.send(outcome));
+}

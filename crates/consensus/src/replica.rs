@@ -1,0 +1,158 @@
+//! The handle that the application holds.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::error::Alarm;
+use crate::gate::Report;
+use crate::member::Boot;
+use crate::node::Node;
+use crate::propose::{Awaited, Proposer};
+use crate::raft::{Log, Machine, Runtime, Snapshots};
+use crate::read::ReadBarrier;
+use crate::wire::{self, Answer, Peers};
+use crate::{
+    Config, Disk, Fatal, Gate, LogIndex, Members, NodeId, StateMachine, Status, Transport,
+    Unavailable, lifecycle, membership, serve,
+};
+
+const READY_PAUSE: Duration = Duration::from_millis(20);
+
+/// One node's share of the replicated log. `R` is the state machine's response to a command.
+///
+/// Dropping it stops the node as abruptly as a crash.
+pub struct Replica<R> {
+    node: Arc<Node>,
+    proposer: Proposer<R>,
+    barrier: ReadBarrier,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+impl<R: Send + 'static> Replica<R> {
+    /// Gives the state machine the disk's snapshot, if any, and returns without waiting for peers.
+    /// Route their requests to [`handle`](Self::handle) from then on.
+    pub async fn start(
+        config: Config,
+        disk: Disk,
+        transport: Arc<dyn Transport>,
+        state_machine: impl StateMachine<Response = R>,
+    ) -> Result<Self, Fatal> {
+        let alarm = Alarm::default();
+        let awaited = Arc::new(Awaited::new());
+        let log = Log::open(disk.log, alarm.clone()).await?;
+        let snapshots = Snapshots::new(disk.snapshots, config.snapshot_after_bytes, alarm.clone());
+        let mut machine =
+            Machine::new(state_machine, awaited.clone(), snapshots.clone(), alarm.clone());
+        if let Some(snapshot) = disk.snapshot {
+            machine.restore(snapshot).await?;
+        }
+        let node = Arc::new(Node {
+            found_on_disk: Report::of_disk(Boot(config.seed), &log, snapshots.latest())?,
+            peers: Peers(transport),
+            raft: OnceLock::new(),
+            log_floor: Mutex::default(),
+            status: watch::Sender::new(Status {
+                gate: Gate::WaitingFor(BTreeSet::new()),
+                leader: None,
+                term: 0,
+                voters: Members::new(),
+                learners: Members::new(),
+            }),
+            leader_seen: Mutex::new(Instant::now()),
+            applied: machine.applied(),
+            incoming: Mutex::default(),
+            config,
+            log,
+            snapshots,
+            alarm,
+        });
+
+        let (proposer, proposing) = Proposer::new(node.clone(), awaited);
+        let (barrier, reading) = ReadBarrier::new(node.clone());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(proposing);
+        tasks.spawn(reading);
+        tasks.spawn(Runtime::scope(node.config.seed, lifecycle::run(node.clone(), machine)));
+        Ok(Self { node, proposer, barrier, tasks: Mutex::new(tasks) })
+    }
+
+    /// Commits a command and returns the response of this replica's state machine.
+    ///
+    /// A command is sent again if the leader changes under it, so it may be applied more than once
+    /// and must be safe to repeat. Commands in flight together may be applied in any order.
+    pub async fn propose(&self, command: Bytes) -> Result<R, Unavailable> {
+        self.check_open()?;
+        self.proposer.propose(command).await
+    }
+
+    /// Returns once this replica has applied all that any replica had applied before the call.
+    pub async fn read_barrier(&self) -> Result<(), Unavailable> {
+        self.check_open()?;
+        self.barrier.pass().await
+    }
+
+    /// Waits, however long it takes, until the gate is open and a read barrier has been passed.
+    pub async fn ready(&self) {
+        while self.read_barrier().await.is_err() {
+            sleep(READY_PAUSE).await;
+        }
+    }
+
+    /// Answers a request that the [`Transport`] carried here from the node `from`.
+    pub async fn handle(&self, from: NodeId, request: Bytes) -> Bytes {
+        let answer = async { serve::answer(&self.node, from, wire::decode(&request)?).await };
+        answer.await.unwrap_or_else(|refusal| wire::encode(&Answer::<()>::Err(refusal)))
+    }
+
+    /// This replica's view of the cluster, to read now or to wait on.
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.node.status.subscribe()
+    }
+
+    /// The last entry that this replica has applied.
+    pub fn applied(&self) -> LogIndex {
+        *self.node.applied.borrow()
+    }
+
+    /// If this replica leads, passes the lead to another: call it before a planned stop.
+    pub async fn hand_over(&self) -> Result<(), Unavailable> {
+        membership::hand_over(&self.node).await
+    }
+
+    /// Makes `voters` the whole membership. Newcomers must be running, on empty disks.
+    ///
+    /// Only the leader can, and no peer can ask it to. So agree on the membership through the state
+    /// machine, and have whichever replica leads call this until [`status`](Self::status) shows
+    /// those voters and no learners. A leader that is leaving hands over, and returns `NotLeader`.
+    pub async fn change_members(&self, voters: Members) -> Result<(), Unavailable> {
+        assert!(!voters.is_empty(), "a cluster needs a voter");
+        membership::change(&self.node, voters).await
+    }
+
+    /// Waits until the replica has stopped by itself, and says why. The process should then exit.
+    pub async fn failed(&self) -> Fatal {
+        self.node.alarm.raised().await
+    }
+
+    /// Stops the replica and lets go of its disk.
+    pub async fn shutdown(&self) {
+        let mut tasks = std::mem::take(&mut *self.tasks.lock());
+        tasks.shutdown().await;
+        if let Some(raft) = self.node.raft.get() {
+            _ = raft.shutdown().await;
+        }
+        self.node.snapshots.close().await;
+        self.node.log.close();
+    }
+
+    fn check_open(&self) -> Result<(), Unavailable> {
+        self.node.is_open().then_some(()).ok_or(Unavailable::Gated)
+    }
+}

@@ -1,0 +1,102 @@
+//! Answers a peer's request, as far as the boot gate allows.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::ReadPolicy;
+use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest};
+use serde::Serialize;
+
+use crate::NodeId;
+use crate::node::Node;
+use crate::raft::{Raft, Snapshot, SnapshotData, Types, Vote};
+use crate::wire::{self, Answer, Appended, Refusal, Request};
+
+/// How long an append waits for one that it has overtaken.
+const OVERTAKING_PATIENCE: Duration = Duration::from_millis(500);
+
+pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answer<Bytes> {
+    if author(&request).is_some_and(|author| author != from) {
+        return Err(Refusal::Malformed);
+    }
+    let raft = node.raft.get().ok_or(Refusal::Gated);
+    match request {
+        Request::Probe => reply(node.report().await, Refusal::Stopped),
+        Request::Barrier => {
+            reply(raft?.write_blank().await.map(|written| written.log_id), Refusal::NotLeader)
+        }
+        Request::Propose(batch) => {
+            reply(raft?.client_write(batch).await.map(|written| written.log_id), Refusal::NotLeader)
+        }
+        Request::ReadIndex => {
+            let confirmed = raft?.get_read_linearizer(ReadPolicy::ReadIndex).await;
+            reply(confirmed.map(|read| *read.read_log_id().log_id()), Refusal::NotLeader)
+        }
+        Request::Append { append, pipelined } => {
+            let raft = raft?;
+            if pipelined {
+                let in_turn = node.log.written_through(append.prev_log_id);
+                tokio::time::timeout(OVERTAKING_PATIENCE, in_turn)
+                    .await
+                    .or(Err(Refusal::OutOfOrder))?;
+            }
+            reply(append_entries(raft, append).await, Refusal::Stopped)
+        }
+        Request::PreVote(ballot) => {
+            reply(voter(node, &ballot)?.pre_vote(ballot).await, Refusal::Stopped)
+        }
+        Request::Vote(ballot) => reply(voter(node, &ballot)?.vote(ballot).await, Refusal::Stopped),
+        Request::HandOver(hand_over) => {
+            if *hand_over.to_node_id() == node.config.id && !node.is_open() {
+                return Err(Refusal::Gated);
+            }
+            reply(raft?.handle_transfer_leader(hand_over).await, Refusal::Stopped)
+        }
+        Request::SnapshotPiece(piece) => {
+            raft?;
+            reply(node.incoming.lock().add(piece), Refusal::OutOfOrder)
+        }
+        Request::InstallSnapshot { vote, meta, length } => {
+            let state = node.incoming.lock().take(vote, &meta, length)?;
+            let snapshot = Snapshot { meta, snapshot: SnapshotData::InMemory(state) };
+            reply(raft?.install_full_snapshot(vote, snapshot).await, Refusal::Stopped)
+        }
+    }
+}
+
+fn reply<T: Serialize, E>(outcome: Result<T, E>, otherwise: Refusal) -> Answer<Bytes> {
+    Ok(wire::encode(&Answer::Ok(outcome.or(Err(otherwise))?)))
+}
+
+/// The node in whose name a request speaks, which must be the node that sent it.
+fn author(request: &Request) -> Option<NodeId> {
+    let named_in = |vote: &Vote| Some(vote.leader_id.node_id);
+    match request {
+        Request::Probe | Request::Barrier | Request::ReadIndex => None,
+        Request::Propose(batch) => Some(batch.id.origin),
+        Request::Append { append, .. } => named_in(&append.vote),
+        Request::PreVote(ballot) | Request::Vote(ballot) => named_in(&ballot.vote),
+        Request::HandOver(hand_over) => named_in(hand_over.from_leader()),
+        Request::SnapshotPiece(piece) => named_in(&piece.vote),
+        Request::InstallSnapshot { vote, .. } => named_in(vote),
+    }
+}
+
+/// Raft compares a candidate's log with ours. The gate also compares it with what ours should be.
+fn voter<'a>(node: &'a Node, ballot: &VoteRequest<Types>) -> Answer<&'a Raft> {
+    let raft = node.raft.get().ok_or(Refusal::Gated)?;
+    if ballot.last_log_id < *node.log_floor.lock() {
+        return Err(Refusal::Gated);
+    }
+    Ok(raft)
+}
+
+async fn append_entries(raft: &Raft, append: AppendEntriesRequest<Types>) -> Answer<Appended> {
+    Ok(match raft.append_entries(append).await.or(Err(Refusal::Stopped))? {
+        Ok(last) => Appended::Through(last),
+        Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
+        Err(AppendError::Conflict { log_id, hint }) => {
+            Appended::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
+        }
+    })
+}

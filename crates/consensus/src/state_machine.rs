@@ -1,0 +1,49 @@
+//! What the application does with the log.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use derive_more::Display;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::{BoxError, NodeId};
+
+/// A place in the log. Entry 0 founds the cluster and never holds commands.
+#[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Serialize, Deserialize)]
+pub struct LogIndex(pub u64);
+
+/// A committed entry of the log.
+#[derive(Clone, Debug)]
+pub struct Committed {
+    /// Indexes rise, with gaps where Raft keeps entries of its own.
+    pub index: LogIndex,
+    /// The node at which the commands were proposed.
+    pub origin: NodeId,
+    /// The commands, in order.
+    pub commands: Vec<Bytes>,
+}
+
+/// A deterministic function of the log. Any error that it returns stops the replica.
+///
+/// The machine lives in memory. After a restart it is given the last snapshot, if there is one,
+/// and then every later entry again, so what it writes elsewhere must bear being written twice.
+#[async_trait]
+pub trait StateMachine: Send + Sync + 'static {
+    /// What a command's proposer is told. It never leaves the process.
+    type Response: Send + 'static;
+
+    /// Applies the entries and returns one response for each of their commands, in order.
+    /// Readers must be able to see the effects by the time this returns.
+    async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<Self::Response>, BoxError>;
+
+    /// Captures the present state, quickly: nothing is applied meanwhile.
+    ///
+    /// The future runs beside later calls to `apply`. It serialises what was captured, and first
+    /// makes durable whatever else the entries so far have produced: once it returns, they may be
+    /// dropped from the log.
+    fn capture(&mut self) -> BoxFuture<'static, Result<Bytes, BoxError>>;
+
+    /// Replaces the state with one that some replica captured after applying `index`.
+    async fn install(&mut self, index: LogIndex, state: Bytes) -> Result<(), BoxError>;
+}

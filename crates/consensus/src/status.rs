@@ -1,0 +1,59 @@
+//! What a replica knows about itself and the cluster.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use crate::{LogIndex, Members, NodeId};
+
+/// A replica's own view. It needs no quorum, and may be out of date.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// How far the replica is through the boot gate.
+    pub gate: Gate,
+    /// The leader, if it has been heard from lately.
+    pub leader: Option<NodeId>,
+    /// Rises with every election.
+    pub term: u64,
+    /// The members that vote. In the middle of a change, both the old and the new.
+    pub voters: Members,
+    /// The members on their way in or out, which only receive the log.
+    pub learners: Members,
+}
+
+impl Status {
+    pub(crate) fn contact(&self, id: NodeId) -> Option<&String> {
+        self.voters.get(&id).or(self.learners.get(&id))
+    }
+}
+
+/// An old disk looks like any other, so on every start a replica stays silent until it has learnt
+/// what it may have forgotten. Until its gate is open it counts as a failed node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Gate {
+    /// No leader answers, so every member must, and these have not. The set is empty until the
+    /// first round of questions ends.
+    WaitingFor(BTreeSet<NodeId>),
+    /// Everybody answers, but too few have anything on disk to vouch for the log.
+    TooManyEmpty(BTreeSet<NodeId>),
+    /// The replica is fetching the log up to here.
+    CatchingUp(LogIndex),
+    /// The replica votes and answers.
+    Open,
+}
+
+impl fmt::Display for Gate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list = |nodes: &BTreeSet<NodeId>| {
+            nodes.iter().map(|node| format!("node {node}")).collect::<Vec<_>>().join(", ")
+        };
+        match self {
+            Self::WaitingFor(nodes) if nodes.is_empty() => write!(f, "asking the other nodes"),
+            Self::WaitingFor(nodes) => write!(f, "waiting for a leader, or for {}", list(nodes)),
+            Self::TooManyEmpty(nodes) => {
+                write!(f, "too many disks are empty ({}): never founded, or lost", list(nodes))
+            }
+            Self::CatchingUp(index) => write!(f, "catching up to entry {index}"),
+            Self::Open => write!(f, "open"),
+        }
+    }
+}

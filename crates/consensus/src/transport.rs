@@ -1,0 +1,34 @@
+//! How replicas reach each other.
+
+use std::io;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::Member;
+
+/// No request or response is larger than this.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+
+/// Traffic in one lane should not queue behind traffic in another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Small and urgent: heartbeats, votes and read barriers.
+    Control,
+    /// Commands on their way to the leader, and entries on their way from it.
+    Log,
+    /// Pieces of snapshots.
+    Snapshot,
+}
+
+/// Carries a request to [`Replica::handle`](crate::Replica::handle) on a peer, and its response back.
+///
+/// Many calls to one peer run at once, and a slow one must not hold up the rest. Requests may be
+/// lost, delayed, repeated or reordered, but a response must belong to the call that gets it.
+/// The transport vouches for who is at each end. The caller sets its own time limit, and drops
+/// the future when that passes.
+#[async_trait]
+pub trait Transport: Send + Sync + 'static {
+    /// Sends one request and waits for its response.
+    async fn call(&self, to: &Member, lane: Lane, request: Bytes) -> io::Result<Bytes>;
+}
