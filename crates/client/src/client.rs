@@ -1,0 +1,123 @@
+//! The client, and how one is set up.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus};
+use tokio::sync::OnceCell;
+
+use crate::{
+    Dial, Error, Tcp,
+    transport::{Transport, call, parse_url},
+};
+
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A handle on one network. Clones share their connections, which are made when first needed.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) transport: Arc<Transport>,
+    known: Arc<Known>,
+}
+
+/// What never changes about a network, and so is fetched at most once.
+struct Known {
+    id: OnceCell<NetworkId>,
+    genesis: OnceCell<Arc<GenesisFile>>,
+}
+
+impl Client {
+    /// A client of the coordinators at `urls`, with the defaults of [`Builder`].
+    pub fn new(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        Self::builder(urls).build()
+    }
+
+    /// Starts to set up a client of the coordinators at `urls`, each `http://host:port`.
+    pub fn builder(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Builder {
+        Builder {
+            urls: urls.into_iter().map(|url| url.as_ref().into()).collect(),
+            network: None,
+            dialer: Arc::new(Tcp),
+            patience: DEFAULT_PATIENCE,
+            seed: None,
+        }
+    }
+
+    /// The network that requests are signed for.
+    pub async fn network(&self) -> Result<NetworkId, Error> {
+        let ask = || async {
+            let status: NodeStatus = call!(self, get_node_status, ()).await?;
+            Ok(status.network)
+        };
+        self.known.id.get_or_try_init(ask).await.copied()
+    }
+
+    /// The network's genesis file, checked against its id.
+    pub async fn genesis(&self) -> Result<Arc<GenesisFile>, Error> {
+        let fetch = || async {
+            let genesis: GenesisFile = call!(self, get_network, ()).await?;
+            let actual = genesis.id();
+            let meant = *self.known.id.get_or_init(|| async { actual }).await;
+            if actual != meant {
+                return Err(ApiError::wrong_network(meant, actual).into());
+            }
+            Ok(Arc::new(genesis))
+        };
+        self.known.genesis.get_or_try_init(fetch).await.cloned()
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Client").field("network", &self.known.id.get()).finish()
+    }
+}
+
+/// The settings of a [`Client`].
+#[must_use]
+pub struct Builder {
+    urls: Vec<String>,
+    network: Option<NetworkId>,
+    dialer: Arc<dyn Dial>,
+    patience: Duration,
+    seed: Option<u64>,
+}
+
+impl Builder {
+    /// Signs for this network alone, and takes no other's genesis file. Without it, the client
+    /// believes the first coordinator that it asks.
+    pub fn network(self, network: NetworkId) -> Self {
+        Self { network: Some(network), ..self }
+    }
+
+    /// Connects through `dialer` instead of plain TCP.
+    pub fn dialer(self, dialer: Arc<dyn Dial>) -> Self {
+        Self { dialer, ..self }
+    }
+
+    /// How long a call keeps trying: a minute by default, and for ever with [`Duration::MAX`].
+    pub fn patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Fixes the client's random choices. Its home is the coordinator at `seed` modulo their
+    /// number, so consecutive seeds spread a fleet exactly evenly.
+    pub fn seed(self, seed: u64) -> Self {
+        Self { seed: Some(seed), ..self }
+    }
+
+    /// Checks the URLs. It connects to nothing, and needs no runtime.
+    pub fn build(self) -> Result<Client, Error> {
+        let urls = self.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
+        if urls.is_empty() {
+            return Err(Error::BadUrl(String::new()));
+        }
+        let seed = self.seed.unwrap_or_else(rand::random);
+        Ok(Client {
+            transport: Arc::new(Transport::new(urls, self.dialer, self.patience, seed)),
+            known: Arc::new(Known {
+                id: OnceCell::new_with(self.network),
+                genesis: OnceCell::new(),
+            }),
+        })
+    }
+}

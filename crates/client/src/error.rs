@@ -1,0 +1,59 @@
+//! What can go wrong for a client.
+
+use std::time::Duration;
+
+use coppice_market::Span;
+use coppice_proof::{BatchId, CheckError};
+use coppice_protocol::{ApiError, ErrorCode};
+
+/// Why a call failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The network answered, and turned the request down.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    /// The client's patience ran out. A write may or may not have taken effect.
+    #[error(
+        "no coordinator answered in {waited:.0?}; check the URLs, and that a majority is running \
+         ({last_failure})"
+    )]
+    Unreachable {
+        /// How long it tried.
+        waited: Duration,
+        /// The last coordinator that failed, and how.
+        last_failure: String,
+    },
+    /// A coordinator's URL cannot be used, or none was given.
+    #[error("\"{0}\" is not a coordinator's URL; write it as http://host:port")]
+    BadUrl(String),
+    /// A final proof did not pass the caller's own check.
+    #[error("the proof of {batch} fails: {reason}; check the transactions and the starting state")]
+    BadProof {
+        /// The batch that it was meant to prove.
+        batch: BatchId,
+        /// What the proof system said.
+        reason: CheckError,
+    },
+}
+
+impl Error {
+    /// Whether the network answered with `code`: an [`ErrorCode`] or a refusal's.
+    pub fn is(&self, code: impl Into<ErrorCode>) -> bool {
+        matches!(self, Self::Api(error) if error.is(code))
+    }
+
+    /// A name for the kind of error that never changes.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Api(error) => error.code.as_str(),
+            Self::Unreachable { .. } => "unreachable",
+            Self::BadUrl(_) => "bad_url",
+            Self::BadProof { .. } => "bad_proof",
+        }
+    }
+
+    /// How long until the same request is likely to succeed, if the network said.
+    pub fn retry_after(&self) -> Option<Span> {
+        if let Self::Api(error) = self { error.retry_after } else { None }
+    }
+}

@@ -1,0 +1,81 @@
+//! Reads. Each reflects every write that was acknowledged before it began.
+
+use bytes::Bytes;
+use coppice_market::{AccountView, BatchView, LeaseId, ProverView, RollupView};
+use coppice_proof::{Address, BatchId, JobId, RollupName};
+use coppice_protocol::{
+    ApiError, ErrorCode, JobInputs, LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport,
+};
+
+use crate::{Client, Error, transport::call};
+
+/// How much a proof or a job's inputs are expected to weigh, before they have arrived.
+const DOWNLOAD_BYTES: usize = 1 << 20;
+
+impl Client {
+    /// Asks each coordinator about itself, once, and lists the answers by URL in the order given.
+    pub async fn node_statuses(&self) -> Vec<(String, Result<NodeStatus, ApiError>)> {
+        self.transport.statuses().await
+    }
+
+    /// The market's clocks, spare capacity and money supply.
+    pub async fn market(&self) -> Result<MarketStatus, Error> {
+        call!(self, get_market, ()).await
+    }
+
+    /// An account's money and next nonce.
+    pub async fn account(&self, address: Address) -> Result<AccountView, Error> {
+        call!(self, get_account, address).await
+    }
+
+    /// A prover, if it has ever announced itself.
+    pub async fn prover(&self, address: Address) -> Result<Option<ProverView>, Error> {
+        match call!(self, get_prover, address).await {
+            Err(error) if error.is(ErrorCode::NotFound) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+
+    /// A registered rollup.
+    pub async fn rollup(&self, name: RollupName) -> Result<RollupView, Error> {
+        call!(self, get_rollup, name).await
+    }
+
+    /// Every rollup, in order of name.
+    pub async fn rollups(&self) -> Result<Vec<RollupView>, Error> {
+        let mut rollups = Vec::<RollupView>::new();
+        loop {
+            let after = rollups.last().map(|rollup| rollup.registration.name);
+            let page: Vec<RollupView> = call!(self, list_rollups, after).await?;
+            if page.is_empty() {
+                return Ok(rollups);
+            }
+            rollups.extend(page);
+        }
+    }
+
+    /// An accepted batch's progress.
+    pub async fn batch(&self, batch: BatchId) -> Result<BatchView, Error> {
+        call!(self, get_batch, batch).await
+    }
+
+    /// A final batch's proof, unchecked. [`crate::Operator::verified_proof`] checks it too.
+    pub async fn final_proof(&self, batch: BatchId) -> Result<Bytes, Error> {
+        call!(self, get_final_proof, batch, DOWNLOAD_BYTES).await
+    }
+
+    /// A page of the ledger, which is empty only at its end.
+    pub async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage, Error> {
+        call!(self, get_ledger, query).await
+    }
+
+    /// Why a lease was slashed.
+    pub async fn slash(&self, lease: LeaseId) -> Result<SlashReport, Error> {
+        call!(self, get_slash, lease, DOWNLOAD_BYTES).await
+    }
+
+    /// What a job is proved from.
+    pub async fn inputs(&self, job: JobId) -> Result<JobInputs, Error> {
+        call!(self, get_inputs, job, DOWNLOAD_BYTES).await
+    }
+}

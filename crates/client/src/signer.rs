@@ -1,0 +1,141 @@
+//! Acting for one account.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppice_market::{
+    Admission, Announcement, Blob, Claim, Delivery, Instruction, LeaseId, LeaseOutcome, LeaseTime,
+    Order, Receipt, RefusalCode, Submission, Timestamp,
+};
+use coppice_proof::{Address, BatchId, SystemName, Transactions};
+use coppice_protocol::{Action, ApiError, Key, Malformed, SignedRequest};
+use tokio::sync::Mutex;
+
+use crate::{Client, Error, Work};
+
+/// How often a number is read afresh because another process with the same key took it first.
+const MAX_CLASHES: usize = 16;
+
+/// A client and a key, which sign and send for one account. Clones take turns at its nonces.
+#[derive(Clone, Debug)]
+pub struct Signer {
+    client: Client,
+    account: Address,
+    key: Key,
+    /// The last order, if its fate is unknown. Holding the lock is the turn to give an order.
+    in_doubt: Arc<Mutex<Option<Order>>>,
+}
+
+impl Signer {
+    /// Acts for the key's own account.
+    pub fn new(client: Client, key: Key) -> Self {
+        Self::with_hot_key(client, key.address(), key)
+    }
+
+    /// Acts for `account` with the hot key that it authorized, which can do all but give orders.
+    pub fn with_hot_key(client: Client, account: Address, key: Key) -> Self {
+        Self { client, account, key, in_doubt: Arc::default() }
+    }
+
+    /// The client that it sends through.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// The account that it acts for.
+    pub fn account(&self) -> Address {
+        self.account
+    }
+
+    /// Signs an action without sending it.
+    pub async fn sign(&self, action: impl Into<Action>) -> Result<SignedRequest, Error> {
+        Ok(SignedRequest::new(&self.key, self.client.network().await?, self.account, action))
+    }
+
+    /// Gives an order under the account's next nonce.
+    ///
+    /// If a call is cancelled or ends in [`Error::Unreachable`], repeating it next on this signer
+    /// sends the same order again, which still applies only once.
+    pub async fn order(&self, instruction: Instruction) -> Result<(), Error> {
+        let mut in_doubt = self.in_doubt.lock().await;
+        let mut clashes = 0;
+        loop {
+            let nonce = match &*in_doubt {
+                Some(order) if order.instruction == instruction => order.nonce,
+                _ => self.client.account(self.account).await?.next_nonce,
+            };
+            let order = in_doubt.insert(Order { nonce, instruction: instruction.clone() });
+            let answer = self.send(order.clone()).await;
+            if !matches!(answer, Err(Error::Unreachable { .. })) {
+                *in_doubt = None;
+            }
+            match answer {
+                Err(error) if error.is(RefusalCode::NonceConflict) && clashes < MAX_CLASHES => {
+                    clashes += 1;
+                }
+                answer => return answer.map(drop),
+            }
+        }
+    }
+
+    /// Says how many jobs this prover can hold, and of which systems. It also lifts a pause.
+    pub async fn announce(&self, slots: u32, systems: Vec<SystemName>) -> Result<(), Error> {
+        let mut clashes = 0;
+        loop {
+            let prover = self.client.prover(self.account).await?;
+            let serial = prover.map_or(0, |prover| prover.announcement_serial).saturating_add(1);
+            match self.send(Announcement { serial, slots, systems: systems.clone() }).await {
+                Err(error) if error.is(RefusalCode::StaleAnnouncement) && clashes < MAX_CLASHES => {
+                    clashes += 1;
+                }
+                answer => return answer.map(drop),
+            }
+        }
+    }
+
+    /// Opens this prover's work stream. It connects when its first notice is asked for.
+    pub fn work(&self) -> Work {
+        Work::new(self.clone())
+    }
+
+    /// Claims an offer, and returns the lease's expiry, or nothing if the job needs no prover.
+    pub async fn claim(&self, lease: LeaseId) -> Result<Option<LeaseTime>, Error> {
+        match self.send(Claim { lease }).await? {
+            Receipt::Leased { expires_at } => Ok(Some(expires_at)),
+            Receipt::NotNeeded => Ok(None),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Delivers a proof, which ends its lease.
+    pub async fn deliver(&self, lease: LeaseId, proof: Bytes) -> Result<LeaseOutcome, Error> {
+        let request = self.sign(Delivery { lease, proof: Blob::of(&proof) }).await?;
+        match self.client.deliver(&request, proof).await? {
+            Receipt::Delivered(outcome) => Ok(outcome),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Submits `transactions` as `batch`, whose window started at `sealed_at`.
+    pub async fn submit(
+        &self,
+        batch: BatchId,
+        transactions: &Transactions,
+        sealed_at: Timestamp,
+    ) -> Result<Admission, Error> {
+        let data = transactions.bytes();
+        let request = self.sign(Submission { batch, data: Blob::of(data), sealed_at }).await?;
+        match self.client.submit(&request, data.clone()).await? {
+            Receipt::Admitted(admission) => Ok(admission),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    async fn send(&self, action: impl Into<Action>) -> Result<Receipt, Error> {
+        self.client.send(&self.sign(action).await?).await
+    }
+}
+
+fn unexpected(receipt: Receipt) -> Error {
+    ApiError::from(Malformed::new(format!("the coordinator answered {receipt:?}"))).into()
+}

@@ -1,0 +1,182 @@
+//! Getting an answer out of a network, some of whose coordinators are down, frozen or cut off.
+//!
+//! Each client has its own *round* of the coordinators: a *home* first, and the rest shuffled, so
+//! that a failed coordinator's clients scatter evenly. Calls start at the *preferred* coordinator,
+//! which is whichever last proved quicker than the one before. A client that is away from home
+//! looks in now and then, and moves back when it can, so load evens out again after a failure.
+//!
+//! `race` is one call, and `follow` is one stream. All time is tokio's, and all randomness comes
+//! from the seed, so a client can run in a simulation.
+
+mod dial;
+mod follow;
+mod pace;
+mod race;
+#[cfg(test)]
+mod tests;
+
+use std::{sync::Arc, time::Duration};
+
+use coppice_protocol::{
+    ApiError, MAX_RESPONSE_BYTES, NodeStatus, Wire, proto::coordinator_client::CoordinatorClient,
+};
+pub(crate) use dial::parse_url;
+pub use dial::{Connection, Dial, Tcp};
+pub(crate) use follow::{Feed, Messages};
+use futures::future::join_all;
+use pace::Pace;
+use parking_lot::Mutex;
+pub(crate) use race::Progress;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use tokio::time::{Instant, timeout};
+use tonic::transport::{Channel, Uri};
+
+/// The longest between two looks at home, while away.
+const HOMESICKNESS: Duration = Duration::from_secs(30);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The generated client of one coordinator.
+pub(crate) type Stub = CoordinatorClient<Channel>;
+
+/// Makes the unary call `$method` until it is answered. `$size` is the bytes that it moves, if many.
+macro_rules! call {
+    ($client:expr, $method:ident, $query:expr) => {
+        call!($client, $method, $query, 0)
+    };
+    ($client:expr, $method:ident, $query:expr, $size:expr) => {
+        $client.transport.unary($query, $size, |mut stub, query| async move {
+            stub.$method(tonic::Request::new(query)).await
+        })
+    };
+}
+pub(crate) use call;
+
+/// A coordinator, by its place in the list of URLs.
+type Index = usize;
+
+pub(crate) struct Transport {
+    urls: Vec<Uri>,
+    round: Vec<Index>,
+    dialer: Arc<dyn Dial>,
+    patience: Duration,
+    state: Mutex<State>,
+}
+
+struct State {
+    channels: Vec<Option<Channel>>,
+    preferred: Index,
+    /// When to look at home next. Set while away.
+    look_home_at: Option<Instant>,
+    pace: Pace,
+    random: SmallRng,
+}
+
+impl Transport {
+    pub(crate) fn new(
+        urls: Vec<Uri>,
+        dialer: Arc<dyn Dial>,
+        patience: Duration,
+        seed: u64,
+    ) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut round = Vec::from_iter(0..urls.len());
+        round.swap(0, (seed % urls.len() as u64) as usize);
+        round[1..].shuffle(&mut random);
+        let state = State {
+            channels: vec![None; urls.len()],
+            preferred: round[0],
+            look_home_at: None,
+            pace: Pace::default(),
+            random,
+        };
+        Self { urls, round, dialer, patience, state: Mutex::new(state) }
+    }
+
+    /// Asks every coordinator about itself, once.
+    pub(crate) async fn statuses(&self) -> Vec<(String, Result<NodeStatus, ApiError>)> {
+        let ask = |index| async move { (self.url(index), self.status(index).await) };
+        join_all((0..self.urls.len()).map(ask)).await
+    }
+
+    async fn status(&self, index: Index) -> Result<NodeStatus, ApiError> {
+        let mut stub = self.stub(index);
+        let ask = async { decode(stub.get_node_status(()).await?.into_inner()) };
+        self.limit(index, STATUS_TIMEOUT, ask).await
+    }
+
+    /// Gives `attempt` so long. A connection that stays silent may be dead without TCP knowing, so
+    /// the next attempt gets a new one.
+    async fn limit<T>(
+        &self,
+        index: Index,
+        limit: Duration,
+        attempt: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        timeout(limit, attempt).await.unwrap_or_else(|_| {
+            self.state.lock().channels[index] = None;
+            Err(ApiError::unavailable(format!("silent for {limit:.1?}")))
+        })
+    }
+
+    fn url(&self, index: Index) -> String {
+        self.urls[index].to_string().trim_end_matches('/').into()
+    }
+
+    fn stub(&self, index: Index) -> Stub {
+        let connect = || dial::channel(&self.urls[index], Arc::clone(&self.dialer));
+        let channel = self.state.lock().channels[index].get_or_insert_with(connect).clone();
+        Stub::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
+    }
+
+    fn home(&self) -> Index {
+        self.round[0]
+    }
+
+    /// Every other coordinator in the order of the round, and then `index` itself.
+    fn after(&self, index: Index) -> impl Iterator<Item = Index> {
+        let round = self.round.iter().copied().cycle();
+        round.skip_while(move |&other| other != index).skip(1).take(self.round.len())
+    }
+
+    /// The coordinator that calls start at.
+    fn preferred(self: &Arc<Self>) -> Index {
+        let mut state = self.state.lock();
+        if state.look_home_at.is_some_and(|due| due <= Instant::now()) {
+            state.look_home_at = Some(Instant::now() + state.jitter(HOMESICKNESS));
+            tokio::spawn(Arc::clone(self).look_home(state.preferred));
+        }
+        state.preferred
+    }
+
+    async fn look_home(self: Arc<Self>, away: Index) {
+        let ready = self.status(self.home()).await.is_ok_and(|status| status.ready);
+        self.prefer(away, if ready { self.home() } else { away });
+    }
+
+    /// Moves the preference, unless another call has already, and hangs up on the rest so that a
+    /// client holds one connection. What is under way on the others runs to its end.
+    fn prefer(&self, from: Index, to: Index) {
+        let mut state = self.state.lock();
+        if state.preferred == from && from != to {
+            tracing::debug!(from = %self.urls[from], to = %self.urls[to], "changed coordinator");
+            state.preferred = to;
+            state.look_home_at =
+                (to != self.home()).then(|| Instant::now() + state.jitter(HOMESICKNESS));
+        }
+        for other in self.after(state.preferred).take(self.round.len() - 1) {
+            state.channels[other] = None;
+        }
+    }
+}
+
+impl State {
+    /// Between half of `span` and all of it, so that clients that fail together return apart.
+    fn jitter(&mut self, span: Duration) -> Duration {
+        self.random.random_range(span / 2..=span)
+    }
+}
+
+/// Reads a coordinator's answer. One that makes no sense is as good as none.
+pub(crate) fn decode<T: Wire<W>, W>(answer: W) -> Result<T, ApiError> {
+    T::from_wire(answer).map_err(|error| ApiError::unavailable(format!("a bad answer, {error}")))
+}

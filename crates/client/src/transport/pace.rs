@@ -1,0 +1,52 @@
+//! How long a client waits before it tries elsewhere, tries again, or gives an attempt up.
+
+use std::time::Duration;
+
+const QUICKEST_HEDGE: Duration = Duration::from_millis(500);
+const SLOWEST_HEDGE: Duration = Duration::from_secs(5);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const SHORTEST_ATTEMPT: Duration = Duration::from_secs(10);
+
+/// The rate at which a well network gets bytes to a majority's disks, at the least.
+const USUAL_BYTES_PER_SECOND: f64 = 4e6;
+/// The rate of the thinnest link that still has to work.
+const THIN_BYTES_PER_SECOND: f64 = 1e5;
+
+/// How long answers have lately taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Pace {
+    usual: Duration,
+}
+
+impl Pace {
+    /// Learns from an attempt that moved `size` bytes and was answered.
+    pub(super) fn note(&mut self, took: Duration, size: usize) {
+        let took = took.saturating_sub(time_for(size, USUAL_BYTES_PER_SECOND));
+        self.usual = (self.usual * 7 + took) / 8;
+    }
+
+    /// How long a call waits without progress before it adds to the attempts that it has `running`.
+    ///
+    /// When every coordinator is slow, copies only add to their load. So the wait follows the usual
+    /// answer, and grows with each copy.
+    pub(super) fn hedge_after(self, size: usize, running: usize) -> Duration {
+        let wait = (self.usual * 4).clamp(QUICKEST_HEDGE, SLOWEST_HEDGE);
+        (wait + time_for(size, USUAL_BYTES_PER_SECOND)) * running.max(1) as u32
+    }
+}
+
+/// How long to rest once every coordinator has failed, `elapsed` into a call. Being a share of the
+/// outage so far, it adds little to a short one and sends little during a long one.
+pub(super) fn pause(elapsed: Duration) -> Duration {
+    (elapsed / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+}
+
+/// How long an attempt may take. It grows as the call ages, in case the answer is merely huge.
+pub(super) fn attempt_limit(size: usize, elapsed: Duration) -> Duration {
+    SHORTEST_ATTEMPT + time_for(size, THIN_BYTES_PER_SECOND) + elapsed
+}
+
+fn time_for(size: usize, bytes_per_second: f64) -> Duration {
+    Duration::from_secs_f64(size as f64 / bytes_per_second)
+}

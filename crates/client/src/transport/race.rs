@@ -1,0 +1,186 @@
+//! One call, raced over as many coordinators as it takes.
+//!
+//! An attempt that fails is replaced at once. One that is merely slow is left running while another
+//! starts beside it, because a frozen coordinator and a busy one look alike. The first answer wins.
+
+use std::{sync::Arc, time::Duration};
+
+use coppice_protocol::{ApiError, ErrorCode, Wire};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+use tonic::{Response, Status};
+
+use super::{Index, Stub, Transport, decode, pace};
+use crate::Error;
+
+/// When a call last got anywhere. An upload that is moving is neither hedged nor given up.
+#[derive(Clone)]
+pub(crate) struct Progress(Arc<Mutex<Instant>>);
+
+impl Progress {
+    /// Says that bytes have just left.
+    pub(crate) fn note(&self) {
+        *self.0.lock() = Instant::now();
+    }
+
+    fn last(&self) -> Instant {
+        *self.0.lock()
+    }
+}
+
+impl Transport {
+    /// Races a call of one message each way.
+    pub(crate) async fn unary<Query: Clone, Reply, Answer: Wire<Reply>, Call>(
+        self: &Arc<Self>,
+        query: impl Wire<Query>,
+        size: usize,
+        call: impl Fn(Stub, Query) -> Call,
+    ) -> Result<Answer, Error>
+    where
+        Call: Future<Output = Result<Response<Reply>, Status>>,
+    {
+        let query = query.to_wire();
+        let attempt = |stub, _| {
+            let reply = call(stub, query.clone());
+            async move { decode(reply.await?.into_inner()) }
+        };
+        self.race(size, attempt).await.map(|(_, answer)| answer)
+    }
+
+    /// Makes attempts until one is answered, and says by whom. `size` is the bytes that each moves.
+    pub(crate) async fn race<Answer, Attempt>(
+        self: &Arc<Self>,
+        size: usize,
+        attempt: impl Fn(Stub, Progress) -> Attempt,
+    ) -> Result<(Index, Answer), Error>
+    where
+        Attempt: Future<Output = Result<Answer, ApiError>>,
+    {
+        let mut race = Race::new(self, size);
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            if let Some(index) = race.start_next()? {
+                let (started, limit) = (Instant::now(), pace::attempt_limit(size, race.elapsed()));
+                let attempt = attempt(self.stub(index), race.progress.clone());
+                attempts.push(async move {
+                    (index, self.limit(index, limit, attempt).await, started.elapsed())
+                });
+            }
+            tokio::select! {
+                biased;
+                Some((index, outcome, took)) = attempts.next() => match outcome {
+                    Err(error) if error.retryable => race.fail(index, &error),
+                    answer => {
+                        race.finish(index, took);
+                        return Ok((index, answer?));
+                    }
+                },
+                () = sleep_until(race.wake_at()) => {}
+            }
+        }
+    }
+}
+
+/// Decides when a call's next attempt starts, and where.
+struct Race<'a> {
+    transport: &'a Transport,
+    size: usize,
+    started: Instant,
+    progress: Progress,
+    first: Index,
+    /// Where the latest attempt went.
+    latest: Index,
+    /// When the race last looked for a coordinator to try.
+    launched: Instant,
+    running: Vec<Index>,
+    launches: usize,
+    failures: usize,
+    last_failure: Option<String>,
+    /// Set while a failed attempt waits to be replaced.
+    retry_at: Option<Instant>,
+}
+
+impl<'a> Race<'a> {
+    fn new(transport: &'a Arc<Transport>, size: usize) -> Self {
+        let (started, first) = (Instant::now(), transport.preferred());
+        Self {
+            transport,
+            size,
+            started,
+            progress: Progress(Arc::new(Mutex::new(started))),
+            first,
+            latest: first,
+            launched: started,
+            running: Vec::new(),
+            launches: 0,
+            failures: 0,
+            last_failure: None,
+            retry_at: Some(started),
+        }
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// The coordinator to try now, if it is time for another attempt.
+    fn start_next(&mut self) -> Result<Option<Index>, Error> {
+        let now = Instant::now();
+        if self.launches > 0 && self.give_up_at().is_some_and(|deadline| deadline <= now) {
+            let silent = || format!("{} is silent", self.transport.url(self.first));
+            let last_failure = self.last_failure.take().unwrap_or_else(silent);
+            return Err(Error::Unreachable { waited: self.elapsed(), last_failure });
+        }
+        if now < self.next_attempt_at() {
+            return Ok(None);
+        }
+        let idle = |index: &Index| !self.running.contains(index);
+        let next = match self.launches {
+            0 => Some(self.first),
+            _ => self.transport.after(self.latest).find(idle),
+        };
+        self.latest = next.unwrap_or(self.latest);
+        self.launched = now;
+        self.retry_at = None;
+        self.launches += 1;
+        self.running.extend(next);
+        Ok(next)
+    }
+
+    fn next_attempt_at(&self) -> Instant {
+        let wait = self.transport.state.lock().pace.hedge_after(self.size, self.running.len());
+        self.retry_at.unwrap_or(self.launched.max(self.progress.last()) + wait)
+    }
+
+    /// Patience runs from the start, or from the last progress of a call that has never failed.
+    fn give_up_at(&self) -> Option<Instant> {
+        let since = if self.failures == 0 { self.progress.last() } else { self.started };
+        since.checked_add(self.transport.patience)
+    }
+
+    fn wake_at(&self) -> Instant {
+        let next = self.next_attempt_at();
+        self.give_up_at().map_or(next, |deadline| deadline.min(next))
+    }
+
+    fn fail(&mut self, index: Index, error: &ApiError) {
+        self.running.retain(|&other| other != index);
+        self.failures += 1;
+        self.last_failure = Some(format!("{}: {error}", self.transport.url(index)));
+
+        let idle = self.transport.urls.len() - self.running.len();
+        let rest = self.failures.is_multiple_of(idle) || error.is(ErrorCode::Busy);
+        let pause = if rest { pace::pause(self.elapsed()) } else { Duration::ZERO };
+        let pause = self.transport.state.lock().jitter(pause);
+        self.retry_at =
+            Some(Instant::now() + pause.max(error.retry_after.unwrap_or_default().into()));
+    }
+
+    fn finish(&self, index: Index, took: Duration) {
+        self.transport.state.lock().pace.note(took, self.size);
+        if self.launches > 1 {
+            self.transport.prefer(self.first, index);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Races and streams against scripted coordinators, on a paused clock.
+
+use std::{collections::VecDeque, future::pending};
+
+use coppice_market::Refusal;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
+use tonic::Status;
+
+use super::*;
+use crate::Error;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn transport(seed: u64) -> Arc<Transport> {
+    let urls = (0..5).map(|node| parse_url(&format!("node{node}.invalid:7400")).unwrap());
+    Arc::new(Transport::new(urls.collect(), Arc::new(Tcp), PATIENCE, seed))
+}
+
+/// What a coordinator does with an attempt.
+#[derive(Clone, Copy)]
+enum Reaction {
+    AnswerAfter(u64),
+    UploadFor(u64),
+    Refuse,
+    Fail,
+    Freeze,
+}
+use Reaction::*;
+
+struct Outcome {
+    winner: Result<Index, Error>,
+    attempts: usize,
+    millis: u128,
+}
+
+/// Races one call, whose attempts meet `script` in turn, and its last reaction from then on.
+async fn race(transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
+    let (started, attempts) = (Instant::now(), std::cell::Cell::new(0));
+    let attempt = |_, progress: Progress| {
+        let reaction = script[attempts.replace(attempts.get() + 1).min(script.len() - 1)];
+        async move {
+            match reaction {
+                AnswerAfter(millis) => sleep(Duration::from_millis(millis)).await,
+                UploadFor(millis) => {
+                    for _ in 0..millis / 100 {
+                        sleep(Duration::from_millis(100)).await;
+                        progress.note();
+                    }
+                }
+                Refuse => return Err(Refusal::OwnerOnly.into()),
+                Fail => return Err(ApiError::unavailable("no majority")),
+                Freeze => pending().await,
+            }
+            Ok(())
+        }
+    };
+    let winner = transport.race(0, attempt).await.map(|(index, ())| index);
+    Outcome { winner, attempts: attempts.get(), millis: started.elapsed().as_millis() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_coordinator_costs_half_a_second_once() {
+    let transport = transport(0);
+    let first = race(&transport, &[Freeze, AnswerAfter(10)]).await;
+    assert_eq!((first.attempts, first.millis), (2, 510));
+
+    let second = race(&transport, &[AnswerAfter(10)]).await;
+    assert_eq!((second.winner, second.millis), (first.winner, 10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_coordinators_cost_no_time() {
+    let outcome = race(&transport(0), &[Fail, Fail, AnswerAfter(10)]).await;
+    assert_eq!((outcome.attempts, outcome.millis), (3, 10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_answer_still_counts_after_the_hedge_has_left() {
+    let outcome = race(&transport(3), &[AnswerAfter(700), Freeze]).await;
+    assert_eq!((outcome.winner, outcome.attempts), (Ok(3), 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_is_an_answer() {
+    let outcome = race(&transport(0), &[Refuse]).await;
+    assert_eq!(
+        (outcome.winner, outcome.attempts),
+        (Err(ApiError::from(Refusal::OwnerOnly).into()), 1)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_moves_is_not_hedged() {
+    let outcome = race(&transport(0), &[UploadFor(9_000)]).await;
+    assert_eq!(outcome.attempts, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_network_that_is_slow_everywhere_soon_gets_no_copies() {
+    let transport = transport(0);
+    let mut attempts = Vec::new();
+    for _ in 0..6 {
+        attempts.push(race(&transport, &[AnswerAfter(2_000)]).await.attempts);
+    }
+    assert_eq!(attempts, [3, 2, 2, 1, 1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn patience_ends_and_a_long_outage_is_not_hammered() {
+    for reaction in [Fail, Freeze] {
+        let outcome = race(&transport(0), &[reaction]).await;
+        assert!(matches!(outcome.winner, Err(Error::Unreachable { .. })));
+        assert_eq!(outcome.millis, PATIENCE.as_millis());
+        assert!(outcome.attempts < 400, "{} attempts", outcome.attempts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_spreads_evenly_and_so_do_a_failed_coordinators_clients() {
+    let mut load = [0; 5];
+    for seed in 0..2_000 {
+        let script: &[_] = if seed % 5 == 0 { &[Fail, AnswerAfter(1)] } else { &[AnswerAfter(1)] };
+        load[race(&transport(seed), script).await.winner.unwrap()] += 1;
+    }
+    assert!(load[0] == 0 && load[1..].iter().all(|load| (460..540).contains(load)), "{load:?}");
+}
+
+/// Counts upwards. Each connection gives two numbers and then meets the next of its `endings`.
+struct Counter {
+    next: u64,
+    endings: Mutex<VecDeque<Messages<Self>>>,
+}
+
+impl Feed for Counter {
+    type Message = u64;
+    type Item = u64;
+
+    async fn open(&self, _: Stub) -> Result<Messages<Self>, Status> {
+        let ending = self.endings.lock().pop_front().unwrap();
+        Ok(stream::iter([Ok(self.next), Ok(self.next + 1)]).chain(ending).boxed())
+    }
+
+    fn read(&mut self, number: u64) -> Result<Vec<u64>, ApiError> {
+        self.next = number + 1;
+        Ok(vec![number])
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_outlives_failure_silence_and_closing_but_not_a_refusal() {
+    let failing = |error: ApiError| stream::iter([Err(error.into())]).boxed();
+    let endings = VecDeque::from([
+        failing(ApiError::unavailable("no majority")),
+        stream::pending().boxed(),
+        stream::empty().boxed(),
+        failing(Refusal::OwnerOnly.into()),
+    ]);
+    let mut numbers = transport(0).follow(Counter { next: 0, endings: Mutex::new(endings) });
+
+    let seen: Vec<u64> = numbers.by_ref().take(8).try_collect().await.unwrap();
+    assert_eq!(seen, [0, 1, 2, 3, 4, 5, 6, 7]);
+    assert!(numbers.next().await.unwrap().is_err());
+    assert!(numbers.next().await.is_none());
+}
