@@ -1,0 +1,3 @@
+//! The seams through which a node reaches the machine that it runs on.
+
+pub mod workers;

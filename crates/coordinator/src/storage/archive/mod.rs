@@ -1,0 +1,143 @@
+//! The bytes that are kept for good: final proofs, and the forgeries for which provers were slashed.
+//!
+//! Each such *keepsake* is made from blobs, which are pruned. The chapter that calls for one also
+//! writes a pending row, and pins those blobs in memory. Every node then makes its own copy, or
+//! takes a peer's if the blobs are not at hand. Only when it and a majority hold one does it delete
+//! the row and start the blobs' retention.
+//!
+//! Pins do not survive a restart, and none are made for the chapters in a gap. So in both cases all
+//! blobs are kept until the *backlog*, the pending rows without pins, has been worked off.
+
+mod obtain;
+mod shelf;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use coppice_market::Blob;
+use coppice_proof::{Address, BatchId, Digest};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Stopped, Storage, Unavailable, decode, history::Key, peers::Request};
+
+const ROUND: Duration = Duration::from_millis(250);
+const KEEPSAKES_PER_POLL: usize = 256;
+const POLL_PATIENCE: Duration = Duration::from_secs(2);
+const OBTAINED_AT_ONCE: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Keepsake {
+    FinalProof(BatchId),
+    Forgery(Blob),
+}
+
+/// The blobs of a keepsake that is not yet safe.
+pub(super) struct Pin {
+    pub(super) blobs: Vec<Blob>,
+    /// This node has its copy, and waits only for a majority.
+    pub(super) is_held: bool,
+}
+
+/// The peers that hold one keepsake, by the digest of their copy.
+type Holders = BTreeMap<Digest, Vec<Address>>;
+
+impl Storage {
+    /// A batch's final proof, if the batch is final. It is assembled now if it has not been yet.
+    pub async fn final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
+        self.obtain(Keepsake::FinalProof(batch)).await
+    }
+
+    /// The bytes that a slash's evidence names as forged.
+    pub async fn forged_proof(&self, proof: Blob) -> Result<Bytes, Unavailable> {
+        self.obtain(Keepsake::Forgery(proof)).await?.ok_or(Unavailable::Blob(proof.digest))
+    }
+
+    /// Secures each keepsake soon after it is pinned.
+    pub(super) async fn archive(&self) -> Result<(), Stopped> {
+        loop {
+            sleep(ROUND).await;
+            let pinned: Vec<Keepsake> = self.pins.lock().keys().copied().collect();
+            for keepsakes in pinned.chunks(KEEPSAKES_PER_POLL) {
+                self.secure(keepsakes.to_vec()).await?;
+            }
+        }
+    }
+
+    /// Tries once to secure the whole backlog, and says whether that is now empty.
+    pub(super) async fn work_off_backlog(&self) -> Result<bool, Stopped> {
+        let (mut keys, mut is_empty) = (Key::all_pending(), true);
+        loop {
+            let view = self.history.view().await?;
+            let rows = view.read(|table| table.scan(keys.clone(), KEEPSAKES_PER_POLL)).await;
+            drop(view);
+            let Some(rows) = rows else { return Ok(false) };
+            let Some((last, _)) = rows.last() else { return Ok(is_empty) };
+            keys.start = [last.as_slice(), &[0]].concat();
+            let unpinned = rows.iter().filter_map(|(key, _)| match decode(key)? {
+                Key::Pending(keepsake) if !self.pins.lock().contains_key(&keepsake) => {
+                    Some(keepsake)
+                }
+                _ => None,
+            });
+            let backlog: Vec<Keepsake> = unpinned.collect();
+            is_empty &= backlog.len() == self.secure(backlog).await?;
+        }
+    }
+
+    /// Gets a copy of each keepsake, releases those that a majority holds, and counts them.
+    async fn secure(&self, keepsakes: Vec<Keepsake>) -> Result<usize, Stopped> {
+        let holds = stream::iter(keepsakes).map(|keepsake| self.hold(keepsake));
+        let held: Vec<Option<Keepsake>> = holds.buffer_unordered(OBTAINED_AT_ONCE).collect().await;
+        let held: Vec<Keepsake> = held.into_iter().flatten().collect();
+
+        let enough = self.peers.short_of_majority();
+        let is_safe = |holders: &Holders| holders.values().flatten().count() >= enough;
+        let mut released = 0;
+        for (keepsake, holders) in held.iter().zip(self.poll(&held, is_safe).await) {
+            if is_safe(&holders) && self.settle(*keepsake).await? {
+                // Under the lock, or a sweep in between would find no reason to keep the blobs.
+                let mut pins = self.pins.lock();
+                if let Some(pin) = pins.remove(keepsake) {
+                    self.blobs.keep_for(&pin.blobs, self.settings.retention);
+                }
+                released += 1;
+            }
+        }
+        Ok(released)
+    }
+
+    /// Returns the keepsake if this node holds it, or can now.
+    async fn hold(&self, keepsake: Keepsake) -> Option<Keepsake> {
+        if self.holdings(&[keepsake]).await? == [None] {
+            let failed =
+                |error: &Unavailable| tracing::debug!(?keepsake, %error, "could not archive");
+            self.obtain(keepsake).await.inspect_err(failed).ok()??;
+        }
+        self.pins.lock().entry(keepsake).and_modify(|pin| pin.is_held = true);
+        Some(keepsake)
+    }
+
+    /// Asks every peer which keepsakes it holds, until all have answered or enough is known.
+    async fn poll(
+        &self,
+        keepsakes: &[Keepsake],
+        is_enough: impl Fn(&Holders) -> bool,
+    ) -> Vec<Holders> {
+        let mut tally = vec![Holders::new(); keepsakes.len()];
+        let request = Request::Holdings(keepsakes.to_vec());
+        let mut answers = self.peers.ask_all::<Vec<Option<Digest>>>(&request);
+        let give_up_at = Instant::now() + POLL_PATIENCE;
+        while !tally.iter().all(&is_enough)
+            && let Ok(Some((peer, digests))) = timeout_at(give_up_at, answers.next()).await
+        {
+            for (holders, digest) in tally.iter_mut().zip(digests.unwrap_or_default()) {
+                if let Some(digest) = digest {
+                    holders.entry(digest).or_default().push(peer);
+                }
+            }
+        }
+        tally
+    }
+}

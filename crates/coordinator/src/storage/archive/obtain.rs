@@ -1,0 +1,86 @@
+//! Coming by a keepsake: from its blobs, or from the peers that already have it.
+
+use bytes::Bytes;
+use coppice_market::{BatchRecord, Blob, ProvedBatch};
+use coppice_proof::{BatchId, CheckError, Transactions};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Holders, Keepsake};
+use crate::storage::{Content, Storage, Unavailable, history::blobs_of, peers::Request};
+
+const PARTS_READ_AT_ONCE: usize = 32;
+/// How long a final proof is taken to be when judging whether a peer is slow to send it.
+const TYPICAL_BYTES: u64 = 1 << 20;
+
+impl Storage {
+    /// A keepsake's bytes, of which this node then has a copy. A batch that is not final has none.
+    pub(super) async fn obtain(&self, keepsake: Keepsake) -> Result<Option<Bytes>, Unavailable> {
+        let _turn = self.archiving.take(keepsake).await;
+        if let Some(bytes) = self.kept(keepsake).await? {
+            return Ok(Some(bytes));
+        }
+        let content = match keepsake {
+            Keepsake::FinalProof(batch) => self.make_final_proof(batch).await?,
+            Keepsake::Forgery(proof) => Some(self.find_forgery(proof).await?),
+        };
+        let Some(content) = content else { return Ok(None) };
+        self.shelve(keepsake, &content).await?;
+        Ok(Some(content.bytes().clone()))
+    }
+
+    async fn find_forgery(&self, proof: Blob) -> Result<Content, Unavailable> {
+        if let Ok(bytes) = self.read(proof).await {
+            return Ok(self.workers.run(|| Content::new(bytes)).await);
+        }
+        let request = Request::Keepsake(Keepsake::Forgery(proof));
+        let copy = self.download(self.peers.all(), &request, proof).await;
+        copy.ok_or(Unavailable::Blob(proof.digest))
+    }
+
+    async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Content>, Unavailable> {
+        let Some((proved, record)) = self.finality(batch).await? else { return Ok(None) };
+        let lacks_blobs = !self.blobs.doubtful(&blobs_of(&proved)).is_empty();
+        if lacks_blobs && let Some(copy) = self.copy_final_proof(batch).await {
+            return Ok(Some(copy));
+        }
+        self.assemble(proved, record).await.map(Some)
+    }
+
+    /// The batch's data may be gone, and with it the means to check a proof. Assembly is a pure
+    /// function though, so this takes the bytes on which most peers agree.
+    async fn copy_final_proof(&self, batch: BatchId) -> Option<Content> {
+        let keepsake = Keepsake::FinalProof(batch);
+        let two_agree = |holders: &Holders| holders.values().any(|peers| peers.len() >= 2);
+        let holders = self.poll(&[keepsake], two_agree).await.pop()?;
+        let (digest, peers) = holders.into_iter().max_by_key(|(_, peers)| peers.len())?;
+        self.download(peers, &Request::Keepsake(keepsake), Blob { digest, size: TYPICAL_BYTES })
+            .await
+    }
+
+    /// Builds a final proof, and checks it as its reader will.
+    async fn assemble(
+        &self,
+        proved: ProvedBatch,
+        record: BatchRecord,
+    ) -> Result<Content, Unavailable> {
+        let ProvedBatch { batch, profile, data, proofs } = proved;
+        let failed = |cause: CheckError| {
+            tracing::error!(%batch, %cause, "could not assemble a final proof");
+            Unavailable::Assembly(batch, cause)
+        };
+        let system = self.settings.systems.get(profile.system).map_err(failed)?.clone();
+        let reads = stream::iter(system.parts(&profile)).map(|part| {
+            let slot = profile.depth.slot(part.position).expect("a part is in the tree");
+            self.read_range(proofs[slot].blob, 0..part.prefix)
+        });
+        let parts: Vec<Bytes> = reads.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
+        let data = self.read(data).await?;
+        let assembled = self.workers.run(move || {
+            let proof = system.assemble(&profile, &parts)?;
+            let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
+            system.check_final(&profile, batch, record.admission.start, &transactions, &proof)?;
+            Ok(Content::new(proof))
+        });
+        assembled.await.map_err(failed)
+    }
+}

@@ -1,0 +1,189 @@
+//! Where each blob is, and how long it must stay. No I/O.
+
+use std::collections::{BTreeMap, HashMap};
+
+use coppice_market::{Span, Timestamp};
+use coppice_proof::Digest;
+
+use super::format::stored_length;
+use crate::storage::disk::SegmentId;
+
+/// A blob outlives the last need of it by this much, so a reader that has just learnt its digest
+/// still finds it.
+const SLACK: Span = Span::seconds(10);
+
+/// Blobs written together mostly die together, so waiting usually saves the copy.
+const SWEEPS_BEFORE_COMPACTION: u32 = 30;
+
+/// Where a blob's header starts, and the blob's length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    pub(super) segment: SegmentId,
+    pub(super) offset: u64,
+    pub(super) length: u32,
+}
+
+struct Entry {
+    place: Place,
+    keep_until: Timestamp,
+    /// This node has lost track of why it holds the blob, by restarting or by skipping history.
+    is_inherited: bool,
+    /// Written or read back since this node started. Any other blob may be torn.
+    is_verified: bool,
+}
+
+#[derive(Default)]
+struct Usage {
+    written: u64,
+    live: u64,
+    is_sealed: bool,
+    sparse_sweeps: u32,
+}
+
+/// What a sweep leaves for the disk to do.
+#[derive(Default)]
+pub(super) struct Litter {
+    pub(super) empty_segments: Vec<SegmentId>,
+    /// The few blobs that keep a segment from being empty.
+    pub(super) stragglers: Vec<Digest>,
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    /// Nothing depends on this map's order.
+    entries: HashMap<Digest, Entry>,
+    segments: BTreeMap<SegmentId, Usage>,
+    next_segment: u64,
+    swept_at: Timestamp,
+}
+
+impl Index {
+    /// Notes a segment from an earlier run. It may end in a torn write, so it is never added to.
+    pub(super) fn inherit_segment(&mut self, segment: SegmentId, length: u64) {
+        self.segments
+            .insert(segment, Usage { written: length, is_sealed: true, ..Usage::default() });
+        self.next_segment = self.next_segment.max(segment.0 + 1);
+    }
+
+    /// Notes a blob in such a segment.
+    pub(super) fn inherit(&mut self, digest: Digest, place: Place) {
+        self.locate(digest, place).is_inherited = true;
+    }
+
+    pub(super) fn open_segment(&mut self) -> SegmentId {
+        let segment = SegmentId(self.next_segment);
+        self.next_segment += 1;
+        self.segments.insert(segment, Usage::default());
+        segment
+    }
+
+    pub(super) fn seal(&mut self, segment: SegmentId) {
+        self.usage(segment).is_sealed = true;
+    }
+
+    /// Notes a blob that has just been written and synced.
+    pub(super) fn insert(&mut self, digest: Digest, place: Place, keep_until: Timestamp) {
+        self.usage(place.segment).written += stored_length(place.length);
+        let keep_until = keep_until.max(self.swept_at + SLACK);
+        let entry = self.locate(digest, place);
+        entry.keep_until = entry.keep_until.max(keep_until);
+        entry.is_verified = true;
+    }
+
+    pub(super) fn place(&self, digest: &Digest) -> Option<Place> {
+        self.entries.get(digest).map(|entry| entry.place)
+    }
+
+    pub(super) fn is_verified(&self, digest: &Digest) -> bool {
+        self.entries.get(digest).is_some_and(|entry| entry.is_verified)
+    }
+
+    pub(super) fn mark_verified(&mut self, digest: &Digest, place: Place) {
+        if let Some(entry) = self.entries.get_mut(digest).filter(|entry| entry.place == place) {
+            entry.is_verified = true;
+        }
+    }
+
+    /// Drops a blob that could not be read at `place`. One that has moved since is spared.
+    pub(super) fn condemn(&mut self, digest: &Digest, place: Place) {
+        if self.place(digest) == Some(place) {
+            tracing::warn!(%digest, segment = place.segment.0, "dropped a corrupt blob");
+            self.entries.remove(digest);
+            self.usage(place.segment).live -= stored_length(place.length);
+        }
+    }
+
+    pub(super) fn keep(&mut self, digest: &Digest, until: Timestamp) {
+        if let Some(entry) = self.entries.get_mut(digest) {
+            entry.keep_until = entry.keep_until.max(until);
+        }
+    }
+
+    pub(super) fn keep_for(&mut self, digests: impl Iterator<Item = Digest>, span: Span) {
+        digests.for_each(|digest| self.keep(&digest, self.swept_at + span));
+    }
+
+    pub(super) fn inherit_all(&mut self) {
+        self.entries.values_mut().for_each(|entry| entry.is_inherited = true);
+    }
+
+    /// Lets the inherited blobs go, but not before `until`.
+    pub(super) fn release_inherited(&mut self, until: Timestamp) {
+        for entry in self.entries.values_mut().filter(|entry| entry.is_inherited) {
+            entry.is_inherited = false;
+            entry.keep_until = entry.keep_until.max(until);
+        }
+    }
+
+    /// Forgets every blob that is not `needed` and whose time has passed.
+    pub(super) fn sweep(&mut self, now: Timestamp, needed: impl Iterator<Item = Digest>) -> Litter {
+        self.swept_at = now;
+        self.keep_for(needed, SLACK);
+        let expired = |_: &Digest, entry: &mut Entry| !entry.is_inherited && entry.keep_until < now;
+        for (_, Entry { place, .. }) in self.entries.extract_if(expired) {
+            let usage = self.segments.get_mut(&place.segment).expect("a live segment is listed");
+            usage.live -= stored_length(place.length);
+        }
+        if self.entries.len() < self.entries.capacity() / 4 {
+            self.entries.shrink_to_fit();
+        }
+        let empty = self.segments.extract_if(.., |_, usage| usage.is_sealed && usage.live == 0);
+        let empty_segments = empty.map(|(segment, _)| segment).collect();
+        Litter { empty_segments, stragglers: self.stragglers() }
+    }
+
+    /// The blobs of the oldest segment that has long been more than half dead.
+    fn stragglers(&mut self) -> Vec<Digest> {
+        for usage in self.segments.values_mut() {
+            usage.sparse_sweeps += u32::from(usage.is_sealed && usage.live < usage.written / 2);
+        }
+        let is_due = |(_, usage): &(_, &Usage)| usage.sparse_sweeps > SWEEPS_BEFORE_COMPACTION;
+        let Some((&segment, _)) = self.segments.iter().find(is_due) else { return Vec::new() };
+        let inside = self.entries.iter().filter(|(_, entry)| entry.place.segment == segment);
+        let in_order: BTreeMap<_, _> =
+            inside.map(|(digest, entry)| (entry.place, *digest)).collect();
+        in_order.into_values().collect()
+    }
+
+    /// The room that all segments take on disk.
+    pub(super) fn stored_bytes(&self) -> u64 {
+        self.segments.values().map(|usage| usage.written).sum()
+    }
+
+    /// Points a blob's entry, new or not, at `place`.
+    fn locate(&mut self, digest: Digest, place: Place) -> &mut Entry {
+        if let Some(old) = self.place(&digest) {
+            self.usage(old.segment).live -= stored_length(old.length);
+        }
+        self.usage(place.segment).live += stored_length(place.length);
+        let keep_until = Timestamp::default();
+        let new = Entry { place, keep_until, is_inherited: false, is_verified: false };
+        let entry = self.entries.entry(digest).or_insert(new);
+        entry.place = place;
+        entry
+    }
+
+    fn usage(&mut self, segment: SegmentId) -> &mut Usage {
+        self.segments.get_mut(&segment).expect("an open or live segment is listed")
+    }
+}

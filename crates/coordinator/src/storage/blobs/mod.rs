@@ -1,0 +1,204 @@
+//! Batch data and inner proofs, stored by digest for as long as open work needs them.
+//!
+//! Blobs are appended to segments, many to a sync, and found through an index in memory that a
+//! restart rebuilds from their headers. Nothing on disk records a deletion. Instead a periodic
+//! sweep is told what is still needed, forgets the rest once its time has passed, and removes the
+//! segments that this leaves empty. A blob that fails its checksum is forgotten on the spot, after
+//! which it is simply missing, and repair fetches it like any other.
+
+mod cache;
+mod format;
+mod index;
+mod reader;
+mod writer;
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use coppice_market::{Blob, Span, Timestamp};
+use coppice_proof::Digest;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use self::{
+    cache::Cache,
+    format::Header,
+    index::Index,
+    writer::{Append, Writer},
+};
+use super::{
+    Stopped,
+    disk::{DiskFailure, Segments, is_damage},
+};
+
+/// Longer blobs have a writer of their own, so that no proof waits for a batch to reach the disk.
+const LONGEST_SHORT_BYTES: usize = 1 << 20;
+const SHORT_QUEUE: usize = 1024;
+const LONG_QUEUE: usize = 8;
+const BLOBS_MOVED_AT_ONCE: usize = 64;
+
+/// Bytes together with their digest.
+#[derive(Clone, Debug)]
+pub struct Content {
+    header: Header,
+    prelude: Bytes,
+    bytes: Bytes,
+}
+
+impl Content {
+    /// Hashes `bytes`, which for a whole batch takes milliseconds.
+    ///
+    /// # Panics
+    /// At 4 GiB, far beyond the limit on any message.
+    pub fn new(bytes: Bytes) -> Self {
+        Self::with_digest(Digest::of(&bytes), bytes)
+    }
+
+    fn with_digest(digest: Digest, bytes: Bytes) -> Self {
+        let length = bytes.len().try_into().expect("messages are far shorter than 4 GiB");
+        let header = Header { digest, length };
+        Self { header, prelude: header.encode(&bytes), bytes }
+    }
+
+    /// The name by which the market knows these bytes.
+    pub fn blob(&self) -> Blob {
+        Blob { digest: self.header.digest, size: self.header.length.into() }
+    }
+
+    /// The bytes.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+/// This node's own blobs.
+pub(super) struct Blobs {
+    disk: Arc<dyn Segments>,
+    index: Arc<Mutex<Index>>,
+    cache: Mutex<Cache>,
+    short_queue: mpsc::Sender<Append>,
+    long_queue: mpsc::Sender<Append>,
+}
+
+impl Blobs {
+    /// Puts complete only while the writers run.
+    pub(super) async fn open(disk: Arc<dyn Segments>) -> Result<(Self, [Writer; 2]), DiskFailure> {
+        let index = Arc::new(Mutex::new(reader::recover(&*disk).await?));
+        let lane = |capacity| {
+            let (sender, queue) = mpsc::channel(capacity);
+            (sender, Writer { queue, disk: disk.clone(), index: index.clone() })
+        };
+        let ((short_queue, short), (long_queue, long)) = (lane(SHORT_QUEUE), lane(LONG_QUEUE));
+        let cache = Mutex::new(Cache::new());
+        Ok((Self { disk, index, cache, short_queue, long_queue }, [short, long]))
+    }
+
+    /// Returns once the blob would survive a power cut. It stays at least until `keep_until`.
+    pub(super) async fn put(&self, content: Content, keep_until: Timestamp) -> Result<(), Stopped> {
+        let digest = content.header.digest;
+        self.cache.lock().insert(digest, &content.bytes);
+        let is_saved = {
+            let mut index = self.index.lock();
+            index.keep(&digest, keep_until);
+            index.is_verified(&digest)
+        };
+        if is_saved { Ok(()) } else { self.append(content, keep_until).await }
+    }
+
+    async fn append(&self, content: Content, keep_until: Timestamp) -> Result<(), Stopped> {
+        let is_short = content.bytes.len() <= LONGEST_SHORT_BYTES;
+        let queue = if is_short { &self.short_queue } else { &self.long_queue };
+        let (saved, confirmation) = oneshot::channel();
+        queue.send(Append { content, keep_until, saved }).await.map_err(|_| Stopped)?;
+        confirmation.await.map_err(|_| Stopped)
+    }
+
+    /// As much of `range` as the blob has, if this node holds it intact.
+    pub(super) async fn read(&self, digest: Digest, range: Range<usize>) -> Option<Bytes> {
+        let cached = self.cache.lock().get(&digest);
+        match cached {
+            Some(bytes) => Some(bytes.slice(clamp(&range, bytes.len()))),
+            None => self.read_from_disk(digest, range).await,
+        }
+    }
+
+    async fn read_from_disk(&self, digest: Digest, range: Range<usize>) -> Option<Bytes> {
+        loop {
+            let place = self.index.lock().place(&digest)?;
+            let range = clamp(&range, place.length as usize);
+            match reader::read(&*self.disk, digest, place, &range).await {
+                Ok(bytes) => {
+                    if bytes.len() == place.length as usize {
+                        self.index.lock().mark_verified(&digest, place);
+                    }
+                    return Some(bytes);
+                }
+                // The next turn finds the blob gone, or at the place to which it was just moved.
+                Err(error) if is_damage(&error) => self.index.lock().condemn(&digest, place),
+                Err(error) => {
+                    tracing::warn!(%digest, %error, "could not read a blob");
+                    return None;
+                }
+            }
+        }
+    }
+
+    /// Reads a blob back from the disk, and says whether it is there and intact.
+    pub(super) async fn verify(&self, digest: Digest) -> bool {
+        self.read_from_disk(digest, WHOLE).await.is_some()
+    }
+
+    /// Those of `blobs` that are missing, or not yet known to have survived the last shutdown.
+    pub(super) fn doubtful(&self, blobs: &[Blob]) -> Vec<Blob> {
+        let index = self.index.lock();
+        blobs.iter().filter(|blob| !index.is_verified(&blob.digest)).copied().collect()
+    }
+
+    /// Keeps whichever of `blobs` are here for `span` after the latest sweep.
+    pub(super) fn keep_for(&self, blobs: &[Blob], span: Span) {
+        self.index.lock().keep_for(blobs.iter().map(|blob| blob.digest), span);
+    }
+
+    /// Keeps every blob that is here now until [`Self::release_inherited`], as after a restart.
+    pub(super) fn inherit_all(&self) {
+        self.index.lock().inherit_all();
+    }
+
+    /// Lets inherited blobs be swept like any other, from `until` on.
+    pub(super) fn release_inherited(&self, until: Timestamp) {
+        self.index.lock().release_inherited(until);
+    }
+
+    /// Deletes what is neither `needed` nor promised beyond `now`, and gives the space back.
+    pub(super) async fn sweep(&self, now: Timestamp, needed: &[Blob]) -> Result<(), DiskFailure> {
+        let litter = self.index.lock().sweep(now, needed.iter().map(|blob| blob.digest));
+        for segment in litter.empty_segments {
+            self.disk.remove(segment).await.map_err(DiskFailure::during("remove a segment"))?;
+        }
+        let move_to_new_segment = |digest| async move {
+            if let Some(bytes) = self.read_from_disk(digest, WHOLE).await {
+                // A writer that fails says so itself, and the blob stays where it was.
+                let _ =
+                    self.append(Content::with_digest(digest, bytes), Timestamp::default()).await;
+            }
+        };
+        let moves = stream::iter(litter.stragglers).map(move_to_new_segment);
+        moves.buffered(BLOBS_MOVED_AT_ONCE).collect::<()>().await;
+        Ok(())
+    }
+
+    /// The room that blobs take on disk.
+    pub(super) fn stored_bytes(&self) -> u64 {
+        self.index.lock().stored_bytes()
+    }
+}
+
+/// The range that reads all of any blob.
+pub(super) const WHOLE: Range<usize> = 0..usize::MAX;
+
+/// The part of `range` that lies within `length` bytes.
+pub(super) fn clamp(range: &Range<usize>, length: usize) -> Range<usize> {
+    let end = range.end.min(length);
+    range.start.min(end)..end
+}

@@ -1,0 +1,80 @@
+//! Group commit: whatever arrives during one sync shares the next.
+
+use std::{sync::Arc, time::Duration};
+
+use coppice_market::Timestamp;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, timeout_at},
+};
+
+use super::{
+    Content,
+    format::{Header, stored_length},
+    index::{Index, Place},
+};
+use crate::storage::disk::{DiskFailure, SegmentId, Segments};
+
+/// Space comes back a segment at a time, so a segment is sealed when it is this long or this old.
+const SEGMENT_BYTES: u64 = 64 << 20;
+const SEGMENT_AGE: Duration = Duration::from_secs(30);
+
+pub(super) struct Append {
+    pub(super) content: Content,
+    pub(super) keep_until: Timestamp,
+    pub(super) saved: oneshot::Sender<()>,
+}
+
+/// Fills one segment after another from one queue.
+pub(in crate::storage) struct Writer {
+    pub(super) queue: mpsc::Receiver<Append>,
+    pub(super) disk: Arc<dyn Segments>,
+    pub(super) index: Arc<Mutex<Index>>,
+}
+
+impl Writer {
+    /// Runs until the store is dropped. After a failure, no waiting or later put succeeds.
+    pub(in crate::storage) async fn run(mut self) -> Result<(), DiskFailure> {
+        while let Some(first) = self.next_group().await {
+            let segment = self.index.lock().open_segment();
+            let seal_at = Instant::now() + SEGMENT_AGE;
+            let mut length = self.commit(segment, 0, first).await?;
+            while length < SEGMENT_BYTES && Instant::now() < seal_at {
+                let Ok(Some(group)) = timeout_at(seal_at, self.next_group()).await else { break };
+                length = self.commit(segment, length, group).await?;
+            }
+            self.index.lock().seal(segment);
+        }
+        Ok(())
+    }
+
+    async fn next_group(&mut self) -> Option<Vec<Append>> {
+        let mut group = Vec::new();
+        (self.queue.recv_many(&mut group, self.queue.max_capacity()).await > 0).then_some(group)
+    }
+
+    /// Saves a group at `offset`, and returns the segment's new length.
+    async fn commit(
+        &self,
+        segment: SegmentId,
+        mut offset: u64,
+        group: Vec<Append>,
+    ) -> Result<u64, DiskFailure> {
+        let pieces =
+            group.iter().flat_map(|Append { content, .. }| [&content.prelude, &content.bytes]);
+        let pieces = pieces.cloned().collect();
+        self.disk.append(segment, pieces).await.map_err(DiskFailure::during("write a blob"))?;
+        self.disk.sync(segment).await.map_err(DiskFailure::during("sync a blob"))?;
+
+        let mut index = self.index.lock();
+        for Append { content, keep_until, saved } in group {
+            let Header { digest, length } = content.header;
+            index.insert(digest, Place { segment, offset, length }, keep_until);
+            offset += stored_length(length);
+            // The caller may have stopped waiting.
+            let _ = saved.send(());
+        }
+        Ok(offset)
+    }
+}

@@ -1,0 +1,134 @@
+//! Segments as files in one directory.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufWriter, Write},
+    num::NonZero,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use lru::LruCache;
+use parking_lot::Mutex;
+
+use super::{SegmentId, Segments, blocking};
+
+const SUFFIX: &str = ".segment";
+
+/// Gathers a group of small blobs into one system call. Longer pieces bypass the buffer.
+const WRITE_BUFFER_BYTES: usize = 64 << 10;
+
+const OPEN_SEGMENTS: NonZero<usize> = NonZero::new(8).expect("eight is not zero");
+
+pub(super) struct SegmentFiles {
+    directory: PathBuf,
+    /// The segments written last. Only the descriptor that wrote is sure to hear of a failure.
+    open: Mutex<LruCache<SegmentId, OpenSegment>>,
+}
+
+struct OpenSegment {
+    file: File,
+    is_name_synced: bool,
+}
+
+impl SegmentFiles {
+    pub(super) fn open(directory: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&directory)?;
+        Ok(Self { directory, open: Mutex::new(LruCache::new(OPEN_SEGMENTS)) })
+    }
+
+    fn path(&self, segment: SegmentId) -> PathBuf {
+        self.directory.join(format!("{:012}{SUFFIX}", segment.0))
+    }
+
+    async fn with_open(
+        &self,
+        segment: SegmentId,
+        work: impl FnOnce(&mut OpenSegment) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let (path, open) = (self.path(segment), self.open.lock().pop(&segment));
+        let open = blocking(move || {
+            let mut open = match open {
+                Some(open) => open,
+                None => {
+                    let file = File::options().append(true).create(true).open(path)?;
+                    OpenSegment { file, is_name_synced: false }
+                }
+            };
+            work(&mut open).map(|()| open)
+        })
+        .await?;
+        self.open.lock().put(segment, open);
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Segments for SegmentFiles {
+    async fn list(&self) -> io::Result<Vec<(SegmentId, u64)>> {
+        let directory = self.directory.clone();
+        blocking(move || {
+            let mut segments = Vec::new();
+            for entry in fs::read_dir(directory)? {
+                let entry = entry?;
+                let name = entry.file_name();
+                let number = name.to_str().and_then(|name| name.strip_suffix(SUFFIX)?.parse().ok());
+                if let Some(number) = number {
+                    segments.push((SegmentId(number), entry.metadata()?.len()));
+                }
+            }
+            segments.sort_unstable();
+            Ok(segments)
+        })
+        .await
+    }
+
+    async fn append(&self, segment: SegmentId, pieces: Vec<Bytes>) -> io::Result<()> {
+        self.with_open(segment, move |open| {
+            let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &open.file);
+            pieces.iter().try_for_each(|piece| writer.write_all(piece))?;
+            writer.flush()
+        })
+        .await
+    }
+
+    async fn sync(&self, segment: SegmentId) -> io::Result<()> {
+        let directory = self.directory.clone();
+        self.with_open(segment, move |open| {
+            open.file.sync_data()?;
+            if !open.is_name_synced {
+                sync_directory(&directory)?;
+                open.is_name_synced = true;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn read(&self, segment: SegmentId, range: Range<u64>) -> io::Result<Bytes> {
+        let path = self.path(segment);
+        blocking(move || {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            File::open(path)?.read_exact_at(&mut bytes, range.start)?;
+            Ok(bytes.into())
+        })
+        .await
+    }
+
+    async fn remove(&self, segment: SegmentId) -> io::Result<()> {
+        self.open.lock().pop(&segment);
+        let path = self.path(segment);
+        blocking(move || match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        })
+        .await
+    }
+}
+
+pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}

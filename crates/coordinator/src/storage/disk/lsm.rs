@@ -1,0 +1,163 @@
+//! The table, on fjall.
+
+use std::{
+    fs, io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use fjall::{
+    Database, Guard, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
+    config::PartitioningPolicy,
+};
+use parking_lot::RwLock;
+
+use super::{Change, Row, Table, blocking, is_damage};
+
+const CACHE_BYTES: u64 = 16 << 20;
+const MEMTABLE_BYTES: u64 = 16 << 20;
+/// Bounds what a restart replays. It is the least that fjall allows.
+const JOURNAL_BYTES: u64 = 64 << 20;
+/// Longer values, final proofs above all, are written once and never moved by compaction.
+const SEPARATE_FROM_BYTES: u32 = 1 << 10;
+
+pub(super) struct LsmTable {
+    directory: PathBuf,
+    /// Empty only if starting afresh failed halfway.
+    store: Arc<RwLock<Option<Store>>>,
+}
+
+/// One keyspace, so that whatever a crash leaves is a prefix of what was written.
+struct Store {
+    rows: Keyspace,
+    database: Database,
+}
+
+impl LsmTable {
+    pub(super) fn open(directory: PathBuf) -> io::Result<Self> {
+        let store = match Store::open(&directory).map_err(to_io) {
+            // A creation that was cut short leaves files that the next one trips over.
+            Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::AlreadyExists => {
+                tracing::error!(%error, "the history on disk is damaged, and will be fetched again");
+                Store::replace(&directory)?
+            }
+            opened => opened?,
+        };
+        Ok(Self { directory, store: Arc::new(RwLock::new(Some(store))) })
+    }
+
+    async fn with<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Store) -> fjall::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let store = self.store.clone();
+        blocking(move || work(store.read().as_ref().ok_or(io::ErrorKind::NotFound)?).map_err(to_io))
+            .await
+    }
+}
+
+#[async_trait]
+impl Table for LsmTable {
+    async fn write(&self, changes: Vec<Change>) -> io::Result<()> {
+        self.with(|store| {
+            let mut batch = store.database.batch();
+            for change in changes {
+                match change {
+                    Change::Put(key, value) => batch.insert(&store.rows, key, &*value),
+                    Change::Delete(key) => batch.remove(&store.rows, key),
+                }
+            }
+            batch.commit()
+        })
+        .await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.with(|store| store.database.persist(PersistMode::SyncData)).await
+    }
+
+    async fn get(&self, key: Vec<u8>) -> io::Result<Option<Bytes>> {
+        self.with(|store| Ok(store.rows.get(key)?.map(Bytes::from_owner))).await
+    }
+
+    async fn scan(&self, keys: Range<Vec<u8>>, limit: usize) -> io::Result<Vec<Row>> {
+        self.with(move |store| store.rows.range(keys).take(limit).map(row).collect()).await
+    }
+
+    async fn last(&self, keys: Range<Vec<u8>>) -> io::Result<Option<Row>> {
+        self.with(|store| store.rows.range(keys).next_back().map(row).transpose()).await
+    }
+
+    async fn scrub(&self, from: Vec<u8>, mut bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        self.with(move |store| {
+            for guard in store.rows.range(from..) {
+                let (key, value) = guard.into_inner()?;
+                if bytes == 0 {
+                    return Ok(Some(key.to_vec()));
+                }
+                bytes = bytes.saturating_sub(key.len() + value.len());
+            }
+            Ok(None)
+        })
+        .await
+    }
+
+    async fn start_afresh(&self) -> io::Result<()> {
+        let (store, directory) = (self.store.clone(), self.directory.clone());
+        blocking(move || {
+            let mut store = store.write();
+            // Closed first: its workers must not write under the old name once that is reused.
+            *store = None;
+            *store = Some(Store::replace(&directory)?);
+            Ok(())
+        })
+        .await
+    }
+}
+
+impl Store {
+    fn open(directory: &Path) -> fjall::Result<Self> {
+        let database = Database::builder(directory)
+            .cache_size(CACHE_BYTES)
+            .max_journaling_size(JOURNAL_BYTES)
+            .worker_threads(2)
+            .open()?;
+        let rows = database.keyspace("rows", || {
+            let separation =
+                KvSeparationOptions::default().separation_threshold(SEPARATE_FROM_BYTES);
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .with_kv_separation(Some(separation))
+                // Paged through the cache, so that memory does not grow with history.
+                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        })?;
+        Ok(Self { rows, database })
+    }
+
+    /// The damaged files are kept, under a name of their own, in case no peer has their contents.
+    fn replace(directory: &Path) -> io::Result<Self> {
+        let mut names = (1..).map(|number| directory.with_extension(format!("damaged-{number}")));
+        let aside = names.find(|name| !name.exists()).expect("numbers do not run out");
+        fs::rename(directory, &aside)?;
+        tracing::warn!(path = %aside.display(), "set the damaged history aside; delete it once this node is whole");
+        Self::open(directory).map_err(to_io)
+    }
+}
+
+fn row(guard: Guard) -> fjall::Result<Row> {
+    let (key, value) = guard.into_inner()?;
+    Ok((key.to_vec(), Bytes::from_owner(value)))
+}
+
+fn to_io(error: fjall::Error) -> io::Error {
+    match error {
+        fjall::Error::Io(cause) | fjall::Error::Storage(fjall::LsmError::Io(cause)) => cause,
+        fjall::Error::Locked => io::Error::other("another process is using the data directory"),
+        fjall::Error::Poisoned => io::Error::other("an earlier write or compaction failed"),
+        unsound => io::Error::new(io::ErrorKind::InvalidData, unsound),
+    }
+}

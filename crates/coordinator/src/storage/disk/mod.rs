@@ -1,0 +1,126 @@
+//! The two seams through which storage reaches a disk, and their real implementations.
+//!
+//! Everything that decides anything lives above these traits and every thread below them, so a
+//! simulation can swap in a disk that forgets what was not synced.
+
+mod files;
+mod lsm;
+
+use std::{io, ops::Range, path::Path, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// Numbers a segment. Later segments have higher numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SegmentId(pub u64);
+
+/// Numbered append-only files.
+#[async_trait]
+pub trait Segments: Send + Sync {
+    /// Every segment with its length, in order.
+    async fn list(&self) -> io::Result<Vec<(SegmentId, u64)>>;
+
+    /// Adds `pieces` to the end of a segment, creating it if need be.
+    async fn append(&self, segment: SegmentId, pieces: Vec<Bytes>) -> io::Result<()>;
+
+    /// Makes a segment's name and all of its bytes survive a power cut.
+    async fn sync(&self, segment: SegmentId) -> io::Result<()>;
+
+    /// Reads exactly `range`, or fails.
+    async fn read(&self, segment: SegmentId, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// Gives a segment's space back. A power cut may undo this.
+    async fn remove(&self, segment: SegmentId) -> io::Result<()>;
+}
+
+/// One change to a [`Table`].
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// Sets a key's value.
+    Put(Vec<u8>, Bytes),
+    /// Removes a key.
+    Delete(Vec<u8>),
+}
+
+/// A key and its value.
+pub type Row = (Vec<u8>, Bytes);
+
+/// An ordered map that checksums its contents: a read returns what was written, or fails.
+#[async_trait]
+pub trait Table: Send + Sync {
+    /// Applies all of `changes` or none. A power cut loses only the latest unsynced writes.
+    async fn write(&self, changes: Vec<Change>) -> io::Result<()>;
+
+    /// Makes every earlier write survive a power cut.
+    async fn sync(&self) -> io::Result<()>;
+
+    /// A key's value.
+    async fn get(&self, key: Vec<u8>) -> io::Result<Option<Bytes>>;
+
+    /// The first `limit` rows in `keys`.
+    async fn scan(&self, keys: Range<Vec<u8>>, limit: usize) -> io::Result<Vec<Row>>;
+
+    /// The last row in `keys`.
+    async fn last(&self, keys: Range<Vec<u8>>) -> io::Result<Option<Row>>;
+
+    /// Reads about `bytes` of rows from the key `from`, only to see whether that fails. Returns the
+    /// key from which to carry on, if there are more.
+    async fn scrub(&self, from: Vec<u8>, bytes: usize) -> io::Result<Option<Vec<u8>>>;
+
+    /// Sets a damaged table aside, and carries on with an empty one.
+    async fn start_afresh(&self) -> io::Result<()>;
+}
+
+/// All that storage needs of a disk.
+#[derive(Clone)]
+pub struct Disk {
+    /// Holds batch data and inner proofs.
+    pub segments: Arc<dyn Segments>,
+    /// Holds history and final proofs.
+    pub table: Arc<dyn Table>,
+}
+
+impl Disk {
+    /// Opens or creates `blobs/` and `history/` in a node's data directory. This blocks.
+    pub fn open(data_dir: &Path) -> Result<Self, DiskFailure> {
+        let segments = files::SegmentFiles::open(data_dir.join("blobs"))
+            .map_err(DiskFailure::during("open the blob store"))?;
+        let table = lsm::LsmTable::open(data_dir.join("history"))
+            .map_err(DiskFailure::during("open the history"))?;
+        files::sync_directory(data_dir).map_err(DiskFailure::during("sync the data directory"))?;
+        Ok(Self { segments: Arc::new(segments), table: Arc::new(table) })
+    }
+}
+
+/// The disk refused a write or a sync. Nobody knows what it holds now, so the node must stop.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "could not {action}: {cause}. This node has stopped rather than confirm data that it may not \
+     have saved; free some space or replace the disk, then start it again"
+)]
+pub struct DiskFailure {
+    action: &'static str,
+    cause: io::Error,
+}
+
+impl DiskFailure {
+    pub(super) fn during(action: &'static str) -> impl FnOnce(io::Error) -> Self {
+        move |cause| Self { action, cause }
+    }
+}
+
+/// Whether a failed read means that the data is gone, and not merely that descriptors or memory ran
+/// short. Mistaking one for the other would throw sound data away.
+pub(super) fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    const UNREADABLE_SECTOR: i32 = 5;
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+        || error.raw_os_error() == Some(UNREADABLE_SECTOR)
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}

@@ -1,0 +1,123 @@
+//! What one log entry adds to history, and the rows that hold it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use coppice_market::{
+    BatchChange, Blob, Entry, Event, Evidence, LeaseRecord, OrderRecord, ProvedBatch, RollupEvent,
+    Slash,
+};
+use serde::{Deserialize, Serialize};
+
+use super::keys::{Key, Topic};
+use crate::storage::{archive::Keepsake, disk::Change, encode};
+
+/// The lasting part of the events that one log entry caused. It is the same on every replica.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Chapter {
+    pub(super) records: Vec<Record>,
+}
+
+/// A slash, with what the coordinators signed for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlashRecord {
+    /// The slash and its grounds.
+    pub slash: Slash,
+    /// For a forgery, the command as the log held it, with a majority's signed verdicts.
+    pub command: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Record {
+    Entry(Entry),
+    Order(OrderRecord),
+    Rollup(Box<RollupEvent>),
+    Proved(Box<ProvedBatch>),
+    Lease(LeaseRecord),
+    Slash(Box<SlashRecord>),
+}
+
+impl Chapter {
+    /// Adds an event, if it is of a kind that lasts. `command` caused it, and is as the log has it.
+    pub fn note(&mut self, event: &Event, command: &Bytes) {
+        self.records.push(match event {
+            Event::Entry(entry) => Record::Entry(*entry),
+            Event::Order(order) => Record::Order(*order),
+            Event::Rollup(event) => Record::Rollup(event.clone()),
+            Event::Proved(proved) => Record::Proved(proved.clone()),
+            Event::Ended(lease) => Record::Lease(**lease),
+            Event::Slashed(slash) => {
+                let command = forged_proof(slash).map(|_| command.clone());
+                Record::Slash(Box::new(SlashRecord { slash: (**slash).clone(), command }))
+            }
+            Event::Closed(_) | Event::Offered(_) | Event::Claimed { .. } | Event::Lapsed { .. } => {
+                return;
+            }
+        });
+    }
+
+    /// What must now be kept for good, each with the blobs from which it is made.
+    pub(in crate::storage) fn keepsakes(&self) -> impl Iterator<Item = (Keepsake, Vec<Blob>)> {
+        self.records.iter().filter_map(|record| match record {
+            Record::Proved(proved) => Some((Keepsake::FinalProof(proved.batch), blobs_of(proved))),
+            Record::Slash(record) => {
+                forged_proof(&record.slash).map(|proof| (Keepsake::Forgery(proof), vec![proof]))
+            }
+            _ => None,
+        })
+    }
+
+    /// The records once, and one pointer to them for each topic, however often it comes up.
+    pub(super) fn rows(&self, number: u64, changes: &mut Vec<Change>) {
+        if self.records.is_empty() {
+            return;
+        }
+        changes.push(Change::Put(Key::Chapter(number).encode(), encode(self)));
+        let pointer = encode(&number);
+        let mut last_positions = BTreeMap::new();
+        last_positions.extend(self.records.iter().flat_map(Record::topics));
+        for (topic, position) in last_positions {
+            changes.push(Change::Put(Key::Pointer(topic, position).encode(), pointer.clone()));
+        }
+        for (keepsake, _) in self.keepsakes() {
+            changes.push(Change::Put(Key::Pending(keepsake).encode(), Bytes::new()));
+        }
+    }
+}
+
+impl Record {
+    /// The topics under which it is found, with its position in each.
+    pub(super) fn topics(&self) -> impl Iterator<Item = (Topic, u64)> + use<> {
+        let alone = |topic| [Some((topic, 0)), None, None];
+        let topics = match self {
+            Record::Entry(entry) => {
+                let [from, to] =
+                    [entry.from, entry.to].map(|pot| pot.account().map(Topic::Account));
+                [Some(Topic::Ledger), from, to].map(|topic| Some((topic?, entry.serial)))
+            }
+            Record::Rollup(event) => {
+                let batch = event.batch.admission.batch;
+                let finality =
+                    (event.change == BatchChange::Final).then_some((Topic::Finality(batch), 0));
+                [Some((Topic::Rollup(batch.rollup), event.cursor)), finality, None]
+            }
+            Record::Order(order) => alone(Topic::Order(order.account, order.nonce)),
+            Record::Proved(proved) => alone(Topic::Finality(proved.batch)),
+            Record::Lease(record) => alone(Topic::Lease(record.lease)),
+            Record::Slash(record) => alone(Topic::Slash(record.slash.lease)),
+        };
+        topics.into_iter().flatten()
+    }
+}
+
+/// A final batch's accepted proofs and its data.
+pub(in crate::storage) fn blobs_of(proved: &ProvedBatch) -> Vec<Blob> {
+    proved.proofs.iter().map(|proof| proof.blob).chain([proved.data]).collect()
+}
+
+fn forged_proof(slash: &Slash) -> Option<Blob> {
+    match slash.evidence {
+        Evidence::Forgery { proof, .. } => Some(proof),
+        Evidence::Expiry { .. } => None,
+    }
+}

@@ -1,0 +1,67 @@
+//! Exactly which chapters this node has.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// Every chapter before `next` is here, or was empty, except for those in `gaps`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::storage) struct Coverage {
+    pub(in crate::storage) next: u64,
+    /// In order, and none empty.
+    pub(in crate::storage) gaps: Vec<Range<u64>>,
+}
+
+impl Coverage {
+    /// Notes that whatever is not here yet, up to `end`, will never come from this node's own log.
+    pub(super) fn skip(&mut self, end: u64) {
+        if end > self.next {
+            match self.gaps.last_mut().filter(|gap| gap.end == self.next) {
+                Some(gap) => gap.end = end,
+                None => self.gaps.push(self.next..end),
+            }
+            self.next = end;
+        }
+    }
+
+    pub(super) fn fill(&mut self, filled: &Range<u64>) {
+        let remains = |gap: &Range<u64>| {
+            [gap.start..gap.end.min(filled.start), gap.start.max(filled.end)..gap.end]
+        };
+        self.gaps = self.gaps.iter().flat_map(remains).filter(|gap| !gap.is_empty()).collect();
+    }
+
+    /// The coverage of an empty table that has come as far as this one.
+    pub(super) fn emptied(&self) -> Self {
+        let mut emptied = Self::default();
+        emptied.skip(self.next);
+        emptied
+    }
+
+    /// The parts of `range` that are gaps.
+    pub(super) fn gaps_in(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        let overlaps =
+            self.gaps.iter().map(|gap| gap.start.max(range.start)..gap.end.min(range.end));
+        overlaps.filter(|overlap| !overlap.is_empty()).collect()
+    }
+
+    /// The first unbroken part of `range` that is here.
+    pub(super) fn first_run_in(&self, range: &Range<u64>) -> Option<Range<u64>> {
+        let mut run = range.start..range.end.min(self.next);
+        for gap in self.gaps_in(&run) {
+            if gap.start > run.start {
+                return Some(run.start..gap.start);
+            }
+            run.start = gap.end;
+        }
+        (!run.is_empty()).then_some(run)
+    }
+
+    pub(in crate::storage) fn covers(&self, range: &Range<u64>) -> bool {
+        range.end <= self.next && self.gaps_in(range).is_empty()
+    }
+
+    pub(in crate::storage) fn missing(&self) -> u64 {
+        self.gaps.iter().map(|gap| gap.end - gap.start).sum()
+    }
+}

@@ -1,0 +1,183 @@
+//! What the market has settled and forgotten, kept for good.
+//!
+//! History is a series of *chapters*, one for each log entry, and so the same on every replica.
+//! A chapter is stored once. Small pointer rows lead to it from each topic that it mentions.
+//!
+//! The apply path only queues chapters. A read first waits for the queue, so whatever has been
+//! applied can be read. Chapters need no sync until a snapshot is about to replace the log, because
+//! until then a replay writes them again.
+//!
+//! A node that installs a snapshot never sees the chapters before it. Its [`Coverage`] records the
+//! gap, in the same writes as the rows. A [`Search`] that a gap could affect asks the peers about
+//! that gap, and fails if none can tell, while repair copies the chapters across.
+
+mod chapter;
+mod coverage;
+mod keys;
+mod queries;
+mod search;
+mod writer;
+
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
+
+pub use self::chapter::{Chapter, SlashRecord};
+use self::writer::{Step, Writer};
+pub(super) use self::{chapter::blobs_of, coverage::Coverage, keys::Key, search::Search};
+use super::{
+    Stopped, decode,
+    disk::{Change, DiskFailure, Table, is_damage},
+};
+
+/// The apply path waits for the writer once it may be this many chapters ahead.
+const UNCONFIRMED_CHAPTERS: usize = 1024;
+const EXCERPT_BYTES: usize = 1 << 20;
+const CHAPTERS_PER_SCAN: usize = 64;
+
+/// This node's own history.
+pub(super) struct History {
+    table: Arc<dyn Table>,
+    /// Bounded by [`History::room`], since every other sender waits for its step.
+    steps: mpsc::UnboundedSender<Step>,
+    unconfirmed: AtomicUsize,
+    /// Starting afresh takes this exclusively, so that no view outlives the rows it speaks for.
+    replacement: RwLock<()>,
+    is_damaged: AtomicBool,
+}
+
+/// The table, once everything queued so far is in it.
+pub(super) struct View<'a> {
+    history: &'a History,
+    pub(super) coverage: Coverage,
+    _steady: RwLockReadGuard<'a, ()>,
+}
+
+/// Every chapter in a range that is not empty.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Excerpt {
+    pub(super) range: Range<u64>,
+    chapters: Vec<(u64, Chapter)>,
+}
+
+impl History {
+    /// Nothing is written or read unless the writer runs.
+    pub(super) async fn open(table: Arc<dyn Table>) -> Result<(Self, Writer), DiskFailure> {
+        let (steps, queue) = mpsc::unbounded_channel();
+        let writer = Writer::open(table.clone(), queue).await?;
+        let (unconfirmed, replacement, is_damaged) = Default::default();
+        Ok((Self { table, steps, unconfirmed, replacement, is_damaged }, writer))
+    }
+
+    pub(super) fn append(&self, number: u64, chapter: Chapter) {
+        self.unconfirmed.fetch_add(1, Relaxed);
+        self.queue(Step::Append(number, chapter));
+    }
+
+    pub(super) fn skip(&self, end: u64) {
+        self.queue(Step::Skip(end));
+    }
+
+    pub(super) async fn room(&self) -> Result<(), Stopped> {
+        if self.unconfirmed.load(Relaxed) >= UNCONFIRMED_CHAPTERS {
+            self.unconfirmed.store(0, Relaxed);
+            self.coverage().await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn sync(&self) -> Result<(), Stopped> {
+        self.perform(Step::Sync).await
+    }
+
+    pub(super) async fn fill(&self, excerpt: Excerpt) -> Result<(), Stopped> {
+        self.perform(Step::Fill(excerpt.range, excerpt.chapters)).await
+    }
+
+    /// Gives up every row, which makes all of history a gap.
+    pub(super) async fn start_afresh(&self) -> Result<(), Stopped> {
+        let _alone = self.replacement.write().await;
+        self.perform(Step::StartAfresh).await?;
+        self.is_damaged.store(false, Relaxed);
+        Ok(())
+    }
+
+    /// Whether a read has failed its checksum.
+    pub(super) fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
+    }
+
+    pub(super) async fn coverage(&self) -> Result<Coverage, Stopped> {
+        let (reader, report) = oneshot::channel();
+        self.queue(Step::Report(reader));
+        report.await.map_err(|_| Stopped)
+    }
+
+    pub(super) async fn view(&self) -> Result<View<'_>, Stopped> {
+        let _steady = self.replacement.read().await;
+        Ok(View { history: self, coverage: self.coverage().await?, _steady })
+    }
+
+    async fn perform(&self, step: Step) -> Result<(), Stopped> {
+        self.queue(step);
+        self.coverage().await.map(drop)
+    }
+
+    fn queue(&self, step: Step) {
+        // A writer that has failed says so itself, and every later report fails.
+        let _ = self.steps.send(step);
+    }
+}
+
+impl View<'_> {
+    /// What `read` found in the table, or nothing if it failed.
+    pub(super) async fn read<'a, T, F>(&'a self, read: impl FnOnce(&'a dyn Table) -> F) -> Option<T>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        let note_failure = |error: &io::Error| {
+            if !is_damage(error) {
+                tracing::warn!(%error, "could not read the history");
+            } else if !self.history.is_damaged.swap(true, Relaxed) {
+                tracing::error!(%error, "the history on disk is damaged, and will be fetched again");
+            }
+        };
+        read(&*self.history.table).await.inspect_err(note_failure).ok()
+    }
+
+    /// Changes a row that is no part of a chapter.
+    pub(super) async fn change(&self, change: Change) -> Result<(), Stopped> {
+        self.history.perform(Step::Change(change)).await
+    }
+
+    /// The start of as much of `wanted` as is here.
+    pub(super) async fn excerpt(&self, wanted: &Range<u64>) -> Option<Excerpt> {
+        let mut range = self.coverage.first_run_in(wanted)?;
+        let (mut chapters, mut bytes, mut next) = (Vec::new(), 0, range.start);
+        while next < range.end {
+            let keys = Key::Chapter(next).encode()..Key::Chapter(range.end).encode();
+            let rows = self.read(|table| table.scan(keys, CHAPTERS_PER_SCAN)).await?;
+            if rows.is_empty() {
+                break;
+            }
+            for (key, value) in rows {
+                let Key::Chapter(number) = decode(&key)? else { return None };
+                chapters.push((number, decode(&value)?));
+                (bytes, next) = (bytes + value.len(), number + 1);
+                if bytes >= EXCERPT_BYTES {
+                    range.end = next;
+                    break;
+                }
+            }
+        }
+        Some(Excerpt { range, chapters })
+    }
+}

@@ -1,0 +1,96 @@
+//! Finding the next few chapters on a topic, without ever skipping one that lies in a gap.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Chapter, View,
+    chapter::Record,
+    keys::{Key, Topic},
+};
+use crate::storage::{Storage, Unavailable, decode, peers::Request};
+
+const MOST_CHAPTERS: usize = 32;
+
+/// Asks for the first few chapters that have records on `topic` at position `from` or later.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(in crate::storage) struct Search {
+    pub(super) topic: Topic,
+    pub(super) from: u64,
+    pub(super) chapters: usize,
+}
+
+/// The matching records of each chapter that was found, by the chapter's number.
+pub(in crate::storage) type Hits = BTreeMap<u64, Chapter>;
+
+impl Search {
+    fn limit(self) -> usize {
+        self.chapters.min(MOST_CHAPTERS)
+    }
+
+    fn key(self, position: u64) -> Vec<u8> {
+        Key::Pointer(self.topic, position).encode()
+    }
+
+    fn matches(self, record: &Record) -> bool {
+        record.topics().any(|(topic, position)| topic == self.topic && position >= self.from)
+    }
+}
+
+impl Storage {
+    /// The matching records, in order. There are none only if history has none.
+    pub(super) async fn search(&self, search: Search) -> Result<Vec<Record>, Unavailable> {
+        let view = self.history.view().await?;
+        let (mut hits, gaps) = match view.search_with_gaps(search).await {
+            Some(found) => found,
+            None => (Hits::new(), view.coverage.emptied().gaps),
+        };
+        let next = view.coverage.next;
+        drop(view);
+        for gap in gaps {
+            let found: Option<Hits> = self.peers.ask_any(&Request::Search(search, gap)).await;
+            hits.extend(found.ok_or(Unavailable::History)?);
+        }
+        // Beyond the view, a peer or this node itself may have a gap that was not asked about.
+        let hits = hits.into_iter().take_while(|(number, _)| *number < next).take(search.limit());
+        Ok(hits.flat_map(|(_, chapter)| chapter.records).collect())
+    }
+}
+
+impl View<'_> {
+    /// What this node has. It misses nothing in the ranges that this node covers.
+    pub(in crate::storage) async fn search(&self, search: Search) -> Option<Hits> {
+        let keys = search.key(search.from)..search.key(u64::MAX);
+        let pointers = self.read(|table| table.scan(keys, search.limit())).await?;
+        let numbers: Vec<u64> = pointers.iter().map(|(_, to)| decode(to)).collect::<Option<_>>()?;
+        let keys = numbers.iter().map(|number| Key::Chapter(*number).encode());
+        let rows = self.read(|table| try_join_all(keys.map(|key| table.get(key)))).await?;
+        let mut hits = Hits::new();
+        for (number, row) in numbers.into_iter().zip(rows) {
+            let mut chapter: Chapter = decode(&row?)?;
+            chapter.records.retain(|record| search.matches(record));
+            hits.insert(number, chapter);
+        }
+        Some(hits)
+    }
+
+    /// What this node has, and the gaps that could hide anything before the end of that.
+    async fn search_with_gaps(&self, search: Search) -> Option<(Hits, Vec<Range<u64>>)> {
+        if self.coverage.gaps.is_empty() {
+            return Some((self.search(search).await?, Vec::new()));
+        }
+        // Positions grow with chapter numbers, so a pointer at or before `from` bounds the doubt.
+        // It is read first: one that repair added later could belong among the hits.
+        let keys = search.key(0)..search.key(search.from.saturating_add(1));
+        let start = match self.read(|table| table.last(keys)).await? {
+            Some((_, pointer)) => decode(&pointer)?,
+            None => 0,
+        };
+        let hits = self.search(search).await?;
+        let is_full = hits.len() == search.limit();
+        let end = hits.keys().next_back().filter(|_| is_full).copied().unwrap_or(u64::MAX);
+        Some((hits, self.coverage.gaps_in(&(start..end))))
+    }
+}

@@ -1,0 +1,169 @@
+//! Everything that a coordinator keeps beside the log.
+//!
+//! | part | holds | for how long |
+//! |---|---|---|
+//! | `blobs` | batch data and inner proofs | while a verdict, a lease or the archive needs them |
+//! | `history` | the ledger, rollups' events, and settled orders, leases and slashes | for good |
+//! | `archive` | final proofs and forgeries | for good |
+//!
+//! `repair` restores what any of them lacks from the other coordinators, and `disk` is the seam
+//! beneath them all. Three rules hold throughout. Nothing is confirmed before it has been synced.
+//! Nothing is served that fails its checksum. A node that lacks something asks its peers, or says
+//! that it cannot tell, but never answers as if the thing did not exist.
+
+mod archive;
+mod blobs;
+pub mod disk;
+mod history;
+mod peers;
+mod repair;
+mod turns;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use coppice_market::{Span, Timestamp};
+use coppice_proof::{BatchId, CheckError, Digest, Systems};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::{Notify, Semaphore};
+
+use self::{
+    archive::{Keepsake, Pin},
+    blobs::Blobs,
+    history::History,
+    peers::Neighbours,
+    repair::{DOWNLOAD_BUDGET, Progress},
+    turns::Turns,
+};
+pub use self::{
+    blobs::Content,
+    disk::{Disk, DiskFailure},
+    history::{Chapter, SlashRecord},
+    peers::Peers,
+    repair::{Health, Needs, Upkeep},
+};
+use crate::machine::workers::Workers;
+
+/// What storage needs to know of its network and its operator's wishes.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// They assemble and check final proofs.
+    pub systems: Systems,
+    /// How long a batch's data and inner proofs stay once its final proof is safe.
+    pub retention: Span,
+    /// The longest that a verdict may vouch for stored bytes.
+    pub verdict_lifetime: Span,
+}
+
+/// Storage has stopped, because the disk failed or the node is shutting down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this node's storage has stopped; try another coordinator")]
+pub struct Stopped;
+
+/// This node cannot answer just now. Another may, and so may this one later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    /// No node that could be reached has these bytes.
+    #[error("neither this node nor any peer that it can reach has the bytes {0}; try again")]
+    Blob(Digest),
+    /// The answer may lie in a part of history that this node lacks.
+    #[error("this node is repairing its history, and no peer could help it; try again")]
+    History,
+    /// The proof system failed.
+    #[error("could not assemble the final proof of {0}: {1}; try another coordinator")]
+    Assembly(BatchId, CheckError),
+    /// Storage has stopped.
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+}
+
+/// One coordinator's blobs, history and archive.
+pub struct Storage {
+    settings: Settings,
+    workers: Workers,
+    peers: Neighbours,
+    blobs: Blobs,
+    history: History,
+    pins: Mutex<BTreeMap<Keepsake, Pin>>,
+    archiving: Turns<Keepsake>,
+    fetching: Turns<Digest>,
+    downloads: Semaphore,
+    repair: Mutex<Progress>,
+    surveyed: Notify,
+}
+
+impl Storage {
+    /// Picks up whatever is on `disk`, in a time that depends on open work alone.
+    pub async fn open(
+        disk: Disk,
+        settings: Settings,
+        peers: Arc<dyn Peers>,
+        workers: Workers,
+    ) -> Result<(Arc<Self>, Upkeep), DiskFailure> {
+        let (blobs, [short_writer, long_writer]) = Blobs::open(disk.segments).await?;
+        let (history, history_writer) = History::open(disk.table).await?;
+        let storage = Arc::new(Self {
+            settings,
+            workers,
+            peers: Neighbours::new(peers),
+            blobs,
+            history,
+            pins: Mutex::default(),
+            archiving: Turns::new(),
+            fetching: Turns::new(),
+            downloads: Semaphore::new(DOWNLOAD_BUDGET as usize),
+            repair: Mutex::default(),
+            surveyed: Notify::new(),
+        });
+        let writers = vec![
+            short_writer.run().boxed(),
+            long_writer.run().boxed(),
+            history_writer.run().boxed(),
+        ];
+        Ok((storage.clone(), Upkeep { storage, writers }))
+    }
+
+    /// Returns once the bytes would survive a power cut. They stay at least until `keep_until`,
+    /// which for bytes that a verdict will vouch for is that verdict's expiry.
+    pub async fn put(&self, content: Content, keep_until: Timestamp) -> Result<(), Stopped> {
+        self.blobs.put(content, keep_until).await
+    }
+
+    /// Adds what the log entry at `index` caused, without waiting for the disk.
+    ///
+    /// Call it for every entry that the market applies, in order, and before anyone can see the
+    /// market's new state. Repeating an entry after a restart changes nothing.
+    pub fn record(&self, index: u64, chapter: Chapter) {
+        for (keepsake, blobs) in chapter.keepsakes() {
+            self.pins.lock().insert(keepsake, Pin { blobs, is_held: false });
+        }
+        self.history.append(index, chapter);
+    }
+
+    /// Says that the market's state has come from a snapshot whose last entry is at `index`. Call it
+    /// before anyone can see that state, whether the snapshot is this node's own or a peer's.
+    pub fn skip_to(&self, index: u64) {
+        self.history.skip(index + 1);
+        self.lose_track();
+    }
+
+    /// Waits if too many recorded entries are still on their way to the disk.
+    pub async fn room(&self) -> Result<(), Stopped> {
+        self.history.room().await
+    }
+
+    /// Makes all that has been recorded survive a power cut. Only then may a snapshot replace the log.
+    pub async fn flush(&self) -> Result<(), Stopped> {
+        self.history.sync().await
+    }
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("plain data can be encoded").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}

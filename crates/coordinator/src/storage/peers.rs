@@ -1,0 +1,151 @@
+//! What one node's storage asks of another's, and how it chooses whom to ask.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_proof::{Address, Digest};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
+
+use super::{Storage, archive::Keepsake, blobs::WHOLE, decode, encode, history::Search};
+
+/// A peer that has not answered a short request by now may be frozen, so another is asked as well.
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
+/// A peer is given up on after this many times as long.
+const PATIENCE: u32 = 50;
+/// What a healthy link carries at the least: 20 MB a second.
+const BYTES_PER_MILLISECOND: u64 = 20_000;
+
+/// The way to the other coordinators.
+#[async_trait]
+pub trait Peers: Send + Sync {
+    /// Every coordinator but this one.
+    fn others(&self) -> Vec<Address>;
+
+    /// What a peer's [`Storage::answer_peer`] makes of `request`, unless it cannot be reached.
+    async fn ask(&self, peer: Address, request: Bytes) -> Option<Bytes>;
+}
+
+/// Each is answered from the peer's own disk alone, with an `Option` of what it names.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// A blob's bytes.
+    Blob(Digest),
+    /// A keepsake's bytes.
+    Keepsake(Keepsake),
+    /// For each keepsake, its digest if the peer holds it.
+    Holdings(Vec<Keepsake>),
+    /// The hits of a search, if the peer covers this range of chapters.
+    Search(Search, Range<u64>),
+    /// An excerpt from these chapters.
+    Chapters(Range<u64>),
+    /// Nothing, if the peer has all the chapters before this one, and their keepsakes, intact.
+    WholeBefore(u64),
+}
+
+impl Storage {
+    /// Answers another node's storage. This needs neither the log nor the market, and must be
+    /// served even behind the boot gate.
+    pub async fn answer_peer(&self, request: Bytes) -> Bytes {
+        self.answer(&request).await.unwrap_or_else(|| encode(&None::<()>))
+    }
+
+    async fn answer(&self, request: &[u8]) -> Option<Bytes> {
+        Some(match decode(request)? {
+            Request::Blob(digest) => encode(&self.blobs.read(digest, WHOLE).await),
+            Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),
+            Request::Holdings(keepsakes) => encode(&self.holdings(&keepsakes).await),
+            Request::Search(search, range) => {
+                let view = self.history.view().await.ok()?;
+                view.coverage.covers(&range).then_some(())?;
+                encode(&view.search(search).await)
+            }
+            Request::Chapters(range) => {
+                encode(&self.history.view().await.ok()?.excerpt(&range).await)
+            }
+            Request::WholeBefore(end) => {
+                let covers = self.history.coverage().await.ok()?.covers(&(0..end));
+                encode(&(covers && self.health().is_whole()).then_some(()))
+            }
+        })
+    }
+}
+
+/// The other coordinators, any of which may be slow, gone or missing what is wanted.
+pub(super) struct Neighbours {
+    peers: Arc<dyn Peers>,
+    /// Spreads the first attempts over all of them.
+    turn: AtomicUsize,
+}
+
+impl Neighbours {
+    pub(super) fn new(peers: Arc<dyn Peers>) -> Self {
+        Self { peers, turn: AtomicUsize::new(0) }
+    }
+
+    /// How many others make a majority together with this node.
+    pub(super) fn short_of_majority(&self) -> usize {
+        self.peers.others().len().div_ceil(2)
+    }
+
+    pub(super) fn all(&self) -> Vec<Address> {
+        self.peers.others()
+    }
+
+    pub(super) async fn ask<T: DeserializeOwned>(
+        &self,
+        peer: Address,
+        request: &Request,
+    ) -> Option<T> {
+        decode(&self.peers.ask(peer, encode(request)).await?)?
+    }
+
+    /// The first answer that any peer has.
+    pub(super) async fn ask_any<T: DeserializeOwned>(&self, request: &Request) -> Option<T> {
+        self.hedge(self.all(), 0, |peer| self.ask(peer, request)).await
+    }
+
+    /// Every peer's answer, as they come. The caller decides how long to wait.
+    pub(super) fn ask_all<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+    ) -> impl Stream<Item = (Address, Option<T>)> + Unpin {
+        let asks =
+            self.all().into_iter().map(|peer| async move { (peer, self.ask(peer, request).await) });
+        asks.collect::<FuturesUnordered<_>>()
+    }
+
+    /// Tries one of `peers`, and another whenever one fails or is slow for a reply of this `size`.
+    pub(super) async fn hedge<T, F: Future<Output = Option<T>>>(
+        &self,
+        mut peers: Vec<Address>,
+        size: u64,
+        attempt: impl Fn(Address) -> F,
+    ) -> Option<T> {
+        let first = self.turn.fetch_add(1, Relaxed).checked_rem(peers.len())?;
+        peers.rotate_left(first);
+        let hedge_after = HEDGE_AFTER + Duration::from_millis(size / BYTES_PER_MILLISECOND);
+        let mut attempts = FuturesUnordered::new();
+        for peer in peers {
+            attempts.push(timeout(hedge_after * PATIENCE, attempt(peer)));
+            if let Ok(Some(Ok(Some(found)))) = timeout(hedge_after, attempts.next()).await {
+                return Some(found);
+            }
+        }
+        while let Some(outcome) = attempts.next().await {
+            if let Ok(Some(found)) = outcome {
+                return Some(found);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,76 @@
+//! Reading a blob wherever it is.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use coppice_market::{Blob, Timestamp};
+use coppice_proof::Address;
+
+use crate::storage::{
+    Content, Storage, Unavailable,
+    blobs::{WHOLE, clamp},
+    peers::Request,
+};
+
+/// How many bytes may be on their way from peers at once, not counting hedges.
+pub(in crate::storage) const DOWNLOAD_BUDGET: u32 = 128 << 20;
+
+impl Storage {
+    /// A blob's bytes. If this node lacks them, it fetches and keeps them.
+    pub async fn read(&self, blob: Blob) -> Result<Bytes, Unavailable> {
+        self.read_range(blob, WHOLE).await
+    }
+
+    /// As much of `range` as the blob has, at about the cost of those bytes if the blob is here.
+    pub async fn read_range(&self, blob: Blob, range: Range<usize>) -> Result<Bytes, Unavailable> {
+        if let Some(bytes) = self.blobs.read(blob.digest, range.clone()).await {
+            return Ok(bytes);
+        }
+        let _turn = self.fetching.take(blob.digest).await;
+        if let Some(bytes) = self.blobs.read(blob.digest, range.clone()).await {
+            return Ok(bytes);
+        }
+        // Only a whole blob can be checked against its digest.
+        let bytes = self.fetch(blob).await?;
+        Ok(bytes.slice(clamp(&range, bytes.len())))
+    }
+
+    /// Makes sure that a blob is on this node's disk, and intact.
+    pub(super) async fn mend(&self, blob: Blob) -> Result<(), Unavailable> {
+        let _turn = self.fetching.take(blob.digest).await;
+        if !self.blobs.verify(blob.digest).await {
+            self.fetch(blob).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch(&self, blob: Blob) -> Result<Bytes, Unavailable> {
+        let content = self.download(self.peers.all(), &Request::Blob(blob.digest), blob).await;
+        let content = content.ok_or(Unavailable::Blob(blob.digest))?;
+        let bytes = content.bytes().clone();
+        // No verdict vouches for this copy, so it stays only while it is needed.
+        self.blobs.put(content, Timestamp::default()).await?;
+        Ok(bytes)
+    }
+
+    /// The first answer from `peers` that has the expected digest.
+    pub(in crate::storage) async fn download(
+        &self,
+        peers: Vec<Address>,
+        request: &Request,
+        expected: Blob,
+    ) -> Option<Content> {
+        let share = expected.size.min(DOWNLOAD_BUDGET.into()) as u32;
+        let _budget = self.downloads.acquire_many(share).await.ok()?;
+        let attempt = |peer| async move {
+            let bytes = self.peers.ask(peer, request).await?;
+            let content = self.workers.run(|| Content::new(bytes)).await;
+            if content.blob().digest != expected.digest {
+                tracing::warn!(%peer, digest = %expected.digest, "a peer sent the wrong bytes");
+                return None;
+            }
+            Some(content)
+        };
+        self.peers.hedge(peers, expected.size, attempt).await
+    }
+}

@@ -1,0 +1,71 @@
+//! Making history whole: its gaps, the keepsakes that they call for, and a damaged table.
+
+use std::{ops::Range, time::Duration};
+
+use tokio::time::sleep;
+
+use super::Stage;
+use crate::storage::{Stopped, Storage, history::Excerpt, peers::Request};
+
+const ROUND: Duration = Duration::from_millis(500);
+
+impl Storage {
+    pub(super) async fn reconcile(&self) -> Result<(), Stopped> {
+        loop {
+            if self.history.is_damaged() {
+                self.replace_damaged_history().await?;
+            }
+            let (skips, stage) = {
+                let repair = self.repair.lock();
+                (repair.skips, repair.stage)
+            };
+            if stage == Stage::Reconciling {
+                let has_no_gaps = self.fill_gaps().await?;
+                let has_no_backlog = self.work_off_backlog().await?;
+                // This node is about to count as a holder of what it copied.
+                self.history.sync().await?;
+                let mut repair = self.repair.lock();
+                if has_no_gaps && has_no_backlog && repair.skips == skips {
+                    repair.stage = Stage::Reconciled;
+                }
+            }
+            sleep(ROUND).await;
+        }
+    }
+
+    /// Copies whatever the peers have of each gap, and says whether none is left.
+    async fn fill_gaps(&self) -> Result<bool, Stopped> {
+        loop {
+            let coverage = self.history.coverage().await?;
+            self.repair.lock().missing_chapters = coverage.missing();
+            let mut has_progressed = false;
+            for gap in &coverage.gaps {
+                if let Some(excerpt) = self.fetch_excerpt(gap).await {
+                    self.history.fill(excerpt).await?;
+                    has_progressed = true;
+                }
+            }
+            if !has_progressed {
+                return Ok(coverage.gaps.is_empty());
+            }
+        }
+    }
+
+    async fn fetch_excerpt(&self, gap: &Range<u64>) -> Option<Excerpt> {
+        let excerpt: Excerpt = self.peers.ask_any(&Request::Chapters(gap.clone())).await?;
+        let Range { start, end } = excerpt.range;
+        (gap.start <= start && start < end && end <= gap.end).then_some(excerpt)
+    }
+
+    /// Most of a damaged table can still be read, so it is given up only if a peer has it all.
+    async fn replace_damaged_history(&self) -> Result<(), Stopped> {
+        let next = self.history.coverage().await?.next;
+        // Time for the peers to apply as much as this node has.
+        sleep(ROUND).await;
+        if self.peers.ask_any::<()>(&Request::WholeBefore(next)).await.is_some() {
+            self.lose_track();
+            self.history.start_afresh().await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,48 @@
+//! Reading data back slowly, so that rot is found while other copies are still sound.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tokio::time::sleep;
+
+use super::Needs;
+use crate::storage::{Stopped, Storage};
+
+/// Blobs are read at 4 MB a second at most.
+const BYTES_PER_MILLISECOND: u64 = 4_000;
+const BLOB_PAUSE: Duration = Duration::from_secs(30);
+const HISTORY_STEP_BYTES: usize = 256 << 10;
+const HISTORY_STEP: Duration = Duration::from_millis(100);
+const HISTORY_PAUSE: Duration = Duration::from_secs(600);
+
+impl Storage {
+    /// Most blobs are written, used and done with inside one pause, and are never worth reading.
+    pub(super) async fn scrub_blobs(
+        &self,
+        needs: &impl Fn() -> Option<Needs>,
+    ) -> Result<(), Stopped> {
+        let needed = || needs().map(|needs| BTreeSet::from_iter(needs.blobs)).unwrap_or_default();
+        loop {
+            let earlier = needed();
+            sleep(BLOB_PAUSE).await;
+            for blob in &earlier & &needed() {
+                // A corrupt blob is forgotten by this, and then the surveys find it missing.
+                self.blobs.verify(blob.digest).await;
+                sleep(Duration::from_millis(1 + blob.size / BYTES_PER_MILLISECOND)).await;
+            }
+        }
+    }
+
+    /// A failed read marks the history as damaged, and ends the pass.
+    pub(super) async fn scrub_history(&self) -> Result<(), Stopped> {
+        loop {
+            let mut next = Some(Vec::new());
+            while let Some(from) = next {
+                let view = self.history.view().await?;
+                next = view.read(|table| table.scrub(from, HISTORY_STEP_BYTES)).await.flatten();
+                drop(view);
+                sleep(HISTORY_STEP).await;
+            }
+            sleep(HISTORY_PAUSE).await;
+        }
+    }
+}

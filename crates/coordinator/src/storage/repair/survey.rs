@@ -1,0 +1,79 @@
+//! Comparing the blobs that are here with those that are needed: pruning some, fetching others.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use coppice_market::{Blob, Timestamp};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+use super::{Needs, Stage};
+use crate::storage::{Stopped, Storage, disk::DiskFailure};
+
+const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
+const MENDED_AT_ONCE: usize = 64;
+
+impl Storage {
+    pub(super) async fn survey(
+        &self,
+        needs: &impl Fn() -> Option<Needs>,
+    ) -> Result<(), DiskFailure> {
+        loop {
+            let skips = self.repair.lock().skips;
+            // The market is read before the pins, since blobs pass from the one to the other.
+            let Some(Needs { now, mut blobs }) = needs() else {
+                self.repair.lock().absences = None;
+                sleep(SURVEY_INTERVAL / 10).await;
+                continue;
+            };
+            self.note_absences(skips, &blobs);
+            blobs.extend(self.pins.lock().values().flat_map(|pin| &pin.blobs));
+            self.release_inherited(now);
+            self.blobs.sweep(now, &blobs).await?;
+            sleep(SURVEY_INTERVAL).await;
+        }
+    }
+
+    /// Under load something is always on its way here, so only what two surveys in a row find
+    /// absent counts as missing. The first survey trusts nothing to arrive.
+    fn note_absences(&self, skips: u64, needed: &[Blob]) {
+        let blobs: BTreeSet<_> = self.blobs.doubtful(needed).into_iter().collect();
+        let keepsakes: BTreeSet<_> =
+            self.pins.lock().iter().filter(|(_, pin)| !pin.is_held).map(|(key, _)| *key).collect();
+        let mut repair = self.repair.lock();
+        if repair.skips == skips {
+            let (earlier_blobs, earlier_keepsakes) =
+                repair.absences.take().unwrap_or_else(|| (blobs.clone(), keepsakes.clone()));
+            repair.missing_blobs = blobs.intersection(&earlier_blobs).copied().collect();
+            repair.missing_keepsakes = keepsakes.intersection(&earlier_keepsakes).count();
+            repair.absences = Some((blobs, keepsakes));
+            self.surveyed.notify_one();
+        }
+    }
+
+    /// An inherited blob may be under a verdict that is not yet in the log, or in its retention.
+    fn release_inherited(&self, now: Timestamp) {
+        let mut repair = self.repair.lock();
+        if repair.stage == Stage::Reconciled {
+            let grace = self.settings.verdict_lifetime.max(self.settings.retention);
+            self.blobs.release_inherited(now + grace);
+            repair.stage = Stage::Released;
+        }
+    }
+
+    /// Fetches what the surveys find missing. What fails now is found missing again.
+    pub(super) async fn mend_missing(&self) -> Result<(), Stopped> {
+        loop {
+            self.surveyed.notified().await;
+            let missing = self.repair.lock().missing_blobs.clone();
+            let mends = stream::iter(self.blobs.doubtful(&missing)).map(|blob| self.mend(blob));
+            let mut mends = mends.buffer_unordered(MENDED_AT_ONCE);
+            let mut failures = 0;
+            while let Some(outcome) = mends.next().await {
+                failures += usize::from(outcome.is_err());
+            }
+            if failures > 0 {
+                tracing::warn!(failures, "no peer could supply some blobs; trying again");
+            }
+        }
+    }
+}

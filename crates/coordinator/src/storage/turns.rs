@@ -1,0 +1,28 @@
+//! Lets one task at a time work on each key, so that a crowd wanting one thing fetches it once.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+pub(super) struct Turns<K>(parking_lot::Mutex<BTreeMap<K, Weak<Mutex<()>>>>);
+
+impl<K: Ord> Turns<K> {
+    pub(super) fn new() -> Self {
+        Self(parking_lot::Mutex::default())
+    }
+
+    /// Waits for the earlier turns on `key`. This one lasts until the guard is dropped.
+    pub(super) async fn take(&self, key: K) -> OwnedMutexGuard<()> {
+        let line = {
+            let mut lines = self.0.lock();
+            lines.retain(|_, line| line.strong_count() > 0);
+            let line = lines.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+            lines.insert(key, Arc::downgrade(&line));
+            line
+        };
+        line.lock_owned().await
+    }
+}
