@@ -42,6 +42,12 @@ impl Client {
         }
     }
 
+    /// Starts later calls at another coordinator, because the present one gave an answer that
+    /// failed the caller's own check.
+    pub fn move_on(&self) {
+        self.transport.leave(self.transport.preferred());
+    }
+
     /// The network that requests are signed for.
     pub async fn network(&self) -> Result<NetworkId, Error> {
         let ask = || async {

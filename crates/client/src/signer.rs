@@ -47,6 +47,11 @@ impl Signer {
         self.account
     }
 
+    /// Whether it holds the account's own key, and so may give orders.
+    pub fn is_owner(&self) -> bool {
+        self.key.address() == self.account
+    }
+
     /// Signs an action without sending it.
     pub async fn sign(&self, action: impl Into<Action>) -> Result<SignedRequest, Error> {
         Ok(SignedRequest::new(&self.key, self.client.network().await?, self.account, action))

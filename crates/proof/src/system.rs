@@ -128,6 +128,11 @@ impl Systems {
         self
     }
 
+    /// Every system's name, in order.
+    pub fn names(&self) -> impl Iterator<Item = SystemName> {
+        self.0.keys().copied()
+    }
+
     /// The system called `name`. The genesis file lists a network's systems, so asking for any
     /// other is bad input.
     pub fn get(&self, name: SystemName) -> Result<&Arc<dyn ProofSystem>, CheckError> {

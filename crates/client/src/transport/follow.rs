@@ -88,7 +88,7 @@ impl<F: Feed> Follower<F> {
             Err(error) if error.retryable => {
                 drop(messages);
                 tracing::debug!(url = %transport.urls[index], %error, "a stream broke");
-                transport.prefer(index, transport.after(index).next().unwrap_or(index));
+                transport.leave(index);
                 let pause = transport.state.lock().jitter(RECONNECT_PAUSE);
                 sleep(pause).await;
                 Ok(Vec::new())

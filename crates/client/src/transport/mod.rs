@@ -139,7 +139,7 @@ impl Transport {
     }
 
     /// The coordinator that calls start at.
-    fn preferred(self: &Arc<Self>) -> Index {
+    pub(crate) fn preferred(self: &Arc<Self>) -> Index {
         let mut state = self.state.lock();
         if state.look_home_at.is_some_and(|due| due <= Instant::now()) {
             state.look_home_at = Some(Instant::now() + state.jitter(HOMESICKNESS));
@@ -151,6 +151,11 @@ impl Transport {
     async fn look_home(self: Arc<Self>, away: Index) {
         let ready = self.status(self.home()).await.is_ok_and(|status| status.ready);
         self.prefer(away, if ready { self.home() } else { away });
+    }
+
+    /// Prefers the next coordinator of the round, if `index` is still the preferred one.
+    pub(crate) fn leave(&self, index: Index) {
+        self.prefer(index, self.after(index).next().unwrap_or(index));
     }
 
     /// Moves the preference, unless another call has already, and hangs up on the rest so that a

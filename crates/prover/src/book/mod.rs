@@ -1,0 +1,174 @@
+//! What the daemon holds, and what it does next about each lease. There is no I/O here.
+//!
+//! Notices, receipts and finished proofs reach the daemon by different roads, so they come in any
+//! order, and a new work stream repeats what an old one said.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+
+use bytes::Bytes;
+use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime, Span};
+
+/// Something for the session to do.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Prove(Box<Assignment>),
+    Claim(LeaseId),
+    Deliver(LeaseId, Bytes),
+    StopProving(LeaseId),
+    /// Tell of the end of a lease. The outcome is missing if the notice was lost.
+    Conclude(LeaseId, Option<LeaseOutcome>),
+}
+
+#[derive(Debug)]
+struct Lease {
+    time_allowed: Span,
+    /// Set once the claim has been granted.
+    expires_at: Option<LeaseTime>,
+    progress: Progress,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Progress {
+    Proving,
+    /// The proof waits for its claim: a delivery that overtook it would be refused.
+    Proved(Bytes),
+    Delivering,
+    GaveUp,
+}
+
+/// The offers and leases in hand. The market bounds them by the slots that were announced.
+#[derive(Debug)]
+pub(crate) struct Book {
+    held: BTreeMap<LeaseId, Lease>,
+    ended: Recent,
+    actions: VecDeque<Action>,
+    draining: bool,
+}
+
+impl Book {
+    pub(crate) fn new(slots: u32) -> Self {
+        let ended = Recent { capacity: 2 * slots as usize + 8, ..Recent::default() };
+        Self { held: BTreeMap::new(), ended, actions: VecDeque::new(), draining: false }
+    }
+
+    pub(crate) fn next_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// A new stream has listed everything that was open at lease time `now`.
+    pub(crate) fn welcomed(&mut self, now: LeaseTime, open: Vec<Assignment>) {
+        let listed: BTreeSet<_> = open.iter().map(|assignment| assignment.lease).collect();
+        // A lapsed offer is not listed, and its late claim may have been granted since the list
+        // was made. So absence ends only a lease that was claimed before then.
+        let gone = self.held.iter().filter(|(id, lease)| {
+            let older = |expires_at| expires_at < now + lease.time_allowed;
+            !listed.contains(id) && lease.expires_at.is_some_and(older)
+        });
+        for id in gone.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.release(id);
+            self.actions.push_back(Action::Conclude(id, None));
+        }
+        for assignment in open {
+            self.assigned(Box::new(assignment));
+        }
+    }
+
+    /// An offer has arrived, or a lease has been listed.
+    pub(crate) fn assigned(&mut self, assignment: Box<Assignment>) {
+        let Assignment { lease: id, time_allowed, expires_at, .. } = *assignment;
+        let known = self.held.contains_key(&id) || self.ended.contains(id);
+        if known || (self.draining && expires_at.is_none()) {
+            return;
+        }
+        self.held.insert(id, Lease { time_allowed, expires_at, progress: Progress::Proving });
+        self.actions.push_back(Action::Prove(assignment));
+        if expires_at.is_none() {
+            self.actions.push_back(Action::Claim(id));
+        }
+    }
+
+    pub(crate) fn granted(&mut self, id: LeaseId, expires_at: LeaseTime) {
+        self.advance(id, |lease| lease.expires_at = Some(expires_at));
+    }
+
+    pub(crate) fn proved(&mut self, id: LeaseId, proof: Bytes) {
+        self.advance(id, |lease| lease.progress = Progress::Proved(proof));
+    }
+
+    /// No proof will come. The lease stays in the book, so that it is not started again.
+    pub(crate) fn gave_up(&mut self, id: LeaseId) {
+        self.advance(id, |lease| lease.progress = Progress::GaveUp);
+    }
+
+    /// The market has no more use for our work on this lease.
+    pub(crate) fn release(&mut self, id: LeaseId) {
+        if self.held.remove(&id).is_some_and(|lease| lease.progress == Progress::Proving) {
+            self.actions.push_back(Action::StopProving(id));
+        }
+    }
+
+    pub(crate) fn ended(&mut self, id: LeaseId, outcome: LeaseOutcome) {
+        self.release(id);
+        if !self.ended.contains(id) {
+            self.ended.insert(id);
+            self.actions.push_back(Action::Conclude(id, Some(outcome)));
+        }
+    }
+
+    /// From now on offers are left to lapse, which costs no stake.
+    pub(crate) fn drain(&mut self) {
+        self.draining = true;
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.draining
+    }
+
+    pub(crate) fn is_drained(&self) -> bool {
+        self.draining && self.in_progress().next().is_none()
+    }
+
+    pub(crate) fn is_claiming(&self, id: LeaseId) -> bool {
+        self.held.get(&id).is_some_and(|lease| lease.expires_at.is_none())
+    }
+
+    /// The leases that a heartbeat names.
+    pub(crate) fn in_progress(&self) -> impl Iterator<Item = LeaseId> {
+        self.held.iter().filter(|(_, lease)| lease.progress != Progress::GaveUp).map(|(&id, _)| id)
+    }
+
+    /// Changes a lease if it is still held, and delivers once it is both claimed and proved.
+    fn advance(&mut self, id: LeaseId, change: impl FnOnce(&mut Lease)) {
+        let Some(lease) = self.held.get_mut(&id) else { return };
+        change(lease);
+        if let (Some(_), Progress::Proved(proof)) = (lease.expires_at, &mut lease.progress) {
+            self.actions.push_back(Action::Deliver(id, mem::take(proof)));
+            lease.progress = Progress::Delivering;
+        }
+    }
+}
+
+/// At least the last `capacity` leases that were put in, and at most twice as many.
+#[derive(Debug, Default)]
+struct Recent {
+    capacity: usize,
+    newer: BTreeSet<LeaseId>,
+    older: BTreeSet<LeaseId>,
+}
+
+impl Recent {
+    fn insert(&mut self, id: LeaseId) {
+        if self.newer.len() == self.capacity {
+            self.older = mem::take(&mut self.newer);
+        }
+        self.newer.insert(id);
+    }
+
+    fn contains(&self, id: LeaseId) -> bool {
+        self.newer.contains(&id) || self.older.contains(&id)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,75 @@
+//! A daemon's life: start, work, drain.
+
+use std::sync::Arc;
+
+use coppice_client::Signer;
+use coppice_market::Amount;
+use tokio_util::sync::CancellationToken;
+
+use crate::session::Session;
+use crate::upkeep::Upkeep;
+use crate::{Observer, Worker};
+
+/// What a prover's owner decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// How many jobs to hold at once.
+    pub slots: u32,
+    /// Stake is topped up to this out of the balance: at the start, and again after a slash.
+    pub stake_target: Option<Amount>,
+}
+
+/// Why a daemon cannot go on. An outage is never a reason: it waits those out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DaemonError {
+    /// The network turned the prover down, say for too little stake or a revoked key.
+    #[error(transparent)]
+    Refused(#[from] coppice_client::Error),
+    /// A stake target needs the owner's key.
+    #[error("a hot key cannot stake; stake with the owner's key, and run without a stake target")]
+    HotKeyCannotStake,
+}
+
+/// One prover. It is a single future with a task for each job, so thousands fit in a process.
+#[must_use]
+pub struct Daemon {
+    signer: Signer,
+    worker: Arc<dyn Worker>,
+    config: Config,
+    observer: Option<Arc<dyn Observer>>,
+}
+
+impl Daemon {
+    /// A daemon that works for `signer`'s account, with its own key or its hot key.
+    pub fn new(signer: Signer, worker: Arc<dyn Worker>, config: Config) -> Self {
+        Self { signer, worker, config, observer: None }
+    }
+
+    /// Shows `observer` every step of every lease.
+    pub fn observed_by(self, observer: Arc<dyn Observer>) -> Self {
+        Self { observer: Some(observer), ..self }
+    }
+
+    /// Works until `shutdown` is cancelled, then finishes the leases that it holds.
+    ///
+    /// Dropping the future instead is a crash. The next run finds the leases again.
+    pub async fn run(self, shutdown: CancellationToken) -> Result<(), DaemonError> {
+        let Self { signer, worker, config, observer } = self;
+        if config.stake_target.is_some() && !signer.is_owner() {
+            return Err(DaemonError::HotKeyCannotStake);
+        }
+        let upkeep = Upkeep::new(signer.clone(), config, worker.systems());
+        let draining = CancellationToken::new();
+
+        // A refusal ends the upkeep as a shutdown would, since the leases are still worth finishing.
+        let keep_up = async {
+            let refusal = shutdown.run_until_cancelled(upkeep.run()).await;
+            draining.cancel();
+            upkeep.retire().await;
+            Ok(refusal)
+        };
+        let session = Session::new(signer, worker, observer, &upkeep, config.slots);
+        let (refusal, ()) = tokio::try_join!(keep_up, session.run(&draining))?;
+        refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
+    }
+}

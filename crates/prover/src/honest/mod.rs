@@ -1,0 +1,125 @@
+//! Doing a job properly: trust no input, and deliver nothing unchecked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_proof::{
+    Cancelled, CheckError, Proof, ProofSystem, ProveError, SystemName, Systems, Task,
+};
+use coppice_protocol::JobInputs;
+use tokio_util::sync::CancellationToken;
+
+use crate::{GaveUp, Job, Worker};
+
+/// Enough to get past the largest minority of a seven-node network, with one to spare.
+const TRIES: usize = 5;
+
+/// How long a proof system that is unavailable gets to come back.
+const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Fetches a job's inputs, checks them, proves on a blocking thread, and checks its own proof.
+#[derive(Clone, Debug)]
+pub struct HonestWorker {
+    systems: Systems,
+}
+
+/// Why one try at a job gave no proof.
+#[derive(Debug, thiserror::Error)]
+enum Setback {
+    #[error("the inputs are bad: {0}")]
+    BadInputs(String),
+    /// A forgery costs far more than an expiry, so such a proof is never sent.
+    #[error("our own proof failed its check: {0}")]
+    BadProof(String),
+    #[error(transparent)]
+    Interrupted(ProveError),
+}
+
+impl HonestWorker {
+    /// A worker that runs `systems`.
+    pub fn new(systems: Systems) -> Self {
+        Self { systems }
+    }
+}
+
+#[async_trait]
+impl Worker for HonestWorker {
+    fn systems(&self) -> Vec<SystemName> {
+        self.systems.names().collect()
+    }
+
+    async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
+        let task = &job.assignment().task;
+        let system = self.systems.get(task.profile.system).map_err(GaveUp::because)?;
+        for _ in 0..TRIES {
+            let inputs = job.inputs().await?;
+            let (system, task) = (Arc::clone(system), task.clone());
+            let attempt = blocking(move |cancelled| attempt(&*system, &task, &inputs, cancelled));
+            let setback = match attempt.await? {
+                Ok(proof) => return Ok(proof),
+                Err(setback) => setback,
+            };
+            tracing::warn!(lease = %job.assignment().lease, %setback, "a try at a job failed");
+            match setback {
+                Setback::BadInputs(_) => job.reject_inputs().await,
+                Setback::BadProof(_) => {}
+                Setback::Interrupted(_) => tokio::time::sleep(RECOVERY_PAUSE).await,
+            }
+        }
+        Err(GaveUp::because(format!("{TRIES} tries failed")))
+    }
+}
+
+/// Runs `work` on a blocking thread, and tells it to stop if this future is dropped.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce(Cancelled<'_>) -> T + Send + 'static,
+) -> Result<T, GaveUp> {
+    let dropped = CancellationToken::new();
+    let _guard = dropped.clone().drop_guard();
+    let thread = tokio::task::spawn_blocking(move || work(&|| dropped.is_cancelled()));
+    thread.await.map_err(GaveUp::because)
+}
+
+fn attempt(
+    system: &dyn ProofSystem,
+    task: &Task,
+    inputs: &JobInputs,
+    cancelled: Cancelled<'_>,
+) -> Result<Bytes, Setback> {
+    let proof = prove(system, task, inputs, cancelled).map_err(blame(Setback::BadInputs))?;
+    system.check(task, &proof).map_err(ProveError::from).map_err(blame(Setback::BadProof))?;
+    Ok(proof)
+}
+
+/// Reads a rejection as `culprit`. Any other failure says nothing about the job.
+fn blame(culprit: fn(String) -> Setback) -> impl Fn(ProveError) -> Setback {
+    move |error| match error {
+        ProveError::Failed(CheckError::Rejected(reason)) => culprit(reason),
+        other => Setback::Interrupted(other),
+    }
+}
+
+fn prove(
+    system: &dyn ProofSystem,
+    task: &Task,
+    inputs: &JobInputs,
+    cancelled: Cancelled<'_>,
+) -> Result<Bytes, ProveError> {
+    match (inputs, task.children) {
+        (JobInputs::Leaf(input), None) => system.prove_leaf(task, input, cancelled),
+        (JobInputs::Merge(children), Some(accepted)) => {
+            for (Proof { task: child, bytes }, accepted) in children.iter().zip(accepted) {
+                if child.profile != task.profile || system.check(child, bytes)? != accepted {
+                    return Err(CheckError::rejected("a child is not the accepted proof").into());
+                }
+            }
+            system.merge(task, children, cancelled)
+        }
+        _ => Err(CheckError::rejected("they are for another kind of job").into()),
+    }
+}
+
+#[cfg(test)]
+mod tests;

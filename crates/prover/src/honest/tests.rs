@@ -1,0 +1,76 @@
+use coppice_proof::*;
+
+use super::*;
+
+const NEVER: Cancelled<'static> = &|| false;
+
+fn solved(task: Task) -> Proof {
+    Proof { bytes: StandIn::default().solve(&task, NEVER).unwrap(), task }
+}
+
+/// The root of a tree with two leaves, and those leaves' accepted proofs.
+fn merge() -> (Task, [Proof; 2]) {
+    let system = StandIn::default();
+    let profile = StandInSettings::new(Work(1), Work(1)).profile(Depth::new(1).unwrap());
+    let batch = BatchId { rollup: "kestrel".parse().unwrap(), sequence: Sequence(0) };
+    let transactions = Transactions::new(["one", "two"]).unwrap();
+    let manifest = system.describe(&profile, State(Digest::ZERO), &transactions).unwrap();
+    let task = |statement, children| Task {
+        profile: profile.clone(),
+        statement,
+        children,
+        prover: Address::ZERO,
+    };
+    let leaves = [0, 1].map(|index| solved(task(manifest.leaf_statement(batch, index), None)));
+    let ids = leaves.each_ref().map(|leaf| system.check(&leaf.task, &leaf.bytes).unwrap());
+    let statement = Statement::merge(&leaves[0].task.statement, &leaves[1].task.statement);
+    (task(statement.unwrap(), Some(ids)), leaves)
+}
+
+fn attempt_merge(task: &Task, children: [Proof; 2]) -> Result<Bytes, Setback> {
+    attempt(&StandIn::default(), task, &JobInputs::Merge(children.into()), NEVER)
+}
+
+#[test]
+fn accepted_children_are_merged() {
+    let (task, children) = merge();
+    let proof = attempt_merge(&task, children).unwrap();
+    assert!(StandIn::default().check(&task, &proof).is_ok());
+}
+
+#[test]
+fn either_child_is_checked_before_merging() {
+    let (task, accepted) = merge();
+    for side in [0, 1] {
+        let child = accepted[side].clone();
+        let invalid = Proof { bytes: vec![0; child.bytes.len()].into(), ..child.clone() };
+        let unaccepted = solved(Task { prover: Address([1; 20]), ..child.task });
+        for impostor in [invalid, unaccepted, accepted[1 - side].clone()] {
+            let mut children = accepted.clone();
+            children[side] = impostor;
+            assert!(matches!(attempt_merge(&task, children), Err(Setback::BadInputs(_))));
+        }
+    }
+}
+
+#[test]
+fn a_leafs_input_is_checked_too() {
+    let (merge, [leaf, _]) = merge();
+    for task in [leaf.task, merge] {
+        let outcome = attempt(&StandIn::default(), &task, &JobInputs::Leaf("three".into()), NEVER);
+        assert!(matches!(outcome, Err(Setback::BadInputs(_))));
+    }
+}
+
+#[tokio::test]
+async fn dropping_a_job_stops_its_thread() {
+    let (stopped, has_stopped) = tokio::sync::oneshot::channel();
+    let endless = blocking(|cancelled| {
+        while !cancelled() {
+            std::thread::yield_now();
+        }
+        stopped.send(())
+    });
+    assert!(tokio::time::timeout(Duration::ZERO, endless).await.is_err());
+    has_stopped.await.unwrap();
+}

@@ -1,0 +1,33 @@
+//! The prover daemon.
+//!
+//! A [`Daemon`] speaks for one account. It stakes, opens a work stream to any coordinator and
+//! announces its slots. Each offer then goes the same way:
+//!
+//! ```text
+//!            ┌─ claim ──────────── granted ─┐
+//! offered ───┤                              ├─ deliver ─ won, or discharged
+//!            └─ fetch, check, prove, check ─┘
+//! ```
+//!
+//! The work starts while the claim is in flight, and stops as soon as the claim is declined or the
+//! lease ends. Heartbeats name every lease that is still making progress.
+//!
+//! The daemon keeps nothing on disk. Every work stream opens with the prover's present offers and
+//! leases, so a restart and a change of coordinator are the same thing, and proofs under way
+//! survive the latter.
+//!
+//! How one job is done is up to a [`Worker`]. This crate has only the [`HonestWorker`].
+
+mod book;
+mod daemon;
+mod honest;
+mod observer;
+mod persist;
+mod session;
+mod upkeep;
+mod worker;
+
+pub use daemon::{Config, Daemon, DaemonError};
+pub use honest::HonestWorker;
+pub use observer::{Observer, Step};
+pub use worker::{GaveUp, Job, Worker};

@@ -1,0 +1,44 @@
+//! A view of everything that the daemon sends and is told.
+
+use std::time::Duration;
+
+use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime};
+
+/// Watches a daemon's offers and leases.
+pub trait Observer: Send + Sync {
+    /// Called just before a request leaves, or just after news arrives. It must not block.
+    fn observe(&self, lease: LeaseId, step: Step<'_>);
+}
+
+/// One step in the life of an offer or lease. A request is one step, however often it is resent.
+#[derive(Clone, Copy, Debug)]
+pub enum Step<'a> {
+    /// An offer arrived.
+    Offered(&'a Assignment),
+    /// A lease turned up that an earlier run of the daemon had claimed.
+    Resumed(&'a Assignment),
+    /// The claim is about to be sent.
+    Claiming,
+    /// The claim was granted.
+    Leased {
+        /// When the bond is forfeit.
+        expires_at: LeaseTime,
+    },
+    /// The claim was refused, or no longer needed.
+    Declined,
+    /// The proof is about to be sent.
+    Delivering,
+    /// The delivery was acknowledged.
+    Delivered {
+        /// What it did to the lease.
+        outcome: LeaseOutcome,
+        /// From the first sending to the acknowledgement.
+        took: Duration,
+    },
+    /// The delivery was refused.
+    DeliveryRefused,
+    /// A receipt or a notice said how the lease ended. Only the first of them is reported.
+    Ended(LeaseOutcome),
+    /// The lease ended while the daemon was out of touch.
+    Gone,
+}

@@ -1,0 +1,191 @@
+//! The async shell around the [`Book`]: it feeds in what happens, and carries out what follows.
+
+use std::collections::BTreeMap;
+use std::panic::resume_unwind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_client::{Error, Signer};
+use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime, Tally};
+use coppice_protocol::{Notice, Welcome};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::book::{Action, Book};
+use crate::persist::persist;
+use crate::upkeep::Upkeep;
+use crate::{GaveUp, Job, Observer, Step, Worker};
+
+/// What a task brings back.
+enum Done {
+    Claim(Result<Option<LeaseTime>, Error>),
+    Proof(Result<Bytes, GaveUp>),
+    Delivery(Result<LeaseOutcome, Error>, Duration),
+}
+
+pub(crate) struct Session<'a> {
+    signer: Signer,
+    worker: Arc<dyn Worker>,
+    observer: Option<Arc<dyn Observer>>,
+    upkeep: &'a Upkeep,
+    book: Book,
+    /// Only proving is ever aborted. A request runs until it is answered, even if a notice has
+    /// ended its lease, because cutting it off would save the coordinator nothing.
+    tasks: JoinSet<(LeaseId, Done)>,
+    proving: BTreeMap<LeaseId, AbortHandle>,
+    /// The prover's totals at the latest welcome.
+    tally: Option<Tally>,
+}
+
+impl<'a> Session<'a> {
+    pub(crate) fn new(
+        signer: Signer,
+        worker: Arc<dyn Worker>,
+        observer: Option<Arc<dyn Observer>>,
+        upkeep: &'a Upkeep,
+        slots: u32,
+    ) -> Self {
+        let (book, tasks, proving) = (Book::new(slots), JoinSet::new(), BTreeMap::new());
+        Self { signer, worker, observer, upkeep, book, tasks, proving, tally: None }
+    }
+
+    /// Works until `draining` is cancelled and nothing is left in progress.
+    pub(crate) async fn run(mut self, draining: &CancellationToken) -> Result<(), Error> {
+        let mut work = self.signer.work();
+        while !self.book.is_drained() {
+            tokio::select! {
+                biased;
+                () = draining.cancelled(), if !self.book.is_draining() => self.book.drain(),
+                Some(joined) = self.tasks.join_next() => match joined {
+                    Ok((lease, done)) => self.finish(lease, done),
+                    Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+                    Err(_aborted) => {}
+                },
+                notice = work.next() => match notice {
+                    Ok(notice) => self.hear(notice),
+                    Err(error @ Error::Unreachable { .. }) => tracing::warn!(%error, "still trying"),
+                    Err(refusal) => return Err(refusal),
+                },
+            }
+            while let Some(action) = self.book.next_action() {
+                self.carry_out(action);
+            }
+            work.working_on(self.book.in_progress().collect());
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, notice: Notice) {
+        match notice {
+            Notice::Welcome(welcome) => self.welcome(welcome),
+            Notice::Offered(assignment) => self.book.assigned(assignment),
+            // A claim that is on its way lifts the pause by itself.
+            Notice::Lapsed(lease) if self.book.is_claiming(lease) => {}
+            Notice::Lapsed(_) => self.upkeep.review(),
+            Notice::Ended(record) => self.book.ended(record.lease, record.outcome),
+        }
+    }
+
+    /// A failed coordinator's provers all reconnect at once, so they ask for nothing more unless
+    /// the welcome shows a need.
+    fn welcome(&mut self, Welcome { now, prover, .. }: Welcome) {
+        let tally = prover.as_ref().map(|prover| prover.tally);
+        let slashed = |tally: Option<Tally>| tally.map(|tally| tally.slashed);
+        if !self.upkeep.is_announced(prover.as_ref()) || slashed(tally) != slashed(self.tally) {
+            self.upkeep.review();
+        }
+        self.tally = tally;
+        self.book.welcomed(now, prover.map(|prover| prover.assignments).unwrap_or_default());
+    }
+
+    fn finish(&mut self, lease: LeaseId, done: Done) {
+        match done {
+            Done::Claim(Ok(Some(expires_at))) => {
+                self.report(lease, Step::Leased { expires_at });
+                self.book.granted(lease, expires_at);
+            }
+            Done::Claim(answer) => {
+                tracing::debug!(%lease, refusal = ?answer.err(), "the claim was declined");
+                self.report(lease, Step::Declined);
+                self.book.release(lease);
+                self.upkeep.review();
+            }
+            Done::Proof(proof) => {
+                self.proving.remove(&lease);
+                match proof {
+                    Ok(proof) => self.book.proved(lease, proof),
+                    Err(reason) => {
+                        tracing::info!(%lease, %reason, "gave up");
+                        self.book.gave_up(lease);
+                    }
+                }
+            }
+            Done::Delivery(Ok(outcome), took) => {
+                self.report(lease, Step::Delivered { outcome, took });
+                self.book.ended(lease, outcome);
+            }
+            Done::Delivery(Err(refusal), _) => {
+                tracing::debug!(%lease, %refusal, "the delivery was refused");
+                self.report(lease, Step::DeliveryRefused);
+                self.book.release(lease);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::Prove(assignment) => self.prove(*assignment),
+            Action::Claim(lease) => self.claim(lease),
+            Action::Deliver(lease, proof) => self.deliver(lease, proof),
+            Action::StopProving(lease) => {
+                self.proving.remove(&lease).iter().for_each(AbortHandle::abort)
+            }
+            Action::Conclude(lease, outcome) => self.conclude(lease, outcome),
+        }
+    }
+
+    fn prove(&mut self, assignment: Assignment) {
+        let lease = assignment.lease;
+        let step = if assignment.expires_at.is_some() { Step::Resumed } else { Step::Offered };
+        self.report(lease, step(&assignment));
+        let job = Job::new(assignment, self.signer.client().clone());
+        let worker = Arc::clone(&self.worker);
+        let task = self.tasks.spawn(async move { (lease, Done::Proof(worker.prove(&job).await)) });
+        self.proving.insert(lease, task);
+    }
+
+    fn claim(&mut self, lease: LeaseId) {
+        self.report(lease, Step::Claiming);
+        let signer = self.signer.clone();
+        self.tasks
+            .spawn(async move { (lease, Done::Claim(persist(|| signer.claim(lease)).await)) });
+    }
+
+    fn deliver(&mut self, lease: LeaseId, proof: Bytes) {
+        self.report(lease, Step::Delivering);
+        let (signer, sent) = (self.signer.clone(), Instant::now());
+        self.tasks.spawn(async move {
+            let answer = persist(|| signer.deliver(lease, proof.clone())).await;
+            (lease, Done::Delivery(answer, sent.elapsed()))
+        });
+    }
+
+    fn conclude(&self, lease: LeaseId, outcome: Option<LeaseOutcome>) {
+        self.report(lease, outcome.map_or(Step::Gone, Step::Ended));
+        match outcome {
+            Some(LeaseOutcome::Won { .. }) => self.upkeep.earned(),
+            Some(LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. }) => {
+                self.upkeep.review()
+            }
+            _ => {}
+        }
+    }
+
+    fn report(&self, lease: LeaseId, step: Step<'_>) {
+        if let Some(observer) = &self.observer {
+            observer.observe(lease, step);
+        }
+    }
+}
