@@ -34,12 +34,26 @@ pub(crate) struct Contest {
     /// How many have been claimed.
     pub claims: u32,
     pub expiries: u32,
-    pub forgeries: u32,
+    /// The latest few provers that forged it or let it expire.
+    failed: Vec<Address>,
     /// This job's entry among the market's alarms.
     pub alarm: Option<LeaseTime>,
 }
 
+const MAX_FAILED: usize = 8;
+
 impl Contest {
+    pub(crate) fn note_failure(&mut self, prover: Address) {
+        if self.failed.len() == MAX_FAILED {
+            self.failed.remove(0);
+        }
+        self.failed.push(prover);
+    }
+
+    pub(crate) fn was_failed_by(&self, prover: Address) -> bool {
+        self.failed.contains(&prover)
+    }
+
     pub(crate) fn find(&self, attempt: u32) -> Option<&Lease> {
         self.leases.iter().find(|lease| lease.attempt == attempt)
     }

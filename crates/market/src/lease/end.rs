@@ -47,6 +47,7 @@ impl Market {
         let (prover, bond) = (lease.prover, lease.bond);
         let evidence = Evidence::Expiry { claim: lease.claim.clone(), term, settled_at };
         self.slash(id, prover, bond, evidence);
+        self.rollups.contest_mut(id.job).note_failure(prover);
         self.end_lease(id, LeaseOutcome::Expired { slashed: bond }, None);
     }
 
@@ -69,7 +70,7 @@ impl Market {
             slashed,
             Evidence::Forgery { delivery, task: Box::new(task), proof },
         );
-        self.rollups.contest_mut(id.job).forgeries += 1;
+        self.rollups.contest_mut(id.job).note_failure(prover);
         self.end_lease(id, LeaseOutcome::Forged { slashed }, Some(proof));
         LeaseOutcome::Forged { slashed }
     }

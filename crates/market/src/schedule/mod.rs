@@ -41,7 +41,10 @@ impl Market {
             let batch = self.rollups.batch(job.batch);
             let contest = batch.contest(job.position);
             let free = |prover| !contest.is_some_and(|contest| contest.involves(prover));
-            let Some(prover) = self.fleet.longest_idle(system, free) else {
+            let fresh =
+                |prover| free(prover) && !contest.is_some_and(|it| it.was_failed_by(prover));
+            let chosen = self.fleet.longest_idle(system, fresh);
+            let Some(prover) = chosen.or_else(|| self.fleet.longest_idle(system, free)) else {
                 // Only provers that already hold this job are idle. It must not block the rest.
                 self.queue.set(job, false);
                 self.set_alarm(job, Some(self.clock.lease_time() + self.rules.heartbeat_interval));

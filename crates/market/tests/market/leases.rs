@@ -1,0 +1,158 @@
+use coppice_market::*;
+
+use crate::world::*;
+
+/// Ada holds the only job of Kestrel's first batch, and Ben stands by.
+fn ada_holds_a_lease(policy: Policy) -> (World, Assignment) {
+    let mut world = World::new(policy, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    world.join(BEN, 1);
+    (world, lease)
+}
+
+/// Waits until Ben is offered the job, and has him claim it.
+fn ben_takes_over(world: &mut World) -> Assignment {
+    for _ in 0..600 {
+        if world.assignments(BEN).is_empty() {
+            world.wait(Span(500));
+        }
+    }
+    world.take(BEN)
+}
+
+#[test]
+fn an_expired_lease_is_reissued_for_longer_and_slashed_once() {
+    let (mut world, stalled) = ada_holds_a_lease(Policy::Timeout);
+
+    world.wait(stalled.time_allowed - Span(1));
+    assert_eq!(world.assignments(BEN), []);
+    world.wait(Span(1));
+    let rescue = world.take(BEN);
+    assert!(rescue.time_allowed > stalled.time_allowed);
+
+    world.deliver(&rescue).unwrap();
+    world.wait(Span::seconds(300));
+    assert_eq!(world.outcome(&stalled), Some(LeaseOutcome::Expired { slashed: stalled.bond }));
+    assert!(matches!(world.slashes()[..], [Slash { evidence: Evidence::Expiry { .. }, .. }]));
+    assert_eq!(world.market.account(ADA).stake, STAKE - stalled.bond);
+}
+
+#[test]
+fn a_proof_received_before_expiry_voids_the_slash() {
+    let (mut world, lease) = ada_holds_a_lease(Policy::Timeout);
+    world.wait(lease.time_allowed - Span(1));
+    let slow_to_commit = world.delivery(&lease, true);
+
+    world.wait(Span::seconds(1));
+    assert_eq!(refused(world.deliver(&lease)), RefusalCode::LeaseExpired);
+    world.apply(Command::Deliver(slow_to_commit)).unwrap();
+
+    world.wait(Span::seconds(300));
+    assert!(world.slashes().is_empty());
+}
+
+#[test]
+fn a_forgery_costs_far_more_than_a_bond_and_only_that_job_is_repeated() {
+    let (mut world, lease) = ada_holds_a_lease(Policy::Timeout);
+
+    world.forge(&lease).unwrap();
+
+    assert!(world.slashes()[0].amount >= lease.bond.scaled(10, 1));
+    assert_eq!(world.offer_to(BEN).lease.job, lease.lease.job);
+    assert_eq!(world.forge(&lease), Err(Refusal::Forgotten));
+    assert_eq!(world.slashes().len(), 1);
+}
+
+#[test]
+fn the_loser_of_a_race_that_is_not_yet_due_goes_without_blame() {
+    let (mut world, first) = ada_holds_a_lease(Policy::Duplicate);
+    let second = world.take(BEN);
+
+    world.deliver(&second).unwrap();
+
+    assert_eq!(world.outcome(&first), Some(LeaseOutcome::Cancelled));
+    assert_eq!(world.market.account(ADA).bonded, Amount::ZERO);
+}
+
+#[test]
+fn an_overdue_lease_binds_past_finality_until_a_valid_proof_discharges_it() {
+    let (mut world, overdue) = ada_holds_a_lease(Policy::Race);
+    let rescue = ben_takes_over(&mut world);
+    world.wait(Span::seconds(10));
+    world.deliver(&rescue).unwrap();
+    assert_eq!(world.story().last(), Some(&(BatchChange::Final, 0)));
+    assert_eq!(world.market.account(ADA).bonded, overdue.bond);
+
+    assert_eq!(world.deliver(&overdue), Ok(Receipt::Delivered(LeaseOutcome::Discharged)));
+    assert_eq!(world.market.prover(ADA).unwrap().tally, Tally::default());
+    assert_eq!(world.events.last(), Some(&Event::Closed(kestrel(0))));
+}
+
+#[test]
+fn a_hint_brings_the_race_forward_and_does_nothing_else() {
+    let (mut world, lease) = ada_holds_a_lease(Policy::Race);
+
+    let hint = Hint { coordinator: COORDINATORS[0], leases: vec![lease.lease] };
+    world.apply(Command::Hint(hint)).unwrap();
+    let racer = world.take(BEN);
+
+    world.deliver(&lease).unwrap();
+    assert!(matches!(world.outcome(&lease), Some(LeaseOutcome::Won { .. })));
+    assert_eq!(world.outcome(&racer), Some(LeaseOutcome::Cancelled));
+}
+
+#[test]
+fn a_lapsed_offer_pauses_its_prover_and_a_late_claim_still_succeeds() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let offer = world.offer_to(ADA);
+
+    world.wait(Span::seconds(5));
+    assert_eq!(world.market.prover(ADA).unwrap().standing, Standing::Paused);
+    assert_eq!(world.market.account(ADA).bonded, Amount::ZERO);
+
+    assert!(matches!(world.claim(&offer), Ok(Receipt::Leased { .. })));
+}
+
+#[test]
+fn a_late_claim_on_a_job_that_has_moved_on_only_lifts_the_pause() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let offer = world.offer_to(ADA);
+    world.join(BEN, 1);
+    ben_takes_over(&mut world);
+
+    assert_eq!(world.claim(&offer), Ok(Receipt::NotNeeded));
+    assert_eq!(world.market.prover(ADA).unwrap().standing, Standing::Ready);
+    assert_eq!(world.market.account(ADA).stake, STAKE);
+}
+
+#[test]
+fn only_the_holder_may_claim_or_deliver() {
+    let (mut world, lease) = ada_holds_a_lease(Policy::Timeout);
+    let mut stolen = lease.clone();
+    stolen.task.prover = BEN;
+    let invented = Assignment { lease: LeaseId { attempt: 7, ..lease.lease }, ..lease };
+
+    assert_eq!(refused(world.claim(&stolen)), RefusalCode::NotYourLease);
+    assert_eq!(refused(world.deliver(&stolen)), RefusalCode::NotYourLease);
+    assert_eq!(refused(world.claim(&invented)), RefusalCode::UnknownLease);
+}
+
+#[test]
+fn history_gives_a_repeat_the_first_answer() {
+    let (mut world, lease) = ada_holds_a_lease(Policy::Timeout);
+    let claimed = world.claim(&lease);
+    let delivered = world.deliver(&lease);
+
+    assert_eq!(world.deliver(&lease), Err(Refusal::Forgotten));
+    let record = world.ended(&lease).unwrap();
+    assert_eq!(record.answer_claim(&signed(ADA, Claim { lease: lease.lease })), claimed);
+    assert_eq!(record.answer_delivery(&world.delivery(&lease, true).signed), delivered);
+    let other = record.answer_delivery(&world.delivery(&lease, false).signed);
+    assert_eq!(refused(other), RefusalCode::DeliveryConflict);
+}

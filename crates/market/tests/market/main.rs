@@ -1,0 +1,10 @@
+//! The market's rules, each told as a short story against the public API.
+
+#![cfg(test)]
+
+mod batches;
+mod clock;
+mod leases;
+mod money;
+mod verdicts;
+mod world;

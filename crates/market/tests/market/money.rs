@@ -1,0 +1,91 @@
+use coppice_market::Instruction::*;
+use coppice_market::*;
+
+use crate::world::*;
+
+#[test]
+fn an_order_applies_once() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let pay =
+        |nonce, amount| signed(ADA, Order { nonce, instruction: Transfer { to: BEN, amount } });
+
+    world.apply(Command::Order(pay(0, Amount(5)))).unwrap();
+    assert_eq!(world.apply(Command::Order(pay(0, Amount(5)))), Err(Refusal::Forgotten));
+    assert_eq!(
+        world.apply(Command::Order(pay(2, Amount(5)))),
+        Err(Refusal::NonceGap { expected: 1 })
+    );
+    assert_eq!(world.market.account(BEN).balance, FUNDS + Amount(5));
+
+    let Some(Event::Order(record)) = world.events.last() else { panic!("history gets the order") };
+    assert_eq!(record.answer(&pay(0, Amount(5))), Ok(Receipt::Applied));
+    assert_eq!(record.answer(&pay(0, Amount(6))), Err(Refusal::NonceConflict { nonce: 0 }));
+}
+
+#[test]
+fn a_newcomer_goes_from_the_faucet_to_proving() {
+    let mut world = World::new(Policy::Timeout, 0);
+    assert_eq!(refused(world.order(STRANGER, Stake(STAKE))), RefusalCode::InsufficientFunds);
+
+    world.order(STRANGER, Faucet).unwrap();
+    assert_eq!(refused(world.order(STRANGER, Faucet)), RefusalCode::AlreadyFunded);
+    assert_eq!(refused(world.announce(STRANGER, 1)), RefusalCode::InsufficientStake);
+
+    world.order(STRANGER, Stake(world.market.rules().minimum_stake)).unwrap();
+    world.announce(STRANGER, 1).unwrap();
+    world.submit(kestrel(0)).unwrap();
+    world.take(STRANGER);
+}
+
+#[test]
+fn stake_leaves_after_a_delay_and_never_under_a_lease() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    let half = STAKE.scaled(1, 2);
+    assert_eq!(refused(world.order(ADA, Withdraw(half))), RefusalCode::NotUnbonded);
+
+    world.order(ADA, Unbond(half)).unwrap();
+    assert_eq!(refused(world.order(ADA, Withdraw(half))), RefusalCode::StillUnbonding);
+
+    world.wait(world.market.rules().unbonding_delay);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    assert_eq!(refused(world.order(ADA, Unbond(half))), RefusalCode::StakeBonded);
+    assert_eq!(refused(world.order(ADA, Withdraw(half))), RefusalCode::StakeBonded);
+
+    world.deliver(&lease).unwrap();
+    world.order(ADA, Withdraw(half)).unwrap();
+}
+
+#[test]
+fn unbonding_does_not_escape_a_slash() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+
+    world.order(ADA, Unbond(STAKE - lease.bond)).unwrap();
+    world.forge(&lease).unwrap();
+
+    let account = world.market.account(ADA);
+    let slashed = world.market.rules().forgery_slash(lease.bond);
+    assert_eq!((account.stake, account.unbonding), (Amount::ZERO, STAKE - slashed));
+}
+
+#[test]
+fn a_hot_key_can_work_and_cannot_touch_money() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.order(ADA, Authorize(Some(STRANGER))).unwrap();
+    world.submit(kestrel(0)).unwrap();
+
+    let claim =
+        Signed { signer: STRANGER, ..signed(ADA, Claim { lease: world.offer_to(ADA).lease }) };
+    world.apply(Command::Claim(claim.clone())).unwrap();
+    let order = signed(ADA, Order { nonce: 2, instruction: Withdraw(STAKE) });
+    let theft = Command::Order(Signed { signer: STRANGER, ..order });
+    assert_eq!(world.apply(theft), Err(Refusal::OwnerOnly));
+
+    world.order(ADA, Authorize(None)).unwrap();
+    assert_eq!(refused(world.apply(Command::Claim(claim))), RefusalCode::NotAuthorized);
+}

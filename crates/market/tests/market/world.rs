@@ -1,0 +1,245 @@
+//! A market with five coordinators, and plain words for what its clients do.
+
+use bytes::Bytes;
+use coppice_market::*;
+use coppice_proof::{
+    Address, BatchId, Depth, Digest, Leaf, Manifest, Profile, ProofId, RollupName, Sequence,
+    Settings, State, SystemName, Work,
+};
+
+pub(crate) const OPERATOR: Address = address(1);
+pub(crate) const ADA: Address = address(2);
+pub(crate) const BEN: Address = address(3);
+pub(crate) const STRANGER: Address = address(99);
+pub(crate) const COORDINATORS: [Address; 5] =
+    [address(201), address(202), address(203), address(204), address(205)];
+
+pub(crate) const FUNDS: Amount = Amount(1_000_000_000);
+pub(crate) const STAKE: Amount = Amount(10_000_000);
+pub(crate) const LEAF: Work = Work(10_000);
+pub(crate) const MERGE: Work = Work(4_000);
+pub(crate) const WINDOW: Span = Span::seconds(600);
+
+pub(crate) type Answer = Result<Receipt, Refusal>;
+
+pub(crate) const fn address(number: u8) -> Address {
+    Address([number; 20])
+}
+
+pub(crate) fn system() -> SystemName {
+    "stand-in".parse().expect("a valid name")
+}
+
+pub(crate) fn kestrel(sequence: u64) -> BatchId {
+    BatchId { rollup: "kestrel".parse().expect("a valid name"), sequence: Sequence(sequence) }
+}
+
+pub(crate) fn signed<T: std::fmt::Debug>(account: Address, request: T) -> Signed<T> {
+    let envelope = Bytes::from(format!("{account} {request:?}"));
+    Signed { account, signer: account, digest: Digest::of(&envelope), envelope, request }
+}
+
+pub(crate) fn registration(name: RollupName, levels: u8) -> Registration {
+    let depth = Depth::new(levels).expect("a valid depth");
+    let profile = Profile { system: system(), depth, settings: Settings::default() };
+    Registration { name, profile, start: State(Digest::ZERO), window: WINDOW, backlog_limit: 3 }
+}
+
+pub(crate) struct World {
+    pub market: Market,
+    pub events: Vec<Event>,
+}
+
+impl World {
+    /// Kestrel is registered with a tree of `levels`, and nobody proves yet.
+    pub(crate) fn new(policy: Policy, levels: u8) -> World {
+        let genesis = Genesis {
+            rules: Rules { policy, ..Rules::default() },
+            coordinators: COORDINATORS.into(),
+            systems: [system()].into(),
+            balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
+            faucet: Some(STAKE),
+        };
+        let mut events = Vec::new();
+        let mut world = World { market: Market::new(&genesis, &mut events), events };
+        world.clocks_read(Timestamp(1_000_000));
+        let terms = registration(kestrel(0).rollup, levels);
+        world.order(OPERATOR, Instruction::Register(terms)).expect("the name is free");
+        world
+    }
+
+    /// Applies a command, and holds the market to what it promises of every command.
+    pub(crate) fn apply(&mut self, command: Command) -> Answer {
+        let before = (!matches!(command, Command::Reading(_))).then(|| self.market.clone());
+        let answer = self.market.apply(command, &mut self.events);
+        if let (Some(before), Err(refusal)) = (before, &answer) {
+            assert!(before == self.market, "\"{refusal}\" changed the market");
+        }
+        let supply = self.market.supply();
+        assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt);
+        answer
+    }
+
+    pub(crate) fn clock_reads(&mut self, coordinator: Address, time: Timestamp) {
+        let serial = self.market.coordinator(coordinator).expect("a member").next_serial;
+        let reading = Reading { coordinator, boot: BootId(1), serial, time };
+        self.apply(Command::Reading(reading)).expect("the reading is the next one");
+    }
+
+    pub(crate) fn clocks_read(&mut self, time: Timestamp) {
+        COORDINATORS.into_iter().for_each(|coordinator| self.clock_reads(coordinator, time));
+    }
+
+    /// Lets time pass with the market in service.
+    pub(crate) fn wait(&mut self, span: Span) {
+        let end = self.market.now() + span;
+        while self.market.now() < end {
+            self.clocks_read((self.market.now() + Span(250)).min(end));
+        }
+    }
+
+    pub(crate) fn order(&mut self, account: Address, instruction: Instruction) -> Answer {
+        let nonce = self.market.account(account).next_nonce;
+        self.apply(Command::Order(signed(account, Order { nonce, instruction })))
+    }
+
+    pub(crate) fn announce(&mut self, prover: Address, slots: u32) -> Answer {
+        let serial = self.market.prover(prover).map_or(1, |view| view.announcement_serial + 1);
+        let announcement = Announcement { serial, slots, systems: vec![system()] };
+        self.apply(Command::Announce(signed(prover, announcement)))
+    }
+
+    pub(crate) fn join(&mut self, prover: Address, slots: u32) {
+        self.order(prover, Instruction::Stake(STAKE)).expect("it has the money");
+        self.announce(prover, slots).expect("it has the stake");
+    }
+
+    pub(crate) fn verdicts(&self) -> Vec<Verdict> {
+        let verdict = |&coordinator| Verdict {
+            coordinator,
+            boot: BootId(1),
+            expires_at: self.market.now() + self.market.rules().verdict_lifetime,
+            received_at: self.market.lease_time(),
+        };
+        COORDINATORS[..3].iter().map(verdict).collect()
+    }
+
+    pub(crate) fn submission(
+        &self,
+        batch: BatchId,
+        data: &str,
+    ) -> Vetted<Submission, BatchFinding> {
+        let rollup = self.market.rollup(batch.rollup).expect("it is registered");
+        let profile = rollup.registration.profile;
+        let leaf = |index: u16| {
+            let transactions = Digest::of(format!("{data} {index}").as_bytes());
+            Leaf { transactions, after: State(transactions), input_end: index.into() }
+        };
+        let manifest = Manifest {
+            start: rollup.state,
+            leaves: (0..profile.depth.leaves()).map(leaf).collect(),
+            transaction_count: 1,
+            leaf_work: LEAF,
+            merge_work: MERGE,
+        };
+        let data = Blob::of(data.as_bytes());
+        Vetted {
+            signed: signed(OPERATOR, Submission { batch, data, sealed_at: self.market.now() }),
+            finding: BatchFinding { profile, manifest },
+            verdicts: self.verdicts(),
+        }
+    }
+
+    pub(crate) fn submit(&mut self, batch: BatchId) -> Answer {
+        self.apply(Command::Submit(self.submission(batch, &format!("transactions of {batch}"))))
+    }
+
+    pub(crate) fn assignments(&self, prover: Address) -> Vec<Assignment> {
+        self.market.prover(prover).map_or_else(Vec::new, |view| view.assignments)
+    }
+
+    /// The one offer that `prover` has not claimed.
+    pub(crate) fn offer_to(&self, prover: Address) -> Assignment {
+        let mut offers = self.assignments(prover);
+        offers.retain(|assignment| assignment.expires_at.is_none());
+        assert_eq!(offers.len(), 1, "{prover} should have one offer");
+        offers.remove(0)
+    }
+
+    pub(crate) fn claim(&mut self, offer: &Assignment) -> Answer {
+        self.apply(Command::Claim(signed(offer.prover(), Claim { lease: offer.lease })))
+    }
+
+    /// Claims the one offer that `prover` has.
+    pub(crate) fn take(&mut self, prover: Address) -> Assignment {
+        let offer = self.offer_to(prover);
+        self.claim(&offer).expect("the offer is open");
+        offer
+    }
+
+    pub(crate) fn delivery(
+        &self,
+        lease: &Assignment,
+        valid: bool,
+    ) -> Vetted<Delivery, ProofFinding> {
+        let proof = Blob::of(format!("{} {valid}", lease.lease).as_bytes());
+        Vetted {
+            signed: signed(lease.prover(), Delivery { lease: lease.lease, proof }),
+            finding: ProofFinding {
+                task: lease.task.digest(),
+                valid: valid.then_some(ProofId(proof.digest)),
+            },
+            verdicts: self.verdicts(),
+        }
+    }
+
+    pub(crate) fn deliver(&mut self, lease: &Assignment) -> Answer {
+        self.apply(Command::Deliver(self.delivery(lease, true)))
+    }
+
+    pub(crate) fn forge(&mut self, lease: &Assignment) -> Answer {
+        self.apply(Command::Deliver(self.delivery(lease, false)))
+    }
+
+    /// Has `prover` claim and prove whatever it is offered, until nothing is left.
+    pub(crate) fn prove_everything(&mut self, prover: Address) {
+        while let Some(offer) = self.assignments(prover).pop() {
+            self.claim(&offer).expect("the offer is open");
+            self.deliver(&offer).expect("the lease is open");
+        }
+    }
+
+    /// What a reader of the rollups' streams has seen.
+    pub(crate) fn story(&self) -> Vec<(BatchChange, u64)> {
+        let told = |event: &Event| match event {
+            Event::Rollup(event) => Some((event.change, event.sequence().0)),
+            _ => None,
+        };
+        self.events.iter().filter_map(told).collect()
+    }
+
+    pub(crate) fn slashes(&self) -> Vec<&Slash> {
+        let slashes = self.events.iter().filter_map(|event| match event {
+            Event::Slashed(slash) => Some(&**slash),
+            _ => None,
+        });
+        slashes.collect()
+    }
+
+    /// What history would hold about a lease.
+    pub(crate) fn ended(&self, lease: &Assignment) -> Option<LeaseRecord> {
+        self.events.iter().find_map(|event| match event {
+            Event::Ended(record) if record.lease == lease.lease => Some(**record),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn outcome(&self, lease: &Assignment) -> Option<LeaseOutcome> {
+        self.ended(lease).map(|record| record.outcome)
+    }
+}
+
+/// The code of a refusal, for stories that do not care about its details.
+pub(crate) fn refused(answer: Answer) -> RefusalCode {
+    answer.expect_err("the command should be refused").code()
+}
