@@ -3,7 +3,9 @@
 pub mod adversary;
 pub mod cast;
 mod checker;
+mod cut;
 pub mod observation;
 pub mod report;
 pub mod scenario;
+pub mod sim;
 mod story;

@@ -1,0 +1,172 @@
+//! Which coordinators serve, and who leads, under the faults in force.
+
+use std::collections::BTreeMap;
+
+use coppice_proof::Address;
+
+use super::address;
+use crate::cast::Seed;
+use crate::cut::{Cut, Cuts, Party};
+use crate::scenario::{Fault, FaultKind, Offset};
+
+pub(super) struct Node {
+    pub(super) address: Address,
+    /// Counts its starts.
+    pub(super) boot: u64,
+    /// How wrong its wall clock was when it started, in milliseconds. Later steps move nothing.
+    pub(super) clock_error: i64,
+    /// Counts the times that it stopped serving, which ends its chain of readings.
+    pub(super) spell: u32,
+    life: Life,
+    has_empty_disk: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Dead,
+    /// Started, and waiting to learn what it may have forgotten.
+    Gated,
+    Up,
+}
+
+/// A fault in force.
+struct Affliction {
+    kind: FaultKind,
+    nodes: Vec<usize>,
+    offset: Option<Offset>,
+}
+
+pub(super) struct Cluster {
+    pub(super) nodes: Vec<Node>,
+    /// The majority that can commit, or nobody.
+    pub(super) serving: Vec<usize>,
+    /// Counts the changes that left the cluster without a leader.
+    pub(super) term: u32,
+    leader: Option<usize>,
+    last_leader: usize,
+    afflictions: BTreeMap<usize, Affliction>,
+    cuts: Cuts,
+}
+
+impl Cluster {
+    pub(super) fn new(seed: Seed, coordinators: usize) -> Self {
+        let nodes = (0..coordinators).map(|number| Node {
+            address: address(seed, "coordinator", number as u64),
+            boot: 0,
+            clock_error: 0,
+            spell: 0,
+            life: Life::Up,
+            has_empty_disk: false,
+        });
+        Self {
+            nodes: nodes.collect(),
+            serving: (0..coordinators).collect(),
+            term: 0,
+            leader: Some(0),
+            last_leader: 0,
+            afflictions: BTreeMap::new(),
+            cuts: Cuts::default(),
+        }
+    }
+
+    pub(super) fn leader(&self) -> Option<usize> {
+        self.leader
+    }
+
+    pub(super) fn elect(&mut self, leader: usize) {
+        (self.leader, self.last_leader) = (Some(leader), leader);
+    }
+
+    /// Whether `party` could use `node` as its gateway.
+    pub(super) fn serves(&self, node: usize, party: Party) -> bool {
+        self.serving.contains(&node) && self.cuts.reaches(party, Party::Node(node))
+    }
+
+    pub(super) fn is_dead(&self, node: usize) -> bool {
+        self.nodes[node].life == Life::Dead
+    }
+
+    /// Puts the scenario's `index`th fault in force, and returns the nodes that it strikes.
+    pub(super) fn afflict(&mut self, index: usize, fault: &Fault, provers: &[usize]) -> Vec<usize> {
+        let nodes = fault.nodes(self.last_leader, self.nodes.len());
+        for &node in nodes.iter().filter(|_| kills(fault.kind)) {
+            self.nodes[node].life = Life::Dead;
+            self.nodes[node].has_empty_disk |= fault.kind == FaultKind::Wipe;
+        }
+        self.cuts.set(index, Cut::of(fault.kind, &nodes, provers));
+        let affliction =
+            Affliction { kind: fault.kind, nodes: nodes.clone(), offset: fault.offset };
+        self.afflictions.insert(index, affliction);
+        nodes
+    }
+
+    /// Undoes a fault, and returns the nodes that are to start again.
+    pub(super) fn relieve(&mut self, index: usize) -> Vec<usize> {
+        self.cuts.set(index, None);
+        let ended = self.afflictions.remove(&index).filter(|affliction| kills(affliction.kind));
+        ended.map(|affliction| affliction.nodes).unwrap_or_default()
+    }
+
+    /// Starts a dead node, unless another fault still holds it down.
+    pub(super) fn boot(&mut self, number: usize) {
+        if self.is_dead(number) && !self.on(number).any(|affliction| kills(affliction.kind)) {
+            let offsets = self.on(number).filter_map(|affliction| affliction.offset);
+            let clock_error = offsets.map(|offset| offset.milliseconds).sum();
+            let node = &mut self.nodes[number];
+            (node.life, node.clock_error, node.boot) = (Life::Gated, clock_error, node.boot + 1);
+        }
+    }
+
+    /// Works out who serves after a change, and returns the nodes that have just begun to.
+    pub(super) fn settle(&mut self) -> Vec<usize> {
+        self.open_gates();
+        let serving = self.majority().unwrap_or_default();
+        let before = std::mem::replace(&mut self.serving, serving);
+        for &node in before.iter().filter(|node| !self.serving.contains(node)) {
+            self.nodes[node].spell += 1;
+        }
+        if self.leader.is_none_or(|leader| !self.serving.contains(&leader)) {
+            self.leader = None;
+            self.term += 1;
+        }
+        self.serving.iter().copied().filter(|node| !before.contains(node)).collect()
+    }
+
+    /// A node passes the boot gate with the help of a working majority, or else of everyone.
+    fn open_gates(&mut self) {
+        let witness = self.majority().map(|majority| majority[0]);
+        for number in 0..self.nodes.len() {
+            let company: Vec<_> = self.company(number).collect();
+            let everyone = company.len() == self.nodes.len()
+                && self.nodes.iter().any(|node| !node.has_empty_disk);
+            if everyone || witness.is_some_and(|witness| company.contains(&witness)) {
+                (self.nodes[number].life, self.nodes[number].has_empty_disk) = (Life::Up, false);
+            }
+        }
+    }
+
+    fn majority(&self) -> Option<Vec<usize>> {
+        let is_up = |node: &usize| self.nodes[*node].life == Life::Up;
+        (0..self.nodes.len())
+            .map(|node| self.company(node).filter(is_up).collect::<Vec<_>>())
+            .find(|company| company.len() > self.nodes.len() / 2)
+    }
+
+    /// The running nodes that `node` reaches, itself included if it runs.
+    fn company(&self, node: usize) -> impl Iterator<Item = usize> {
+        let runs =
+            |node| !self.is_dead(node) && self.on(node).all(|it| it.kind != FaultKind::Pause);
+        (0..self.nodes.len()).filter(move |&other| {
+            let reaches = node == other || self.cuts.reaches(Party::Node(node), Party::Node(other));
+            reaches && runs(node) && runs(other)
+        })
+    }
+
+    fn on(&self, node: usize) -> impl Iterator<Item = &Affliction> {
+        self.afflictions.values().filter(move |affliction| affliction.nodes.contains(&node))
+    }
+}
+
+fn kills(kind: FaultKind) -> bool {
+    matches!(kind, FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback)
+}

@@ -1,0 +1,182 @@
+//! What coordinators do of their own accord, and how they pass on what the market says.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::{
+    BootId, Command, Event, Hint, Instruction, LeaseId, LeaseTime, Order, Receipt, Refusal, Signed,
+    Span, Timestamp, Verdict,
+};
+use coppice_proof::{Address, Digest};
+
+use super::connections::Client;
+use super::{Happening, TIMELINE, World};
+use crate::observation::Fact;
+
+/// A gateway gives up on a lease after this many heartbeats without it, and a little slack.
+const MISSED_HEARTBEATS: u32 = 3;
+const SLACK: Duration = Duration::from_millis(100);
+
+/// A node's reading of its clock, on its way into the log.
+pub(super) struct Reading {
+    node: usize,
+    spell: u32,
+    signed: Duration,
+}
+
+/// A gateway's hint, on its way into the log.
+pub(super) struct Suspicion {
+    gateway: usize,
+    prover: usize,
+    /// The one lease that heartbeats stopped naming, or `None` if they stopped altogether.
+    lease: Option<LeaseId>,
+}
+
+/// A request that its account signed itself. `number` tells it from that account's others.
+pub(super) fn signed<T>(account: Address, number: u64, request: T) -> Signed<T> {
+    let mut digest = Digest::ZERO;
+    digest.0[..8].copy_from_slice(&number.to_le_bytes());
+    Signed { account, signer: account, digest, envelope: Bytes::new(), request }
+}
+
+impl World<'_> {
+    /// Commits a command now, and tells everyone what it caused.
+    pub(super) fn apply(&mut self, command: Command) -> Result<Receipt, Refusal> {
+        let mut events = std::mem::take(&mut self.events);
+        let answer = self.market.apply(command, &mut events);
+        for event in events.drain(..) {
+            match event {
+                Event::Offered(assignment) => self.tell_of_offer(assignment),
+                Event::Ended(record) => self.tell_of_end(*record),
+                Event::Proved(proved) => self.assemble(&proved),
+                Event::Rollup(event) => self.tell_reader(*event),
+                Event::Entry(entry) => self.observe(Fact::Entry(Box::new(entry))),
+                Event::Slashed(slash) => self.observe(Fact::Slash(slash)),
+                _ => {}
+            }
+        }
+        self.events = events;
+        answer
+    }
+
+    /// Commits an account's next order now, and returns its nonce if it was accepted.
+    pub(super) fn order(&mut self, account: Address, instruction: Instruction) -> Option<u64> {
+        let nonce = self.market.account(account).next_nonce;
+        let order = signed(account, nonce, Order { nonce, instruction });
+        self.apply(Command::Order(order)).ok().map(|_| nonce)
+    }
+
+    /// The serving nodes' verdicts on bytes that they have had since `received`.
+    pub(super) fn verdicts(&self, received: Duration) -> Vec<Verdict> {
+        let held_for = Span::from(self.now.saturating_sub(received));
+        let received_at = LeaseTime(self.market.lease_time().0.saturating_sub(held_for.0));
+        let expires_at = self.market.now() + self.market.rules().verdict_lifetime;
+        let verdict = |&node: &usize| {
+            let coordinator = self.cluster.nodes[node].address;
+            let boot = self.market.coordinator(coordinator)?.boot?;
+            Some(Verdict { coordinator, boot, expires_at, received_at })
+        };
+        self.cluster.serving.iter().filter_map(verdict).collect()
+    }
+
+    /// Between `gateway` and the leader, either way.
+    pub(super) fn relay(&mut self, gateway: usize) -> Duration {
+        self.latency.relay(self.cluster.leader() == Some(gateway))
+    }
+
+    /// From a gateway's having a command until it is committed.
+    pub(super) fn ordering(&mut self, gateway: usize) -> Duration {
+        self.relay(gateway) + self.latency.majority_write(self.cluster.serving.len())
+    }
+
+    pub(super) fn elect(&mut self, term: u32) {
+        if term == self.cluster.term
+            && let Some(leader) = self.latency.pick(&self.cluster.serving)
+        {
+            self.cluster.elect(leader);
+            for request in std::mem::take(&mut self.unordered) {
+                let again = self.latency.hop() + self.latency.round_trip();
+                self.after(again, request);
+            }
+        }
+    }
+
+    /// Gives the market its first time, and starts each node's chain of readings at its own phase.
+    pub(super) fn start_clocks(&mut self) {
+        for node in 0..self.cluster.nodes.len() {
+            self.apply_reading(node, self.now);
+            let interval = self.market.rules().reading_interval.into();
+            let phase = self.latency.within(Duration::ZERO..interval);
+            self.sign_reading(node, phase);
+        }
+    }
+
+    pub(super) fn sign_reading(&mut self, node: usize, signed: Duration) {
+        let reading = Reading { node, spell: self.cluster.nodes[node].spell, signed };
+        let committed = signed + self.ordering(node);
+        self.agenda.add(committed, Happening::Reading(reading));
+    }
+
+    /// A node signs its next reading only after it has applied its last.
+    pub(super) fn commit_reading(&mut self, Reading { node, spell, signed }: Reading) {
+        if spell == self.cluster.nodes[node].spell {
+            self.apply_reading(node, signed);
+            let applied = self.now + self.relay(node);
+            let interval: Duration = self.market.rules().reading_interval.into();
+            self.sign_reading(node, applied.max(signed + interval));
+        }
+    }
+
+    fn apply_reading(&mut self, node: usize, signed: Duration) {
+        let node = &self.cluster.nodes[node];
+        let known = self.market.coordinator(node.address).expect("every node is in the genesis");
+        let reading = coppice_market::Reading {
+            coordinator: node.address,
+            boot: BootId(node.boot),
+            serial: known.next_serial,
+            time: Timestamp(TIMELINE.timestamp(signed).0.saturating_add_signed(node.clock_error)),
+        };
+        self.apply(Command::Reading(reading)).expect("the reading has the next serial");
+    }
+
+    /// From now on no heartbeat of `prover`'s reaches `gateway`.
+    pub(super) fn miss_heartbeats(&mut self, prover: usize, gateway: usize) {
+        self.suspect(Suspicion { gateway, prover, lease: None }, Duration::ZERO);
+    }
+
+    /// After `delay`, the heartbeats of `prover` will stop naming `lease`.
+    pub(super) fn miss_lease(&mut self, prover: usize, lease: LeaseId, delay: Duration) {
+        if let Some(line) = self.connections.line(Client::Prover(prover)) {
+            self.suspect(Suspicion { gateway: line.gateway, prover, lease: Some(lease) }, delay);
+        }
+    }
+
+    fn suspect(&mut self, suspicion: Suspicion, delay: Duration) {
+        let interval: Duration = self.market.rules().heartbeat_interval.into();
+        let since_last_heartbeat = self.latency.within(Duration::ZERO..interval);
+        let until_next_look = self.latency.within(Duration::ZERO..interval / 2);
+        let noticing =
+            MISSED_HEARTBEATS * interval + SLACK - since_last_heartbeat + until_next_look;
+        // The gateway first asks its peers whether the prover has merely moved to one of them.
+        let asking = self.latency.hop() + self.latency.round_trip();
+        let logging = asking + self.ordering(suspicion.gateway);
+        self.after(delay + noticing + logging, Happening::Hint(suspicion));
+    }
+
+    pub(super) fn commit_hint(&mut self, Suspicion { gateway, prover, lease }: Suspicion) {
+        let line = self.connections.line(Client::Prover(prover));
+        let (gateway, leases) = match (lease, line) {
+            (Some(lease), Some(line)) => (line.gateway, vec![lease]),
+            (None, None) => {
+                let view = self.market.prover(self.provers[prover].account);
+                let assignments = view.into_iter().flat_map(|view| view.assignments);
+                (gateway, assignments.map(|assignment| assignment.lease).collect())
+            }
+            _ => return,
+        };
+        if self.cluster.serving.contains(&gateway) && !leases.is_empty() {
+            let hint = Hint { coordinator: self.cluster.nodes[gateway].address, leases };
+            self.apply(Command::Hint(hint)).expect("any member may hint at any lease");
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! What the prover daemon does with an offer: it starts at once, claims, and delivers when it has
+//! both a proof and the lease. It resends what is unanswered whenever it gets a new connection.
+
+use std::time::Duration;
+
+use coppice_market::{
+    Assignment, Blob, Claim, Command, Delivery, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime,
+    ProofFinding, Receipt, Refusal, Vetted,
+};
+use coppice_proof::{Digest, ProofId};
+
+use super::connections::{Client, Line};
+use super::coordinators::signed;
+use super::{Happening, World};
+use crate::adversary::{Conduct, Opportunity, Plan};
+use crate::observation::{Fact, Step};
+
+/// What a prover sends.
+pub(super) enum Request {
+    Announce,
+    TopUp,
+    Claim(LeaseId),
+    Deliver {
+        lease: LeaseId,
+        task: Digest,
+        valid: bool,
+        /// When a majority had the bytes.
+        received: Duration,
+    },
+}
+
+/// What a prover hears.
+pub(super) enum Notice {
+    Offered(Box<Assignment>),
+    Granted(LeaseId, LeaseTime),
+    Declined(LeaseId),
+    DeliveryRefused(LeaseId),
+    Ended(LeaseId, LeaseOutcome),
+}
+
+/// An offer or lease in a daemon's book.
+pub(super) struct Held {
+    id: LeaseId,
+    task: Digest,
+    plan: Plan,
+    /// When the proving itself starts, with the inputs fetched.
+    starts: Duration,
+    /// When the proof will be ready to send. `None` once it is, or if it never will be.
+    ready: Option<Duration>,
+    is_proved: bool,
+    is_granted: bool,
+    /// How it ended, as a gateway would find it in history.
+    record: Option<Box<LeaseRecord>>,
+}
+
+impl World<'_> {
+    pub(super) fn tell_of_offer(&mut self, assignment: Box<Assignment>) {
+        let prover = self.prover_numbers[&assignment.prover()];
+        self.notify(prover, Notice::Offered(assignment));
+    }
+
+    pub(super) fn tell_of_end(&mut self, record: LeaseRecord) {
+        let prover = self.prover_numbers[&record.prover];
+        match record.outcome {
+            LeaseOutcome::Won { .. } => self.last_progress = self.last_progress.max(self.now),
+            LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. } => {
+                self.provers[prover].is_short = true;
+            }
+            _ => {}
+        }
+        if let Some(held) = self.held(prover, record.lease) {
+            held.record = Some(Box::new(record));
+        }
+        self.notify(prover, Notice::Ended(record.lease, record.outcome));
+    }
+
+    fn notify(&mut self, prover: usize, notice: Notice) {
+        if let Some(line) = self.connections.line(Client::Prover(prover)) {
+            self.stream(line, Happening::Notice(line, notice));
+        }
+    }
+
+    pub(super) fn hear(&mut self, prover: usize, notice: Notice) {
+        let (lease, step) = match notice {
+            Notice::Offered(assignment) => return self.take_on(prover, &assignment),
+            Notice::Granted(lease, expires_at) => {
+                self.note(prover, lease, Step::Leased { expires_at });
+                return self.advance(prover, lease, |held| held.is_granted = true);
+            }
+            Notice::Declined(lease) => (lease, Step::Declined),
+            Notice::DeliveryRefused(lease) => (lease, Step::DeliveryRefused),
+            Notice::Ended(lease, outcome) => (lease, Step::Ended(outcome)),
+        };
+        self.release(prover, lease);
+        self.note(prover, lease, step);
+        if self.provers[prover].is_short && matches!(step, Step::Ended(_)) {
+            self.send(prover, Request::TopUp);
+        }
+    }
+
+    /// Squares the book with the list that opens a work stream.
+    pub(super) fn reconcile_leases(&mut self, prover: usize, open: Vec<Assignment>) {
+        let held = self.provers[prover].held.iter();
+        let held: Vec<_> = held.map(|held| (held.id, held.is_granted, held.is_proved)).collect();
+        for (lease, is_granted, is_proved) in held {
+            match (is_granted, is_proved) {
+                (false, _) => self.send(prover, Request::Claim(lease)),
+                (true, true) => self.deliver(prover, lease),
+                (true, false) if open.iter().all(|listed| listed.lease != lease) => {
+                    self.release(prover, lease);
+                }
+                (true, false) => {}
+            }
+        }
+        open.iter().for_each(|assignment| self.take_on(prover, assignment));
+    }
+
+    pub(super) fn abandon_leases(&mut self, prover: usize) {
+        while let Some(held) = self.provers[prover].held.last() {
+            self.release(prover, held.id);
+        }
+    }
+
+    fn take_on(&mut self, prover: usize, assignment: &Assignment) {
+        let &Assignment { lease: id, time_allowed, expires_at, work, .. } = assignment;
+        if self.held(prover, id).is_some() {
+            return;
+        }
+        let level = id.job.position.level;
+        let fetching = self.latency.hop() + self.latency.transfer(self.input_bytes(id.job));
+        let time_left = expires_at.map_or(time_allowed, |at| at - self.market.lease_time());
+        let plan = self.provers[prover].character.plan(Opportunity {
+            now: self.now,
+            level,
+            work: Duration::from_millis(work.0),
+            expires_in: Duration::from(time_left).saturating_sub(fetching),
+        });
+
+        let starts = self.now + fetching;
+        // As in a drill, checking both children and its own proof is part of the proving time.
+        let checking = self.scenario.work.check * if level == 0 { 1 } else { 3 };
+        let ready = plan.delivers_after.map(|proving| starts + proving.max(checking));
+        ready.into_iter().for_each(|ready| self.agenda.add(ready, Happening::Proved(prover, id)));
+        if let Some(partway) = plan.silent_after {
+            self.miss_lease(prover, id, fetching + partway);
+        }
+        let (task, is_granted) = (assignment.task.digest(), expires_at.is_some());
+        let held =
+            Held { id, task, plan, starts, ready, is_proved: false, is_granted, record: None };
+        self.provers[prover].held.push(held);
+        if !is_granted {
+            self.note(prover, id, Step::Offered { time_allowed });
+            self.note(prover, id, Step::Claiming);
+            self.send(prover, Request::Claim(id));
+        }
+    }
+
+    pub(super) fn finish_proving(&mut self, prover: usize, lease: LeaseId) {
+        let now = self.now;
+        // A daemon that has restarted since is on another attempt.
+        if let Some(&mut Held { plan, .. }) =
+            self.held(prover, lease).filter(|it| it.ready == Some(now))
+        {
+            self.note_work(prover, lease, plan, plan.proving);
+            self.advance(prover, lease, |held| (held.is_proved, held.ready) = (true, None));
+        }
+    }
+
+    /// Changes a lease if it is still held, and delivers once it is both granted and proved.
+    fn advance(&mut self, prover: usize, lease: LeaseId, change: impl FnOnce(&mut Held)) {
+        let Some(held) = self.held(prover, lease) else { return };
+        change(held);
+        if held.is_granted && held.is_proved {
+            let valid = !matches!(held.plan.conduct, Conduct::Forge(_));
+            self.note(prover, lease, Step::Delivering { valid });
+            self.deliver(prover, lease);
+        }
+    }
+
+    fn deliver(&mut self, prover: usize, lease: LeaseId) {
+        let line = self.connections.line(Client::Prover(prover));
+        let (Some(line), Some(&mut Held { task, plan, .. })) = (line, self.held(prover, lease))
+        else {
+            return;
+        };
+        let (bytes, serving) = (self.proof_bytes(), self.cluster.serving.len());
+        let storing = self.latency.transfer(bytes) + self.latency.store(bytes, serving);
+        let deciding = self.latency.check(self.now) + self.ordering(line.gateway);
+        let valid = !matches!(plan.conduct, Conduct::Forge(_));
+        let request = Request::Deliver { lease, task, valid, received: self.now + storing };
+        self.after(storing + deciding, Happening::Request(line, request));
+    }
+
+    pub(super) fn send(&mut self, prover: usize, request: Request) {
+        if let Some(line) = self.connections.line(Client::Prover(prover)) {
+            let delay = self.latency.hop() + self.ordering(line.gateway);
+            self.after(delay, Happening::Request(line, request));
+        }
+    }
+
+    pub(super) fn commit_request(&mut self, line: Line, request: Request) {
+        let prover = line.client.number();
+        let answer = match request {
+            Request::Announce => return self.announce(prover),
+            Request::TopUp => return self.top_up(prover),
+            Request::Claim(lease) => self.commit_claim(prover, lease),
+            Request::Deliver { lease, task, valid, received } => {
+                let finding = ProofFinding { task, valid: valid.then_some(ProofId(task)) };
+                let Some(answer) = self.commit_delivery(prover, lease, finding, received) else {
+                    return;
+                };
+                answer
+            }
+        };
+        let way_back = self.way_back(line);
+        self.after(way_back, Happening::Notice(line, answer));
+    }
+
+    fn commit_claim(&mut self, prover: usize, lease: LeaseId) -> Notice {
+        let claim = signed(self.provers[prover].account, 0, Claim { lease });
+        let answer = match (self.apply(Command::Claim(claim.clone())), self.record(prover, lease)) {
+            (Err(Refusal::Forgotten), Some(record)) => record.answer_claim(&claim),
+            (answer, _) => answer,
+        };
+        match answer {
+            Ok(Receipt::Leased { expires_at }) => Notice::Granted(lease, expires_at),
+            _ => Notice::Declined(lease),
+        }
+    }
+
+    /// Returns the answer, unless the work stream is already carrying it.
+    fn commit_delivery(
+        &mut self,
+        prover: usize,
+        lease: LeaseId,
+        finding: ProofFinding,
+        received: Duration,
+    ) -> Option<Notice> {
+        let proof = Blob { digest: finding.task, size: self.proof_bytes() };
+        let signed = signed(self.provers[prover].account, 0, Delivery { lease, proof });
+        let vetted = Vetted { signed: signed.clone(), finding, verdicts: self.verdicts(received) };
+        self.apply(Command::Deliver(vetted)).err()?;
+        Some(match self.record(prover, lease).map(|record| record.answer_delivery(&signed)) {
+            Some(Ok(Receipt::Delivered(outcome))) => Notice::Ended(lease, outcome),
+            _ => Notice::DeliveryRefused(lease),
+        })
+    }
+
+    fn release(&mut self, prover: usize, lease: LeaseId) {
+        let book = &mut self.provers[prover].held;
+        let Some(index) = book.iter().position(|held| held.id == lease) else { return };
+        let Held { plan, starts, is_proved, .. } = book.swap_remove(index);
+        if !is_proved {
+            self.note_work(prover, lease, plan, plan.proving.min(self.now.saturating_sub(starts)));
+        }
+    }
+
+    fn held(&mut self, prover: usize, lease: LeaseId) -> Option<&mut Held> {
+        self.provers[prover].held.iter_mut().find(|held| held.id == lease)
+    }
+
+    fn record(&mut self, prover: usize, lease: LeaseId) -> Option<LeaseRecord> {
+        self.held(prover, lease)?.record.as_deref().copied()
+    }
+
+    fn note_work(&mut self, prover: usize, lease: LeaseId, plan: Plan, spent: Duration) {
+        let work = spent.mul_f64(self.cast.provers[prover].speed);
+        self.note(prover, lease, Step::Worked { conduct: plan.conduct, work });
+    }
+
+    fn note(&mut self, prover: usize, lease: LeaseId, step: Step) {
+        self.observe(Fact::Lease { prover: self.provers[prover].account, lease, step });
+    }
+}

@@ -1,0 +1,265 @@
+//! Plays a scenario in virtual time, over the real market.
+//!
+//! There is one [`Market`], and a command is applied to it at the moment when a real cluster would
+//! commit it. Everything around it is a model, kept to a handful of events for each lease:
+//!
+//! ```text
+//! prover ─ network ─▶ gateway ─ vetting ─ commit ─▶ MARKET ─ replication ─ network ─▶ prover
+//! ```
+//!
+//! Proofs and transactions have no bytes, only digests and sizes. Coordinators have no logs or
+//! disks: a fault is the outage that it causes, so the simulator says how the market copes with
+//! faults, and nothing about whether Raft does. Clients report what they see, as in a drill, and
+//! the same judge reads it. Nothing depends on anything but the scenario and the rules.
+
+mod agenda;
+mod cluster;
+mod connections;
+mod coordinators;
+mod latency;
+mod leases;
+mod operators;
+mod probe;
+mod proofs;
+mod provers;
+
+use std::time::Duration;
+
+use coppice_market::{Amount, Event, Genesis, Market, Rules, Timestamp};
+use coppice_proof::{Address, RollupName};
+use rustc_hash::FxHashMap;
+
+use self::agenda::Agenda;
+use self::cluster::Cluster;
+use self::connections::{Client, Connections, Line};
+use self::latency::Latency;
+use self::leases::{Notice, Request};
+use self::operators::SimulatedRollup;
+use self::provers::SimulatedProver;
+use crate::cast::{Cast, Seed};
+use crate::observation::{Fact, Observation, Timeline};
+use crate::report::{Judge, Report, Run};
+use crate::scenario::Scenario;
+
+/// Simulated runs begin at the start of 2030.
+const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_893_456_000_000), speedup: 1 };
+/// How often the run asks whether it is over.
+const ROLL_CALL: Duration = Duration::from_secs(1);
+
+/// Plays `scenario` on a network with `rules`, and judges what its clients saw.
+pub fn simulate(scenario: &Scenario, rules: &Rules) -> Report {
+    let run = conditions(scenario, rules);
+    let mut judge = Judge::new(run.clone());
+    play(&run, &mut |observation| judge.observe(observation));
+    judge.finish()
+}
+
+/// The conditions under which [`simulate`] plays.
+pub(crate) fn conditions(scenario: &Scenario, rules: &Rules) -> Run {
+    Run { scenario: scenario.clone(), rules: rules.clone(), timeline: TIMELINE, burn: false }
+}
+
+/// Plays a run to its end, and hands over its history in order.
+pub(crate) fn play(run: &Run, history: &mut dyn FnMut(Observation)) {
+    let mut world = World::new(run, history);
+    world.open();
+    while !world.is_over {
+        let (now, happening) = world.agenda.pop().expect("a roll call is always due");
+        world.now = now;
+        world.happen(happening);
+    }
+    world.close();
+}
+
+/// Something that is due at some moment. Provers, rollups, nodes and faults go by their numbers.
+enum Happening {
+    RollCall,
+    FaultStarts(usize),
+    FaultEnds(usize),
+    Booted(usize),
+    Elected {
+        term: u32,
+    },
+    Reading(coordinators::Reading),
+    Hint(coordinators::Suspicion),
+    Connects(Line),
+    /// The prover starts a visit, or ends one.
+    Arrives(usize),
+    Vanishes(usize),
+    Retires(usize),
+    /// A prover's request is ready to commit.
+    Request(Line, Request),
+    /// News reaches a prover.
+    Notice(Line, Notice),
+    Proved(usize, coppice_market::LeaseId),
+    Seals(usize),
+    Submission(Line),
+    Answer(Line, operators::Answer),
+    /// A rollup's reader gets the events before this cursor.
+    Read(Line, u64),
+    ProbeWrites,
+    ProbeOrder(Line),
+    ProbeAnswer(Line, u64),
+}
+
+/// The market and everyone around it. Each file beside this one gives it one kind of actor.
+struct World<'run> {
+    scenario: &'run Scenario,
+    cast: Cast,
+    history: &'run mut dyn FnMut(Observation),
+    now: Duration,
+    agenda: Agenda<Happening>,
+    market: Market,
+    /// What the latest command caused. Empty between commands.
+    events: Vec<Event>,
+    cluster: Cluster,
+    /// The requests that wait for a leader.
+    unordered: Vec<Happening>,
+    connections: Connections,
+    latency: Latency,
+    provers: Vec<SimulatedProver>,
+    prover_numbers: FxHashMap<Address, usize>,
+    rollups: Vec<SimulatedRollup>,
+    rollup_numbers: FxHashMap<RollupName, usize>,
+    accounts: Vec<Address>,
+    last_progress: Duration,
+    is_over: bool,
+}
+
+impl<'run> World<'run> {
+    fn new(
+        Run { scenario, rules, .. }: &'run Run,
+        history: &'run mut dyn FnMut(Observation),
+    ) -> Self {
+        let cast = Cast::draw(scenario);
+        let cluster = Cluster::new(cast.seed, scenario.coordinators);
+        let provers = cast.provers.iter().map(|it| SimulatedProver::new(it, scenario, rules));
+        let provers: Vec<_> = provers.collect();
+        let rollups = (0..).zip(&cast.rollups).map(|it| SimulatedRollup::new(it, scenario));
+        let rollups: Vec<_> = rollups.collect();
+
+        let stakes = provers.iter().map(|prover| (prover.account, prover.stake));
+        let funds = rollups.iter().map(|rollup| (rollup.account, rollup.funds(rules)));
+        let genesis = Genesis {
+            rules: rules.clone(),
+            coordinators: cluster.nodes.iter().map(|node| node.address).collect(),
+            systems: [proofs::system()].into(),
+            balances: stakes.chain(funds).chain([(probe::ACCOUNT, Amount(1 << 40))]).collect(),
+            faucet: None,
+        };
+        let mut events = Vec::new();
+        Self {
+            scenario,
+            history,
+            now: Duration::ZERO,
+            agenda: Agenda::default(),
+            market: Market::new(&genesis, &mut events),
+            events,
+            cluster,
+            unordered: Vec::new(),
+            connections: Connections::new(provers.len(), rollups.len()),
+            latency: Latency::new(scenario),
+            prover_numbers: provers.iter().map(|prover| prover.account).zip(0..).collect(),
+            rollup_numbers: cast.rollups.iter().map(|rollup| rollup.name).zip(0..).collect(),
+            provers,
+            rollups,
+            cast,
+            accounts: genesis.balances.into_keys().collect(),
+            last_progress: scenario.last_relief(),
+            is_over: false,
+        }
+    }
+
+    /// Sets everyone going, on a cluster that is already up.
+    fn open(&mut self) {
+        self.start_clocks();
+        (0..self.rollups.len()).for_each(|rollup| self.register(rollup));
+        (0..self.provers.len()).for_each(|prover| self.plan_visit(prover));
+        for (index, fault) in self.scenario.faults.iter().enumerate() {
+            self.agenda.add(fault.at, Happening::FaultStarts(index));
+            self.agenda.add(fault.end(), Happening::FaultEnds(index));
+        }
+        self.dial(Client::Probe, Duration::ZERO);
+        self.agenda.add(Duration::ZERO, Happening::ProbeWrites);
+        self.agenda.add(self.scenario.duration, Happening::RollCall);
+    }
+
+    fn happen(&mut self, happening: Happening) {
+        use Happening::*;
+
+        match happening {
+            // What was on its way over a connection is lost with it.
+            Connects(line)
+            | Request(line, _)
+            | Notice(line, _)
+            | Submission(line)
+            | Answer(line, _)
+            | Read(line, _)
+            | ProbeOrder(line)
+            | ProbeAnswer(line, _)
+                if !self.connections.is_current(line) => {}
+            Reading(_) | Hint(_) | Request(..) | Submission(_) | ProbeOrder(_)
+                if self.cluster.leader().is_none() =>
+            {
+                self.unordered.push(happening)
+            }
+
+            RollCall => self.roll_call(),
+            FaultStarts(fault) => self.start_fault(fault),
+            FaultEnds(fault) => self.end_fault(fault),
+            Booted(node) => self.boot(node),
+            Elected { term } => self.elect(term),
+            Reading(reading) => self.commit_reading(reading),
+            Hint(suspicion) => self.commit_hint(suspicion),
+            Connects(line) => self.connect(line),
+            Arrives(prover) => self.arrive(prover),
+            Vanishes(prover) => self.vanish(prover),
+            Retires(prover) => self.retire(prover),
+            Request(line, request) => self.commit_request(line, request),
+            Notice(line, notice) => self.hear(line.client.number(), notice),
+            Proved(prover, lease) => self.finish_proving(prover, lease),
+            Seals(rollup) => self.seal(rollup),
+            Submission(line) => self.commit_submission(line),
+            Answer(line, answer) => self.hear_answer(line.client.number(), *answer),
+            Read(line, cursor) => self.read(line.client.number(), cursor),
+            ProbeWrites => self.probe(),
+            ProbeOrder(line) => self.commit_probe(line),
+            ProbeAnswer(_, nonce) => self.observe(Fact::Probed { account: probe::ACCOUNT, nonce }),
+        }
+    }
+
+    /// Ends the run once it has drained, or has made no progress for too long.
+    fn roll_call(&mut self) {
+        // An overdue lease stays binding past finality, and its slash belongs in the report.
+        let drained = self.rollups.iter_mut().all(SimulatedRollup::is_drained)
+            && self.provers.iter().all(|prover| prover.held.is_empty());
+        self.is_over = drained || self.now > self.last_progress + self.scenario.patience();
+        self.after(ROLL_CALL, Happening::RollCall);
+    }
+
+    /// Stops everyone, and audits the accounts.
+    fn close(&mut self) {
+        (0..self.provers.len()).for_each(|prover| self.abandon_leases(prover));
+        self.observe(Fact::ProbeStopped);
+        for account in std::mem::take(&mut self.accounts) {
+            self.observe(Fact::Account { account, view: Box::new(self.market.account(account)) });
+        }
+        self.observe(Fact::LedgerEnded { entries: self.market.supply().next_serial });
+    }
+
+    fn after(&mut self, delay: Duration, happening: Happening) {
+        self.agenda.add(self.now + delay, happening);
+    }
+
+    fn observe(&mut self, fact: Fact) {
+        (self.history)(Observation { at: self.now, fact });
+    }
+}
+
+/// An address that says nothing about its owner, as a real one would not.
+fn address(seed: Seed, role: &str, number: u64) -> Address {
+    Address(*seed.bytes(role, number).first_chunk().expect("an address is shorter than a hash"))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,73 @@
+//! Batches and proofs without bytes. A valid proof's id is the digest of its task, which binds it
+//! to the same things as a real one and so lets a reader check the whole tree.
+
+use coppice_market::ProvedBatch;
+use coppice_proof::{
+    Depth, Digest, JobId, Leaf, Manifest, Profile, ProofId, StandIn, StandInSettings, State,
+    Statement, SystemName, Task,
+};
+
+use super::World;
+
+pub(super) fn system() -> SystemName {
+    StandIn::NAME.parse().expect("the stand-in's name is a name")
+}
+
+/// Describes the batch whose transactions have the digest `data`.
+pub(super) fn describe(
+    settings: &StandInSettings,
+    start: State,
+    data: Digest,
+    transaction_count: u32,
+) -> Manifest {
+    let mut state = start;
+    let leaves = (0..Depth::FULL.leaves()).map(|index| {
+        let transactions = Digest::of_value("leaf", &(data, index));
+        state = State(Digest::of_value("state", &(state, transactions)));
+        Leaf { transactions, after: state, input_end: index.into() }
+    });
+    let StandInSettings { leaf_work, merge_work, .. } = *settings;
+    Manifest { start, leaves: leaves.collect(), transaction_count, leaf_work, merge_work }
+}
+
+/// Checks every accepted proof against the checker's own `manifest`, and returns the root's id.
+pub(super) fn check_final(
+    profile: &Profile,
+    manifest: &Manifest,
+    proved: &ProvedBatch,
+) -> Result<Digest, String> {
+    let depth = profile.depth;
+    let mut checked: Vec<(Statement, ProofId)> = Vec::with_capacity(depth.jobs());
+    for (position, proof) in depth.positions().zip(&proved.proofs) {
+        let checked_at = |child| checked[depth.slot(child).expect("a child is in the tree")];
+        let (statement, children) = match position.children().map(|pair| pair.map(checked_at)) {
+            None => (manifest.leaf_statement(proved.batch, position.index), None),
+            Some([(left, left_id), (right, right_id)]) => (
+                Statement::merge(&left, &right).expect("one manifest's statements chain"),
+                Some([left_id, right_id]),
+            ),
+        };
+        let task = Task { profile: profile.clone(), statement, children, prover: proof.prover };
+        if ProofId(task.digest()) != proof.id {
+            return Err(format!("job {position} proves something else"));
+        }
+        checked.push((statement, proof.id));
+    }
+    let root = checked.get(depth.jobs() - 1).ok_or("some jobs have no proof")?;
+    Ok(root.1.0)
+}
+
+impl World<'_> {
+    pub(super) fn proof_bytes(&self) -> u64 {
+        self.rollups.first().map_or(0, |rollup| rollup.settings.proof_length() as u64)
+    }
+
+    /// What a prover has to fetch before it can start on `job`.
+    pub(super) fn input_bytes(&self, job: JobId) -> u64 {
+        if !job.position.is_leaf() {
+            return 2 * self.proof_bytes();
+        }
+        let rollup = &self.rollups[self.rollup_numbers[&job.batch.rollup]];
+        rollup.batch_bytes() / u64::from(Depth::FULL.leaves())
+    }
+}

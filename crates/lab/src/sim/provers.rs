@@ -1,0 +1,127 @@
+//! A prover's life apart from its leases: it stakes, comes and goes, tops up and retires.
+
+use std::time::Duration;
+
+use coppice_market::{Amount, Announcement, Command, Instruction, Rules};
+use coppice_proof::Address;
+
+use super::connections::{Client, Line};
+use super::coordinators::signed;
+use super::leases::{Held, Request};
+use super::{Happening, World, address, proofs};
+use crate::adversary::Character;
+use crate::cast::{Prover, Seed, Visit};
+use crate::observation::Fact;
+use crate::scenario::Scenario;
+
+/// How often a prover that has left asks again for the rest of its stake.
+const RETIREMENT_PAUSE: Duration = Duration::from_secs(10);
+
+pub(super) struct SimulatedProver {
+    pub(super) account: Address,
+    /// The stake that it starts with, and tops up to.
+    pub(super) stake: Amount,
+    pub(super) character: Character,
+    pub(super) held: Vec<Held>,
+    /// Whether its stake may be below what it started with.
+    pub(super) is_short: bool,
+    visits: Box<dyn Iterator<Item = Visit>>,
+    has_joined: bool,
+    announcements: u64,
+}
+
+impl SimulatedProver {
+    pub(super) fn new(prover: &Prover, scenario: &Scenario, rules: &Rules) -> Self {
+        Self {
+            account: address(Seed(scenario.seed), "prover", prover.number.into()),
+            stake: Amount(prover.stake(rules.minimum_stake.0)),
+            character: Character::new(prover, &scenario.work),
+            held: Vec::new(),
+            is_short: true,
+            visits: Box::new(prover.visits()),
+            has_joined: false,
+            announcements: 0,
+        }
+    }
+}
+
+impl World<'_> {
+    pub(super) fn plan_visit(&mut self, prover: usize) {
+        if let Some(Visit { from, until }) = self.provers[prover].visits.next() {
+            self.agenda.add(from, Happening::Arrives(prover));
+            until.into_iter().for_each(|until| self.agenda.add(until, Happening::Vanishes(prover)));
+        } else if let Some(leave) = self.cast.provers[prover].group.leave {
+            self.agenda.add(leave, Happening::Retires(prover));
+        }
+    }
+
+    pub(super) fn arrive(&mut self, prover: usize) {
+        if !std::mem::replace(&mut self.provers[prover].has_joined, true) {
+            let group = self.cast.provers[prover].group.name.clone();
+            self.observe(Fact::Joined { prover: self.provers[prover].account, group });
+        }
+        self.dial(Client::Prover(prover), Duration::ZERO);
+    }
+
+    /// The daemon dies without a word, and its work with it.
+    pub(super) fn vanish(&mut self, prover: usize) {
+        if let Some(line) = self.connections.line(Client::Prover(prover)) {
+            self.miss_heartbeats(prover, line.gateway);
+        }
+        self.connections.hang_up(Client::Prover(prover));
+        self.abandon_leases(prover);
+        self.plan_visit(prover);
+    }
+
+    /// A new work stream is open: the daemon finds its leases, and announces its slots.
+    pub(super) fn welcome(&mut self, line: Line) {
+        let prover = line.client.number();
+        let view = self.market.prover(self.provers[prover].account);
+        self.reconcile_leases(prover, view.map(|view| view.assignments).unwrap_or_default());
+        if self.now == Duration::ZERO {
+            // The first fleet is in place before the first seal.
+            self.announce(prover);
+        } else {
+            self.send(prover, Request::Announce);
+        }
+    }
+
+    pub(super) fn announce(&mut self, number: usize) {
+        self.top_up(number);
+        let prover = &mut self.provers[number];
+        prover.announcements += 1;
+        let (serial, slots) = (prover.announcements, self.cast.provers[number].group.slots.into());
+        let announcement = Announcement { serial, slots, systems: vec![proofs::system()] };
+        let command = Command::Announce(signed(prover.account, serial, announcement));
+        // A prover that the rules turn away just gets no offers.
+        self.apply(command).ok();
+    }
+
+    /// Stakes what it can of what is missing.
+    pub(super) fn top_up(&mut self, prover: usize) {
+        let SimulatedProver { account, stake, .. } = self.provers[prover];
+        let view = self.market.account(account);
+        let missing = stake.saturating_sub(view.stake);
+        self.provers[prover].is_short = view.balance < missing;
+        if missing.min(view.balance) > Amount::ZERO {
+            self.order(account, Instruction::Stake(missing.min(view.balance)));
+        }
+    }
+
+    /// Unbonds whatever is free, and withdraws it once that is allowed.
+    pub(super) fn retire(&mut self, prover: usize) {
+        let account = self.provers[prover].account;
+        let view = self.market.account(account);
+        if view.stake + view.unbonding == Amount::ZERO {
+            return;
+        }
+        if self.cluster.leader().is_some() {
+            let instruction = match view.stake - view.bonded {
+                Amount::ZERO => Instruction::Withdraw(view.unbonding),
+                free => Instruction::Unbond(free),
+            };
+            self.order(account, instruction);
+        }
+        self.after(RETIREMENT_PAUSE, Happening::Retires(prover));
+    }
+}
