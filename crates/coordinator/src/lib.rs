@@ -1,4 +1,38 @@
 //! A coordinator: one of the few nodes that replicate the market and keep its data.
+//!
+//! [`run`] is the whole program. Inside it is a [`Node`], a plain async API that reaches the world
+//! only through its [`Machine`]. A write passes through the modules in this order:
+//!
+//! | | module | what happens |
+//! |---|---|---|
+//! | take | `gateway` | the signature is checked, and the market asked whether it could succeed |
+//! | vet | `vetting` | a majority check its bytes, sync them to `storage` and sign verdicts |
+//! | order | `log` | the request and the verdicts, never the bytes, go through consensus |
+//! | decide | `replica` | every node recovers every signer, and applies it to its own market |
+//! | tell | `work`, `storage` | provers hear of offers and endings, and history is written |
+//!
+//! Beside these, `clock` commits this node's readings of the time.
 
+mod clock;
+mod codec;
+mod config;
+mod error;
+mod gateway;
+mod log;
 pub mod machine;
+mod node;
+mod peers;
+mod replica;
+mod request;
+mod server;
 pub mod storage;
+mod tasks;
+mod vetting;
+mod work;
+
+pub use config::{Config, ConfigError};
+pub use error::NodeError;
+pub use gateway::Feed;
+pub use machine::Machine;
+pub use node::{Node, Settings};
+pub use server::{found, run};

@@ -1,3 +1,36 @@
-//! The seams through which a node reaches the machine that it runs on.
+//! The seams through which a [`crate::Node`] touches the world.
+//!
+//! Nothing above them opens a socket or a file, starts a thread, reads the time of day or draws a
+//! random number, so whole coordinators can run in a seeded simulation.
 
-pub mod workers;
+mod network;
+mod wall_clock;
+mod workers;
+
+use std::sync::Arc;
+
+use coppice_market::BootId;
+
+pub use self::network::{Lane, Network, Unreachable};
+pub(crate) use self::wall_clock::SystemClock;
+pub use self::wall_clock::WallClock;
+pub use self::workers::Workers;
+use crate::storage::Disk;
+
+/// All that one start of a node is given to work with.
+pub struct Machine {
+    /// Drawn at random for this start.
+    pub boot: BootId,
+    /// Reaches the other coordinators.
+    pub network: Arc<dyn Network>,
+    /// Holds the log and its snapshots.
+    pub log_disk: coppice_consensus::Disk,
+    /// Holds blobs and history.
+    pub disk: Disk,
+    /// Tells the time of day.
+    pub wall_clock: Arc<dyn WallClock>,
+    /// Recovers the signers in the log, and does nothing slow that `apply` would have to wait for.
+    pub log_workers: Workers,
+    /// Hashes and checks batches and proofs.
+    pub check_workers: Workers,
+}

@@ -44,7 +44,7 @@ pub use self::{
     peers::Peers,
     repair::{Health, Needs, Upkeep},
 };
-use crate::machine::workers::Workers;
+use crate::machine::Workers;
 
 /// What storage needs to know of its network and its operator's wishes.
 #[derive(Clone, Debug)]

@@ -1,0 +1,96 @@
+//! This node's part in majority time, which also tells it whether a majority can hear it.
+//!
+//! A reading is the wall clock at boot plus the monotonic time since, so stepping the wall clock
+//! moves nothing. Each is signed only after the last has been applied here, so a leader cannot
+//! save readings up, and a node whose readings stop coming back knows that it is cut off.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::{Reading, Span, Timestamp};
+use tokio::time::{self, Instant, MissedTickBehavior};
+
+use crate::Node;
+use crate::log::{Record, Sealed};
+
+/// How long a reading may stay uncommitted before clients are sent elsewhere. An election fits in
+/// it, so the loss of a leader does not make every prover reconnect.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+struct Clock {
+    said: Timestamp,
+    at: Instant,
+}
+
+impl Clock {
+    fn starting_at(time: Timestamp) -> Clock {
+        Clock { said: time, at: Instant::now() }
+    }
+
+    /// A clock that is behind the market jumps forward to it. Otherwise, with a bare majority up,
+    /// time would stand still until the slowest of them had caught up.
+    fn read(&mut self, market_time: Timestamp) -> Timestamp {
+        let time = self.said + Span::from(self.at.elapsed());
+        if time < market_time {
+            *self = Clock::starting_at(market_time);
+        }
+        time.max(market_time)
+    }
+}
+
+impl Node {
+    /// Commits readings for ever, given what the wall clock says now.
+    pub(crate) async fn keep_time(self: Arc<Self>, wall_time: Timestamp) {
+        let mut clock = Clock::starting_at(wall_time);
+        let mut ticks = time::interval(self.genesis.rules.reading_interval.into());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            let mut committed = pin!(self.commit_reading(&mut clock));
+            if time::timeout(PATIENCE, &mut committed).await.is_err() {
+                self.set_in_service(false);
+                committed.await;
+            }
+            let has_time = self.replica.market().now() > Timestamp::default();
+            self.set_in_service(has_time);
+        }
+    }
+
+    async fn commit_reading(&self, clock: &mut Clock) {
+        loop {
+            let reading = self.read(clock);
+            let record = Record::Reading(Sealed::new(&self.key, self.network, reading));
+            if let Ok(Ok(_)) = self.commit_one(&record).await {
+                return;
+            }
+            time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    fn read(&self, clock: &mut Clock) -> Reading {
+        let (coordinator, market) = (self.address(), self.replica.market());
+        let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
+        Reading { coordinator, boot: self.boot, serial, time: clock.read(market.now()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_clock_jumps_to_market_time_and_runs_on_from_there() {
+        let mut clock = Clock::starting_at(Timestamp(1_000));
+        assert_eq!(clock.read(Timestamp(60_000)), Timestamp(60_000));
+        time::advance(Duration::from_millis(100)).await;
+        assert_eq!(clock.read(Timestamp(60_000)), Timestamp(60_100));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_clock_is_left_to_be_outvoted() {
+        let mut clock = Clock::starting_at(Timestamp(90_000));
+        assert_eq!(clock.read(Timestamp(60_000)), Timestamp(90_000));
+    }
+}

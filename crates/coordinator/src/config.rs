@@ -1,0 +1,139 @@
+//! One coordinator's settings. What all coordinators must share is in the genesis file instead.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use coppice_proof::Address;
+use serde::{Deserialize, Serialize};
+
+/// A coordinator's config file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where the log, snapshots, blobs and history are kept.
+    pub data_dir: PathBuf,
+    /// The keystore of this coordinator's key, whose address finds it in the genesis file.
+    pub key: PathBuf,
+    /// The network's genesis file.
+    pub genesis: PathBuf,
+    /// Where clients connect.
+    pub listen: SocketAddr,
+    /// Where the other coordinators connect.
+    pub peer_listen: SocketAddr,
+    /// How long after finality a batch's data and inner proofs are kept.
+    #[serde(default = "default_retention", with = "humantime_serde")]
+    pub retention: Duration,
+    /// How much log makes a snapshot worth taking. Less means quicker restarts and more writing.
+    #[serde(default = "default_snapshot_after_bytes")]
+    pub snapshot_after_bytes: u64,
+    /// Starts on the word of a bare majority, for when a coordinator is gone for good and no leader
+    /// is left. Acknowledged writes are lost if a disk in that majority is old. It is not in the
+    /// file, where it would be forgotten.
+    #[serde(skip)]
+    pub trust_disk: bool,
+    /// A file that holds a signed number of milliseconds to add to the wall clock. It is read
+    /// every time, so a drill can step one node's clock without being root.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_offset_file: Option<PathBuf>,
+    /// The `host:port` at which to dial a peer, where that is not what the genesis file says.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub peers: BTreeMap<Address, String>,
+}
+
+fn default_retention() -> Duration {
+    Duration::from_secs(30)
+}
+
+fn default_snapshot_after_bytes() -> u64 {
+    32 << 20
+}
+
+/// Why a config file is of no use.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum ConfigError {
+    #[error("cannot read the config file {}: {error}; check the path", path.display())]
+    Unreadable { path: PathBuf, error: io::Error },
+    #[error("the config file {} is wrong; correct it and start again\n{error}", path.display())]
+    Invalid { path: PathBuf, error: Box<toml::de::Error> },
+}
+
+impl Config {
+    /// A config with every optional setting at its default.
+    pub fn new(
+        data_dir: PathBuf,
+        key: PathBuf,
+        genesis: PathBuf,
+        listen: SocketAddr,
+        peer_listen: SocketAddr,
+    ) -> Config {
+        Config {
+            data_dir,
+            key,
+            genesis,
+            listen,
+            peer_listen,
+            retention: default_retention(),
+            snapshot_after_bytes: default_snapshot_after_bytes(),
+            trust_disk: false,
+            clock_offset_file: None,
+            peers: BTreeMap::new(),
+        }
+    }
+
+    /// Reads a config file. Relative paths in it are relative to the file.
+    pub fn load(path: &Path) -> Result<Config, ConfigError> {
+        let text = fs::read_to_string(path)
+            .map_err(|error| ConfigError::Unreadable { path: path.into(), error })?;
+        let mut config: Config = toml::from_str(&text)
+            .map_err(|error| ConfigError::Invalid { path: path.into(), error: error.into() })?;
+
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let required = [&mut config.data_dir, &mut config.key, &mut config.genesis];
+        for path in required.into_iter().chain(&mut config.clock_offset_file) {
+            *path = folder.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// The text of the config file. Panics if a path is not UTF-8.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a config's paths are UTF-8")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load(text: &str) -> (PathBuf, Result<Config, ConfigError>) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("node.toml");
+        fs::write(&path, text).unwrap();
+        (folder.path().into(), Config::load(&path))
+    }
+
+    fn example() -> Config {
+        let address = "127.0.0.1:7400".parse().unwrap();
+        let mut config =
+            Config::new("data".into(), "/key".into(), "genesis".into(), address, address);
+        config.peers.insert(Address::from([7; 20]), "proxy:1".into());
+        config
+    }
+
+    #[test]
+    fn relative_paths_start_at_the_file() {
+        let (folder, loaded) = load(&example().to_toml());
+        let (data_dir, genesis) = (folder.join("data"), folder.join("genesis"));
+        assert_eq!(loaded.unwrap(), Config { data_dir, genesis, ..example() });
+    }
+
+    #[test]
+    fn an_unknown_key_is_named() {
+        let (_, loaded) = load(&format!("retension = \"1m\"\n{}", example().to_toml()));
+        assert!(loaded.unwrap_err().to_string().contains("retension"));
+    }
+}

@@ -1,0 +1,50 @@
+//! Why a coordinator could not start, or had to stop.
+
+use std::io;
+use std::net::SocketAddr;
+
+use coppice_consensus::Fatal;
+use coppice_proof::Address;
+use coppice_protocol::GenesisFileError;
+
+use crate::storage::DiskFailure;
+
+/// The end of a node. Each message says what to do.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum NodeError {
+    #[error(transparent)]
+    Genesis(#[from] GenesisFileError),
+    #[error("{0} is not a coordinator of this network; check it against the genesis file")]
+    NotCoordinator(Address),
+    #[error("cannot dial {peer} at \"{place}\"; write its address as host:port")]
+    BadPeerAddress { peer: Address, place: String },
+    #[error("cannot listen on {address}: {cause}; free the port, or choose another")]
+    Listen { address: SocketAddr, cause: io::Error },
+    #[error("cannot use the data directory: {0}; check its path, owner and free space")]
+    DataDirectory(io::Error),
+    #[error("the data directory belongs to {0}; give this coordinator a directory of its own")]
+    ForeignData(String),
+    #[error("cannot start threads: {0}; raise the limit on processes")]
+    Threads(#[from] rayon::ThreadPoolBuildError),
+    #[error("a server failed: {0}; start the node again")]
+    Server(#[from] tonic::transport::Error),
+    #[error(transparent)]
+    Consensus(#[from] Fatal),
+    #[error(transparent)]
+    Storage(#[from] DiskFailure),
+}
+
+impl NodeError {
+    /// Whether the config, the key or the genesis file is at fault, rather than the machine.
+    pub fn is_bad_input(&self) -> bool {
+        matches!(
+            self,
+            NodeError::Genesis(_)
+                | NodeError::NotCoordinator(_)
+                | NodeError::BadPeerAddress { .. }
+                | NodeError::ForeignData(_)
+                | NodeError::Consensus(Fatal::AlreadyFounded)
+        )
+    }
+}

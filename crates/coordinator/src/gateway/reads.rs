@@ -1,0 +1,152 @@
+//! Questions with one answer.
+
+use bytes::Bytes;
+use coppice_market::{
+    AccountView, BatchView, Child, Evidence, Inputs, LeaseId, LevelProgress, Market, ProverView,
+    Refusal, RollupView,
+};
+use coppice_proof::{Address, BatchId, Depth, JobId, Proof, RollupName};
+use coppice_protocol::{
+    ApiError, JobInputs, LedgerPage, LedgerQuery, MAX_PAGE, MarketStatus, SlashReport,
+};
+
+use crate::Node;
+
+impl Node {
+    /// Looks at a market that reflects every write acknowledged so far, by any coordinator.
+    pub(crate) async fn consult<T>(&self, look: impl FnOnce(&Market) -> T) -> Result<T, ApiError> {
+        self.serve(self.barrier()).await?;
+        Ok(look(&self.replica.market()))
+    }
+
+    /// The market's clocks, spare capacity and money supply.
+    pub async fn market(&self) -> Result<MarketStatus, ApiError> {
+        self.consult(|market| MarketStatus {
+            time: market.now(),
+            lease_time: market.lease_time(),
+            headroom: market.headroom(),
+            supply: market.supply(),
+        })
+        .await
+    }
+
+    /// An account's money.
+    pub async fn account(&self, address: Address) -> Result<AccountView, ApiError> {
+        self.consult(|market| market.account(address)).await
+    }
+
+    /// A prover that has announced itself.
+    pub async fn prover(&self, address: Address) -> Result<ProverView, ApiError> {
+        let prover = self.consult(|market| market.prover(address)).await?;
+        prover.ok_or_else(|| ApiError::not_found(format!("prover {address}")))
+    }
+
+    /// One rollup.
+    pub async fn rollup(&self, name: RollupName) -> Result<RollupView, ApiError> {
+        Ok(self.consult(|market| market.rollup(name)).await?.ok_or(Refusal::UnknownRollup(name))?)
+    }
+
+    /// A page of the rollups whose names come `after`.
+    pub async fn rollups(&self, after: Option<RollupName>) -> Result<Vec<RollupView>, ApiError> {
+        let is_wanted = |rollup: &RollupView| Some(rollup.registration.name) > after;
+        self.consult(|market| market.rollups().filter(is_wanted).take(MAX_PAGE).collect()).await
+    }
+
+    /// A batch's progress.
+    pub async fn batch(&self, id: BatchId) -> Result<BatchView, ApiError> {
+        let (open, rollup) =
+            self.consult(|market| (market.batch(id), rollup_of(market, id))).await?;
+        if let Some(batch) = open {
+            return Ok(batch);
+        }
+        let levels = all_proved(rollup?.registration.profile.depth);
+        let record = self.storage.batch(id).await?.ok_or_else(missing_from_history)?;
+        Ok(BatchView { record, levels, estimate: None })
+    }
+
+    /// A final batch's proof.
+    pub async fn final_proof(&self, id: BatchId) -> Result<Bytes, ApiError> {
+        if id.sequence >= self.consult(|market| rollup_of(market, id)).await??.next_final {
+            return Err(ApiError::not_final(id));
+        }
+        self.storage.final_proof(id).await?.ok_or_else(missing_from_history)
+    }
+
+    /// A page of the ledger.
+    pub async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage, ApiError> {
+        self.serve(self.barrier()).await?;
+        self.ledger_page(query).await
+    }
+
+    /// A page of the ledger as far as this node has applied it.
+    pub(super) async fn ledger_page(&self, query: LedgerQuery) -> Result<LedgerPage, ApiError> {
+        let end = *self.replica.next_serial.borrow();
+        let entries = self.storage.ledger(query.from, query.account, query.page_size()).await?;
+        let after_last = entries.last().map_or(query.from, |last| last.serial + 1);
+        let next = if entries.is_empty() { end.max(after_last) } else { after_last };
+        Ok(LedgerPage { entries, next })
+    }
+
+    /// Why a lease was slashed.
+    pub async fn slash(&self, lease: LeaseId) -> Result<SlashReport, ApiError> {
+        self.serve(self.barrier()).await?;
+        let unslashed = || ApiError::not_found(format!("slash for {lease}"));
+        let slash = self.storage.slash(lease).await?.ok_or_else(unslashed)?.slash;
+        let proof = match slash.evidence {
+            Evidence::Forgery { proof, .. } => Some(self.storage.forged_proof(proof).await?),
+            Evidence::Expiry { .. } => None,
+        };
+        Ok(SlashReport { slash, proof })
+    }
+
+    /// What a job is proved from.
+    pub async fn inputs(&self, job: JobId) -> Result<JobInputs, ApiError> {
+        // A job's inputs never change, so only their absence needs a barrier.
+        let known = self.replica.market().inputs(job);
+        let inputs = match known {
+            Some(inputs) => inputs,
+            None => self.consult(|market| inputs_of(market, job)).await??,
+        };
+        self.serve(self.fetch(inputs)).await
+    }
+
+    async fn fetch(&self, inputs: Inputs) -> Result<JobInputs, ApiError> {
+        match inputs {
+            Inputs::Leaf { data, range } => {
+                Ok(JobInputs::Leaf(self.storage.read_range(data, range).await?))
+            }
+            Inputs::Merge(children) => {
+                let [left, right] = children.map(|child| self.fetch_child(child));
+                Ok(JobInputs::Merge(Box::new(futures::try_join!(left, right)?.into())))
+            }
+        }
+    }
+
+    async fn fetch_child(&self, child: Child) -> Result<Proof, ApiError> {
+        Ok(Proof { task: child.task, bytes: self.storage.read(child.blob).await? })
+    }
+}
+
+/// The rollup of a batch that has been accepted.
+fn rollup_of(market: &Market, batch: BatchId) -> Result<RollupView, ApiError> {
+    let rollup = market.rollup(batch.rollup).ok_or(Refusal::UnknownRollup(batch.rollup))?;
+    let is_accepted = batch.sequence < rollup.next_sequence;
+    is_accepted.then_some(rollup).ok_or_else(|| ApiError::not_found(format!("batch {batch}")))
+}
+
+fn inputs_of(market: &Market, job: JobId) -> Result<Inputs, ApiError> {
+    market.inputs(job).ok_or_else(|| match rollup_of(market, job.batch) {
+        Ok(rollup) if job.batch.sequence < rollup.next_final => ApiError::pruned(job.batch),
+        Ok(_) => ApiError::not_found(format!("job {job} that is ready to be proved")),
+        Err(error) => error,
+    })
+}
+
+fn all_proved(depth: Depth) -> Vec<LevelProgress> {
+    let widths = (0..=depth.get()).map(|level| depth.leaves() >> level);
+    widths.map(|jobs| LevelProgress { jobs, leased: 0, proved: jobs }).collect()
+}
+
+fn missing_from_history() -> ApiError {
+    ApiError::unavailable("this node's history lacks the answer")
+}

@@ -1,0 +1,169 @@
+//! Requests that change the market.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use coppice_market::{Blob, Instruction, Preview, Receipt, Refusal};
+use coppice_proof::CheckError;
+use coppice_protocol::{ApiError, Malformed, ProofUpload, SignedRequest};
+use futures::{Stream, StreamExt};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
+
+use crate::Node;
+use crate::log::{Outcome, Record};
+use crate::request::Request;
+use crate::storage::Content;
+use crate::vetting::{Care, Case, Ruling};
+
+/// How long an upload may stay silent while it holds memory.
+const CHUNK_PATIENCE: Duration = Duration::from_secs(10);
+
+impl Node {
+    /// Applies an order, an announcement or a claim.
+    pub async fn send(&self, sealed: SignedRequest) -> Result<Receipt, ApiError> {
+        let request = Request::open(&sealed, self.network)?;
+        if request.blob().is_some() {
+            return Err(misdirected("Send"));
+        }
+        self.serve(async {
+            if let Some(receipt) = self.screen(&request).await? {
+                return Ok(receipt);
+            }
+            self.validate_profile(&request)?;
+            let outcome = self.commit_one(&Record::Request(sealed)).await?;
+            self.conclude(&request, outcome).await
+        })
+        .await
+    }
+
+    /// Submits a batch. Its `chunks` are read only if the market has a place for it.
+    pub async fn submit_batch(
+        &self,
+        sealed: SignedRequest,
+        chunks: impl Stream<Item = Result<Bytes, ApiError>>,
+    ) -> Result<Receipt, ApiError> {
+        let request = Request::open(&sealed, self.network)?;
+        let Request::Submit(signed) = &request else { return Err(misdirected("SubmitBatch")) };
+        let data = signed.request.data;
+        self.serve(self.upload(sealed, request, data, receive(chunks, data))).await
+    }
+
+    /// Delivers a proof.
+    pub async fn deliver(&self, upload: ProofUpload) -> Result<Receipt, ApiError> {
+        let request = Request::open(&upload.request, self.network)?;
+        let Request::Deliver(signed) = &request else { return Err(misdirected("Deliver")) };
+        let proof = signed.request.proof;
+        self.serve(self.upload(upload.request, request, proof, async { Ok(upload.proof) })).await
+    }
+
+    /// Keeps what cannot succeed out of the log and off the disks. Gives the receipt of a request
+    /// that has been applied before, and nothing if the request should go ahead.
+    async fn screen(&self, request: &Request) -> Result<Option<Receipt>, ApiError> {
+        let preview = || request.preview(&self.replica.market());
+        let preview = match preview() {
+            Err(_) => self.barrier().await.map(|()| preview())?,
+            hopeful => hopeful,
+        };
+        match preview {
+            Ok(Preview::Vet(_)) => Ok(None),
+            Ok(Preview::Answered(receipt)) => Ok(Some(receipt)),
+            Err(refusal) => self.conclude(request, Err(refusal)).await.map(Some),
+        }
+    }
+
+    async fn conclude(&self, request: &Request, outcome: Outcome) -> Result<Receipt, ApiError> {
+        match outcome {
+            Err(Refusal::Forgotten) => request.recall(&self.storage).await,
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// Saves an operator from paying for a rollup whose every batch would be turned down.
+    fn validate_profile(&self, request: &Request) -> Result<(), CheckError> {
+        if let Request::Order(signed) = request
+            && let Instruction::Register(registration) = &signed.request.instruction
+        {
+            self.systems.get(registration.profile.system)?.validate(&registration.profile)?;
+        }
+        Ok(())
+    }
+
+    async fn upload(
+        &self,
+        sealed: SignedRequest,
+        request: Request,
+        named: Blob,
+        bytes: impl Future<Output = Result<Bytes, ApiError>>,
+    ) -> Result<Receipt, ApiError> {
+        if let Some(receipt) = self.screen(&request).await? {
+            return Ok(receipt);
+        }
+        let room = Arc::new(self.make_room(&request, named)?);
+        let bytes = bytes.await?;
+        let content = self.workers.run(|| Content::new(bytes)).await;
+        if content.blob() != named {
+            return Err(ApiError::digest_mismatch(named));
+        }
+
+        let case = Arc::new(Case { sealed, request, content });
+        for care in [Care::Quick, Care::Thorough] {
+            match self.vet(case.clone(), care, room.clone()).await? {
+                Ruling::Applied(Err(refusal))
+                    if care == Care::Quick && blames_verdicts(&refusal) => {}
+                Ruling::Applied(outcome) => return self.conclude(&case.request, outcome).await,
+                Ruling::Unprovable(reason) => return Err(CheckError::Rejected(reason).into()),
+                // Most likely the others know something that this node has yet to apply.
+                Ruling::NoMajority => self.barrier().await?,
+            }
+            if let Some(receipt) = self.screen(&case.request).await? {
+                return Ok(receipt);
+            }
+        }
+        Err(ApiError::unavailable("no majority of coordinators would vouch for the bytes"))
+    }
+
+    /// Charges an upload to its account and to this node's memory, before it is read.
+    fn make_room(&self, request: &Request, blob: Blob) -> Result<OwnedSemaphorePermit, ApiError> {
+        let market = self.replica.market();
+        // A request that has been applied meanwhile would never be released from the charge.
+        if matches!(request.preview(&market), Ok(Preview::Vet(_)))
+            && self.replica.holdings.lock().hold(request, blob, &market).is_none()
+        {
+            return Err(ApiError::busy("too much that this account sent is still uncommitted"));
+        }
+        let size = u32::try_from(blob.size).unwrap_or(u32::MAX);
+        let room = self.upload_room.clone().try_acquire_many_owned(size);
+        room.map_err(|_| ApiError::busy("this coordinator has too many uploads in hand"))
+    }
+}
+
+/// Whether fresh verdicts, or those of other coordinators, might get another answer.
+fn blames_verdicts(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)
+}
+
+/// Reads as many bytes as were `named`.
+async fn receive(
+    chunks: impl Stream<Item = Result<Bytes, ApiError>>,
+    named: Blob,
+) -> Result<Bytes, ApiError> {
+    let mut chunks = pin!(chunks);
+    let mut data = BytesMut::with_capacity(named.size as usize);
+    while (data.len() as u64) < named.size {
+        let chunk = timeout(CHUNK_PATIENCE, chunks.next()).await;
+        match chunk.map_err(|_| ApiError::unavailable("the upload stalled"))?.transpose()? {
+            Some(chunk) if !chunk.is_empty() => data.extend_from_slice(&chunk),
+            Some(_) => return Err(Malformed::new("a chunk is empty").into()),
+            // A connection that breaks can look like a stream that ends, so this is no refusal.
+            None => return Err(ApiError::unavailable("the upload ended before its last byte")),
+        }
+    }
+    Ok(data.freeze())
+}
+
+fn misdirected(call: &str) -> ApiError {
+    Malformed::new(format!("{call} does not take this kind of action")).into()
+}

@@ -1,0 +1,96 @@
+//! What coordinators sign.
+
+use coppice_market::{
+    BatchFinding, BootId, Hint, LeaseTime, ProofFinding, Reading, Timestamp, Verdict,
+};
+use coppice_proof::{Address, Digest};
+use coppice_protocol::{Key, NetworkId, Purpose, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::codec;
+
+/// Something that a coordinator says under its own name.
+pub(crate) trait Testimony: Serialize {
+    const PURPOSE: Purpose;
+
+    fn coordinator(&self) -> Address;
+}
+
+/// Testimony with its signature. The only way to the contents is to check it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sealed<T> {
+    testimony: T,
+    signature: Signature,
+}
+
+impl<T: Testimony> Sealed<T> {
+    pub(crate) fn new(key: &Key, network: NetworkId, testimony: T) -> Sealed<T> {
+        let signature = key.sign(T::PURPOSE, network, &codec::encode(&[], &testimony));
+        Sealed { testimony, signature }
+    }
+
+    /// The testimony, if whoever it names signed it. Whether that is a coordinator at all is for
+    /// the market to say.
+    pub(crate) fn open(self, network: NetworkId) -> Option<T> {
+        let payload = codec::encode(&[], &self.testimony);
+        let signer = self.signature.recover(T::PURPOSE, network, &payload).ok()?;
+        (signer == self.testimony.coordinator()).then_some(self.testimony)
+    }
+}
+
+impl Testimony for Reading {
+    const PURPOSE: Purpose = Purpose("Coppice reading v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+impl Testimony for Hint {
+    const PURPOSE: Purpose = Purpose("Coppice hint v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+/// What a coordinator found in a request's bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Finding {
+    Batch(Box<BatchFinding>),
+    Proof(ProofFinding),
+}
+
+impl Finding {
+    /// What a verdict is about: this finding, in the bytes of the request with this digest. The
+    /// request names the account, the lease or batch, and the bytes; the finding names the task.
+    pub(crate) fn subject(&self, request: Digest) -> Digest {
+        Digest::of_value("verdict", &(request, self))
+    }
+}
+
+/// Many verdicts under one signature.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Attestation {
+    pub(crate) coordinator: Address,
+    pub(crate) boot: BootId,
+    pub(crate) expires_at: Timestamp,
+    /// Each verdict's [subject](Finding::subject) and when its bytes first arrived.
+    pub(crate) subjects: Vec<(Digest, LeaseTime)>,
+}
+
+impl Attestation {
+    pub(crate) fn verdict(&self, subject: Digest) -> Option<Verdict> {
+        let Attestation { coordinator, boot, expires_at, ref subjects } = *self;
+        let &(_, received_at) = subjects.iter().find(|(attested, _)| *attested == subject)?;
+        Some(Verdict { coordinator, boot, expires_at, received_at })
+    }
+}
+
+impl Testimony for Attestation {
+    const PURPOSE: Purpose = Purpose("Coppice verdicts v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}

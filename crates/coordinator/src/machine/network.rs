@@ -1,0 +1,32 @@
+//! How one coordinator reaches another.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_proof::Address;
+
+/// A class of traffic. Messages in one lane never wait behind those in another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Votes, heartbeats and other small things that must never be late.
+    Control,
+    /// Records on their way to the leader, and entries on their way from it.
+    Log,
+    /// Proofs on their way to be vetted.
+    Proofs,
+    /// Batches, snapshots and repair.
+    Bulk,
+}
+
+/// No answer came. The peer may or may not have acted on the message.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the peer did not answer: {0}")]
+pub struct Unreachable(pub String);
+
+/// Carries a message to a peer's [`crate::Node::answer_peer`], and the answer back.
+///
+/// A call may take for ever, so every caller sets its own limit.
+#[async_trait]
+pub trait Network: Send + Sync {
+    /// Sends `message` at most once.
+    async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable>;
+}

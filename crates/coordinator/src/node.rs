@@ -1,0 +1,243 @@
+//! A node's parts, and its life from start to stop.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use coppice_consensus::{self as consensus, Members, NodeId};
+use coppice_market::BootId;
+use coppice_proof::{Address, Systems};
+use coppice_protocol::{GenesisFile, Key, NetworkId, NodeStatus};
+use tokio::sync::{Mutex, Semaphore, mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::log::Log;
+use crate::machine::Workers;
+use crate::peers::{self, Peers};
+use crate::replica::{Applier, Replica};
+use crate::storage::{self, DiskFailure, Needs, Storage};
+use crate::tasks::Tasks;
+use crate::vetting::Queues;
+use crate::{Machine, NodeError};
+
+/// The most bytes of batches and proofs that a gateway holds in memory.
+const UPLOAD_ROOM: usize = 512 << 20;
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What each coordinator may choose for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// See [`crate::Config::retention`].
+    pub retention: Duration,
+    /// See [`crate::Config::snapshot_after_bytes`].
+    pub snapshot_after_bytes: u64,
+    /// See [`crate::Config::trust_disk`].
+    pub trust_disk: bool,
+}
+
+/// One running coordinator. Its tasks keep it alive until [`Node::stop`].
+pub struct Node {
+    pub(crate) genesis: GenesisFile,
+    pub(crate) network: NetworkId,
+    pub(crate) systems: Systems,
+    pub(crate) key: Key,
+    pub(crate) boot: BootId,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) log: Log,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) queues: Queues,
+    pub(crate) upload_room: Arc<Semaphore>,
+    pub(crate) workers: Workers,
+    pub(crate) tasks: Tasks,
+    in_service: watch::Sender<bool>,
+    is_leaving: AtomicBool,
+    disk_failure: Mutex<mpsc::Receiver<DiskFailure>>,
+}
+
+fn founders(genesis: &GenesisFile) -> Members {
+    let contacts = genesis.coordinators.iter().map(|member| member.peer.clone());
+    (0..).map(NodeId).zip(contacts).collect()
+}
+
+impl Node {
+    /// Makes an empty disk that of the founder with this `address`. A new network starts when all
+    /// its founders have done so and are running.
+    pub async fn found(
+        genesis: &GenesisFile,
+        address: Address,
+        log_disk: consensus::Disk,
+    ) -> Result<(), NodeError> {
+        peers::node_id(genesis, address)?;
+        Ok(log_disk.found(&founders(genesis)).await?)
+    }
+
+    /// Picks up from whatever the machine's disk holds, without waiting for any peer. Pass their
+    /// messages to [`Node::answer_peer`] from then on.
+    pub async fn start(
+        genesis: GenesisFile,
+        key: Key,
+        settings: Settings,
+        machine: Machine,
+    ) -> Result<Arc<Node>, NodeError> {
+        let Machine {
+            boot,
+            network: links,
+            log_disk,
+            disk,
+            wall_clock,
+            log_workers,
+            check_workers,
+        } = machine;
+        let (network, systems) = (genesis.id(), genesis.systems());
+        let peers = Arc::new(Peers::new(&genesis, key.address(), links)?);
+
+        let storage_settings = storage::Settings {
+            systems: systems.clone(),
+            retention: settings.retention.into(),
+            verdict_lifetime: genesis.rules.verdict_lifetime,
+        };
+        let (storage, upkeep) =
+            Storage::open(disk, storage_settings, peers.clone(), check_workers.clone()).await?;
+        let replica = Arc::new(Replica::new(&genesis.market(), &storage));
+
+        let config = consensus::Config {
+            trust_disk: settings.trust_disk,
+            snapshot_after_bytes: settings.snapshot_after_bytes,
+            ..consensus::Config::new(peers.id, founders(&genesis), boot.0)
+        };
+        let applier = Applier {
+            replica: replica.clone(),
+            storage: storage.clone(),
+            network,
+            workers: log_workers,
+        };
+        let log = Log::start(config, log_disk, peers.clone(), applier).await?;
+
+        let (queues, start_vetting) = Queues::new();
+        let (report_failure, disk_failure) = mpsc::channel(1);
+        let node = Arc::new(Node {
+            genesis,
+            network,
+            systems,
+            key,
+            boot,
+            peers,
+            log,
+            replica,
+            storage,
+            queues,
+            upload_room: Arc::new(Semaphore::new(UPLOAD_ROOM)),
+            workers: check_workers,
+            tasks: Tasks::default(),
+            in_service: watch::Sender::new(false),
+            is_leaving: AtomicBool::new(false),
+            disk_failure: Mutex::new(disk_failure),
+        });
+        start_vetting(&node);
+        node.tasks.spawn(node.clone().keep_storage(upkeep, report_failure));
+        node.tasks.spawn(node.clone().keep_time(wall_clock.now()));
+        node.tasks.spawn(node.clone().listen_for_silence());
+        node.tasks.spawn(node.clone().expire_holdings());
+        Ok(node)
+    }
+
+    /// The network's genesis file.
+    pub fn genesis(&self) -> &GenesisFile {
+        &self.genesis
+    }
+
+    /// The address of this coordinator's key.
+    pub fn address(&self) -> Address {
+        self.key.address()
+    }
+
+    /// This coordinator's view of itself, which needs no majority.
+    pub fn status(&self) -> NodeStatus {
+        let consensus::Status { leader, term, .. } = *self.log.status().borrow();
+        NodeStatus {
+            network: self.network,
+            coordinator: self.address(),
+            ready: *self.in_service.borrow(),
+            leader: leader.and_then(|leader| self.peers.address(leader)),
+            term,
+            applied: self.log.applied().0,
+            version: env!("CARGO_PKG_VERSION").into(),
+        }
+    }
+
+    /// Waits until the node cannot go on, and says why.
+    pub async fn failed(&self) -> NodeError {
+        let mut disk_failure = self.disk_failure.lock().await;
+        // A failed disk stops the log as well, and is the better explanation.
+        tokio::select! {
+            biased;
+            Some(failure) = disk_failure.recv() => failure.into(),
+            fatal = self.log.failed() => fatal.into(),
+        }
+    }
+
+    /// Sends clients elsewhere and hands over the lead, so that stopping disturbs nobody.
+    pub async fn leave(&self) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+        self.set_in_service(false);
+        if !self.peers.others.is_empty() {
+            // If this fails, the others hold an election.
+            let _ = timeout(HAND_OVER_PATIENCE, self.log.hand_over()).await;
+        }
+    }
+
+    /// Stops at once. All that was acknowledged is on disk already.
+    pub async fn stop(&self) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+        self.set_in_service(false);
+        self.log.shutdown().await;
+        self.tasks.stop().await;
+    }
+
+    pub(crate) fn set_in_service(&self, in_service: bool) {
+        let mut now = false;
+        let has_changed = self.in_service.send_if_modified(|state| {
+            now = in_service && !self.is_leaving.load(Ordering::Relaxed);
+            std::mem::replace(state, now) != now
+        });
+        if has_changed && now {
+            tracing::info!(node = %self.peers.id, "in service");
+        } else if has_changed {
+            tracing::info!(node = %self.peers.id, "out of service");
+            self.replica.switchboard.lock().hang_up();
+        }
+    }
+
+    /// Waits until the node is in service, or out of it.
+    pub(crate) async fn until_in_service_is(&self, wanted: bool) {
+        let _ = self.in_service.subscribe().wait_for(|state| *state == wanted).await;
+    }
+
+    async fn keep_storage(
+        self: Arc<Self>,
+        upkeep: storage::Upkeep,
+        failed: mpsc::Sender<DiskFailure>,
+    ) {
+        // A market that is out of date does not know which bytes are needed.
+        let needs = move || {
+            let is_current = *self.in_service.borrow();
+            is_current.then(|| {
+                let market = self.replica.market();
+                Needs {
+                    now: market.now(),
+                    blobs: market.open_blobs().map(|(_, blob)| blob).collect(),
+                }
+            })
+        };
+        let _ = failed.try_send(upkeep.run(needs).await);
+    }
+
+    async fn expire_holdings(self: Arc<Self>) {
+        loop {
+            sleep(self.genesis.rules.verdict_lifetime.scaled(1, 10).into()).await;
+            let now = self.replica.market().now();
+            self.replica.holdings.lock().expire(now);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! This node's copy of the market: applies the log to it, and tells whoever is waiting.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_consensus::{BoxError, Committed, LogIndex, StateMachine};
+use coppice_market::{Command, Event, Genesis, Market};
+use coppice_protocol::NetworkId;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tokio::sync::watch;
+
+use crate::codec;
+use crate::log::{Outcome, Record};
+use crate::machine::Workers;
+use crate::storage::{Chapter, Storage};
+use crate::vetting::Holdings;
+use crate::work::Switchboard;
+
+const SNAPSHOT_FORMAT: &[u8] = b"Coppice market v1\n";
+
+/// The market, and all that must move in step with it. Lock the market before anything else.
+pub(crate) struct Replica {
+    market: RwLock<Market>,
+    pub(crate) switchboard: Mutex<Switchboard>,
+    pub(crate) holdings: Mutex<Holdings>,
+    /// The index of the last entry that the market has seen.
+    applied: watch::Sender<u64>,
+    /// The serial that the next ledger entry will carry.
+    pub(crate) next_serial: watch::Sender<u64>,
+    /// Changes whenever some rollup may have a new event.
+    pub(crate) rollup_news: watch::Sender<u64>,
+}
+
+impl Replica {
+    pub(crate) fn new(genesis: &Genesis, storage: &Storage) -> Replica {
+        let mut events = Vec::new();
+        let market = Market::new(genesis, &mut events);
+        let mut chapter = Chapter::default();
+        events.iter().for_each(|event| chapter.note(event, &Bytes::new()));
+        storage.record(0, chapter);
+        Replica {
+            switchboard: Mutex::new(Switchboard::new(&genesis.rules)),
+            holdings: Mutex::new(Holdings::new(&genesis.rules)),
+            applied: watch::Sender::new(0),
+            next_serial: watch::Sender::new(market.supply().next_serial),
+            rollup_news: watch::Sender::new(0),
+            market: RwLock::new(market),
+        }
+    }
+
+    /// The market as of some moment in the past. Nothing is applied while this is held.
+    pub(crate) fn market(&self) -> RwLockReadGuard<'_, Market> {
+        self.market.read()
+    }
+
+    pub(crate) fn applied(&self) -> u64 {
+        *self.applied.borrow()
+    }
+
+    /// Waits until the market has seen the entry at `index`.
+    pub(crate) async fn reached(&self, index: u64) {
+        let _ = self.applied.subscribe().wait_for(|applied| *applied >= index).await;
+    }
+
+    /// Applies one entry. To a reader it happens all at once, history and notices included.
+    fn apply(&self, index: u64, records: Vec<Recovered>, storage: &Storage) -> Vec<Vec<Outcome>> {
+        let mut market = self.market.write();
+        let (mut chapter, mut events) = (Chapter::default(), Vec::new());
+        let mut outcomes = Vec::with_capacity(records.len());
+        for Recovered { encoded, commands } in records {
+            let first = events.len();
+            let decide = |command| self.decide(&mut market, command, &mut events);
+            outcomes.push(commands.into_iter().map(decide).collect());
+            events[first..].iter().for_each(|event| chapter.note(event, &encoded));
+        }
+        storage.record(index, chapter);
+        self.tell(index, &events);
+        outcomes
+    }
+
+    fn decide(&self, market: &mut Market, command: Command, events: &mut Vec<Event>) -> Outcome {
+        let upload = match &command {
+            Command::Submit(vetted) => Some((vetted.signed.account, vetted.signed.digest)),
+            Command::Deliver(vetted) => Some((vetted.signed.account, vetted.signed.digest)),
+            _ => None,
+        };
+        let receipt = market.apply(command, events)?;
+        if let Some((account, request)) = upload {
+            self.holdings.lock().release(account, request);
+        }
+        Ok(receipt)
+    }
+
+    fn tell(&self, index: u64, events: &[Event]) {
+        let mut switchboard = self.switchboard.lock();
+        for event in events {
+            switchboard.tell(event);
+            match event {
+                Event::Entry(entry) => _ = self.next_serial.send_replace(entry.serial + 1),
+                Event::Rollup(_) => _ = self.rollup_news.send_replace(index),
+                _ => {}
+            }
+        }
+        self.applied.send_replace(index);
+    }
+
+    /// Takes on a market that has seen entries which this node never will.
+    fn replace(&self, index: u64, later: Market, storage: &Storage) {
+        let mut market = self.market.write();
+        storage.skip_to(index);
+        *market = later;
+        self.switchboard.lock().hang_up();
+        self.next_serial.send_replace(market.supply().next_serial);
+        self.rollup_news.send_replace(index);
+        self.applied.send_replace(index);
+    }
+}
+
+/// A record, and the commands in it.
+struct Recovered {
+    encoded: Bytes,
+    commands: Vec<Command>,
+}
+
+/// Feeds the log to a [`Replica`].
+pub(crate) struct Applier {
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) network: NetworkId,
+    pub(crate) workers: Workers,
+}
+
+impl Applier {
+    async fn recover(&self, entry: Committed) -> (u64, Vec<Recovered>) {
+        let Committed { index, origin, commands: records } = entry;
+        let recover = async |encoded: Bytes| {
+            let commands = Record::recover(&encoded, self.network, &self.workers).await;
+            if commands.is_none() {
+                tracing::warn!(%index, %origin, "skipped a record that is garbage");
+            }
+            Recovered { encoded, commands: commands.unwrap_or_default() }
+        };
+        (index.0, join_all(records.into_iter().map(recover)).await)
+    }
+}
+
+#[async_trait]
+impl StateMachine for Applier {
+    type Response = Vec<Outcome>;
+
+    async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<Vec<Outcome>>, BoxError> {
+        self.storage.room().await?;
+        let entries = join_all(entries.into_iter().map(|entry| self.recover(entry))).await;
+        let apply = |(index, records)| self.replica.apply(index, records, &self.storage);
+        Ok(entries.into_iter().flat_map(apply).collect())
+    }
+
+    fn capture(&mut self) -> BoxFuture<'static, Result<Bytes, BoxError>> {
+        let market = self.replica.market().clone();
+        let (storage, workers) = (self.storage.clone(), self.workers.clone());
+        let snapshot = async move {
+            storage.flush().await?;
+            Ok(workers.run(move || codec::encode(SNAPSHOT_FORMAT, &market)).await)
+        };
+        snapshot.boxed()
+    }
+
+    async fn install(&mut self, index: LogIndex, state: Bytes) -> Result<(), BoxError> {
+        let market = self.workers.run(move || codec::decode(SNAPSHOT_FORMAT, &state)).await;
+        let market = market.ok_or("the snapshot is from another version; run that version")?;
+        self.replica.replace(index.0, market, &self.storage);
+        Ok(())
+    }
+}

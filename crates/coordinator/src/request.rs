@@ -1,0 +1,146 @@
+//! A client's write, once its signature has been checked.
+
+use coppice_market::{
+    Announcement, BatchTask, Blob, Claim, Command, Delivery, Market, Order, Preview, Receipt,
+    Refusal, Signed, Submission, Verdict, Vetted,
+};
+use coppice_proof::{Address, Digest, Task};
+use coppice_protocol::{Action, ApiError, Malformed, NetworkId, SignedRequest};
+
+use crate::log::Finding;
+use crate::storage::Storage;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Request {
+    Order(Signed<Order>),
+    Announce(Signed<Announcement>),
+    Claim(Signed<Claim>),
+    Submit(Signed<Submission>),
+    Deliver(Signed<Delivery>),
+}
+
+/// What a request's bytes have to be checked against.
+pub(crate) enum Terms {
+    NoBytes,
+    Batch(BatchTask),
+    Proof(Box<Task>),
+}
+
+/// Evaluates `$body` on the `Signed` inside any kind of request.
+macro_rules! on_signed {
+    ($request:expr, $signed:ident => $body:expr) => {
+        match $request {
+            Request::Order($signed) => $body,
+            Request::Announce($signed) => $body,
+            Request::Claim($signed) => $body,
+            Request::Submit($signed) => $body,
+            Request::Deliver($signed) => $body,
+        }
+    };
+}
+
+impl Request {
+    pub(crate) fn open(sealed: &SignedRequest, network: NetworkId) -> Result<Request, ApiError> {
+        let Signed { account, signer, digest, envelope, request } = sealed.open(network)?;
+        macro_rules! signed {
+            ($request:expr) => {
+                Signed { account, signer, digest, envelope, request: $request }
+            };
+        }
+        Ok(match request {
+            Action::Order(order) => Request::Order(signed!(order)),
+            Action::Announce(announcement) => Request::Announce(signed!(announcement)),
+            Action::Claim(claim) => Request::Claim(signed!(claim)),
+            Action::Submit(submission) => Request::Submit(signed!(submission)),
+            Action::Deliver(delivery) => Request::Deliver(signed!(delivery)),
+            Action::Hello(_) => return Err(Malformed::new("a hello only opens Work").into()),
+        })
+    }
+
+    pub(crate) fn account(&self) -> Address {
+        on_signed!(self, signed => signed.account)
+    }
+
+    /// The digest of all that the client signed.
+    pub(crate) fn digest(&self) -> Digest {
+        on_signed!(self, signed => signed.digest)
+    }
+
+    /// The bytes that have to be vetted before the request may enter the log.
+    pub(crate) fn blob(&self) -> Option<Blob> {
+        match self {
+            Request::Submit(signed) => Some(signed.request.data),
+            Request::Deliver(signed) => Some(signed.request.proof),
+            Request::Order(_) | Request::Announce(_) | Request::Claim(_) => None,
+        }
+    }
+
+    /// What `market` would make of the request.
+    pub(crate) fn preview(&self, market: &Market) -> Result<Preview<Terms>, Refusal> {
+        fn map<T>(preview: Preview<T>, terms: impl FnOnce(T) -> Terms) -> Preview<Terms> {
+            match preview {
+                Preview::Vet(found) => Preview::Vet(terms(found)),
+                Preview::Answered(receipt) => Preview::Answered(receipt),
+            }
+        }
+        let no_bytes = |()| Terms::NoBytes;
+        Ok(match self {
+            Request::Order(signed) => map(market.preview_order(signed)?, no_bytes),
+            Request::Announce(signed) => map(market.preview_announcement(signed)?, no_bytes),
+            Request::Claim(signed) => map(market.preview_claim(signed)?, no_bytes),
+            Request::Submit(signed) => map(market.preview_submission(signed)?, Terms::Batch),
+            Request::Deliver(signed) => {
+                map(market.preview_delivery(signed)?, |task| Terms::Proof(task.into()))
+            }
+        })
+    }
+
+    /// Answers from history a request that the market has [forgotten](Refusal::Forgotten).
+    pub(crate) async fn recall(&self, storage: &Storage) -> Result<Receipt, ApiError> {
+        // The market does not remember how many offers a finished job had, so a lease that it has
+        // forgotten may be one that never was.
+        let lease = async |id| -> Result<_, ApiError> {
+            Ok(storage.lease(id).await?.ok_or(Refusal::UnknownLease(id))?)
+        };
+        let answer = match self {
+            Request::Order(signed) => {
+                let record = storage.order(signed.account, signed.request.nonce).await?;
+                record.map(|record| record.answer(signed))
+            }
+            Request::Submit(signed) => {
+                let record = storage.batch(signed.request.batch).await?;
+                record.map(|record| record.answer(&signed.request))
+            }
+            Request::Claim(signed) => Some(lease(signed.request.lease).await?.answer_claim(signed)),
+            Request::Deliver(signed) => {
+                Some(lease(signed.request.lease).await?.answer_delivery(signed))
+            }
+            Request::Announce(_) => None,
+        };
+        Ok(answer
+            .ok_or_else(|| ApiError::unavailable("this node's history lacks the answer"))??)
+    }
+
+    /// The market's command for a request without bytes.
+    pub(crate) fn plain(self) -> Option<Command> {
+        match self {
+            Request::Order(signed) => Some(Command::Order(signed)),
+            Request::Announce(signed) => Some(Command::Announce(signed)),
+            Request::Claim(signed) => Some(Command::Claim(signed)),
+            Request::Submit(_) | Request::Deliver(_) => None,
+        }
+    }
+
+    /// The market's command for a request with bytes, if `finding` is of the matching kind.
+    pub(crate) fn vetted(self, finding: Finding, verdicts: Vec<Verdict>) -> Option<Command> {
+        match (self, finding) {
+            (Request::Submit(signed), Finding::Batch(finding)) => {
+                Some(Command::Submit(Vetted { signed, finding: *finding, verdicts }))
+            }
+            (Request::Deliver(signed), Finding::Proof(finding)) => {
+                Some(Command::Deliver(Vetted { signed, finding, verdicts }))
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! A [`Node`] on a real machine: files, sockets and threads.
+
+mod clients;
+mod data_dir;
+mod peers;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::BootId;
+use coppice_proof::Address;
+use coppice_protocol::{GenesisFile, Key};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio_util::sync::CancellationToken;
+use tonic::transport::server::TcpIncoming;
+
+use self::peers::Dialler;
+use crate::machine::{SystemClock, Workers};
+use crate::peers::node_id;
+use crate::{Config, Machine, Node, NodeError, Settings};
+
+/// When a coordinator dies, thousands of its provers knock at once.
+const LISTEN_BACKLOG: u32 = 8_192;
+/// How long connections are given to close once the node has stopped.
+const FAREWELL: Duration = Duration::from_secs(1);
+/// Enough to recover 100,000 signatures a second.
+const MAX_LOG_THREADS: usize = 4;
+const MAX_CHECK_THREADS: usize = 16;
+
+/// Makes this coordinator a founder of a new network. Do it once, before its first [`run`].
+///
+/// An empty disk never founds anything, since it may as well be a disk that has been lost.
+pub async fn found(config: &Config, key: &Key) -> Result<(), NodeError> {
+    let genesis = GenesisFile::load(&config.genesis)?;
+    node_id(&genesis, key.address())?;
+    let log_disk = data_dir::open_log(&config.data_dir, genesis.id(), key.address()).await?;
+    Node::found(&genesis, key.address(), log_disk).await
+}
+
+/// Runs a coordinator until it fails or `shutdown` completes.
+pub async fn run(
+    config: Config,
+    key: Key,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), NodeError> {
+    let genesis = GenesisFile::load(&config.genesis)?;
+    let machine = machine(&config, &genesis, key.address()).await?;
+    let (clients, peers) = (listen(config.listen)?, listen(config.peer_listen)?);
+    let Config { retention, snapshot_after_bytes, trust_disk, .. } = config;
+    let settings = Settings { retention, snapshot_after_bytes, trust_disk };
+    let node = Node::start(genesis, key, settings, machine).await?;
+    tracing::info!(clients = %config.listen, peers = %config.peer_listen, "listening");
+
+    let closing = CancellationToken::new();
+    let mut servers = pin!(futures::future::try_join(
+        clients::router(node.clone()).serve_with_incoming_shutdown(clients, closing.cancelled()),
+        peers::router(node.clone()).serve_with_incoming_shutdown(peers, closing.cancelled()),
+    ));
+    let leave = async {
+        shutdown.await;
+        node.leave().await;
+    };
+    let result = tokio::select! {
+        () = leave => Ok(()),
+        failure = node.failed() => Err(failure),
+        Err(failure) = &mut servers => {
+            node.stop().await;
+            return Err(failure.into());
+        }
+    };
+    node.stop().await;
+    closing.cancel();
+    let _ = tokio::time::timeout(FAREWELL, servers).await;
+    result
+}
+
+async fn machine(
+    config: &Config,
+    genesis: &GenesisFile,
+    address: Address,
+) -> Result<Machine, NodeError> {
+    node_id(genesis, address)?;
+    let network = Arc::new(Dialler::new(peer_places(config, genesis)?)?);
+    let log_disk = data_dir::open_log(&config.data_dir, genesis.id(), address).await?;
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    Ok(Machine {
+        boot: BootId(rand::random()),
+        network,
+        log_disk,
+        disk: data_dir::open_storage(&config.data_dir).await?,
+        wall_clock: Arc::new(SystemClock { offset_file: config.clock_offset_file.clone() }),
+        log_workers: Workers::pool("recover", cores.clamp(2, MAX_LOG_THREADS))?,
+        check_workers: Workers::pool("check", cores.clamp(2, MAX_CHECK_THREADS))?,
+    })
+}
+
+/// Where to dial each coordinator.
+fn peer_places(
+    config: &Config,
+    genesis: &GenesisFile,
+) -> Result<BTreeMap<Address, String>, NodeError> {
+    let listed = genesis.coordinators.iter().map(|member| (member.address, member.peer.clone()));
+    let mut places: BTreeMap<_, _> = listed.collect();
+    for (peer, place) in &config.peers {
+        *places.get_mut(peer).ok_or(NodeError::NotCoordinator(*peer))? = place.clone();
+    }
+    Ok(places)
+}
+
+fn listen(address: SocketAddr) -> Result<TcpIncoming, NodeError> {
+    let bind = || -> std::io::Result<TcpListener> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    let listener = bind().map_err(|cause| NodeError::Listen { address, cause })?;
+    Ok(TcpIncoming::from(listener).with_nodelay(Some(true)))
+}

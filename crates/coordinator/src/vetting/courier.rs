@@ -1,0 +1,56 @@
+//! Takes groups to one peer, and bounds what a slow or dead peer can cost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_proof::Address;
+use tokio::sync::{Semaphore, mpsc};
+
+use super::Report;
+use crate::codec;
+use crate::machine::Lane;
+use crate::peers::Peers;
+
+/// The most that may be on its way to one peer in one lane.
+const CAPACITY_BYTES: usize = 64 << 20;
+/// What the smallest group counts as, which bounds the number of calls as well.
+const LEAST_BYTES: usize = CAPACITY_BYTES / 512;
+
+#[derive(Clone)]
+pub(super) struct Courier {
+    peers: Arc<Peers>,
+    peer: Address,
+    lane: Lane,
+    capacity: Arc<Semaphore>,
+}
+
+/// How long a coordinator is given to report on a group.
+pub(super) fn patience(lane: Lane) -> Duration {
+    Duration::from_secs(if lane == Lane::Bulk { 30 } else { 5 })
+}
+
+impl Courier {
+    pub(super) fn new(peers: Arc<Peers>, peer: Address, lane: Lane) -> Courier {
+        Courier { peers, peer, lane, capacity: Arc::new(Semaphore::new(CAPACITY_BYTES)) }
+    }
+
+    /// Delivers a group, and passes the peer's report on to whoever still listens to `reports`.
+    ///
+    /// A group that has set out is seen through, so that the peer has the bytes too. One that is
+    /// still waiting for room when the others have settled it is dropped, and left to repair.
+    pub(super) async fn deliver(self, message: Bytes, reports: mpsc::Sender<Report>) {
+        let size = message.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
+        let _room = tokio::select! {
+            biased;
+            room = self.capacity.acquire_many(size) => room,
+            () = reports.closed() => return,
+        };
+        let call = self.peers.call(self.peer, self.lane, message);
+        if let Ok(Ok(answer)) = tokio::time::timeout(patience(self.lane), call).await
+            && let Some(report) = codec::decode(&[], &answer)
+        {
+            let _ = reports.try_send(report);
+        }
+    }
+}

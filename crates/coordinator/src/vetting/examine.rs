@@ -1,0 +1,144 @@
+//! One coordinator's examination of a group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::{
+    BatchFinding, BatchTask, LeaseTime, Preview, ProofFinding, Refusal, Timestamp,
+};
+use coppice_proof::{CheckError, Systems, Task, Transactions};
+use coppice_protocol::{NetworkId, SignedRequest};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::{Case, Opinion, Parcel, Report};
+use crate::log::{Attestation, Finding, MAX_GROUP, Sealed};
+use crate::request::{Request, Terms};
+use crate::storage::Content;
+use crate::{Node, codec};
+
+/// How long a coordinator that is behind holds a group while it catches up.
+const CATCH_UP: Duration = Duration::from_secs(2);
+
+/// What this node's market makes of one case.
+enum Standing {
+    /// It is worth checking, and its bytes first came at this time.
+    Open(Terms, LeaseTime),
+    /// The log may have accepted it already, on the word of quicker coordinators.
+    Settled,
+    Unwanted,
+}
+
+impl Node {
+    /// Examines a group that another coordinator sent.
+    pub(crate) async fn answer_parcel(&self, encoded: Bytes) -> Option<Bytes> {
+        let Parcel { applied, cases } = codec::decode(&[], &encoded)?;
+        drop(encoded);
+        if cases.len() > MAX_GROUP {
+            return None;
+        }
+        let network = self.network;
+        let cases = self.workers.map(cases, move |(sealed, bytes)| open(sealed, bytes, network));
+        let cases: Vec<_> = cases.await.into_iter().collect::<Option<_>>()?;
+        timeout(CATCH_UP, self.replica.reached(applied)).await.ok()?;
+        Some(codec::encode(&[], &self.examine(&cases).await?))
+    }
+
+    /// Checks and stores what the market wants of `cases`, and signs for it.
+    pub(super) async fn examine(&self, cases: &[Arc<Case>]) -> Option<Report> {
+        // A verdict counts only once the market knows of this boot.
+        timeout(CATCH_UP, self.until_in_service_is(true)).await.ok()?;
+        let (standings, expires_at) = self.appraise(cases);
+        let examined = cases.iter().zip(standings);
+        let examined =
+            examined.map(|(case, standing)| self.examine_one(case, standing, expires_at));
+
+        let (mut opinions, mut subjects) = (Vec::new(), Vec::new());
+        for (case, examined) in cases.iter().zip(join_all(examined).await) {
+            if let Some((Opinion::Found(finding), received_at)) = &examined {
+                subjects.push((finding.subject(case.request.digest()), *received_at));
+            }
+            opinions.push(examined.map_or(Opinion::Abstain, |(opinion, _)| opinion));
+        }
+        let attestation =
+            Attestation { coordinator: self.address(), boot: self.boot, expires_at, subjects };
+        Some(Report { opinions, attestation: Sealed::new(&self.key, self.network, attestation) })
+    }
+
+    /// Each case's standing, and when verdicts on them will expire.
+    fn appraise(&self, cases: &[Arc<Case>]) -> (Vec<Standing>, Timestamp) {
+        let market = self.replica.market();
+        let mut holdings = self.replica.holdings.lock();
+        let standing = |case: &Arc<Case>| match case.request.preview(&market) {
+            Ok(Preview::Vet(terms)) => holdings
+                .hold(&case.request, case.content.blob(), &market)
+                .map_or(Standing::Unwanted, |received_at| Standing::Open(terms, received_at)),
+            Ok(Preview::Answered(_)) | Err(Refusal::Forgotten) => Standing::Settled,
+            Err(_) => Standing::Unwanted,
+        };
+        (cases.iter().map(standing).collect(), market.now() + market.rules().verdict_lifetime)
+    }
+
+    async fn examine_one(
+        &self,
+        case: &Case,
+        standing: Standing,
+        expires_at: Timestamp,
+    ) -> Option<(Opinion, LeaseTime)> {
+        let store = || self.storage.put(case.content.clone(), expires_at);
+        match standing {
+            Standing::Open(terms, received_at) => {
+                let (systems, bytes) = (self.systems.clone(), case.content.bytes().clone());
+                let check = self.workers.run(move || check(&systems, terms, bytes));
+                let (opinion, stored) = futures::join!(check, store());
+                stored.ok().map(|()| (opinion, received_at))
+            }
+            Standing::Settled => {
+                // It is too late for a verdict, but keeping the bytes saves fetching them again.
+                case.request.recall(&self.storage).await.ok()?;
+                store().await.ok().and(None)
+            }
+            Standing::Unwanted => None,
+        }
+    }
+}
+
+/// A gateway's word is not enough to have bytes checked or stored: their owner must have signed.
+fn open(sealed: SignedRequest, bytes: Bytes, network: NetworkId) -> Option<Arc<Case>> {
+    let request = Request::open(&sealed, network).ok()?;
+    let content = Content::new(bytes);
+    (request.blob() == Some(content.blob())).then(|| Arc::new(Case { sealed, request, content }))
+}
+
+fn check(systems: &Systems, terms: Terms, bytes: Bytes) -> Opinion {
+    let finding = match terms {
+        Terms::Batch(task) => describe(systems, task, bytes),
+        Terms::Proof(task) => check_proof(systems, &task, &bytes),
+        Terms::NoBytes => return Opinion::Abstain,
+    };
+    match finding {
+        Ok(finding) => Opinion::Found(finding),
+        Err(CheckError::Rejected(reason)) => Opinion::Unprovable(reason),
+        Err(error @ CheckError::Unavailable(_)) => {
+            tracing::warn!(%error, "abstaining");
+            Opinion::Abstain
+        }
+    }
+}
+
+fn describe(systems: &Systems, task: BatchTask, data: Bytes) -> Result<Finding, CheckError> {
+    let BatchTask { profile, start } = task;
+    let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
+    let manifest = systems.get(profile.system)?.describe(&profile, start, &transactions)?;
+    Ok(Finding::Batch(Box::new(BatchFinding { profile, manifest })))
+}
+
+fn check_proof(systems: &Systems, task: &Task, proof: &[u8]) -> Result<Finding, CheckError> {
+    let valid = match systems.get(task.profile.system)?.check(task, proof) {
+        Ok(id) => Some(id),
+        Err(CheckError::Rejected(_)) => None,
+        Err(unavailable) => return Err(unavailable),
+    };
+    Ok(Finding::Proof(ProofFinding { task: task.digest(), valid }))
+}

@@ -1,0 +1,203 @@
+//! The gateway's side of vetting: forms groups, gathers reports, and puts the result in the log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_protocol::ApiError;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::courier::{self, Courier};
+use super::tally::{Consensus, Tally};
+use super::{Case, Parcel, Report};
+use crate::Node;
+use crate::log::{Finding, MAX_GROUP, Outcome, Record};
+use crate::machine::Lane;
+use crate::peers::Topic;
+use crate::request::Request;
+
+const QUEUE: usize = 8_192;
+/// A group stops growing at this size.
+const GROUP_BYTES: u64 = 2 << 20;
+/// A batch's finding lists its every leaf, so only a few fit in one record.
+const MAX_BATCHES: usize = 8;
+/// The next group sets out once a majority has reported on the last, or after this long. Whatever
+/// arrives meanwhile shares its signatures and syncs, so groups grow with the load.
+const SPACING: Duration = Duration::from_millis(10);
+/// Once a majority has reported, how long the rest are given to settle what it left open.
+const LINGER: Duration = Duration::from_millis(500);
+
+/// Whose reports a case waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Care {
+    /// The first majority that agrees.
+    Quick,
+    /// Everyone's. This outvotes a coordinator that is quick to give worthless verdicts.
+    Thorough,
+}
+
+/// How vetting ended.
+pub(crate) enum Ruling {
+    /// A majority agreed, and this is what the market made of it.
+    Applied(Outcome),
+    /// A majority found that the batch cannot be proved, for this reason.
+    Unprovable(String),
+    NoMajority,
+}
+
+struct Waiting {
+    case: Arc<Case>,
+    care: Care,
+    ruling: oneshot::Sender<Result<Ruling, ApiError>>,
+    /// The case's share of the gateway's memory, which outlives a client that gives up.
+    _room: Arc<OwnedSemaphorePermit>,
+}
+
+/// Where cases wait for a group. Batches have their own, so that no proof waits for one.
+pub(crate) struct Queues {
+    batches: mpsc::Sender<Waiting>,
+    proofs: mpsc::Sender<Waiting>,
+}
+
+impl Queues {
+    /// The queues, and what starts the tasks that empty them.
+    pub(crate) fn new() -> (Queues, impl FnOnce(&Arc<Node>)) {
+        let (batches, waiting_batches) = mpsc::channel(QUEUE);
+        let (proofs, waiting_proofs) = mpsc::channel(QUEUE);
+        let start = |node: &Arc<Node>| {
+            node.tasks.spawn(node.clone().form_groups(waiting_batches, Lane::Bulk, MAX_BATCHES));
+            node.tasks.spawn(node.clone().form_groups(waiting_proofs, Lane::Proofs, MAX_GROUP));
+        };
+        (Queues { batches, proofs }, start)
+    }
+}
+
+impl Node {
+    /// Has a majority vet `case`, and commits what they found.
+    pub(crate) async fn vet(
+        &self,
+        case: Arc<Case>,
+        care: Care,
+        room: Arc<OwnedSemaphorePermit>,
+    ) -> Result<Ruling, ApiError> {
+        let is_batch = matches!(case.request, Request::Submit(_));
+        let queue = if is_batch { &self.queues.batches } else { &self.queues.proofs };
+        let (ruling, ruled) = oneshot::channel();
+        let waiting = Waiting { case, care, ruling, _room: room };
+        queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;
+        ruled.await.unwrap_or(Ok(Ruling::NoMajority))
+    }
+
+    async fn form_groups(
+        self: Arc<Self>,
+        mut queue: mpsc::Receiver<Waiting>,
+        lane: Lane,
+        most: usize,
+    ) {
+        let courier = |peer: &_| Courier::new(self.peers.clone(), *peer, lane);
+        let couriers: Vec<_> = self.peers.others.iter().map(courier).collect();
+        while let Some(first) = queue.recv().await {
+            let mut size = first.case.content.blob().size;
+            let mut group = vec![first];
+            while group.len() < most
+                && size < GROUP_BYTES
+                && let Ok(next) = queue.try_recv()
+            {
+                size += next.case.content.blob().size;
+                group.push(next);
+            }
+            let reports = self.send_out(&group, &couriers);
+            let (quorate, has_quorum) = oneshot::channel();
+            self.tasks.spawn(self.clone().gather(group, lane, reports, quorate));
+            let _ = timeout(SPACING, has_quorum).await;
+        }
+    }
+
+    /// Gives a group to every coordinator, this one included.
+    fn send_out(
+        self: &Arc<Self>,
+        group: &[Waiting],
+        couriers: &[Courier],
+    ) -> mpsc::Receiver<Report> {
+        let (sender, reports) = mpsc::channel(couriers.len() + 1);
+        let cases: Vec<_> = group.iter().map(|waiting| waiting.case.clone()).collect();
+        let packed = cases.iter().map(|case| (case.sealed.clone(), case.content.bytes().clone()));
+        let parcel = Parcel { applied: self.replica.applied(), cases: packed.collect() };
+        let message = self.peers.message(Topic::Vet, &parcel);
+        for courier in couriers {
+            self.tasks.spawn(courier.clone().deliver(message.clone(), sender.clone()));
+        }
+        let node = self.clone();
+        self.tasks.spawn(async move {
+            if let Some(report) = node.examine(&cases).await {
+                let _ = sender.try_send(report);
+            }
+        });
+        reports
+    }
+
+    /// Settles each case of a group as soon as the reports allow.
+    async fn gather(
+        self: Arc<Self>,
+        group: Vec<Waiting>,
+        lane: Lane,
+        mut reports: mpsc::Receiver<Report>,
+        quorate: oneshot::Sender<()>,
+    ) {
+        let mut tally = Tally::new(self.replica.market().majority());
+        let mut open: Vec<_> = group.into_iter().enumerate().collect();
+        let mut deadline = Instant::now() + courier::patience(lane);
+        let mut quorate = Some(quorate);
+        while !open.is_empty()
+            && let Ok(Some(report)) = timeout_at(deadline, reports.recv()).await
+        {
+            tally.add(report);
+            if tally.is_quorate() && quorate.take().is_some() {
+                deadline = Instant::now() + LINGER;
+            }
+            let settled = open.extract_if(.., |(place, waiting)| {
+                let is_agreed = tally.consensus(*place) != Consensus::Undecided;
+                tally.is_hopeless(*place) || (is_agreed && waiting.care == Care::Quick)
+            });
+            self.settle(settled.collect(), &tally);
+        }
+        self.settle(open, &tally);
+    }
+
+    fn settle(self: &Arc<Self>, cases: Vec<(usize, Waiting)>, tally: &Tally) {
+        let mut agreed = Vec::new();
+        for (place, waiting) in cases {
+            match tally.consensus(place) {
+                Consensus::Found(finding) => agreed.push((waiting, finding)),
+                Consensus::Unprovable(reason) => waiting.answer(Ok(Ruling::Unprovable(reason))),
+                Consensus::Undecided => waiting.answer(Ok(Ruling::NoMajority)),
+            }
+        }
+        if !agreed.is_empty() {
+            let entry = |(waiting, finding): (Waiting, Finding)| {
+                ((waiting.case.sealed.clone(), finding), waiting)
+            };
+            let (findings, waiting) = agreed.into_iter().map(entry).unzip();
+            let record = Record::Vetted { findings, attestations: tally.attestations() };
+            self.tasks.spawn(self.clone().commit_group(record, waiting));
+        }
+    }
+
+    async fn commit_group(self: Arc<Self>, record: Record, group: Vec<Waiting>) {
+        match self.commit(&record).await {
+            Ok(outcomes) => {
+                for (waiting, outcome) in group.into_iter().zip(outcomes) {
+                    waiting.answer(Ok(Ruling::Applied(outcome)));
+                }
+            }
+            Err(error) => group.into_iter().for_each(|waiting| waiting.answer(Err(error.clone()))),
+        }
+    }
+}
+
+impl Waiting {
+    fn answer(self, ruling: Result<Ruling, ApiError>) {
+        // The client may have gone, and will then learn the answer by asking again.
+        let _ = self.ruling.send(ruling);
+    }
+}

@@ -1,0 +1,59 @@
+//! How a batch or a proof earns its place in the log, without its bytes ever going there.
+//!
+//! 1. The gateway that has the bytes puts them in a *group* with whatever else is waiting, and
+//!    sends the group straight to every coordinator ([`gather`], [`courier`]).
+//! 2. Each one catches up to where the gateway was, and asks its own market whether the request
+//!    could succeed. Only then does it charge the account ([`holdings`]), check the bytes and sync
+//!    them to disk. One signature covers all its verdicts on the group ([`examine`]).
+//! 3. As soon as a majority agree on a request ([`tally`]), the request, the finding and their
+//!    attestations go into the log. Nobody waits for the rest.
+//!
+//! A coordinator that is behind, overloaded or unable to check says nothing. It never says "bad".
+
+mod courier;
+mod examine;
+mod gather;
+mod holdings;
+mod tally;
+
+use bytes::Bytes;
+use coppice_protocol::SignedRequest;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::gather::{Care, Queues, Ruling};
+pub(crate) use self::holdings::Holdings;
+use crate::log::{Attestation, Finding, Sealed};
+use crate::request::Request;
+use crate::storage::Content;
+
+/// A properly signed request, with the bytes that it names.
+pub(crate) struct Case {
+    pub(crate) sealed: SignedRequest,
+    pub(crate) request: Request,
+    pub(crate) content: Content,
+}
+
+/// A group on its way to the other coordinators.
+#[derive(Serialize, Deserialize)]
+struct Parcel {
+    /// How much of the log the gateway had applied when it found these requests worth vetting.
+    applied: u64,
+    cases: Vec<(SignedRequest, Bytes)>,
+}
+
+/// One coordinator's answer to a group.
+#[derive(Serialize, Deserialize)]
+struct Report {
+    /// One for each case, in order.
+    opinions: Vec<Opinion>,
+    attestation: Sealed<Attestation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Opinion {
+    /// The bytes are on disk, and the attestation says so.
+    Found(Finding),
+    /// The proof system turns this batch down, for this reason. That leaves no trace in the log.
+    Unprovable(String),
+    Abstain,
+}

@@ -1,0 +1,88 @@
+//! The prover's work stream: notices go down it, and heartbeats come up.
+
+mod silence;
+mod switchboard;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::Signed;
+use coppice_proof::Address;
+use coppice_protocol::{
+    ApiError, Heartbeat, Hello, MAX_PAGE, Notice, PULSE, SignedRequest, Welcome,
+};
+use futures::stream::{self, BoxStream, Fuse};
+use futures::{Stream, StreamExt};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+pub(crate) use self::switchboard::Switchboard;
+use crate::Node;
+use crate::gateway::Feed;
+
+/// How long a stream with no news stays silent. Thousands are idle at once, so not much less than
+/// is promised.
+const QUIET: Duration = PULSE.saturating_sub(Duration::from_millis(200));
+
+/// One open work stream.
+struct Line {
+    node: Arc<Node>,
+    prover: Address,
+    notices: mpsc::Receiver<Notice>,
+    heartbeats: Fuse<BoxStream<'static, Heartbeat>>,
+}
+
+impl Node {
+    /// Opens the work stream of the account that signed `hello`.
+    pub async fn work(
+        self: &Arc<Self>,
+        hello: SignedRequest,
+        heartbeats: impl Stream<Item = Heartbeat> + Send + 'static,
+    ) -> Result<Feed<Vec<Notice>>, ApiError> {
+        let Signed { account: prover, signer, .. } = hello.open::<Hello>(self.network)?;
+        // Nothing is applied between the welcome and the first notice, so none is missed.
+        let connected = self.consult(|market| {
+            market.may_work(prover, signer)?;
+            let welcome = Welcome {
+                now: market.lease_time(),
+                heartbeat_interval: market.rules().heartbeat_interval,
+                prover: market.prover(prover),
+            };
+            self.replica.switchboard.lock().connect(prover, welcome)
+        });
+        let notices = connected.await??;
+        let line =
+            Line { node: self.clone(), prover, notices, heartbeats: heartbeats.boxed().fuse() };
+        let updates = stream::try_unfold(line, |mut line| async move {
+            line.next_update().await.map(|notices| Some((notices, line)))
+        });
+        Ok(updates.boxed())
+    }
+}
+
+impl Line {
+    async fn next_update(&mut self) -> Result<Vec<Notice>, ApiError> {
+        let mut quiet = std::pin::pin!(sleep(QUIET));
+        let mut notices = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                count = self.notices.recv_many(&mut notices, MAX_PAGE) => {
+                    let dropped = || ApiError::unavailable("this coordinator dropped the stream");
+                    return (count > 0).then_some(notices).ok_or_else(dropped);
+                }
+                () = &mut quiet => return self.node.serve(async { Ok(notices) }).await,
+                Some(heartbeat) = self.heartbeats.next() => {
+                    self.node.replica.switchboard.lock().hear(self.prover, &heartbeat.leases);
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.notices.close();
+        self.node.replica.switchboard.lock().tidy(self.prover);
+    }
+}

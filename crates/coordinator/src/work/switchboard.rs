@@ -1,0 +1,121 @@
+//! Which provers are connected to this node, and when each of their leases was last heard of.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use coppice_market::{Event, LeaseId, Rules};
+use coppice_proof::Address;
+use coppice_protocol::{ApiError, Notice, Welcome};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+const MAX_PROVERS: usize = 100_000;
+/// A prover that reconnects may leave a dead stream behind, and its hello can be replayed. So a
+/// new stream does not displace the last one.
+const MAX_LINES_PER_PROVER: usize = 4;
+
+pub(crate) struct Switchboard {
+    /// A stream that falls this far behind is dropped. Its next welcome replaces what it missed.
+    backlog: usize,
+    lines: BTreeMap<Address, Vec<mpsc::Sender<Notice>>>,
+    /// A lease stays here when its prover's stream drops, which is how that is noticed.
+    watched: BTreeMap<LeaseId, Watched>,
+}
+
+struct Watched {
+    prover: Address,
+    heard_at: Instant,
+}
+
+impl Switchboard {
+    pub(crate) fn new(rules: &Rules) -> Switchboard {
+        let backlog = 4 * rules.max_slots as usize + 64;
+        Switchboard { backlog, lines: BTreeMap::new(), watched: BTreeMap::new() }
+    }
+
+    pub(super) fn connect(
+        &mut self,
+        prover: Address,
+        welcome: Welcome,
+    ) -> Result<mpsc::Receiver<Notice>, ApiError> {
+        if self.lines.len() >= MAX_PROVERS {
+            return Err(ApiError::busy("this coordinator has too many provers connected"));
+        }
+        let assignments = welcome.prover.iter().flat_map(|prover| &prover.assignments);
+        for held in assignments.filter(|assignment| assignment.expires_at.is_some()) {
+            self.watch(held.lease, prover);
+        }
+        let (line, notices) = mpsc::channel(self.backlog);
+        line.try_send(Notice::Welcome(welcome)).expect("a new line has room");
+        let lines = self.lines.entry(prover).or_default();
+        if lines.len() == MAX_LINES_PER_PROVER {
+            lines.remove(0);
+        }
+        lines.push(line);
+        Ok(notices)
+    }
+
+    /// Forgets those of a prover's lines that have closed.
+    pub(super) fn tidy(&mut self, prover: Address) {
+        self.retain_lines(prover, |line| !line.is_closed());
+    }
+
+    /// Drops every stream. A node that has missed events knows nothing of who has gone quiet.
+    pub(crate) fn hang_up(&mut self) {
+        self.lines.clear();
+        self.watched.clear();
+    }
+
+    /// Passes an event on to the prover that it concerns.
+    pub(crate) fn tell(&mut self, event: &Event) {
+        match event {
+            Event::Offered(offer) => self.notify(offer.prover(), || Notice::Offered(offer.clone())),
+            Event::Lapsed { lease, prover } => self.notify(*prover, || Notice::Lapsed(*lease)),
+            Event::Claimed { lease, prover, .. } if self.lines.contains_key(prover) => {
+                self.watch(*lease, *prover);
+            }
+            Event::Ended(record) => {
+                self.watched.remove(&record.lease);
+                self.notify(record.prover, || Notice::Ended(record.clone()));
+            }
+            _ => {}
+        }
+    }
+
+    fn notify(&mut self, prover: Address, notice: impl Fn() -> Notice) {
+        self.retain_lines(prover, |line| line.try_send(notice()).is_ok());
+    }
+
+    fn retain_lines(&mut self, prover: Address, keep: impl FnMut(&mpsc::Sender<Notice>) -> bool) {
+        let Some(lines) = self.lines.get_mut(&prover) else { return };
+        lines.retain(keep);
+        if lines.is_empty() {
+            self.lines.remove(&prover);
+        }
+    }
+
+    fn watch(&mut self, lease: LeaseId, prover: Address) {
+        self.watched.insert(lease, Watched { prover, heard_at: Instant::now() });
+    }
+
+    pub(super) fn hear(&mut self, prover: Address, leases: &[LeaseId]) {
+        let now = Instant::now();
+        for lease in leases {
+            if let Some(watched) = self.watched.get_mut(lease).filter(|it| it.prover == prover) {
+                watched.heard_at = now;
+            }
+        }
+    }
+
+    /// Gives up on at most `most` leases that have not been heard of for `patience`.
+    pub(super) fn take_silent(&mut self, patience: Duration, most: usize) -> Vec<LeaseId> {
+        let now = Instant::now();
+        let silent = self.watched.extract_if(.., |_, watched| now - watched.heard_at > patience);
+        silent.take(most).map(|(lease, _)| lease).collect()
+    }
+
+    /// Whether this node would notice if `lease` went silent, and it has not so far.
+    pub(super) fn is_hearing(&self, lease: &LeaseId, patience: Duration) -> bool {
+        self.watched.get(lease).is_some_and(|watched| watched.heard_at.elapsed() <= patience)
+    }
+}
