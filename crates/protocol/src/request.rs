@@ -1,7 +1,7 @@
 //! Signed requests: how a client seals an [`Action`], and how a coordinator opens it.
 
 use bytes::Bytes;
-use coppice_market::{Announcement, Claim, Command, Delivery, Order, Refusal, Signed, Submission};
+use coppice_market::{Announcement, Claim, Delivery, Order, Refusal, Signed, Submission};
 use coppice_proof::{Address, Digest};
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -84,23 +84,6 @@ impl SignedRequest {
             digest: Digest::of(&self.payload),
             envelope: self.encode(),
             request: action.try_into().map_err(|_| misdirected())?,
-        })
-    }
-
-    /// Opens a request that needs no vetting: an order, an announcement or a claim.
-    pub fn open_command(&self, network: NetworkId) -> Result<Command, ApiError> {
-        let Signed { account, signer, digest, envelope, request } = self.open(network)?;
-        Ok(match request {
-            Action::Order(request) => {
-                Command::Order(Signed { account, signer, digest, envelope, request })
-            }
-            Action::Announce(request) => {
-                Command::Announce(Signed { account, signer, digest, envelope, request })
-            }
-            Action::Claim(request) => {
-                Command::Claim(Signed { account, signer, digest, envelope, request })
-            }
-            Action::Submit(_) | Action::Deliver(_) | Action::Hello(_) => return Err(misdirected()),
         })
     }
 

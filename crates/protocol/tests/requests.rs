@@ -1,6 +1,6 @@
 //! Signed requests and errors, as they cross the wire.
 
-use coppice_market::{Amount, Claim, Command, Instruction, Order, Refusal, RefusalCode, Span};
+use coppice_market::{Amount, Claim, Instruction, Order, Refusal, RefusalCode, Span};
 use coppice_proof::Digest;
 use coppice_protocol::{
     Action, ApiError, ErrorCode, Key, NetworkId, Purpose, SignedRequest, Wire, proto,
@@ -31,7 +31,7 @@ fn a_request_opens_to_what_was_signed_and_keeps_its_envelope_as_evidence() {
     let (owner, hot) = (Key::random(), Key::random());
     let request = SignedRequest::new(&hot, NETWORK, owner.address(), ORDER);
 
-    let Ok(Command::Order(signed)) = request.open_command(NETWORK) else { panic!("not an order") };
+    let signed = request.open::<Order>(NETWORK).unwrap();
     assert_eq!((signed.account, signed.signer), (owner.address(), hot.address()));
     assert_eq!(signed.request, ORDER);
     assert_eq!(SignedRequest::decode(signed.envelope), Ok(request));
@@ -82,6 +82,17 @@ fn every_error_survives_a_grpc_status() {
     let plain = ErrorCode::all().map(|code| ApiError::new(code, "do this"));
     for error in plain.chain([backlog.into()]) {
         assert_eq!(ApiError::from(Status::from(error.clone())), error);
+    }
+}
+
+#[test]
+fn every_code_that_a_client_can_meet_is_documented() {
+    use RefusalCode::{Forgotten, NotCoordinator, StaleReading};
+    let internal =
+        [Forgotten.into(), NotCoordinator.into(), StaleReading.into(), ErrorCode::Unknown];
+    let guide = include_str!("../../../docs/api.md");
+    for code in ErrorCode::all().filter(|code| !internal.contains(code)) {
+        assert!(guide.contains(&format!("`{code}`")), "docs/api.md lacks {code}");
     }
 }
 
