@@ -1,11 +1,22 @@
 //! The laboratory: runs a scenario against the network and judges what clients saw.
 
 pub mod adversary;
+pub mod bench;
 pub mod cast;
 mod checker;
+pub mod clock;
+pub mod cluster;
 mod cut;
+pub mod drill;
+pub mod fleet;
+mod network;
 pub mod observation;
+pub mod operator;
+pub mod process;
+pub mod recorder;
 pub mod report;
+mod run_directory;
 pub mod scenario;
 pub mod sim;
+pub mod stage;
 mod story;

@@ -1,0 +1,70 @@
+//! Counts and times the deliveries that were acknowledged while the benchmark measured.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use coppice_market::{LeaseId, LeaseOutcome};
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+use crate::observation::{Fact, Observation, Step};
+
+/// Percentiles, in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Latency {
+    /// The median.
+    pub p50: f64,
+    /// The 99th percentile.
+    pub p99: f64,
+}
+
+pub(super) struct Tally {
+    measured: Range<Duration>,
+    /// When each delivery that is still unanswered was sent.
+    sent: HashMap<LeaseId, Duration>,
+    microseconds: Histogram<u64>,
+    pub(super) proofs_checked: u64,
+}
+
+impl Tally {
+    pub(super) fn new(measured: Range<Duration>) -> Self {
+        let microseconds = Histogram::new(3).expect("three digits are within its range");
+        Self { measured, sent: HashMap::new(), microseconds, proofs_checked: 0 }
+    }
+
+    /// Fails if a final proof did.
+    pub(super) fn count(&mut self, observations: Vec<Observation>) -> Result<()> {
+        for Observation { at, fact } in observations {
+            match fact {
+                Fact::Lease { lease, step: Step::Delivering { .. }, .. } => {
+                    self.sent.insert(lease, at);
+                }
+                Fact::Lease { lease, step: Step::Ended(outcome), .. } => {
+                    if let (Some(sent), LeaseOutcome::Won { .. }) =
+                        (self.sent.remove(&lease), outcome)
+                        && self.measured.contains(&at)
+                    {
+                        self.microseconds.record(at.saturating_sub(sent).as_micros() as u64)?;
+                    }
+                }
+                Fact::ProofChecked { result: Ok(_), .. } => self.proofs_checked += 1,
+                Fact::ProofChecked { batch, result: Err(reason) } => {
+                    bail!("the final proof of {batch} fails: {reason}")
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn jobs(&self) -> u64 {
+        self.microseconds.len()
+    }
+
+    pub(super) fn latency(&self) -> Latency {
+        let at = |quantile| (self.microseconds.value_at_quantile(quantile) / 100) as f64 / 10.0;
+        Latency { p50: at(0.5), p99: at(0.99) }
+    }
+}

@@ -1,0 +1,186 @@
+//! Real coordinators on this machine, each a `coppice node` process.
+//!
+//! ```text
+//! genesis.toml
+//! node-0/   node.toml, key.json, node.log, data/
+//! node-1/   ...
+//! ```
+
+mod disk;
+mod node;
+mod ports;
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coppice_client::{Builder, Client};
+use coppice_coordinator::Config;
+use coppice_protocol::{GenesisFile, Key, Member, NodeStatus, keystore};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep, timeout};
+
+pub(crate) use node::Node;
+use ports::PortBlock;
+
+use crate::network::Mesh;
+use crate::process;
+
+const GENESIS: &str = "genesis.toml";
+/// These keys guard nothing but play money on loopback.
+const PASSWORD: &str = "coppice";
+const START_TIMEOUT: Duration = Duration::from_mins(2);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A cluster and its files. Dropping it kills the processes and leaves the files.
+#[derive(Debug)]
+pub struct Cluster {
+    genesis: GenesisFile,
+    nodes: Vec<Node>,
+    /// Each speaks to one node alone, past every proxy and cut.
+    consoles: Vec<Client>,
+    _ports: Option<PortBlock>,
+}
+
+impl Cluster {
+    /// Creates a cluster of `size` in `directory`, filling in the coordinators of `genesis`.
+    ///
+    /// Clients reach the nodes on consecutive ports from `first_port`, and peers on the ports after
+    /// those. Without a `first_port`, free ones are found.
+    pub async fn found(
+        directory: &Path,
+        mut genesis: GenesisFile,
+        size: usize,
+        first_port: Option<u16>,
+    ) -> Result<Self> {
+        let (first_port, block) = match first_port {
+            Some(port) => (port, None),
+            None => PortBlock::reserve(2 * size).map(|block| (block.first(), Some(block)))?,
+        };
+        ensure!(usize::from(first_port) + 2 * size <= 1 << 16, "port {first_port} is too high");
+        let listen = |index| SocketAddr::from((Ipv4Addr::LOCALHOST, first_port + index as u16));
+        let keys: Vec<Key> = (0..size).map(|_| Key::random()).collect();
+        genesis.coordinators = (keys.iter().enumerate())
+            .map(|(number, key)| Member {
+                address: key.address(),
+                rpc_url: format!("http://{}", listen(number)),
+                peer: listen(size + number).to_string(),
+            })
+            .collect();
+        genesis.validate()?;
+
+        let directory = std::path::absolute(directory)?;
+        fs::create_dir_all(&directory)?;
+        fs::write(directory.join(GENESIS), genesis.to_toml())?;
+        for (number, key) in keys.iter().enumerate() {
+            let home = home(&directory, number);
+            let (data, key_file) = (home.join("data"), home.join("key.json"));
+            let (rpc, peer) = (listen(number), listen(size + number));
+            let mut config = Config::new(data, key_file, directory.join(GENESIS), rpc, peer);
+            config.clock_offset_file = Some(home.join("clock-offset"));
+            keystore::save(&config.key, key, PASSWORD)?;
+            coppice_coordinator::found(&config, key).await?;
+            Node::new(home, config).save_config()?;
+        }
+        Ok(Self { _ports: block, ..Self::open(&directory)? })
+    }
+
+    /// Opens the cluster that was founded in `directory`, with its data and its ports.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let genesis = GenesisFile::load(&directory.join(GENESIS))?;
+        let (mut nodes, mut consoles) = (Vec::new(), Vec::new());
+        for (number, member) in genesis.coordinators.iter().enumerate() {
+            let home = home(directory, number);
+            nodes.push(Node::new(home.clone(), Config::load(&home.join(Node::CONFIG))?));
+            consoles.push(Client::new([&member.rpc_url])?);
+        }
+        Ok(Self { genesis, nodes, consoles, _ports: None })
+    }
+
+    /// Starts every node as a subcommand of `program`, and waits until all are ready.
+    pub async fn start(&self, program: &Path) -> Result<()> {
+        process::raise_open_file_limit()?;
+        try_join_all(self.nodes.iter().map(|node| node.start(program))).await?;
+        let deadline = Instant::now() + START_TIMEOUT;
+        while !self.statuses().await.iter().all(|status| status.as_ref().is_some_and(|it| it.ready))
+        {
+            self.check().await?;
+            ensure!(Instant::now() < deadline, "the coordinators never became ready");
+            sleep(STATUS_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Fails if a coordinator has ended by itself.
+    pub async fn check(&self) -> Result<()> {
+        try_join_all(self.nodes.iter().map(Node::check)).await.map(drop)
+    }
+
+    /// The network's founding document.
+    pub fn genesis(&self) -> &GenesisFile {
+        &self.genesis
+    }
+
+    /// A client of the whole cluster.
+    pub fn client(&self) -> Builder {
+        Client::builder(self.urls()).network(self.genesis.id())
+    }
+
+    /// Where clients reach each node.
+    pub fn urls(&self) -> Vec<String> {
+        self.genesis.coordinators.iter().map(|member| member.rpc_url.clone()).collect()
+    }
+
+    pub(crate) fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// Where each node listens for its peers.
+    pub(crate) fn peer_addresses(&self) -> Vec<SocketAddr> {
+        self.nodes.iter().map(|node| node.config.peer_listen).collect()
+    }
+
+    /// Makes the nodes dial each other through `mesh` once they start.
+    pub(crate) fn route_through(&mut self, mesh: &Mesh) -> Result<()> {
+        for (from, node) in self.nodes.iter_mut().enumerate() {
+            let others = self.genesis.coordinators.iter().enumerate().filter(|(to, _)| *to != from);
+            node.config.peers = others
+                .map(|(to, peer)| (peer.address, mesh.address(from, to).to_string()))
+                .collect();
+            node.save_config()?;
+        }
+        Ok(())
+    }
+
+    /// The number of the leader in the latest term that any running node knows a leader of.
+    pub(crate) async fn leader(&self) -> Option<usize> {
+        let statuses = self.statuses().await.into_iter().flatten();
+        let (_, leader) =
+            statuses.filter_map(|status| Some((status.term, status.leader?))).max()?;
+        self.genesis.coordinators.iter().position(|member| member.address == leader)
+    }
+
+    async fn statuses(&self) -> Vec<Option<NodeStatus>> {
+        join_all(self.nodes.iter().zip(&self.consoles).map(async |(node, console)| {
+            node.running().await?;
+            timeout(STATUS_TIMEOUT, console.node_statuses()).await.ok()?.pop()?.1.ok()
+        }))
+        .await
+    }
+
+    /// Kills the nodes and deletes their data, leaving their logs.
+    pub(crate) async fn discard_data(&self) -> Result<()> {
+        for node in &self.nodes {
+            node.kill().await;
+            node.replace_disk(None).await.context("cannot delete a node's data")?;
+        }
+        Ok(())
+    }
+}
+
+fn home(directory: &Path, number: usize) -> PathBuf {
+    directory.join(format!("node-{number}"))
+}

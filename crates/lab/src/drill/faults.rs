@@ -1,0 +1,162 @@
+//! Inflicts a scenario's faults on real processes. Each runs by itself, so they may overlap.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::Drill;
+use crate::cluster::Node;
+use crate::cut::{Cut, Cuts, Party};
+use crate::observation::Fact;
+use crate::scenario::{Fault, FaultKind, Role, Target};
+
+/// How old the disk is that a rollback brings back.
+const ROLLBACK_AGE: Duration = Duration::from_mins(1);
+/// How long a fault waits for an election to tell it whom to strike, in real time.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const ELECTION_POLL: Duration = Duration::from_millis(20);
+
+pub(super) struct Faults<'a> {
+    drill: &'a Drill,
+    program: &'a Path,
+    cuts: Mutex<Cuts>,
+}
+
+impl<'a> Faults<'a> {
+    pub(super) fn new(drill: &'a Drill, program: &'a Path) -> Self {
+        Self { drill, program, cuts: Mutex::default() }
+    }
+
+    /// Plays every fault that starts before the run has `drained`, to the end of its aftermath.
+    pub(super) async fn inflict_until(&self, drained: &CancellationToken) -> Result<()> {
+        let faults = self.drill.stage.scenario.faults.iter().enumerate();
+        try_join_all(faults.map(|(index, fault)| self.play(index, fault, drained))).await.map(drop)
+    }
+
+    async fn play(&self, index: usize, fault: &Fault, drained: &CancellationToken) -> Result<()> {
+        let Drill { recorder, cluster, .. } = self.drill;
+        let clock = recorder.clock;
+        let comes =
+            async |moment| drained.run_until_cancelled(clock.sleep_until(moment)).await.is_some();
+
+        if fault.kind == FaultKind::Rollback && comes(fault.at.saturating_sub(ROLLBACK_AGE)).await {
+            // Nobody knows yet who will lead. One at a time, so that a majority is never frozen.
+            for node in self.nodes(&self.candidates(fault)) {
+                node.back_up(&backup_name(index)).await?;
+            }
+        }
+        if !comes(fault.at).await {
+            return Ok(());
+        }
+        let targets = self.targets(fault).await;
+        let end = clock.now() + fault.duration;
+        recorder.record(Fact::FaultStarted { fault: index, nodes: targets.clone() });
+        self.start(index, fault, &targets).await?;
+
+        clock.sleep_until(end).await;
+        recorder.record(Fact::FaultEnded { fault: index });
+        self.end(index, fault, &targets).await?;
+
+        let over = clock.now() + Fault::AFTERMATH;
+        for node in cluster.nodes() {
+            node.discard_backup(&backup_name(index)).await?;
+        }
+        clock.sleep_until(over).await;
+        Ok(())
+    }
+
+    async fn start(&self, index: usize, fault: &Fault, targets: &[usize]) -> Result<()> {
+        let each = self.nodes(targets).map(async |node| {
+            match fault.kind {
+                FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => node.kill().await,
+                FaultKind::Pause => node.pause().await,
+                FaultKind::Skew => node.skew(offset(fault)).await?,
+                FaultKind::Isolate | FaultKind::Partition | FaultKind::CutProvers => {}
+            }
+            anyhow::Ok(())
+        });
+        try_join_all(each).await?;
+        for node in self.nodes(targets) {
+            match fault.kind {
+                FaultKind::Wipe => node.replace_disk(None).await?,
+                FaultKind::Rollback => node.replace_disk(Some(&backup_name(index))).await?,
+                _ => {}
+            }
+        }
+        let provers = self.drill.stage.cast.provers_cut_by(index, fault.share.unwrap_or(0.0));
+        self.set_cut(index, Cut::of(fault.kind, targets, &provers)).await
+    }
+
+    async fn end(&self, index: usize, fault: &Fault, targets: &[usize]) -> Result<()> {
+        for node in self.nodes(targets) {
+            match fault.kind {
+                FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => {
+                    node.revive(self.program).await?;
+                }
+                FaultKind::Pause => node.resume().await,
+                FaultKind::Skew => node.skew(-offset(fault)).await?,
+                FaultKind::Isolate | FaultKind::Partition | FaultKind::CutProvers => {}
+            }
+        }
+        self.set_cut(index, None).await
+    }
+
+    async fn set_cut(&self, index: usize, cut: Option<Cut>) -> Result<()> {
+        let mut cuts = self.cuts.lock().await;
+        if !cuts.set(index, cut) {
+            return Ok(());
+        }
+        let (mesh, operators) = self.drill.network.as_ref().expect("faults call for links");
+        mesh.reach(|from, to| cuts.reaches(Party::Node(from), Party::Node(to)));
+        operators.reach(|node| cuts.reaches(Party::Operators, Party::Node(node)));
+        self.drill
+            .fleet
+            .reach(|prover, node| cuts.reaches(Party::Prover(prover), Party::Node(node)))
+            .await
+    }
+
+    /// The nodes that the fault strikes if it starts now.
+    async fn targets(&self, fault: &Fault) -> Vec<usize> {
+        let cluster = &self.drill.cluster;
+        let election = async {
+            while depends_on_leader(fault) {
+                match cluster.leader().await {
+                    Some(leader) => return leader,
+                    None => sleep(ELECTION_POLL).await,
+                }
+            }
+            0
+        };
+        // With a majority down nobody leads, and one node is as good a target as another.
+        let leader = timeout(ELECTION_TIMEOUT, election).await.unwrap_or(0);
+        fault.nodes(leader, cluster.nodes().len())
+    }
+
+    /// The nodes that the fault may strike, whoever leads.
+    fn candidates(&self, fault: &Fault) -> Vec<usize> {
+        let size = self.drill.cluster.nodes().len();
+        if depends_on_leader(fault) { (0..size).collect() } else { fault.nodes(0, size) }
+    }
+
+    fn nodes(&self, numbers: &[usize]) -> impl Iterator<Item = &'a Node> {
+        let nodes = self.drill.cluster.nodes();
+        numbers.iter().map(move |&number| &nodes[number])
+    }
+}
+
+fn depends_on_leader(fault: &Fault) -> bool {
+    matches!(fault.target, Some(Target::Role(role)) if role != Role::All)
+}
+
+fn offset(fault: &Fault) -> i64 {
+    fault.offset.expect("the scenario's validation requires an offset").milliseconds
+}
+
+fn backup_name(index: usize) -> String {
+    format!("backup-{index}")
+}

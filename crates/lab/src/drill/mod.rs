@@ -1,0 +1,203 @@
+//! A scenario, played by real processes.
+//!
+//! A drill founds a [`Cluster`], starts a [`Fleet`], and itself plays the operators, their readers,
+//! the probe, the auditor and the faults. Rollups seal until the scenario's `duration`. The run then
+//! drains until every accepted batch is final and every lease has ended, and closes with an audit.
+//! The report is judged from what all those clients saw, and from nothing else.
+//!
+//! A run that cannot finish, because a process has crashed or nothing moves any more, still ends
+//! with a report, in which that is a violation.
+
+mod auditor;
+mod faults;
+mod history;
+mod probe;
+mod watchdog;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use coppice_client::Client;
+use coppice_market::Rules;
+use futures::future::try_join_all;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use auditor::Auditor;
+use faults::Faults;
+use history::History;
+pub use history::Progress;
+use probe::Probe;
+
+use crate::clock::Clock;
+use crate::cluster::Cluster;
+use crate::fleet::Fleet;
+use crate::network::{Mesh, Uplink};
+use crate::operator::Operation;
+use crate::recorder::Recorder;
+use crate::report::{Report, Run, Violation};
+use crate::run_directory::RunDirectory;
+use crate::scenario::Scenario;
+use crate::stage::{Pace, Stage};
+
+const SETUP_TIMEOUT: Duration = Duration::from_mins(2);
+const CLOSING_TIMEOUT: Duration = Duration::from_mins(15);
+/// A run that has broken down may have no cluster left to audit.
+const CLOSING_TIMEOUT_AFTER_BREAKDOWN: Duration = Duration::from_secs(30);
+const SETTLING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How to run a drill.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `coppice` binary, which the coordinators and provers are subcommands of.
+    pub program: PathBuf,
+    /// The market's rules, before they are sped up.
+    pub rules: Rules,
+    /// How durations are spent.
+    pub pace: Pace,
+    /// How many provers share a process.
+    pub provers_per_process: usize,
+}
+
+/// What came of a drill.
+#[derive(Debug)]
+pub struct Outcome {
+    /// The report.
+    pub report: Report,
+    /// Where the logs were kept, if the drill did not pass.
+    pub logs: Option<PathBuf>,
+}
+
+/// Plays `scenario`, and tells `progress` how it is going several times a second.
+pub async fn run(
+    scenario: Scenario,
+    options: &Options,
+    progress: impl FnMut(&Progress),
+) -> Result<Outcome> {
+    let directory = RunDirectory::new("drill")?;
+    let drill = Drill::set_up(Stage::new(scenario, options.pace), options, directory.path()).await;
+    let (drill, directory) = directory.keep_on_error(drill)?;
+    let report = drill.run(options, directory.path(), progress).await?;
+    Ok(Outcome { logs: (!report.passed()).then(|| directory.keep()), report })
+}
+
+/// Everything that is running while a scenario plays.
+struct Drill {
+    stage: Stage,
+    cluster: Cluster,
+    fleet: Fleet,
+    /// The links between coordinators, and from the operators' side, if the scenario needs any.
+    network: Option<(Mesh, Uplink)>,
+    operations: Vec<Operation>,
+    /// A client on the operators' side for each node, which it prefers.
+    readers: Vec<Client>,
+    probe: Probe,
+    recorder: Recorder,
+}
+
+impl Drill {
+    async fn set_up(stage: Stage, options: &Options, directory: &Path) -> Result<Self> {
+        let (seed, size) = (stage.cast.seed, stage.scenario.coordinators);
+        let mut genesis = stage.genesis("drill", options.rules.clone());
+        genesis.balances.extend(Probe::funds(seed));
+        let mut cluster = Cluster::found(directory, genesis, size, None).await?;
+
+        let mut network = None;
+        if let Some(conditions) = stage.network() {
+            let mesh = Mesh::start(&cluster.peer_addresses(), conditions, seed).await?;
+            cluster.route_through(&mesh)?;
+            let uplink =
+                Uplink::new(&cluster.urls(), conditions, seed.draws("operators' uplink", 0));
+            network = Some((mesh, uplink));
+        }
+        cluster.start(&options.program).await?;
+
+        let client = |number: usize| {
+            let client = cluster.client().patience(Duration::MAX).seed(number as u64);
+            Uplink::attach(network.as_ref().map(|(_, uplink)| uplink), client).build()
+        };
+        let openings = stage.cast.rollups.iter().enumerate();
+        let openings =
+            openings.map(async |(at, it)| Operation::open(&stage, it, client(at)?).await);
+        let operations = timeout(SETUP_TIMEOUT, try_join_all(openings)).await;
+        let operations = operations.context("the rollups' registrations were never answered")??;
+        let readers = (0..size).map(client).collect::<Result<_, _>>()?;
+        let probe = Probe::new(seed, client(0)?);
+
+        let (program, packing) = (&options.program, options.provers_per_process);
+        let mut fleet =
+            Fleet::launch(program, directory, &stage, cluster.genesis(), packing).await?;
+        let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), stage.pace.speedup));
+        fleet.begin(&recorder).await?;
+        Ok(Self { stage, cluster, fleet, network, operations, readers, probe, recorder })
+    }
+
+    async fn run(
+        self,
+        options: &Options,
+        directory: &Path,
+        mut progress: impl FnMut(&Progress),
+    ) -> Result<Report> {
+        let mut history = History::new(&self.recorder);
+        let mut auditor = Auditor::new(&self.readers, &self.recorder);
+        let played = tokio::select! {
+            played = self.play(&options.program) => played,
+            Err(error) = auditor.follow() => Err(error.context("the ledger could not be followed")),
+            Err(error) = watchdog::watch(&self, &mut history, &mut progress) => Err(error),
+        };
+        let limit = if played.is_ok() { CLOSING_TIMEOUT } else { CLOSING_TIMEOUT_AFTER_BREAKDOWN };
+        let closing = async {
+            let stopped = self.fleet.stop().await;
+            auditor.close(self.cluster.genesis().balances.keys().copied()).await.and(stopped)
+        };
+        let closed = timeout(limit, closing).await.context("the closing audit never finished");
+
+        let mut report = history.judge(Run {
+            scenario: self.stage.scenario.clone(),
+            rules: self.cluster.genesis().rules.clone(),
+            timeline: self.recorder.clock.0,
+            burn: self.stage.pace.burn,
+        });
+        if let Err(breakdown) = played.and(closed.flatten()) {
+            let evidence = format!("{breakdown:#}");
+            report.violations.insert(0, Violation { promise: "progress", evidence });
+        }
+        if report.violations.is_empty() {
+            self.cluster.discard_data().await?;
+        } else {
+            history.save(&directory.join("history.jsonl"))?;
+        }
+        Ok(report)
+    }
+
+    /// Plays the rollups and the faults to their end, and waits for the last lease to settle.
+    async fn play(&self, program: &Path) -> Result<()> {
+        let drained = CancellationToken::new();
+        let rollups = async {
+            try_join_all(self.operations.iter().map(async |operation| {
+                let (work, checked) = (operation.operate(&self.recorder), watch::Sender::new(0));
+                operation.read_during(work, &self.readers, &checked, &self.recorder).await
+            }))
+            .await?;
+            self.recorder.clock.sleep_until(self.stage.scenario.duration).await;
+            drained.cancel();
+            Ok(())
+        };
+        let faults = Faults::new(self, program);
+        let faults = async {
+            if self.stage.scenario.faults.is_empty() {
+                return Ok(());
+            }
+            self.probe.write_during(faults.inflict_until(&drained), &self.recorder).await
+        };
+        tokio::try_join!(rollups, faults)?;
+
+        // An overdue lease stays binding past finality, and its slash belongs in the report.
+        while self.readers[0].market().await?.headroom.busy_slots > 0 {
+            sleep(SETTLING_INTERVAL).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! A rollup of the cast, run on the real SDK: its operator, and those who read its proofs.
+
+mod reader;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use coppice_client::{Client, Error, Signer};
+use coppice_market::{Instruction, RefusalCode, Registration};
+use coppice_proof::{BatchId, Digest, ProofSystem, Sequence, State, Transactions};
+use tokio::task::spawn_blocking;
+
+use crate::cast::{Operator, Rollup};
+use crate::observation::{Fact, Submitted};
+use crate::recorder::Recorder;
+use crate::stage::Stage;
+
+/// A registered rollup, and its operator's own records of it.
+pub struct Operation {
+    rollup: Rollup,
+    registration: Registration,
+    system: Arc<dyn ProofSystem>,
+    signer: Signer,
+    /// The first number that earlier runs on this network left unused.
+    first: Sequence,
+}
+
+impl Operation {
+    /// Registers `rollup`, unless an earlier run has.
+    pub async fn open(stage: &Stage, rollup: &Rollup, client: Client) -> Result<Self> {
+        let registration = stage.registration(rollup);
+        let system =
+            Arc::clone(client.genesis().await?.systems().get(registration.profile.system)?);
+        let signer = Signer::new(client.clone(), stage.operator_key(rollup));
+        let first = match client.rollup(rollup.name).await {
+            Err(error) if error.is(RefusalCode::UnknownRollup) => {
+                let order = signer.order(Instruction::Register(registration.clone())).await;
+                order.with_context(|| format!("cannot register {}", rollup.name))?;
+                Sequence(0)
+            }
+            known => known?.next_sequence,
+        };
+        Ok(Self { rollup: rollup.clone(), registration, system, signer, first })
+    }
+
+    /// Seals and submits on the scenario's schedule, and returns how many batches were accepted.
+    pub async fn operate(&self, recorder: &Recorder) -> Result<u64> {
+        let mut operator = Operator::new(&self.rollup);
+        while let Some(pending) = operator.pending() {
+            let sequence = Sequence(self.first.0 + pending.sequence.0);
+            if self.submit(sequence, pending.sealed, recorder).await? {
+                operator.accepted();
+            } else {
+                operator.refused();
+            }
+        }
+        Ok(operator.batches_accepted())
+    }
+
+    /// Submits a batch as it is `sealed`, and says whether it was accepted. The SDK sends it again
+    /// for as long as there is no answer.
+    pub(crate) async fn submit(
+        &self,
+        sequence: Sequence,
+        sealed: Duration,
+        recorder: &Recorder,
+    ) -> Result<bool> {
+        let (clock, batch, rollup) = (recorder.clock, self.batch(sequence), self.rollup.clone());
+        let (data, transactions) = spawn_blocking(move || {
+            let transactions = transactions(&rollup, sequence)?;
+            anyhow::Ok((transactions.digest(), transactions))
+        })
+        .await??;
+        clock.sleep_until(sealed).await;
+
+        let sent = clock.now();
+        let answer = match self.signer.submit(batch, &transactions, clock.0.timestamp(sealed)).await
+        {
+            Err(Error::Api(refusal)) => Err(refusal.code.as_str().to_owned()),
+            answer => Ok(answer?),
+        };
+        let accepted = answer.is_ok();
+        recorder.record(Fact::Submitted(Box::new(Submitted { batch, sealed, sent, data, answer })));
+        Ok(accepted)
+    }
+
+    /// Fetches a final proof and checks it offline against the operator's own transactions and
+    /// starting state. Gives the proof's digest and the state after the batch.
+    async fn check(
+        &self,
+        client: &Client,
+        sequence: Sequence,
+        start: State,
+    ) -> Result<(Digest, State)> {
+        let batch = self.batch(sequence);
+        let proof = client.final_proof(batch).await?;
+        let (system, rollup) = (Arc::clone(&self.system), self.rollup.clone());
+        let profile = self.registration.profile.clone();
+        spawn_blocking(move || {
+            let transactions = transactions(&rollup, sequence)?;
+            Ok((
+                Digest::of(&proof),
+                system.check_final(&profile, batch, start, &transactions, &proof)?,
+            ))
+        })
+        .await?
+    }
+
+    fn batch(&self, sequence: Sequence) -> BatchId {
+        BatchId { rollup: self.rollup.name, sequence }
+    }
+}
+
+fn transactions(rollup: &Rollup, sequence: Sequence) -> Result<Transactions> {
+    Ok(Transactions::new(rollup.transactions(sequence))?)
+}
