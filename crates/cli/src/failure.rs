@@ -1,7 +1,13 @@
 //! Why a command did not succeed, in terms that both a person and a script can act on.
 
 use std::fmt::Display;
+use std::io;
+use std::path::Path;
 
+use coppice_market::Span;
+use coppice_protocol::GenesisFileError;
+use coppice_protocol::keystore::KeystoreError;
+use coppice_prover::DaemonError;
 use serde::Serialize;
 
 /// What a command returns.
@@ -29,22 +35,81 @@ pub struct Failure {
     pub(crate) exit: Exit,
     pub(crate) code: String,
     pub(crate) message: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_after_ms: Option<Span>,
 }
 
 impl Failure {
     /// A failure whose `code` is in snake case, and whose `message` says what to do.
     pub fn new(exit: Exit, code: impl Into<String>, message: impl Display) -> Self {
-        Self { exit, code: code.into(), message: format!("{message:#}") }
+        Self { exit, code: code.into(), message: format!("{message:#}"), retry_after_ms: None }
     }
 
     /// A fault in what the user gave us.
     pub fn bad_input(code: &str, message: impl Display) -> Self {
         Self::new(Exit::BadInput, code, message)
     }
+
+    pub(crate) fn unreadable(path: &Path, error: &io::Error) -> Self {
+        let message = format!("cannot read {}: {error}; check the path", path.display());
+        Self::bad_input("cannot_read", message)
+    }
+
+    pub(crate) fn unwritable(path: &Path, error: &io::Error) -> Self {
+        let message = format!("cannot write {}: {error}; choose another --out", path.display());
+        Self::bad_input("cannot_write", message)
+    }
+
+    /// Adds what the user must know if the network went silent in the middle of a command.
+    pub(crate) fn if_unanswered(mut self, advice: &str) -> Self {
+        if matches!(self.exit, Exit::Unreachable) {
+            self.message = format!("{}\n{advice}", self.message);
+        }
+        self
+    }
 }
 
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
         Self::new(Exit::Failed, "failed", error)
+    }
+}
+
+impl From<coppice_client::Error> for Failure {
+    fn from(error: coppice_client::Error) -> Self {
+        use coppice_client::Error;
+        let exit = match error {
+            Error::Api(_) => Exit::Refused,
+            Error::Unreachable { .. } => Exit::Unreachable,
+            Error::BadUrl(_) => Exit::BadInput,
+            Error::BadProof { .. } => Exit::Failed,
+        };
+        Self { retry_after_ms: error.retry_after(), ..Self::new(exit, error.code(), &error) }
+    }
+}
+
+impl From<KeystoreError> for Failure {
+    fn from(error: KeystoreError) -> Self {
+        let code = match error {
+            KeystoreError::WrongPassword(_) => "wrong_password",
+            KeystoreError::Exists(_) => "wallet_exists",
+            KeystoreError::Invalid(..) | KeystoreError::Io(..) => "bad_keystore",
+        };
+        Self::bad_input(code, error)
+    }
+}
+
+impl From<GenesisFileError> for Failure {
+    fn from(error: GenesisFileError) -> Self {
+        Self::bad_input("bad_genesis", error)
+    }
+}
+
+impl From<DaemonError> for Failure {
+    fn from(error: DaemonError) -> Self {
+        match error {
+            DaemonError::Refused(refusal) => refusal.into(),
+            DaemonError::HotKeyCannotStake => Self::bad_input("owner_only", error),
+        }
     }
 }

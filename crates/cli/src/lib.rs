@@ -4,11 +4,15 @@
 //! object a line. Logs and progress go to stderr. A [`failure::Failure`] has a stable code, says
 //! what to do next, and picks the [`failure::Exit`] status.
 
+mod account;
 mod commands;
 pub mod failure;
 mod logging;
+mod options;
 pub mod output;
 pub mod runtime;
+mod shell;
+mod table;
 
 use std::process::ExitCode;
 
@@ -18,6 +22,8 @@ use crate::commands::Command;
 use crate::output::Output;
 
 const AFTER_HELP: &str = "\
+To try it, run `coppice dev` in one terminal. It prints what to type in another.
+
 Exit status:
   0  done
   1  failed: a proof is invalid, a promise was broken, or this machine had an error

@@ -21,26 +21,31 @@ pub struct Output {
 impl Output {
     /// Prints one result: `data` for a script, or `text` for a person.
     pub fn print(self, data: &impl Serialize, text: impl Display) {
-        let line = if self.json {
+        write_line(self.render(data, text).trim_end());
+    }
+
+    /// Tells of progress, on stderr.
+    pub fn note(self, data: &impl Serialize, text: impl Display) {
+        eprintln!("{}", self.render(data, text));
+    }
+
+    fn render(self, data: &impl Serialize, text: impl Display) -> String {
+        if self.json {
             serde_json::to_string(data).expect("results are plain data")
         } else {
             text.to_string()
-        };
-        write_line(line.trim_end());
+        }
     }
 
     /// Errors go to stderr in either form, so that stdout holds nothing but results.
     pub(crate) fn fail(self, failure: &Failure) {
-        if self.json {
-            eprintln!("{}", json!({ "error": failure }));
-        } else {
-            eprintln!("error[{}]: {}", failure.code, failure.message);
-        }
+        let text = format!("error[{}]: {}", failure.code, failure.message);
+        self.note(&json!({ "error": failure }), text);
     }
 }
 
 /// Unlike `println!`, ends quietly when the reader has left, as in `coppice ledger list | head`.
-pub(crate) fn write_line(line: &str) {
+fn write_line(line: &str) {
     match writeln!(io::stdout(), "{line}") {
         Ok(()) => {}
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),

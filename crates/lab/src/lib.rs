@@ -10,6 +10,7 @@ mod cut;
 pub mod drill;
 pub mod fleet;
 mod network;
+pub mod dev;
 pub mod observation;
 pub mod operator;
 pub mod process;

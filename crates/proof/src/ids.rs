@@ -48,6 +48,23 @@ impl BatchId {
     }
 }
 
+/// Text that is not a [`BatchId`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a batch reads ROLLUP/NUMBER, such as kestrel/12")]
+pub struct InvalidBatchId;
+
+impl std::str::FromStr for BatchId {
+    type Err = InvalidBatchId;
+
+    fn from_str(text: &str) -> Result<Self, InvalidBatchId> {
+        let parse = || {
+            let (rollup, sequence) = text.split_once('/')?;
+            Some(Self { rollup: rollup.parse().ok()?, sequence: sequence.parse().ok()? })
+        };
+        parse().ok_or(InvalidBatchId)
+    }
+}
+
 /// One leaf or merge of one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
 #[display("{batch}/{position}")]

@@ -21,7 +21,7 @@ mod transactions;
 mod tree;
 
 pub use digest::{Address, Digest, InvalidHex, ProofId, State};
-pub use ids::{BatchId, JobId, Sequence, Work};
+pub use ids::{BatchId, InvalidBatchId, JobId, Sequence, Work};
 pub use manifest::{Leaf, Manifest};
 pub use name::{InvalidName, RollupName, SystemName};
 pub use profile::{Profile, Settings, SettingsTooLong};

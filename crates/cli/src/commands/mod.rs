@@ -1,19 +1,51 @@
 //! A file for each command. Each has an `Arguments` type and a `run` function.
 
+mod batch;
 mod completions;
+mod genesis;
+mod ledger;
+mod prover;
+mod rollup;
 mod scenario_options;
 mod sim;
+mod stake;
+mod status;
+mod wallet;
 
 use clap::Subcommand;
 use tracing::Level;
 
 use crate::failure::Outcome;
 use crate::output::Output;
+use crate::runtime::block_on;
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Play a scenario in virtual time, over the real market
     Sim(sim::Arguments),
+    /// Keep keys, and move money
+    #[command(subcommand)]
+    Wallet(wallet::Command),
+    /// Register a rollup, or look one up
+    #[command(subcommand)]
+    Rollup(rollup::Command),
+    /// Submit batches, and fetch and verify their proofs
+    #[command(subcommand)]
+    Batch(batch::Command),
+    /// Deposit and withdraw a prover's stake
+    #[command(subcommand)]
+    Stake(stake::Command),
+    /// Run a prover, or see how one is doing
+    #[command(subcommand)]
+    Prover(prover::Command),
+    /// Audit every movement of money, and every slash
+    #[command(subcommand)]
+    Ledger(ledger::Command),
+    /// Create a network
+    #[command(subcommand)]
+    Genesis(genesis::Command),
+    /// Show the coordinators, the provers' spare capacity and the money supply
+    Status(status::Arguments),
     /// Print a completion script for your shell
     Completions(completions::Arguments),
 }
@@ -22,12 +54,23 @@ impl Command {
     pub(crate) fn run(self, output: Output) -> Outcome {
         match self {
             Self::Sim(arguments) => sim::run(&arguments, output),
+            Self::Wallet(command) => block_on(command.run(output)),
+            Self::Rollup(command) => block_on(command.run(output)),
+            Self::Batch(command) => block_on(command.run(output)),
+            Self::Stake(command) => block_on(command.run(output)),
+            Self::Prover(command) => block_on(command.run(output)),
+            Self::Ledger(command) => block_on(command.run(output)),
+            Self::Genesis(command) => block_on(command.run(output)),
+            Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Completions(arguments) => completions::run(&arguments, output),
         }
     }
 
     /// Daemons tell what they do; other commands speak only of trouble.
     pub(crate) fn log_level(&self) -> Level {
-        Level::WARN
+        match self {
+            Self::Prover(_) => Level::INFO,
+            _ => Level::WARN,
+        }
     }
 }

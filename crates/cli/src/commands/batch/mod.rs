@@ -1,0 +1,47 @@
+//! `coppice batch`
+
+mod progress;
+mod proof;
+mod status;
+mod submit;
+mod verify;
+mod watch;
+
+use crate::failure::Outcome;
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+A batch is named by its rollup and number, such as demo/0.
+
+Examples:
+  coppice batch submit --rollup demo --wait transactions.txt
+  coppice batch status demo/0
+  coppice batch watch kestrel
+  coppice batch proof demo/0";
+
+#[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
+pub(crate) enum Command {
+    /// Submit a file of transactions to be proved
+    Submit(submit::Arguments),
+    /// Show how far a batch has come, level by level
+    Status(status::Arguments),
+    /// Follow one batch until it is final, or all the batches of a rollup
+    Watch(watch::Arguments),
+    /// Download a final batch's proof
+    Proof(proof::Arguments),
+    /// Check a proof against your own transactions, offline
+    Verify(verify::Arguments),
+}
+
+impl Command {
+    pub(crate) async fn run(self, output: Output) -> Outcome {
+        match self {
+            Self::Submit(arguments) => submit::run(arguments, output).await,
+            Self::Status(arguments) => status::run(arguments, output).await,
+            Self::Watch(arguments) => watch::run(arguments, output).await,
+            Self::Proof(arguments) => proof::run(arguments, output).await,
+            Self::Verify(arguments) => verify::run(arguments, output),
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! `coppice batch proof`
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use coppice_client::Client;
+use coppice_proof::BatchId;
+use serde_json::json;
+
+use super::verify::Terms;
+use crate::failure::{Failure, Outcome};
+use crate::options::NetworkOptions;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The batch, such as kestrel/12
+    batch: BatchId,
+    /// The file to write [default: ROLLUP-NUMBER.proof]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Output) -> Outcome {
+    let client = network.client()?;
+    let (path, proof) = download(&client, batch, out).await?;
+    let terms = Terms::ask(&client, batch).await?;
+    let verify = terms.command(&path, Path::new("TRANSACTIONS"), Default::default());
+
+    let (file, size) = (path.display().to_string(), proof.len());
+    let text = format!("Wrote {size} bytes to {file}. To check it offline:\n\n  {verify}");
+    output.print(&json!({ "batch": batch, "proof": file, "bytes": size, "verify": verify }), text);
+    Ok(())
+}
+
+/// Writes a final batch's proof to `out`, or else to a file named after the batch.
+pub(super) async fn download(
+    client: &Client,
+    batch: BatchId,
+    out: Option<PathBuf>,
+) -> Outcome<(PathBuf, bytes::Bytes)> {
+    let proof = client.final_proof(batch).await?;
+    let path = out.unwrap_or_else(|| format!("{}-{}.proof", batch.rollup, batch.sequence).into());
+    fs::write(&path, &proof).map_err(|error| Failure::unwritable(&path, &error))?;
+    Ok((path, proof))
+}

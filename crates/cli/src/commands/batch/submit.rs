@@ -1,0 +1,146 @@
+//! `coppice batch submit`
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use coppice_client::Signer;
+use coppice_market::{Admission, BatchRecord, RefusalCode, Span, Timestamp};
+use coppice_proof::{BatchId, RollupName, Sequence, Transactions};
+use serde::Serialize;
+
+use super::verify::Terms;
+use super::{progress, proof};
+use crate::failure::{Failure, Outcome};
+use crate::options::{Format, SignerOptions};
+use crate::output::Output;
+use crate::shell;
+use crate::table::date;
+
+/// How often the next number is read afresh because another submission took it first.
+const MOST_CLASHES: usize = 16;
+
+const EXAMPLES: &str = "\
+Examples:
+  seq 1000 > transactions.txt
+  coppice batch submit --wait transactions.txt
+  coppice batch submit --rollup demo --sequence 7 --format hex signed.txt --json";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    /// Your transactions, one on each line
+    file: PathBuf,
+    /// How the file sets its transactions apart
+    #[arg(long, env = "COPPICE_FORMAT", default_value_t)]
+    format: Format,
+    /// The rollup [default: the only one that you operate]
+    #[arg(long, env = "COPPICE_ROLLUP", value_name = "NAME")]
+    rollup: Option<RollupName>,
+    /// The batch's number. Giving it makes the command safe to repeat [default: the next]
+    #[arg(long, value_name = "N")]
+    sequence: Option<Sequence>,
+    /// When the window started, such as 2030-01-31T12:00:00Z [default: now]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    sealed_at: Option<SystemTime>,
+    /// Show progress until the batch is final, then write its proof and check it
+    #[arg(long)]
+    wait: bool,
+    /// Where to write the proof [default: ROLLUP-NUMBER.proof]
+    #[arg(long, short, value_name = "FILE", requires = "wait")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    signing: SignerOptions,
+}
+
+#[derive(Serialize)]
+struct Proved {
+    #[serde(flatten)]
+    record: BatchRecord,
+    proof: String,
+    verify: String,
+}
+
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let transactions = arguments.format.read(&arguments.file)?;
+    let signer = arguments.signing.signer()?;
+    let admission = submit(&arguments, &signer, &transactions).await?;
+
+    let Admission { batch, fee, deadline, .. } = admission;
+    let (count, deadline) = (transactions.count(), date(deadline));
+    let accepted = format!("Accepted {batch}: {count} transactions, fee {fee}, due by {deadline}.");
+    let watch = format!("{} batch watch {}", shell::program(), shell::quote(batch));
+    if !arguments.wait {
+        output.print(&admission, format!("{accepted}\nNext: {watch}"));
+        return Ok(());
+    }
+    output.note(&admission, accepted);
+    let advice = format!("The batch was accepted, so do not submit it again. Next: {watch}");
+    let collected = collect(arguments, &signer, batch, &transactions, output).await;
+    collected.map_err(|failure| failure.if_unanswered(&advice))
+}
+
+async fn submit(
+    arguments: &Arguments,
+    signer: &Signer,
+    transactions: &Transactions,
+) -> Outcome<Admission> {
+    let rollup = match arguments.rollup {
+        Some(rollup) => rollup,
+        None => only_rollup(signer).await?,
+    };
+    let sealed = arguments.sealed_at.unwrap_or_else(SystemTime::now);
+    let since_epoch = sealed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let sealed_at = Timestamp(0) + Span::from(since_epoch);
+
+    let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
+    loop {
+        let next = signer.client().rollup(rollup).await?.next_sequence;
+        let sequence = arguments.sequence.unwrap_or(next);
+        match signer.submit(BatchId { rollup, sequence }, transactions, sealed_at).await {
+            Err(error) if error.is(RefusalCode::BatchConflict) && clashes_left > 0 => {
+                clashes_left -= 1;
+            }
+            answer => {
+                let advice = format!(
+                    "It may yet be accepted. To repeat it safely, add --sequence {sequence}."
+                );
+                return answer.map_err(|error| Failure::from(error).if_unanswered(&advice));
+            }
+        }
+    }
+}
+
+async fn only_rollup(signer: &Signer) -> Outcome<RollupName> {
+    let mut rollups = signer.client().rollups().await?;
+    rollups.retain(|rollup| rollup.operator == signer.account());
+    let advice = match rollups.as_slice() {
+        [only] => return Ok(only.registration.name),
+        [] => "you operate no rollup; make one with `coppice rollup register NAME`",
+        _ => "you operate several rollups; choose one with --rollup",
+    };
+    Err(Failure::bad_input("rollup_needed", advice))
+}
+
+/// Waits for the proof, writes it and checks it.
+async fn collect(
+    arguments: Arguments,
+    signer: &Signer,
+    batch: BatchId,
+    transactions: &Transactions,
+    output: Output,
+) -> Outcome {
+    let client = signer.client();
+    let record = progress::follow(client, batch, output).await?;
+    let (path, proof) = proof::download(client, batch, arguments.out).await?;
+    let terms = Terms::ask(client, batch).await?;
+    terms.check(transactions, &proof)?;
+
+    let verify = terms.command(&path, &arguments.file, arguments.format);
+    let text = format!(
+        "{batch} is final. Its proof is in {}, and covers exactly your transactions.\n\
+         Anyone can check that offline:\n\n  {verify}",
+        path.display()
+    );
+    output.print(&Proved { record, proof: path.display().to_string(), verify }, text);
+    progress::require_on_time(&record)
+}

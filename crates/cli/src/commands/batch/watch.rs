@@ -1,0 +1,87 @@
+//! `coppice batch watch`
+
+use coppice_client::Client;
+use coppice_market::{BatchChange, RollupEvent};
+use coppice_proof::{BatchId, RollupName};
+use futures::TryStreamExt;
+
+use super::progress;
+use crate::failure::{Failure, Outcome};
+use crate::options::NetworkOptions;
+use crate::output::Output;
+use crate::table::{date, length};
+
+const EXAMPLES: &str = "\
+Examples:
+  coppice batch watch kestrel/12                  until it is final; exits with 4 if it was late
+  coppice batch watch kestrel                     every batch, from now on
+  coppice batch watch kestrel --cursor 0 --json   from the first, with no gap and no repeat";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    /// A batch, such as kestrel/12, or a rollup
+    #[arg(value_name = "BATCH|ROLLUP", value_parser = parse_subject)]
+    subject: Subject,
+    /// The first of a rollup's events to print [default: the next to happen]
+    #[arg(long, value_name = "N")]
+    cursor: Option<u64>,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+#[derive(Clone)]
+enum Subject {
+    Batch(BatchId),
+    Rollup(RollupName),
+}
+
+fn parse_subject(text: &str) -> anyhow::Result<Subject> {
+    Ok(if text.contains('/') {
+        Subject::Batch(text.parse()?)
+    } else {
+        Subject::Rollup(text.parse()?)
+    })
+}
+
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let client = arguments.network.client()?;
+    match (arguments.subject, arguments.cursor) {
+        (Subject::Rollup(rollup), cursor) => watch_rollup(&client, rollup, cursor, output).await,
+        (Subject::Batch(batch), None) => {
+            let record = progress::follow(&client, batch, output).await?;
+            output.print(&record, format!("{batch} is final. Next: coppice batch proof {batch}"));
+            progress::require_on_time(&record)
+        }
+        (Subject::Batch(_), Some(_)) => {
+            Err(Failure::bad_input("usage", "--cursor counts a rollup's events; name a rollup"))
+        }
+    }
+}
+
+async fn watch_rollup(
+    client: &Client,
+    rollup: RollupName,
+    cursor: Option<u64>,
+    output: Output,
+) -> Outcome {
+    let cursor = cursor.unwrap_or(client.rollup(rollup).await?.next_cursor);
+    let mut events = client.watch_rollup(rollup, cursor);
+    while let Some(event) = events.try_next().await? {
+        output.print(&event, format!("{}  {}", date(event.time), describe(&event)));
+    }
+    Ok(())
+}
+
+/// What happened, in words.
+pub(crate) fn describe(RollupEvent { time, change, batch, .. }: &RollupEvent) -> String {
+    let (name, age) = (batch.admission.batch, length(*time - batch.sealed_at));
+    match change {
+        BatchChange::Admitted => {
+            format!("{name} accepted, with {} transactions", batch.transaction_count)
+        }
+        BatchChange::Late => format!("{name} is LATE, and goes on proving"),
+        BatchChange::Final if batch.late => format!("{name} FINAL after {age}, late"),
+        BatchChange::Final => format!("{name} FINAL after {age}, on time"),
+    }
+}

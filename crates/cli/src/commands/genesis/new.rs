@@ -1,0 +1,91 @@
+//! `coppice genesis new`
+
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use coppice_market::{Amount, Policy};
+use coppice_proof::{Address, calibrate};
+use coppice_protocol::{GenesisFile, Member};
+use serde_json::json;
+
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+The file lists every rule of the market. Edit it before founding, and never afterwards.
+
+Example:
+  coppice genesis new --name solo --faucet 100000000 \\
+    --coordinator \"$(coppice wallet address),127.0.0.1:7400,127.0.0.1:7500\"";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    /// What people will call the network
+    #[arg(long)]
+    name: String,
+    /// A coordinator: its key's address, where clients reach it, and where its peers do. Repeat it
+    /// for each; an odd number is best
+    #[arg(long, required = true, value_name = "ADDRESS,HOST:PORT,HOST:PORT")]
+    #[arg(value_parser = parse_member)]
+    coordinator: Vec<Member>,
+    /// An opening balance; may be repeated
+    #[arg(long, value_name = "ADDRESS=AMOUNT", value_parser = parse_balance)]
+    fund: Vec<(Address, Amount)>,
+    /// Switch on a faucet that tops any balance up to this amount
+    #[arg(long, value_name = "AMOUNT")]
+    faucet: Option<Amount>,
+    /// When a job goes to more than one prover: race, timeout or duplicate
+    #[arg(long, default_value_t)]
+    policy: Policy,
+    /// Make a second of work cost a second of this machine's CPU, instead of next to none
+    #[arg(long)]
+    burn: bool,
+    /// The file to write
+    #[arg(long, short, value_name = "FILE", default_value = "genesis.toml")]
+    out: PathBuf,
+}
+
+pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
+    let mut genesis = GenesisFile::new(arguments.name, arguments.coordinator);
+    genesis.faucet = arguments.faucet;
+    genesis.balances.extend(arguments.fund);
+    genesis.rules.policy = arguments.policy;
+    if arguments.burn {
+        let start = Instant::now();
+        genesis.stand_in.hashes_per_second = calibrate(|| start.elapsed());
+    }
+    genesis.validate()?;
+
+    // A network cannot start again without its genesis file, so one is never overwritten.
+    let path = arguments.out;
+    File::create_new(&path)
+        .and_then(|mut file| file.write_all(genesis.to_toml().as_bytes()))
+        .map_err(|error| Failure::unwritable(&path, &error))?;
+
+    let (id, file) = (genesis.id(), path.display());
+    let next = "Give every coordinator a copy, to run `coppice genesis found` with.";
+    let text = format!("Wrote {file}, for network {id}.\n{next}");
+    output.print(&json!({ "network": id, "file": file.to_string() }), text);
+    Ok(())
+}
+
+fn parse_member(text: &str) -> Result<Member, String> {
+    let [address, rpc, peer] = text.split(',').collect::<Vec<_>>()[..] else {
+        return Err("give three parts, with commas between".into());
+    };
+    Ok(Member {
+        address: address.parse().map_err(|error| format!("{error}"))?,
+        rpc_url: format!("http://{}", rpc.trim_start_matches("http://")),
+        peer: peer.into(),
+    })
+}
+
+fn parse_balance(text: &str) -> Result<(Address, Amount), String> {
+    let parts = text.split_once('=');
+    parts
+        .and_then(|(address, amount)| Some((address.parse().ok()?, amount.parse().ok()?)))
+        .ok_or_else(|| "give an address, an equals sign and a whole number".into())
+}

@@ -1,0 +1,26 @@
+//! A ledger entry on one line.
+
+use coppice_market::{Entry, Pot};
+
+use crate::table::date;
+
+/// The columns have fixed widths, because a stream cannot know its widest row.
+pub(super) fn header() -> String {
+    columns(["SERIAL", "TIME", "AMOUNT", "FROM", "TO", "REASON"].map(String::from))
+}
+
+pub(super) fn line(Entry { serial, time, from, to, amount, reason }: &Entry) -> String {
+    let (serial, amount) = (serial.to_string(), amount.to_string());
+    columns([serial, date(*time), amount, short(from), short(to), reason.to_string()])
+}
+
+fn columns([serial, time, amount, from, to, reason]: [String; 6]) -> String {
+    format!("{serial:>8}  {time:20}  {amount:>10}  {from:23}  {to:23}  {reason}")
+}
+
+/// Cuts an address down to what the eye compares; `--json` has it whole.
+fn short(pot: &Pot) -> String {
+    let name = pot.to_string();
+    let Some(address) = pot.account().map(|address| address.to_string()) else { return name };
+    name.replace(&address, &format!("{}..", &address[..10]))
+}

@@ -1,0 +1,36 @@
+//! `coppice ledger`
+
+mod entry;
+mod follow;
+mod list;
+mod slash;
+
+use crate::failure::Outcome;
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+Examples:
+  coppice ledger list default                 the entries of your own wallet
+  coppice ledger follow --json
+  coppice ledger slash kestrel/12/0.37/0";
+
+#[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
+pub(crate) enum Command {
+    /// List movements of money, oldest first
+    List(list::Arguments),
+    /// Print movements of money as they happen
+    Follow(follow::Arguments),
+    /// Show why a lease was slashed, and check the evidence
+    Slash(slash::Arguments),
+}
+
+impl Command {
+    pub(crate) async fn run(self, output: Output) -> Outcome {
+        match self {
+            Self::List(arguments) => list::run(arguments, output).await,
+            Self::Follow(arguments) => follow::run(arguments, output).await,
+            Self::Slash(arguments) => slash::run(arguments, output).await,
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! `coppice prover`
+
+mod run;
+mod status;
+
+use crate::failure::Outcome;
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+Examples:
+  coppice stake deposit && coppice prover run
+  coppice prover status";
+
+#[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
+pub(crate) enum Command {
+    /// Take jobs and earn rewards, until stopped
+    Run(run::Arguments),
+    /// Show what a prover has earned and lost, and whether it is getting work
+    Status(status::Arguments),
+}
+
+impl Command {
+    pub(crate) async fn run(self, output: Output) -> Outcome {
+        match self {
+            Self::Run(arguments) => run::run(arguments, output).await,
+            Self::Status(arguments) => status::run(arguments, output).await,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! `coppice prover run`
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use coppice_market::{Amount, LeaseId, LeaseOutcome};
+use coppice_prover::{Config, Daemon, HonestWorker, Observer, Step};
+use serde_json::json;
+use tokio_util::sync::CancellationToken;
+
+use crate::failure::{Exit, Failure, Outcome};
+use crate::options::SignerOptions;
+use crate::output::Output;
+use crate::runtime::StopSignals;
+
+const EXAMPLES: &str = "\
+On SIGTERM or Ctrl-C it takes no more jobs, and finishes those that it holds. A second signal stops
+it at once. Once it has started, it waits out any outage of the network.
+
+Examples:
+  coppice prover run --stake 5000000 --slots 4
+  coppice prover run --account hot --owner 0x5aAe.. --rpc-url http://oak:7400,http://ash:7400";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    /// How many jobs to hold at once; each takes one core
+    #[arg(long, env = "COPPICE_SLOTS", value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    slots: u32,
+    /// Keep the stake topped up to this amount, out of the balance [default: leave it as it is]
+    #[arg(long, env = "COPPICE_STAKE", value_name = "AMOUNT")]
+    stake: Option<Amount>,
+    #[command(flatten)]
+    signing: SignerOptions,
+}
+
+pub(crate) async fn run(Arguments { slots, stake, signing }: Arguments, output: Output) -> Outcome {
+    let signer = signing.signer()?;
+    let (account, genesis) = (signer.account(), signer.client().genesis().await?);
+    let mut signals = StopSignals::listen()?;
+    let text = format!("Proving for {account} on {}. Ctrl-C stops.", genesis.name);
+    output.print(&json!({ "account": account, "network": genesis.id(), "slots": slots }), text);
+
+    let worker = Arc::new(HonestWorker::new(genesis.systems()));
+    let shutdown = CancellationToken::new();
+    let daemon = Daemon::new(signer, worker, Config { slots, stake_target: stake });
+    let mut daemon = pin!(daemon.observed_by(Arc::new(Diary)).run(shutdown.clone()));
+    loop {
+        tokio::select! {
+            ended = &mut daemon => return Ok(ended?),
+            () = signals.next() => {}
+        }
+        if shutdown.is_cancelled() {
+            let advice = "stopped with leases open; start again before they expire";
+            return Err(Failure::new(Exit::Failed, "interrupted", advice));
+        }
+        tracing::info!("finishing the leases in hand; signal again to abandon them");
+        shutdown.cancel();
+    }
+}
+
+/// Logs what each lease earned or cost.
+struct Diary;
+
+impl Observer for Diary {
+    fn observe(&self, lease: LeaseId, step: Step<'_>) {
+        match step {
+            Step::Ended(outcome @ (LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. })) => {
+                tracing::warn!(%lease, "{outcome}; `coppice ledger slash {lease}` shows why");
+            }
+            Step::Ended(outcome) => tracing::info!(%lease, "{outcome}"),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! `coppice rollup list`
+
+use coppice_market::RollupView;
+
+use crate::failure::Outcome;
+use crate::options::NetworkOptions;
+use crate::output::Output;
+use crate::table::{Table, length};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Outcome {
+    let rollups = network.client()?.rollups().await?;
+    let mut table = Table::with_header(&["name", "final", "backlog", "window", "operator"]);
+    for RollupView { registration, operator, next_sequence, next_final, .. } in &rollups {
+        let open = next_sequence.0.saturating_sub(next_final.0);
+        let backlog = format!("{open} of {}", registration.backlog_limit);
+        let window = length(registration.window);
+        table.row(&[&registration.name, next_final, &backlog, &window, operator]);
+    }
+    output.print(&rollups, table);
+    Ok(())
+}

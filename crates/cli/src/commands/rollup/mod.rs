@@ -1,0 +1,35 @@
+//! `coppice rollup`
+
+mod list;
+mod register;
+mod show;
+
+use crate::failure::Outcome;
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+Examples:
+  coppice rollup register demo
+  coppice rollup register small --depth 3 --leaf-work 1s --merge-work 500ms --window 2m
+  coppice rollup show kestrel";
+
+#[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
+pub(crate) enum Command {
+    /// Register a rollup, whose batches you will submit and pay for
+    Register(Box<register::Arguments>),
+    /// Show a rollup's terms and how far it has come
+    Show(show::Arguments),
+    /// List every rollup
+    List(list::Arguments),
+}
+
+impl Command {
+    pub(crate) async fn run(self, output: Output) -> Outcome {
+        match self {
+            Self::Register(arguments) => register::run(*arguments, output).await,
+            Self::Show(arguments) => show::run(arguments, output).await,
+            Self::List(arguments) => list::run(arguments, output).await,
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! `coppice rollup register`
+
+use coppice_market::{Instruction, Registration, Span};
+use coppice_proof::{Digest, RollupName, State};
+
+use crate::failure::Outcome;
+use crate::options::{OrderOptions, ProfileOptions, parse_span};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The rollup's name, which nobody else can then take
+    name: RollupName,
+    /// From a batch's seal to its deadline
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = parse_span)]
+    window: Span,
+    /// The most batches that may be accepted and not yet final
+    #[arg(long, value_name = "N", default_value_t = 40)]
+    backlog_limit: u32,
+    /// The state before the first batch, as 32 bytes in hexadecimal [default: zero]
+    #[arg(long, value_name = "STATE")]
+    start: Option<State>,
+    #[command(flatten)]
+    profile: ProfileOptions,
+    #[command(flatten)]
+    order: OrderOptions,
+}
+
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let Arguments { name, window, backlog_limit, start, profile, order } = arguments;
+    let (profile, start) = (profile.profile(), start.unwrap_or(State(Digest::ZERO)));
+    let registration = Registration { name, profile, start, window, backlog_limit };
+    let signer = order.signing.signer()?;
+    order.give(&signer, Instruction::Register(registration)).await?;
+    super::show::show(signer.client(), name, output).await
+}

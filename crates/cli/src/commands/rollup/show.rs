@@ -1,0 +1,54 @@
+//! `coppice rollup show`
+
+use coppice_client::Client;
+use coppice_market::{Amount, Registration, RollupView};
+use coppice_proof::{RollupName, StandInSettings};
+use serde::Serialize;
+
+use crate::failure::Outcome;
+use crate::options::{NetworkOptions, ProfileOptions};
+use crate::output::Output;
+use crate::table::{Table, length};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The rollup
+    name: RollupName,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+pub(crate) async fn run(Arguments { name, network }: Arguments, output: Output) -> Outcome {
+    show(&network.client()?, name, output).await
+}
+
+#[derive(Serialize)]
+struct Rollup {
+    #[serde(flatten)]
+    view: RollupView,
+    /// What each batch escrows, if its size makes no difference.
+    fee: Option<Amount>,
+}
+
+pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> Outcome {
+    let (view, genesis) = (client.rollup(name).await?, client.genesis().await?);
+    let Registration { profile, window, backlog_limit, .. } = &view.registration;
+    let fee = StandInSettings::of(profile)
+        .map(|settings| genesis.rules.fee(profile.depth, settings.leaf_work, settings.merge_work))
+        .ok();
+
+    let mut table = Table::default();
+    table
+        .field("rollup", name)
+        .field("operator", view.operator)
+        .field("proofs", format!("{} {}", profile.system, ProfileOptions::flags(profile)))
+        .field("window", length(*window))
+        .field("backlog limit", backlog_limit)
+        .field("batches", format!("{} accepted, {} final", view.next_sequence, view.next_final))
+        .field("state", view.state);
+    if let Some(fee) = fee {
+        table.field("fee", format!("{fee} a batch; what provers do not earn is refunded"));
+    }
+    output.print(&Rollup { view, fee }, table);
+    Ok(())
+}

@@ -1,0 +1,24 @@
+//! `coppice stake deposit`
+
+use coppice_market::{Amount, Instruction};
+
+use crate::failure::Outcome;
+use crate::options::OrderOptions;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// How much [default: the network's minimum stake]
+    amount: Option<Amount>,
+    #[command(flatten)]
+    order: OrderOptions,
+}
+
+pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) -> Outcome {
+    let signer = order.signing.signer()?;
+    let amount = match amount {
+        Some(amount) => amount,
+        None => signer.client().genesis().await?.rules.minimum_stake,
+    };
+    order.conclude(&signer, Instruction::Stake(amount), &format!("Staked {amount}."), output).await
+}

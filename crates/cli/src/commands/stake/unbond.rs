@@ -1,0 +1,24 @@
+//! `coppice stake unbond`
+
+use coppice_market::{Amount, Instruction};
+
+use crate::failure::Outcome;
+use crate::options::OrderOptions;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// How much [default: all that no lease has bonded]
+    amount: Option<Amount>,
+    #[command(flatten)]
+    order: OrderOptions,
+}
+
+pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) -> Outcome {
+    let signer = order.signing.signer()?;
+    let account = signer.client().account(signer.account()).await?;
+    // Asking for something, when nothing is free, gets the refusal that explains why.
+    let amount = amount.unwrap_or(account.stake.saturating_sub(account.bonded).max(Amount(1)));
+    let done = format!("Unbonding {amount}. After the delay, run `coppice stake withdraw`.");
+    order.conclude(&signer, Instruction::Unbond(amount), &done, output).await
+}

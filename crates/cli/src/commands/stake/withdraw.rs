@@ -1,0 +1,39 @@
+//! `coppice stake withdraw`
+
+use coppice_market::{Amount, Instruction, Span};
+
+use crate::failure::Outcome;
+use crate::options::OrderOptions;
+use crate::output::Output;
+use crate::table::length;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// How much [default: all that is unbonding]
+    amount: Option<Amount>,
+    /// Wait for the unbonding delay to pass
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    order: OrderOptions,
+}
+
+pub(crate) async fn run(Arguments { amount, wait, order }: Arguments, output: Output) -> Outcome {
+    let signer = order.signing.signer()?;
+    let client = signer.client();
+    let account = loop {
+        let account = client.account(signer.account()).await?;
+        let left = account.withdrawable_at - client.market().await?.time;
+        if !wait || left == Span::ZERO {
+            break account;
+        }
+        let text = format!("Waiting {} for the stake to unbond.", length(left));
+        output.note(&serde_json::json!({ "withdrawable_at": account.withdrawable_at }), text);
+        // The network's clock moves in steps, so a moment more saves asking again.
+        tokio::time::sleep((left + Span(500)).into()).await;
+    };
+    // Asking for something, when nothing has unbonded, gets the refusal that explains why.
+    let amount = amount.unwrap_or(account.unbonding.max(Amount(1)));
+    let done = format!("Withdrew {amount}.");
+    order.conclude(&signer, Instruction::Withdraw(amount), &done, output).await
+}

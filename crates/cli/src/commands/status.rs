@@ -1,0 +1,57 @@
+//! `coppice status`
+
+use coppice_market::{Headroom, Supply};
+use coppice_protocol::{ApiError, MarketStatus, NodeStatus};
+use serde_json::json;
+
+use crate::failure::{Failure, Outcome};
+use crate::options::NetworkOptions;
+use crate::output::Output;
+use crate::table::{Table, date};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+/// The coordinators are listed even without a majority, since that is when it matters most.
+pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Outcome {
+    let client = network.client()?;
+    let (market, nodes) = tokio::join!(client.market(), client.node_statuses());
+
+    let mut table = Table::with_header(&["coordinator", "term", "applied", "condition"]);
+    let mut coordinators = Vec::new();
+    for (url, status) in &nodes {
+        let (term, applied) = status.as_ref().map_or((0, 0), |node| (node.term, node.applied));
+        let condition = condition(status);
+        table.row(&[url, &term, &applied, &condition]);
+        coordinators
+            .push(json!({ "url": url, "condition": condition, "status": status.as_ref().ok() }));
+    }
+    let summary = market.as_ref().map(summary).unwrap_or_default();
+    let data = json!({ "coordinators": coordinators, "market": market.as_ref().ok() });
+    output.print(&data, format!("{table}\n{summary}"));
+    market.map(drop).map_err(Failure::from)
+}
+
+fn condition(status: &Result<NodeStatus, ApiError>) -> &'static str {
+    match status {
+        Err(_) => "unreachable",
+        Ok(node) if !node.ready => "not ready",
+        Ok(node) if node.leader == Some(node.coordinator) => "leader",
+        Ok(_) => "follower",
+    }
+}
+
+fn summary(market: &MarketStatus) -> Table {
+    let Headroom { provers, slots, busy_slots, waiting_jobs, open_batches, .. } = market.headroom;
+    let Supply { minted, held, escrowed, burnt, .. } = market.supply;
+    let mut table = Table::default();
+    table
+        .field("time", date(market.time))
+        .field("provers", format!("{provers}, with {busy_slots} of {slots} slots in use"))
+        .field("backlog", format!("{open_batches} batches; {waiting_jobs} jobs lack a prover"))
+        .field("money", format!("{minted} = {held} held + {escrowed} in escrow + {burnt} burnt"));
+    table
+}

@@ -1,0 +1,18 @@
+//! `coppice wallet faucet`
+
+use coppice_market::Instruction;
+
+use crate::failure::Outcome;
+use crate::options::OrderOptions;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    order: OrderOptions,
+}
+
+pub(crate) async fn run(Arguments { order }: Arguments, output: Output) -> Outcome {
+    let signer = order.signing.signer()?;
+    order.conclude(&signer, Instruction::Faucet, "The faucet has paid.", output).await
+}

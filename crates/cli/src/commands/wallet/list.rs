@@ -1,0 +1,46 @@
+//! `coppice wallet list`
+
+use std::{fs, io};
+
+use coppice_proof::Address;
+use coppice_protocol::keystore;
+use serde::Serialize;
+
+use crate::failure::{Failure, Outcome};
+use crate::options::Wallets;
+use crate::output::Output;
+use crate::table::Table;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    wallets: Wallets,
+}
+
+#[derive(Serialize, PartialEq, Eq, PartialOrd, Ord)]
+struct Wallet {
+    name: String,
+    address: Option<Address>,
+}
+
+pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
+    let folder = arguments.wallets.folder();
+    let files = match fs::read_dir(&folder) {
+        Ok(files) => files.flatten().collect(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        Err(error) => return Err(Failure::unreadable(&folder, &error)),
+    };
+    let read = |file: &fs::DirEntry| {
+        let address = keystore::address(&file.path()).ok()?;
+        Some(Wallet { name: file.file_name().into_string().ok()?, address })
+    };
+    let mut wallets: Vec<_> = files.iter().filter_map(read).collect();
+    wallets.sort();
+
+    let mut table = Table::with_header(&["name", "address"]);
+    for Wallet { name, address } in &wallets {
+        table.row(&[name, &address.map_or("(encrypted)".into(), |address| address.to_string())]);
+    }
+    output.print(&wallets, table);
+    Ok(())
+}

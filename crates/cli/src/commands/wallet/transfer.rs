@@ -1,0 +1,23 @@
+//! `coppice wallet transfer`
+
+use coppice_market::{Amount, Instruction};
+
+use crate::failure::Outcome;
+use crate::options::OrderOptions;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Whom to pay: an address, or a wallet's name
+    to: String,
+    /// How much
+    amount: Amount,
+    #[command(flatten)]
+    order: OrderOptions,
+}
+
+pub(crate) async fn run(Arguments { to, amount, order }: Arguments, output: Output) -> Outcome {
+    let to = order.signing.keystore.resolve(&to)?;
+    let (signer, done) = (order.signing.signer()?, format!("Paid {amount} to {to}."));
+    order.conclude(&signer, Instruction::Transfer { to, amount }, &done, output).await
+}

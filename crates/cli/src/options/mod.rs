@@ -1,0 +1,21 @@
+//! Flags that several commands share, each with what it takes to act on it.
+
+mod keystore;
+mod network;
+mod password;
+mod profile;
+mod signer;
+mod transactions;
+
+use coppice_market::Span;
+
+pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
+pub(crate) use network::NetworkOptions;
+pub(crate) use profile::ProfileOptions;
+pub(crate) use signer::{OrderOptions, SignerOptions};
+pub(crate) use transactions::Format;
+
+/// Reads `3500ms`, `90s` or `7m30s`.
+pub(crate) fn parse_span(text: &str) -> Result<Span, humantime::DurationError> {
+    humantime::parse_duration(text).map(Span::from)
+}

@@ -1,0 +1,38 @@
+//! Which network to talk to.
+
+use std::time::Duration;
+
+use coppice_client::Client;
+use coppice_protocol::NetworkId;
+
+use crate::failure::Outcome;
+
+#[derive(clap::Args)]
+pub(crate) struct NetworkOptions {
+    /// Coordinators to use, with commas between; any one that is up will do [default: those of
+    /// `coppice dev`]
+    #[arg(long, env = "COPPICE_RPC_URL", value_name = "URLS", help_heading = "Network")]
+    #[arg(value_delimiter = ',')]
+    rpc_url: Vec<String>,
+    /// Deal only with the network that has this id
+    #[arg(long, env = "COPPICE_NETWORK", value_name = "ID", help_heading = "Network")]
+    network: Option<NetworkId>,
+    /// How long to keep trying when no coordinator answers
+    #[arg(long, env = "COPPICE_TIMEOUT", value_name = "TIME", help_heading = "Network")]
+    #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl NetworkOptions {
+    pub(crate) fn client(&self) -> Outcome<Client> {
+        let urls = match self.rpc_url.as_slice() {
+            [] => coppice_lab::dev::default_urls(),
+            given => given.to_vec(),
+        };
+        let mut builder = Client::builder(urls).patience(self.timeout);
+        if let Some(network) = self.network {
+            builder = builder.network(network);
+        }
+        Ok(builder.build()?)
+    }
+}

@@ -1,0 +1,50 @@
+//! How a rollup's batches are proved. Registering states it, and verifying states it again.
+
+use coppice_market::Span;
+use coppice_proof::{Depth, Profile, StandInSettings, Work};
+
+use super::parse_span;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Proofs")]
+pub(crate) struct ProfileOptions {
+    /// Levels of merges above the leaves, from 0 to 8; depth 8 has 256 leaves
+    #[arg(long, value_name = "N", default_value = "8")]
+    depth: Depth,
+    /// What one leaf takes on the reference prover
+    #[arg(long, value_name = "TIME", default_value = "6s", value_parser = parse_span)]
+    leaf_work: Span,
+    /// What one merge takes on the reference prover
+    #[arg(long, value_name = "TIME", default_value = "3s", value_parser = parse_span)]
+    merge_work: Span,
+    /// Pad each job's proof to this size
+    #[arg(long, value_name = "BYTES", default_value_t = 0)]
+    proof_bytes: u32,
+    /// Add this many hashes to the check of each job's proof
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    check_hashes: u64,
+}
+
+impl ProfileOptions {
+    pub(crate) fn profile(&self) -> Profile {
+        let settings = StandInSettings {
+            leaf_work: Work(self.leaf_work.0),
+            merge_work: Work(self.merge_work.0),
+            proof_bytes: self.proof_bytes,
+            check_hashes: self.check_hashes,
+        };
+        settings.profile(self.depth)
+    }
+
+    /// The flags that spell `profile`.
+    pub(crate) fn flags(profile: &Profile) -> String {
+        let mut flags = format!("--depth {}", profile.depth);
+        let Ok(settings) = StandInSettings::of(profile) else { return flags };
+        let StandInSettings { leaf_work, merge_work, proof_bytes, check_hashes } = settings;
+        flags += &format!(" --leaf-work {}ms --merge-work {}ms", leaf_work.0, merge_work.0);
+        if proof_bytes > 0 || check_hashes > 0 {
+            flags += &format!(" --proof-bytes {proof_bytes} --check-hashes {check_hashes}");
+        }
+        flags
+    }
+}
