@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 use std::path::Path;
 
+use coppice_coordinator::{ConfigError, NodeError};
 use coppice_market::Span;
 use coppice_protocol::GenesisFileError;
 use coppice_protocol::keystore::KeystoreError;
@@ -110,6 +111,23 @@ impl From<DaemonError> for Failure {
         match error {
             DaemonError::Refused(refusal) => refusal.into(),
             DaemonError::HotKeyCannotStake => Self::bad_input("owner_only", error),
+        }
+    }
+}
+
+impl From<ConfigError> for Failure {
+    fn from(error: ConfigError) -> Self {
+        Self::bad_input("bad_config", error)
+    }
+}
+
+impl From<NodeError> for Failure {
+    fn from(error: NodeError) -> Self {
+        match error {
+            NodeError::Genesis(error) => error.into(),
+            NodeError::NotCoordinator(_) => Self::bad_input("not_coordinator", error),
+            _ if error.is_bad_input() => Self::bad_input("bad_config", error),
+            _ => Self::new(Exit::Failed, "node_failed", error),
         }
     }
 }

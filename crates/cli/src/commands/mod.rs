@@ -4,6 +4,7 @@ mod batch;
 mod completions;
 mod genesis;
 mod ledger;
+mod node;
 mod prover;
 mod rollup;
 mod scenario_options;
@@ -44,6 +45,8 @@ pub(crate) enum Command {
     /// Create a network
     #[command(subcommand)]
     Genesis(genesis::Command),
+    /// Run a coordinator
+    Node(node::Arguments),
     /// Show the coordinators, the provers' spare capacity and the money supply
     Status(status::Arguments),
     /// Print a completion script for your shell
@@ -61,6 +64,7 @@ impl Command {
             Self::Prover(command) => block_on(command.run(output)),
             Self::Ledger(command) => block_on(command.run(output)),
             Self::Genesis(command) => block_on(command.run(output)),
+            Self::Node(arguments) => block_on(node::run(arguments)),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Completions(arguments) => completions::run(&arguments, output),
         }
@@ -69,7 +73,7 @@ impl Command {
     /// Daemons tell what they do; other commands speak only of trouble.
     pub(crate) fn log_level(&self) -> Level {
         match self {
-            Self::Prover(_) => Level::INFO,
+            Self::Node(_) | Self::Prover(_) => Level::INFO,
             _ => Level::WARN,
         }
     }

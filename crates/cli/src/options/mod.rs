@@ -2,6 +2,7 @@
 
 mod keystore;
 mod network;
+mod node;
 mod password;
 mod profile;
 mod signer;
@@ -11,6 +12,7 @@ use coppice_market::Span;
 
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use network::NetworkOptions;
+pub(crate) use node::NodeOptions;
 pub(crate) use profile::ProfileOptions;
 pub(crate) use signer::{OrderOptions, SignerOptions};
 pub(crate) use transactions::Format;

@@ -1,5 +1,6 @@
 //! `coppice genesis`
 
+mod found;
 mod new;
 mod show;
 
@@ -24,6 +25,8 @@ pub(crate) enum Command {
     New(new::Arguments),
     /// Check and print a genesis file, or that of a running network
     Show(show::Arguments),
+    /// Prepare one coordinator's data directory for the network's first start
+    Found(found::Arguments),
 }
 
 impl Command {
@@ -31,6 +34,7 @@ impl Command {
         match self {
             Self::New(arguments) => new::run(arguments, output),
             Self::Show(arguments) => show::run(arguments, output).await,
+            Self::Found(arguments) => found::run(arguments, output).await,
         }
     }
 }

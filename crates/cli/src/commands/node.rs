@@ -1,0 +1,26 @@
+//! `coppice node`
+
+use crate::failure::Outcome;
+use crate::options::NodeOptions;
+use crate::runtime::StopSignals;
+
+const EXAMPLES: &str = "\
+The node stops cleanly on SIGTERM or Ctrl-C, and carries on when it is started again. For a new
+network, see `coppice genesis --help` first.
+
+Examples:
+  coppice node --genesis genesis.toml --data-dir data --account north
+  coppice node --config node.toml --password-file /etc/coppice/password";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    node: NodeOptions,
+}
+
+pub(crate) async fn run(arguments: Arguments) -> Outcome {
+    let (config, key) = arguments.node.load()?;
+    let mut signals = StopSignals::listen()?;
+    Ok(coppice_coordinator::run(config, key, signals.next()).await?)
+}

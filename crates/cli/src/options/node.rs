@@ -1,0 +1,89 @@
+//! A coordinator's settings: flags over variables over the config file.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use coppice_coordinator::{Config, NodeError};
+use coppice_protocol::{GenesisFile, Key};
+
+use super::KeystoreOptions;
+use crate::failure::Outcome;
+
+#[derive(clap::Args)]
+pub(crate) struct NodeOptions {
+    /// A TOML file of the settings below, with `key` for the keystore; flags override it
+    #[arg(long, env = "COPPICE_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The network's genesis file
+    #[arg(long, env = "COPPICE_GENESIS", value_name = "FILE")]
+    #[arg(required_unless_present = "config")]
+    genesis: Option<PathBuf>,
+    /// Where the log, blobs and history are kept
+    #[arg(long, env = "COPPICE_DATA_DIR", value_name = "DIR")]
+    #[arg(required_unless_present = "config")]
+    data_dir: Option<PathBuf>,
+    /// Where clients connect [default: as the genesis file says]
+    #[arg(long, env = "COPPICE_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where the other coordinators connect [default: as the genesis file says]
+    #[arg(long, env = "COPPICE_PEER_LISTEN", value_name = "IP:PORT")]
+    peer_listen: Option<SocketAddr>,
+    #[command(flatten)]
+    keystore: KeystoreOptions,
+}
+
+impl NodeOptions {
+    pub(crate) fn load(self) -> Outcome<(Config, Key)> {
+        let file = self.config.as_deref().map(Config::load).transpose()?;
+        let keystore = self.keystore.path_or(file.as_ref().map(|file| file.key.as_path()))?;
+        let key = self.keystore.unlock_at(&keystore)?;
+        let base = match file {
+            Some(file) => file,
+            None => self.config_from_genesis(&key)?,
+        };
+        let config = Config {
+            key: keystore,
+            genesis: self.genesis.unwrap_or(base.genesis),
+            data_dir: self.data_dir.unwrap_or(base.data_dir),
+            listen: self.listen.unwrap_or(base.listen),
+            peer_listen: self.peer_listen.unwrap_or(base.peer_listen),
+            ..base
+        };
+        Ok((config, key))
+    }
+
+    /// Listens where the genesis file tells others to find the owner of `key`.
+    fn config_from_genesis(&self, key: &Key) -> Outcome<Config> {
+        let path = self.genesis.clone().expect("clap asks for a genesis file or a config file");
+        let (genesis, address) = (GenesisFile::load(&path)?, key.address());
+        let member = genesis.coordinators.iter().find(|member| member.address == address);
+        let member = member.ok_or(NodeError::NotCoordinator(address))?;
+        let (listen, peer_listen) = (bind_address(&member.rpc_url), bind_address(&member.peer));
+        Ok(Config::new(PathBuf::new(), PathBuf::new(), path, listen, peer_listen))
+    }
+}
+
+/// A loopback endpoint stays private. Any other may be a name or lie behind NAT, so it is served
+/// on every interface.
+fn bind_address(endpoint: &str) -> SocketAddr {
+    let endpoint = endpoint.trim_start_matches("http://").replace("localhost:", "127.0.0.1:");
+    let port = endpoint.rsplit(':').next().and_then(|port| port.parse().ok());
+    let port = port.expect("a valid genesis file gives every port");
+    let host = match endpoint.parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() || address.is_ipv6() => address.ip(),
+        _ => IpAddr::V4(Ipv4Addr::UNSPECIFIED),
+    };
+    SocketAddr::new(host, port)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_public_endpoint_is_served_on_every_interface() {
+        assert_eq!(bind_address("http://localhost:7400").to_string(), "127.0.0.1:7400");
+        assert_eq!(bind_address("127.0.0.2:7500").to_string(), "127.0.0.2:7500");
+        assert_eq!(bind_address("http://one.example.org:7400").to_string(), "0.0.0.0:7400");
+    }
+}
