@@ -1,0 +1,26 @@
+//! A node without a majority sends its clients elsewhere, and never answers from memory.
+
+use coppice_protocol::proto::coordinator_client::CoordinatorClient;
+use coppice_protocol::{ApiError, ErrorCode, LedgerQuery, Wire, proto};
+use coppice_testbed::{Cluster, eventually};
+
+#[tokio::test]
+async fn a_node_left_alone_fails_its_reads_and_ends_its_streams() {
+    let mut cluster = Cluster::start(3).await;
+    let survivor = cluster.leader().await;
+    let mut node = CoordinatorClient::connect(cluster.urls()[survivor].clone()).await.unwrap();
+    let query: proto::LedgerQuery = LedgerQuery::default().to_wire();
+    let mut ledger = node.follow_ledger(query).await.unwrap().into_inner();
+
+    let others = [1, 2].map(|offset| (survivor + offset) % 3);
+    others.iter().for_each(|other| cluster.kill(*other));
+    let error = ApiError::from(node.get_market(()).await.unwrap_err());
+    assert!(error.is(ErrorCode::Unavailable) && error.retryable, "{error:?}");
+    let end = eventually("the stream to end", async || ledger.message().await.err()).await;
+    assert!(ApiError::from(end).is(ErrorCode::Unavailable));
+    assert!(!cluster.status(survivor).await.unwrap().ready);
+
+    others.iter().for_each(|other| cluster.restart(*other));
+    cluster.ready().await;
+    cluster.client_of(survivor).market().await.unwrap();
+}

@@ -1,0 +1,9 @@
+//! Real coordinators, provers and operators on loopback, while nodes come and go.
+
+#![cfg(test)]
+
+mod clocks;
+mod isolation;
+mod restarts;
+mod sizes;
+mod world;

@@ -1,0 +1,102 @@
+//! A rollup and a few honest provers, with which a test gives its cluster something to do.
+
+use std::sync::Arc;
+
+use coppice_client::{Client, Operator};
+use coppice_market::{Amount, LeaseId, Pot, Reason, Registration, Span};
+use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, Transactions, Work};
+use coppice_protocol::LedgerQuery;
+use coppice_prover::{Config, Daemon, HonestWorker};
+use coppice_testbed::Cluster;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+const START: State = State(Digest::ZERO);
+
+pub(crate) struct World {
+    operator: Operator,
+    depth: Depth,
+    /// Every batch that was acknowledged.
+    batches: Vec<Transactions>,
+    provers: JoinSet<()>,
+}
+
+impl World {
+    /// Registers a rollup whose trees have this `depth`.
+    pub(crate) async fn new(cluster: &Cluster, depth: u8) -> World {
+        let depth = Depth::new(depth).unwrap();
+        let registration = Registration {
+            name: "kestrel".parse().unwrap(),
+            profile: StandInSettings::new(Work(10), Work(10)).profile(depth),
+            start: START,
+            window: Span::seconds(600),
+            backlog_limit: 100,
+        };
+        let operator = Operator::register(cluster.signer().await, registration).await.unwrap();
+        World { operator, depth, batches: Vec::new(), provers: JoinSet::new() }
+    }
+
+    pub(crate) async fn hire(&mut self, cluster: &Cluster, provers: usize) {
+        for _ in 0..provers {
+            let worker = Arc::new(HonestWorker::new(cluster.genesis().systems()));
+            let config = Config { slots: 4, stake_target: Some(Amount(10_000_000)) };
+            let daemon = Daemon::new(cluster.signer().await, worker, config);
+            self.provers.spawn(async { daemon.run(CancellationToken::new()).await.unwrap() });
+        }
+    }
+
+    pub(crate) async fn submit(&mut self) -> BatchId {
+        let number = self.batches.len();
+        let transactions = (0..300).map(|index| format!("payment {index} of batch {number}"));
+        let transactions = Transactions::new(transactions).unwrap();
+        let admission = self.operator.submit(&transactions).await.unwrap();
+        self.batches.push(transactions);
+        admission.batch
+    }
+
+    /// Submits a batch and waits until it is final.
+    pub(crate) async fn prove(&mut self) -> BatchId {
+        let batch = self.submit().await;
+        self.operator.wait_final(batch.sequence).await.unwrap();
+        batch
+    }
+
+    /// Demands of one node a valid proof of every batch, and a ledger that paid for each job once.
+    pub(crate) async fn audit(&self, node: &Client) {
+        let Registration { name: rollup, profile, .. } = self.operator.registration();
+        let systems = node.genesis().await.unwrap().systems();
+        let system = systems.get(profile.system).unwrap();
+        let mut state = START;
+        for (sequence, transactions) in (0..).map(Sequence).zip(&self.batches) {
+            let batch = BatchId { rollup: *rollup, sequence };
+            node.wait_final(batch).await.unwrap();
+            let proof = node.final_proof(batch).await.unwrap();
+            state = system.check_final(profile, batch, state, transactions, &proof).unwrap();
+        }
+
+        let mut jobs: Vec<_> = rewards(node).await.iter().map(|lease| lease.job).collect();
+        assert_eq!(jobs.len(), self.batches.len() * self.depth.jobs());
+        jobs.sort();
+        assert!(jobs.windows(2).all(|pair| pair[0] != pair[1]), "a job was paid for twice");
+    }
+}
+
+/// The leases that were rewarded, according to a ledger that must have no gap and no slash.
+async fn rewards(node: &Client) -> Vec<LeaseId> {
+    let (mut rewards, mut from) = (Vec::new(), 0);
+    loop {
+        let page = node.ledger(LedgerQuery { from, ..LedgerQuery::default() }).await.unwrap();
+        if page.entries.is_empty() {
+            return rewards;
+        }
+        for entry in page.entries {
+            assert_eq!(entry.serial, from, "the ledger has a gap");
+            from += 1;
+            match (entry.reason, entry.to) {
+                (Reason::Reward(lease), _) => rewards.push(lease),
+                (Reason::Slash(lease), Pot::Burnt) => panic!("{lease} was honest, and slashed"),
+                _ => {}
+            }
+        }
+    }
+}
