@@ -114,6 +114,7 @@ impl Storage {
             let failed =
                 |error: &Unavailable| tracing::debug!(?keepsake, %error, "could not archive");
             self.obtain(keepsake).await.inspect_err(failed).ok()??;
+            self.vouch(keepsake).await?;
         }
         self.pins.lock().entry(keepsake).and_modify(|pin| pin.is_held = true);
         Some(keepsake)

@@ -19,25 +19,26 @@ impl Storage {
         if let Some(bytes) = self.kept(keepsake).await? {
             return Ok(Some(bytes));
         }
-        let content = match keepsake {
+        let made = match keepsake {
             Keepsake::FinalProof(batch) => self.make_final_proof(batch).await?,
             Keepsake::Forgery(proof) => Some(self.find_forgery(proof).await?),
         };
-        let Some(content) = content else { return Ok(None) };
-        self.shelve(keepsake, &content).await?;
-        Ok(Some(content.bytes().clone()))
+        if let Some(bytes) = &made {
+            self.shelve(keepsake, bytes.clone()).await?;
+        }
+        Ok(made)
     }
 
-    async fn find_forgery(&self, proof: Blob) -> Result<Content, Unavailable> {
+    async fn find_forgery(&self, proof: Blob) -> Result<Bytes, Unavailable> {
         if let Ok(bytes) = self.read(proof).await {
-            return Ok(self.workers.run(|| Content::new(bytes)).await);
+            return Ok(bytes);
         }
         let request = Request::Keepsake(Keepsake::Forgery(proof));
         let copy = self.download(self.peers.all(), &request, proof).await;
-        copy.ok_or(Unavailable::Blob(proof.digest))
+        copy.map(Content::into_bytes).ok_or(Unavailable::Blob(proof.digest))
     }
 
-    async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Content>, Unavailable> {
+    async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
         let Some((proved, record)) = self.finality(batch).await? else { return Ok(None) };
         let lacks_blobs = !self.blobs.doubtful(&blobs_of(&proved)).is_empty();
         if lacks_blobs && let Some(copy) = self.copy_final_proof(batch).await {
@@ -48,13 +49,13 @@ impl Storage {
 
     /// The batch's data may be gone, and with it the means to check a proof. Assembly is a pure
     /// function though, so this takes the bytes on which most peers agree.
-    async fn copy_final_proof(&self, batch: BatchId) -> Option<Content> {
+    async fn copy_final_proof(&self, batch: BatchId) -> Option<Bytes> {
         let keepsake = Keepsake::FinalProof(batch);
         let two_agree = |holders: &Holders| holders.values().any(|peers| peers.len() >= 2);
         let holders = self.poll(&[keepsake], two_agree).await.pop()?;
         let (digest, peers) = holders.into_iter().max_by_key(|(_, peers)| peers.len())?;
-        self.download(peers, &Request::Keepsake(keepsake), Blob { digest, size: TYPICAL_BYTES })
-            .await
+        let expected = Blob { digest, size: TYPICAL_BYTES };
+        self.download(peers, &Request::Keepsake(keepsake), expected).await.map(Content::into_bytes)
     }
 
     /// Builds a final proof, and checks it as its reader will.
@@ -62,7 +63,7 @@ impl Storage {
         &self,
         proved: ProvedBatch,
         record: BatchRecord,
-    ) -> Result<Content, Unavailable> {
+    ) -> Result<Bytes, Unavailable> {
         let ProvedBatch { batch, profile, data, proofs } = proved;
         let failed = |cause: CheckError| {
             tracing::error!(%batch, %cause, "could not assemble a final proof");
@@ -79,7 +80,7 @@ impl Storage {
             let proof = system.assemble(&profile, &parts)?;
             let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
             system.check_final(&profile, batch, record.admission.start, &transactions, &proof)?;
-            Ok(Content::new(proof))
+            Ok(proof)
         });
         assembled.await.map_err(failed)
     }

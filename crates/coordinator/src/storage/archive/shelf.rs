@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 
 use super::{KEEPSAKES_PER_POLL, Keepsake};
 use crate::storage::{
-    Content, Stopped, Storage, decode,
+    Stopped, Storage, decode,
     disk::Change,
     encode,
     history::{Key, View},
@@ -18,11 +18,7 @@ impl Storage {
         &self,
         keepsake: Keepsake,
     ) -> Result<Option<Bytes>, Stopped> {
-        let view = self.history.view().await?;
-        if !view.holds(keepsake).await {
-            return Ok(None);
-        }
-        Ok(view.read(|table| table.get(Key::Kept(keepsake).encode())).await.flatten())
+        Ok(self.history.view().await?.kept(keepsake).await)
     }
 
     /// For each keepsake, its digest if this node's copy would survive a power cut.
@@ -36,21 +32,24 @@ impl Storage {
         Some(rows.into_iter().map(|row| decode(&row?)).collect())
     }
 
-    pub(super) async fn shelve(
-        &self,
-        keepsake: Keepsake,
-        content: &Content,
-    ) -> Result<(), Stopped> {
-        let view = self.history.view().await?;
-        view.change(Change::Put(Key::Kept(keepsake).encode(), content.bytes().clone())).await?;
-        self.history.sync().await?;
-        view.change(Change::Put(Key::Held(keepsake).encode(), encode(&content.blob().digest))).await
+    pub(super) async fn shelve(&self, keepsake: Keepsake, bytes: Bytes) -> Result<(), Stopped> {
+        self.history.view().await?.change(Change::Put(Key::Kept(keepsake).encode(), bytes)).await
+    }
+
+    /// Syncs this node's copy, if it has one, and only then tells peers that it holds it.
+    pub(super) async fn vouch(&self, keepsake: Keepsake) -> Option<()> {
+        let view = self.history.view().await.ok()?;
+        let bytes = view.kept(keepsake).await?;
+        let digest = self.workers.run(move || Digest::of(&bytes)).await;
+        self.history.sync().await.ok()?;
+        view.change(Change::Put(Key::Held(keepsake).encode(), encode(&digest))).await.ok()
     }
 
     /// Deletes a keepsake's pending row, unless the table has lost the copy meanwhile.
     pub(super) async fn settle(&self, keepsake: Keepsake) -> Result<bool, Stopped> {
         let view = self.history.view().await?;
-        let holds = view.holds(keepsake).await;
+        let held = view.read(|table| table.get(Key::Held(keepsake).encode())).await;
+        let holds = held.flatten().is_some();
         if holds {
             view.change(Change::Delete(Key::Pending(keepsake).encode())).await?;
         }
@@ -59,7 +58,7 @@ impl Storage {
 }
 
 impl View<'_> {
-    async fn holds(&self, keepsake: Keepsake) -> bool {
-        self.read(|table| table.get(Key::Held(keepsake).encode())).await.flatten().is_some()
+    async fn kept(&self, keepsake: Keepsake) -> Option<Bytes> {
+        self.read(|table| table.get(Key::Kept(keepsake).encode())).await?
     }
 }

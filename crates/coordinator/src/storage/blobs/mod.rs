@@ -70,6 +70,10 @@ impl Content {
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
+
+    pub(super) fn into_bytes(self) -> Bytes {
+        self.bytes
+    }
 }
 
 /// This node's own blobs.

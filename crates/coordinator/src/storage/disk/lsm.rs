@@ -70,13 +70,16 @@ impl Table for LsmTable {
                     Change::Delete(key) => batch.remove(&store.rows, key),
                 }
             }
-            batch.commit()
+            batch.commit().map_err(|error| store.explain(error))
         })
         .await
     }
 
     async fn sync(&self) -> io::Result<()> {
-        self.with(|store| store.database.persist(PersistMode::SyncData)).await
+        self.with(|store| {
+            store.database.persist(PersistMode::SyncData).map_err(|error| store.explain(error))
+        })
+        .await
     }
 
     async fn get(&self, key: Vec<u8>) -> io::Result<Option<Bytes>> {
@@ -136,6 +139,15 @@ impl Store {
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         })?;
         Ok(Self { rows, database })
+    }
+
+    /// A compaction that meets a corrupt block poisons the database, just as a full disk does, and
+    /// would do so again after every restart. Only reading the blocks tells the two apart.
+    fn explain(&self, error: fjall::Error) -> fjall::Error {
+        match error {
+            fjall::Error::Poisoned => self.rows.len().err().unwrap_or(error),
+            other => other,
+        }
     }
 
     /// The damaged files are kept, under a name of their own, in case no peer has their contents.

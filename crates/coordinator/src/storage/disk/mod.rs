@@ -47,6 +47,8 @@ pub enum Change {
 pub type Row = (Vec<u8>, Bytes);
 
 /// An ordered map that checksums its contents: a read returns what was written, or fails.
+///
+/// A write or sync that fails with [`io::ErrorKind::InvalidData`] was stopped by corruption.
 #[async_trait]
 pub trait Table: Send + Sync {
     /// Applies all of `changes` or none. A power cut loses only the latest unsynced writes.

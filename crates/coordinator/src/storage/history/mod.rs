@@ -51,7 +51,7 @@ pub(super) struct History {
     unconfirmed: AtomicUsize,
     /// Starting afresh takes this exclusively, so that no view outlives the rows it speaks for.
     replacement: RwLock<()>,
-    is_damaged: AtomicBool,
+    is_damaged: Arc<AtomicBool>,
 }
 
 /// The table, once everything queued so far is in it.
@@ -72,8 +72,8 @@ impl History {
     /// Nothing is written or read unless the writer runs.
     pub(super) async fn open(table: Arc<dyn Table>) -> Result<(Self, Writer), DiskFailure> {
         let (steps, queue) = mpsc::unbounded_channel();
-        let writer = Writer::open(table.clone(), queue).await?;
         let (unconfirmed, replacement, is_damaged) = Default::default();
+        let writer = Writer::open(table.clone(), queue, Arc::clone(&is_damaged)).await?;
         Ok((Self { table, steps, unconfirmed, replacement, is_damaged }, writer))
     }
 
@@ -105,12 +105,10 @@ impl History {
     /// Gives up every row, which makes all of history a gap.
     pub(super) async fn start_afresh(&self) -> Result<(), Stopped> {
         let _alone = self.replacement.write().await;
-        self.perform(Step::StartAfresh).await?;
-        self.is_damaged.store(false, Relaxed);
-        Ok(())
+        self.perform(Step::StartAfresh).await
     }
 
-    /// Whether a read has failed its checksum.
+    /// Whether part of the table has failed its checksum.
     pub(super) fn is_damaged(&self) -> bool {
         self.is_damaged.load(Relaxed)
     }
@@ -144,10 +142,10 @@ impl View<'_> {
         F: Future<Output = io::Result<T>>,
     {
         let note_failure = |error: &io::Error| {
-            if !is_damage(error) {
+            if is_damage(error) {
+                note_damage(&self.history.is_damaged, error);
+            } else {
                 tracing::warn!(%error, "could not read the history");
-            } else if !self.history.is_damaged.swap(true, Relaxed) {
-                tracing::error!(%error, "the history on disk is damaged, and will be fetched again");
             }
         };
         read(&*self.history.table).await.inspect_err(note_failure).ok()
@@ -179,5 +177,11 @@ impl View<'_> {
             }
         }
         Some(Excerpt { range, chapters })
+    }
+}
+
+fn note_damage(is_damaged: &AtomicBool, error: &io::Error) {
+    if !is_damaged.swap(true, Relaxed) {
+        tracing::error!(%error, "the history on disk is damaged, and will be fetched again");
     }
 }

@@ -1,10 +1,17 @@
 //! The one task that writes to the table, so that rows and coverage always change together.
 
-use std::{io, mem, ops::Range, sync::Arc};
+use std::{
+    io, mem,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Chapter, Coverage, keys::Key};
+use super::{Chapter, Coverage, keys::Key, note_damage};
 use crate::storage::{
     decode,
     disk::{Change, DiskFailure, Table, is_damage},
@@ -30,32 +37,51 @@ pub(super) enum Step {
 pub(in crate::storage) struct Writer {
     table: Arc<dyn Table>,
     steps: mpsc::UnboundedReceiver<Step>,
-    coverage: Coverage,
+    is_damaged: Arc<AtomicBool>,
     /// Gathered, and not yet written.
     changes: Vec<Change>,
+    /// What the table will cover once they are.
+    coverage: Coverage,
+    written_coverage: Coverage,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Synced,
+    Unsynced,
+    /// Corruption has stopped the table from taking writes. Until it is replaced, every new chapter
+    /// goes into a gap, and the node carries on as if it had skipped them.
+    Jammed,
 }
 
 impl Writer {
     pub(super) async fn open(
         table: Arc<dyn Table>,
         steps: mpsc::UnboundedReceiver<Step>,
+        is_damaged: Arc<AtomicBool>,
     ) -> Result<Self, DiskFailure> {
         let coverage = load_coverage(&*table).await;
         let coverage = coverage.map_err(DiskFailure::during("read the history"))?;
-        Ok(Self { table, steps, coverage, changes: Vec::new() })
+        let (written_coverage, state) = (coverage.clone(), State::Unsynced);
+        let changes = Vec::new();
+        let mut writer =
+            Self { table, steps, is_damaged, changes, coverage, written_coverage, state };
+        // A killed process leaves writes that can be read but would not survive a power cut.
+        writer.sync().await?;
+        Ok(writer)
     }
 
     /// Runs until the history is dropped.
     pub(in crate::storage) async fn run(mut self) -> Result<(), DiskFailure> {
         let mut steps = Vec::new();
         while self.steps.recv_many(&mut steps, STEPS_PER_WRITE).await > 0 {
-            let written = self.perform(mem::take(&mut steps)).await;
-            written.map_err(DiskFailure::during("write the history"))?;
+            self.perform(mem::take(&mut steps)).await?;
         }
         Ok(())
     }
 
-    async fn perform(&mut self, steps: Vec<Step>) -> io::Result<()> {
+    async fn perform(&mut self, steps: Vec<Step>) -> Result<(), DiskFailure> {
         let (mut must_sync, mut readers) = (false, Vec::new());
         for step in steps {
             match step {
@@ -75,23 +101,17 @@ impl Writer {
                 // Changes within one write have no order, and only this step can undo another.
                 Step::Change(change) => {
                     self.write_if_any().await?;
-                    self.table.write(vec![change]).await?;
+                    self.changes.push(change);
+                    self.write().await?;
                 }
                 Step::Sync => must_sync = true,
-                Step::StartAfresh => {
-                    self.table.start_afresh().await?;
-                    self.changes.clear();
-                    self.coverage = self.coverage.emptied();
-                    must_sync = true;
-                }
+                Step::StartAfresh => self.start_afresh().await?,
                 Step::Report(reader) => readers.push(reader),
             }
         }
+        self.write_if_any().await?;
         if must_sync {
-            self.write().await?;
-            self.table.sync().await?;
-        } else {
-            self.write_if_any().await?;
+            self.sync().await?;
         }
         for reader in readers {
             // The reader may have stopped waiting.
@@ -101,14 +121,62 @@ impl Writer {
     }
 
     /// Coverage alone can wait, since the coverage on disk then only claims too little.
-    async fn write_if_any(&mut self) -> io::Result<()> {
+    async fn write_if_any(&mut self) -> Result<(), DiskFailure> {
         if self.changes.is_empty() { Ok(()) } else { self.write().await }
     }
 
-    async fn write(&mut self) -> io::Result<()> {
-        let coverage = encode(&(FORMAT_VERSION, &self.coverage));
-        self.changes.push(Change::Put(Key::Coverage.encode(), coverage));
-        self.table.write(mem::take(&mut self.changes)).await
+    async fn write(&mut self) -> Result<(), DiskFailure> {
+        let mut changes = mem::take(&mut self.changes);
+        if self.state != State::Jammed {
+            changes.push(Change::Put(
+                Key::Coverage.encode(),
+                encode(&(FORMAT_VERSION, &self.coverage)),
+            ));
+            let outcome = self.table.write(changes).await;
+            self.note(outcome, State::Unsynced)
+                .map_err(DiskFailure::during("write the history"))?;
+        }
+        if self.state == State::Jammed {
+            self.written_coverage.skip(self.coverage.next);
+            self.coverage.clone_from(&self.written_coverage);
+        } else {
+            self.written_coverage.clone_from(&self.coverage);
+        }
+        Ok(())
+    }
+
+    async fn sync(&mut self) -> Result<(), DiskFailure> {
+        if self.coverage != self.written_coverage {
+            self.write().await?;
+        }
+        if self.state == State::Unsynced {
+            let outcome = self.table.sync().await;
+            self.note(outcome, State::Synced).map_err(DiskFailure::during("sync the history"))?;
+        }
+        Ok(())
+    }
+
+    /// Corruption can be repaired. Any other failure stops the node.
+    fn note(&mut self, outcome: io::Result<()>, on_success: State) -> io::Result<()> {
+        self.state = match outcome {
+            Ok(()) => on_success,
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                note_damage(&self.is_damaged, &error);
+                State::Jammed
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(())
+    }
+
+    async fn start_afresh(&mut self) -> Result<(), DiskFailure> {
+        let replaced = self.table.start_afresh().await;
+        replaced.map_err(DiskFailure::during("replace the damaged history"))?;
+        self.is_damaged.store(false, Relaxed);
+        self.changes.clear();
+        self.coverage = self.coverage.emptied();
+        (self.written_coverage, self.state) = (Coverage::default(), State::Synced);
+        Ok(())
     }
 }
 

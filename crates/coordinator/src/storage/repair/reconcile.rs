@@ -45,7 +45,8 @@ impl Storage {
                     has_progressed = true;
                 }
             }
-            if !has_progressed {
+            // A damaged table may be dropping what it is given.
+            if !has_progressed || self.history.is_damaged() {
                 return Ok(coverage.gaps.is_empty());
             }
         }

@@ -1,0 +1,123 @@
+//! Final proofs and forgeries, and the pruning that waits for them.
+
+use coppice_coordinator::storage::SlashRecord;
+use coppice_market::Event;
+
+use crate::{
+    story::{Batch, noise},
+    world::{COMMAND, Conduct, RETENTION, World, wait},
+};
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_who_is_first_gets_the_proof_from_a_node_that_missed_every_part() {
+    let (mut world, batch) = (World::of(3).await, Batch::prove(0));
+    batch.vet(&world, &[0, 1]).await;
+    assert_eq!(world.node(2).final_proof(batch.id).await, Ok(None));
+    assert_eq!(world.node(2).batch(batch.id).await, Ok(None));
+
+    world.commit(batch.finality());
+    batch.check_on(&world, 2).await;
+    assert!(world.node(2).batch(batch.id).await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn blobs_go_a_retention_after_the_final_proof_is_safe() {
+    let (mut world, batch) = (World::of(3).await, Batch::prove(0));
+    batch.vet(&world, &[0, 1, 2]).await;
+    world.commit(batch.finality());
+
+    wait(RETENTION - 5).await;
+    assert_ne!(world.blob_bytes(0), 0);
+    wait(10).await;
+    for node in 0..3 {
+        assert_eq!(world.blob_bytes(node), 0);
+        batch.check_on(&world, node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn blobs_stay_while_a_lease_needs_them() {
+    let (mut world, batch) = (World::of(1).await, Batch::prove(0));
+    world.need(&batch.vet(&world, &[0]).await);
+    world.commit(batch.finality());
+
+    wait(10 * RETENTION).await;
+    assert_ne!(world.blob_bytes(0), 0);
+    world.need(&[]);
+    wait(15).await;
+    assert_eq!(world.blob_bytes(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn blobs_stay_while_only_a_minority_has_the_final_proof_even_across_a_restart() {
+    let (mut world, batch) = (World::of(5).await, Batch::prove(0));
+    batch.vet(&world, &[0, 1, 2]).await;
+    world.set_conduct(&[2, 3, 4], Conduct::Unreachable);
+    world.commit(batch.finality());
+
+    wait(10 * RETENTION).await;
+    world.cut_power(0).await;
+    world.start(0).await;
+    world.install_snapshot(0);
+    wait(10 * RETENTION).await;
+    assert_ne!(world.blob_bytes(0), 0);
+
+    world.set_conduct(&[2], Conduct::Answers);
+    wait(RETENTION + 5).await;
+    assert_eq!(world.blob_bytes(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_skips_past_finality_keeps_the_only_parts_left() {
+    let (mut world, batch) = (World::of(3).await, Batch::prove(0));
+    world.until_whole(0).await;
+    batch.vet(&world, &[0]).await;
+    world.cut_power(0).await;
+    world.commit(batch.finality());
+    world.set_conduct(&[1, 2], Conduct::Unreachable);
+    world.start(0).await;
+    world.set_conduct(&[0], Conduct::Unreachable);
+    world.until_whole(0).await;
+    world.install_snapshot(0);
+
+    wait(10 * RETENTION).await;
+    world.set_conduct(&[0, 1, 2], Conduct::Answers);
+    batch.check_on(&world, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_final_proof_survives_a_power_cut_to_every_node_after_its_parts_are_pruned() {
+    let (mut world, batch) = (World::of(3).await, Batch::prove(0));
+    wait(5).await;
+    batch.vet(&world, &[0, 1, 2]).await;
+    world.commit(batch.finality());
+    wait(2 * RETENTION).await;
+
+    for node in 0..3 {
+        world.cut_power(node).await;
+    }
+    for node in 0..3 {
+        world.restart(node).await;
+    }
+    for node in 0..3 {
+        batch.check_on(&world, node).await;
+        world.until_whole(node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgery_and_its_verdicts_outlive_pruning_and_a_wipe() {
+    let (mut world, forged) = (World::of(3).await, noise(0, 5000));
+    let blob = world.vet(&[0, 1], &forged).await;
+    let slash = Batch::prove(0).forgery(blob);
+    world.commit(vec![Event::Slashed(Box::new(slash.clone()))]);
+    wait(2 * RETENTION).await;
+    assert_eq!(world.blob_bytes(0), 0);
+
+    world.wipe(0).await;
+    world.until_whole(0).await;
+    world.set_conduct(&[1, 2], Conduct::Unreachable);
+    let found = world.node(0).slash(slash.lease).await;
+    assert_eq!(found, Ok(Some(SlashRecord { slash, command: Some(COMMAND) })));
+    assert_eq!(world.node(0).forged_proof(blob).await, Ok(forged));
+}

@@ -1,0 +1,132 @@
+//! One node's blobs.
+
+use coppice_coordinator::storage::{Content, Stopped, Unavailable};
+use coppice_market::{Blob, Timestamp};
+use futures::future::join_all;
+
+use crate::{
+    story::noise,
+    world::{RETENTION, VERDICT_LIFETIME, World, wait},
+};
+
+#[tokio::test(start_paused = true)]
+async fn a_thousand_proofs_share_a_few_syncs_and_survive_a_power_cut() {
+    let mut world = World::of(1).await;
+    let proofs: Vec<_> = (0..1000).map(|seed| noise(seed, seed as usize)).collect();
+    let blobs = join_all(proofs.iter().map(|proof| world.vet(&[0], proof))).await;
+    assert!(world.disks[0].with(|disk| disk.segment_syncs) <= 10);
+
+    world.restart(0).await;
+    for (blob, proof) in blobs.into_iter().zip(proofs) {
+        assert_eq!(world.node(0).read(blob).await, Ok(proof));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_costs_about_its_own_length() {
+    let mut world = World::of(1).await;
+    let data = noise(0, 2_000_000);
+    let blob = world.vet(&[0], &data).await;
+    world.restart(0).await;
+
+    for range in [0..0, 0..1, 8191..8193, 8192..16384, 1_000_000..1_023_000, 1_999_999..2_000_000] {
+        world.disks[0].with(|disk| disk.bytes_read = 0);
+        assert_eq!(world.node(0).read_range(blob, range.clone()).await, Ok(data.slice(range)));
+        assert!(world.disks[0].with(|disk| disk.bytes_read) < 50_000);
+    }
+    let past_the_end = world.node(0).read_range(blob, 1_999_000..3_000_000).await;
+    assert_eq!(past_the_end, Ok(data.slice(1_999_000..)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_flipped_bit_is_ever_served() {
+    let data = noise(0, 20_000);
+    for offset in (0..100).chain((100..20_000).step_by(499)) {
+        let mut world = World::of(1).await;
+        let blob = world.vet(&[0], &data).await;
+        world.disks[0].with(|disk| disk.flip(offset));
+        world.restart(0).await;
+
+        if let Ok(leaf) = world.node(0).read_range(blob, 9_000..10_000).await {
+            assert_eq!(leaf, data.slice(9_000..10_000));
+        }
+        assert_eq!(world.node(0).read(blob).await, Err(Unavailable::Blob(blob.digest)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_sync_confirms_nothing_and_its_torn_bytes_are_not_mistaken_for_a_copy() {
+    let mut world = World::of(1).await;
+    let data = noise(0, 50_000);
+    world.disks[0].with(|disk| disk.fails_to_sync = true);
+    assert_eq!(world.node(0).put(Content::new(data.clone()), Timestamp(0)).await, Err(Stopped));
+    assert!(world.failure(0).await.starts_with("could not sync a blob"));
+
+    world.disks[0].with(|disk| disk.fails_to_sync = false);
+    world.restart(0).await;
+    let blob = world.vet(&[0], &data).await;
+    world.restart(0).await;
+    assert_eq!(world.node(0).read(blob).await, Ok(data));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_stops_the_node() {
+    let mut world = World::of(1).await;
+    world.disks[0].with(|disk| disk.is_full = true);
+    assert_eq!(world.node(0).put(Content::new(noise(0, 9)), Timestamp(0)).await, Err(Stopped));
+    assert!(world.failure(0).await.starts_with("could not write a blob: no storage space"));
+    assert_eq!(world.node(0).flush().await, Err(Stopped));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_fails_for_want_of_descriptors_discards_nothing() {
+    let mut world = World::of(1).await;
+    let blob = world.vet(&[0], &noise(0, 300)).await;
+    world.restart(0).await;
+
+    world.disks[0].with(|disk| disk.is_out_of_descriptors = true);
+    assert!(world.node(0).read(blob).await.is_err());
+    world.disks[0].with(|disk| disk.is_out_of_descriptors = false);
+    assert_eq!(world.node(0).read(blob).await, Ok(noise(0, 300)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncommitted_bytes_stay_until_their_latest_verdict_expires() {
+    let world = World::of(1).await;
+    world.until_whole(0).await;
+    world.vet(&[0], &noise(0, 300)).await;
+    wait(VERDICT_LIFETIME / 2).await;
+    world.vet(&[0], &noise(0, 300)).await;
+
+    wait(VERDICT_LIFETIME).await;
+    assert_ne!(world.blob_bytes(0), 0);
+    wait(3).await;
+    assert_eq!(world.blob_bytes(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_forgets_no_verdict_and_keeps_nothing_for_ever() {
+    let mut world = World::of(1).await;
+    world.vet(&[0], &noise(0, 300)).await;
+    world.restart(0).await;
+
+    wait(VERDICT_LIFETIME).await;
+    assert_ne!(world.blob_bytes(0), 0);
+    wait(RETENTION).await;
+    assert_eq!(world.blob_bytes(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_needed_blob_does_not_keep_its_whole_segment() {
+    let mut world = World::of(1).await;
+    for seed in 0..100 {
+        world.vet(&[0], &noise(seed, 1000)).await;
+    }
+    let straggler = Blob::of(&noise(50, 1000));
+    world.need(&[straggler]);
+
+    wait(200).await;
+    assert!(world.blob_bytes(0) < 2000);
+    world.restart(0).await;
+    assert_eq!(world.node(0).read(straggler).await, Ok(noise(50, 1000)));
+}

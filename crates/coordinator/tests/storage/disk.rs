@@ -1,0 +1,160 @@
+//! A disk in memory that can lose power, fill up and rot.
+
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_coordinator::storage::disk::{Change, Disk, Row, SegmentId, Segments, Table};
+use parking_lot::Mutex;
+
+const SYNC_TAKES: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Default)]
+pub(crate) struct MemoryDisk(Arc<Mutex<Platter>>);
+
+#[derive(Default)]
+pub(crate) struct Platter {
+    segments: BTreeMap<SegmentId, Segment>,
+    rows: BTreeMap<Vec<u8>, Bytes>,
+    synced_rows: BTreeMap<Vec<u8>, Bytes>,
+    pub(crate) is_full: bool,
+    pub(crate) fails_to_sync: bool,
+    pub(crate) is_out_of_descriptors: bool,
+    pub(crate) has_rotten_table: bool,
+    pub(crate) segment_syncs: usize,
+    pub(crate) bytes_read: u64,
+}
+
+#[derive(Default)]
+struct Segment {
+    bytes: Vec<u8>,
+    synced: usize,
+}
+
+impl MemoryDisk {
+    pub(crate) fn open(&self) -> Disk {
+        Disk { segments: Arc::new(self.clone()), table: Arc::new(self.clone()) }
+    }
+
+    pub(crate) fn with<T>(&self, change: impl FnOnce(&mut Platter) -> T) -> T {
+        change(&mut self.0.lock())
+    }
+
+    fn read_rows<T>(&self, read: impl FnOnce(&BTreeMap<Vec<u8>, Bytes>) -> T) -> io::Result<T> {
+        self.with(|disk| {
+            fail_if(disk.has_rotten_table, io::ErrorKind::InvalidData).map(|()| read(&disk.rows))
+        })
+    }
+}
+
+impl Platter {
+    /// Unsynced rows vanish. Of a segment's unsynced end, the second half turns to zeros.
+    pub(crate) fn cut_power(&mut self) {
+        self.rows = self.synced_rows.clone();
+        for Segment { bytes, synced } in self.segments.values_mut() {
+            let torn_from = synced.midpoint(bytes.len());
+            bytes[torn_from..].fill(0);
+        }
+    }
+
+    /// Flips a bit at this offset of the oldest segment.
+    pub(crate) fn flip(&mut self, offset: usize) {
+        self.segments.values_mut().next().expect("there is a segment").bytes[offset] ^= 1;
+    }
+
+    pub(crate) fn segment_bytes(&self) -> usize {
+        self.segments.values().map(|segment| segment.bytes.len()).sum()
+    }
+}
+
+fn fail_if(fault: bool, kind: io::ErrorKind) -> io::Result<()> {
+    if fault { Err(kind.into()) } else { Ok(()) }
+}
+
+fn row((key, value): (&Vec<u8>, &Bytes)) -> Row {
+    (key.clone(), value.clone())
+}
+
+#[async_trait]
+impl Segments for MemoryDisk {
+    async fn list(&self) -> io::Result<Vec<(SegmentId, u64)>> {
+        let disk = self.0.lock();
+        Ok(disk.segments.iter().map(|(id, segment)| (*id, segment.bytes.len() as u64)).collect())
+    }
+
+    async fn append(&self, segment: SegmentId, pieces: Vec<Bytes>) -> io::Result<()> {
+        let mut disk = self.0.lock();
+        fail_if(disk.is_full, io::ErrorKind::StorageFull)?;
+        disk.segments.entry(segment).or_default().bytes.extend_from_slice(&pieces.concat());
+        Ok(())
+    }
+
+    async fn sync(&self, segment: SegmentId) -> io::Result<()> {
+        tokio::time::sleep(SYNC_TAKES).await;
+        let mut disk = self.0.lock();
+        fail_if(disk.fails_to_sync, io::ErrorKind::Other)?;
+        disk.segment_syncs += 1;
+        let segment = disk.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
+        segment.synced = segment.bytes.len();
+        Ok(())
+    }
+
+    async fn read(&self, segment: SegmentId, range: Range<u64>) -> io::Result<Bytes> {
+        let mut disk = self.0.lock();
+        fail_if(disk.is_out_of_descriptors, io::ErrorKind::Other)?;
+        disk.bytes_read += range.end - range.start;
+        let segment = disk.segments.get(&segment).ok_or(io::ErrorKind::NotFound)?;
+        let bytes = segment.bytes.get(range.start as usize..range.end as usize);
+        Ok(Bytes::copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?))
+    }
+
+    async fn remove(&self, segment: SegmentId) -> io::Result<()> {
+        self.0.lock().segments.remove(&segment);
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Table for MemoryDisk {
+    async fn write(&self, changes: Vec<Change>) -> io::Result<()> {
+        let mut disk = self.0.lock();
+        fail_if(disk.is_full, io::ErrorKind::StorageFull)?;
+        fail_if(disk.has_rotten_table, io::ErrorKind::InvalidData)?;
+        for change in changes {
+            match change {
+                Change::Put(key, value) => disk.rows.insert(key, value),
+                Change::Delete(key) => disk.rows.remove(&key),
+            };
+        }
+        Ok(())
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        let mut disk = self.0.lock();
+        fail_if(disk.fails_to_sync, io::ErrorKind::Other)?;
+        disk.synced_rows = disk.rows.clone();
+        Ok(())
+    }
+
+    async fn get(&self, key: Vec<u8>) -> io::Result<Option<Bytes>> {
+        self.read_rows(|rows| rows.get(&key).cloned())
+    }
+
+    async fn scan(&self, keys: Range<Vec<u8>>, limit: usize) -> io::Result<Vec<Row>> {
+        self.read_rows(|rows| rows.range(keys).take(limit).map(row).collect())
+    }
+
+    async fn last(&self, keys: Range<Vec<u8>>) -> io::Result<Option<Row>> {
+        self.read_rows(|rows| rows.range(keys).next_back().map(row))
+    }
+
+    async fn scrub(&self, _from: Vec<u8>, _bytes: usize) -> io::Result<Option<Vec<u8>>> {
+        self.read_rows(|_| None)
+    }
+
+    async fn start_afresh(&self) -> io::Result<()> {
+        let mut disk = self.0.lock();
+        (disk.rows, disk.synced_rows, disk.has_rotten_table) = Default::default();
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! The real disk, with its files damaged behind its back.
+
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use coppice_coordinator::storage::{Disk, disk::Change};
+use coppice_market::{Blob, Event};
+use futures::future::join_all;
+use tempfile::TempDir;
+
+use crate::{
+    history::check_ledger,
+    story::{Batch, commit_payments, noise},
+    world::{Conduct, World, while_not},
+};
+
+/// Waits for the last user of the directory, whose threads may still be finishing, to let go.
+async fn start_in(world: &mut World, directory: &Path) {
+    let disk = std::cell::OnceCell::new();
+    while_not(|| Disk::open(directory).is_ok_and(|opened| disk.set(opened).is_ok())).await;
+    world.start_on(0, disk.into_inner().expect("it opened")).await;
+}
+
+fn files_in(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).expect("it exists");
+    let paths = entries.map(|entry| entry.expect("it can be listed").path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+/// Archives enough for history to move from its journal into tables and files of long values.
+async fn outgrow_the_journal(world: &mut World, directory: &Path) -> Vec<Bytes> {
+    let forgeries: Vec<Bytes> = (1..=5).map(|seed| noise(seed, 4 << 20)).collect();
+    for (sequence, forgery) in (1..).zip(&forgeries) {
+        let slash = Batch::prove(sequence).forgery(world.vet(&[0, 1], forgery).await);
+        world.commit(vec![Event::Slashed(Box::new(slash))]);
+    }
+    let is_long = |path: &PathBuf| fs::metadata(path).is_ok_and(|file| file.len() > 10 << 20);
+    while_not(|| files_in(&directory.join("history/keyspaces")).iter().any(is_long)).await;
+    forgeries
+}
+
+/// Stops a node on real files, lets `damage` at each of them, and demands that it recovers all.
+async fn recovers_from(damage: fn(&mut Vec<u8>)) {
+    let (directory, mut world) = (TempDir::new().expect("there is room"), World::stopped(2));
+    start_in(&mut world, directory.path()).await;
+    world.start(1).await;
+    let (batch, data) = (Batch::prove(0), noise(0, 1_100_000));
+    let blob = world.vet(&[0, 1], &data).await;
+    world.need(&[blob]);
+    batch.vet(&world, &[0, 1]).await;
+    world.commit(batch.finality());
+    commit_payments(&mut world, 0..30);
+    batch.check_on(&world, 0).await;
+    let forgeries = outgrow_the_journal(&mut world, directory.path()).await;
+    world.node(0).flush().await.expect("it is running");
+    world.cut_power(0).await;
+    while_not(|| Disk::open(directory.path()).is_ok()).await;
+
+    for path in files_in(directory.path()) {
+        let mut bytes = fs::read(&path).expect("it can be read");
+        damage(&mut bytes);
+        fs::write(&path, bytes).expect("it can be written");
+    }
+
+    start_in(&mut world, directory.path()).await;
+    world.install_snapshot(0);
+    for forgery in &forgeries {
+        assert_eq!(world.node(0).forged_proof(Blob::of(forgery)).await.as_ref(), Ok(forgery));
+    }
+    check_ledger(&world, 0, 30).await;
+    batch.check_on(&world, 0).await;
+    world.until_whole(0).await;
+    world.set_conduct(&[1], Conduct::Unreachable);
+    assert_eq!(world.node(0).read(blob).await, Ok(data));
+    check_ledger(&world, 0, 30).await;
+    batch.check_on(&world, 0).await;
+}
+
+#[tokio::test]
+async fn a_node_recovers_whatever_happens_to_its_files() {
+    let damages: [fn(&mut Vec<u8>); 5] = [
+        |_intact| {},
+        Vec::clear,
+        |bytes| bytes.truncate(bytes.len() / 2),
+        |bytes| bytes.iter_mut().skip(1500).take(1).for_each(|byte| *byte ^= 1),
+        |bytes| bytes.iter_mut().step_by(97).for_each(|byte| *byte ^= 1),
+    ];
+    join_all(damages.map(recovers_from)).await;
+}
+
+#[test]
+fn two_nodes_cannot_share_a_directory() {
+    let directory = TempDir::new().unwrap();
+    let _first = Disk::open(directory.path()).unwrap();
+    let refusal = Disk::open(directory.path()).err().unwrap().to_string();
+    assert!(refusal.contains("another process is using the data directory"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_compaction_that_meets_corruption_is_not_taken_for_a_failed_disk() {
+    let directory = TempDir::new().unwrap();
+    let table = Disk::open(directory.path()).unwrap().table;
+    let is_table =
+        |path: &PathBuf| path.parent().is_some_and(|parent| parent.ends_with("1/tables"));
+    for round in 0..1000 {
+        let rows = noise(round, 1 << 20);
+        let puts = rows.chunks(512).map(|row| Change::Put(row[..8].to_vec(), rows.slice_ref(row)));
+        if let Err(error) = table.write(puts.collect()).await {
+            assert_eq!(error.kind(), ErrorKind::InvalidData, "{error}");
+            table.start_afresh().await.unwrap();
+            return table.write(vec![Change::Delete(vec![0])]).await.unwrap();
+        }
+        for path in files_in(directory.path()).into_iter().filter(is_table) {
+            // It may have been compacted away since it was listed.
+            if let Ok(file) = File::options().write(true).open(path) {
+                file.write_all_at(b"rot", 1000).unwrap();
+            }
+        }
+    }
+    panic!("no compaction met the corruption");
+}

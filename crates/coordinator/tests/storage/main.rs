@@ -1,0 +1,12 @@
+//! Storage on its own: a few nodes with a made-up market, on a paused clock and on real files.
+
+#![cfg(test)]
+
+mod archive;
+mod blobs;
+mod disk;
+mod files;
+mod history;
+mod repair;
+mod story;
+mod world;

@@ -1,0 +1,202 @@
+//! Nodes that share a log of events, a clock and a list of what the market needs.
+
+use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_coordinator::{
+    machine::Workers,
+    storage::{Chapter, Content, Disk, DiskFailure, Needs, Peers, Settings, Storage},
+};
+use coppice_market::{Blob, Event, Span, Timestamp};
+use coppice_proof::{Address, StandIn, Systems};
+use parking_lot::Mutex;
+use tokio::{task::JoinHandle, time::Instant};
+
+use crate::disk::{MemoryDisk, Platter};
+
+pub(crate) const RETENTION: u64 = 100;
+pub(crate) const VERDICT_LIFETIME: u64 = 60;
+/// The log's form of every command.
+pub(crate) const COMMAND: Bytes = Bytes::from_static(b"a command and its verdicts");
+
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Conduct {
+    #[default]
+    Answers,
+    Unreachable,
+    Frozen,
+    /// Changes the last byte of every answer.
+    Garbles,
+}
+
+type Network = Arc<Mutex<BTreeMap<Address, (Arc<Storage>, Conduct)>>>;
+
+pub(crate) struct World {
+    pub(crate) disks: Vec<MemoryDisk>,
+    network: Network,
+    upkeeps: BTreeMap<usize, JoinHandle<DiskFailure>>,
+    log: Vec<Vec<Event>>,
+    needed: Arc<Mutex<Vec<Blob>>>,
+    began: Instant,
+}
+
+impl World {
+    pub(crate) async fn of(nodes: usize) -> Self {
+        let mut world = Self::stopped(nodes);
+        for node in 0..nodes {
+            world.start(node).await;
+        }
+        world
+    }
+
+    pub(crate) fn stopped(nodes: usize) -> Self {
+        let disks = (0..nodes).map(|_| MemoryDisk::default()).collect();
+        let (network, upkeeps, log, needed) = Default::default();
+        Self { disks, network, upkeeps, log, needed, began: Instant::now() }
+    }
+
+    pub(crate) fn node(&self, node: usize) -> Arc<Storage> {
+        self.network.lock()[&address(node)].0.clone()
+    }
+
+    pub(crate) async fn start(&mut self, node: usize) {
+        self.start_on(node, self.disks[node].open()).await;
+    }
+
+    pub(crate) async fn start_on(&mut self, node: usize, disk: Disk) {
+        let settings = Settings {
+            systems: Systems::default().with(StandIn::default()),
+            retention: Span::seconds(RETENTION),
+            verdict_lifetime: Span::seconds(VERDICT_LIFETIME),
+        };
+        let others = (0..self.disks.len()).filter(|other| *other != node).map(address).collect();
+        let link = Arc::new(Link { network: self.network.clone(), others });
+        let opened = Storage::open(disk, settings, link, Workers::inline()).await;
+        let (storage, upkeep) = opened.expect("the disk works");
+        let (needed, began) = (self.needed.clone(), self.began);
+        let needs = move || Some(Needs { now: time_since(began), blobs: needed.lock().clone() });
+        self.upkeeps.insert(node, tokio::spawn(upkeep.run(needs)));
+        self.network.lock().insert(address(node), (storage, Conduct::Answers));
+    }
+
+    pub(crate) async fn cut_power(&mut self, node: usize) {
+        self.network.lock().remove(&address(node));
+        if let Some(upkeep) = self.upkeeps.remove(&node) {
+            upkeep.abort();
+            let _cancelled = upkeep.await;
+        }
+        self.disks[node].with(Platter::cut_power);
+    }
+
+    /// Cuts the power, and comes back by replaying the whole log.
+    pub(crate) async fn restart(&mut self, node: usize) {
+        self.cut_power(node).await;
+        self.start(node).await;
+        (0..self.log.len()).for_each(|index| self.record(&self.node(node), index));
+    }
+
+    /// Comes back with an empty disk and a peer's snapshot.
+    pub(crate) async fn wipe(&mut self, node: usize) {
+        self.cut_power(node).await;
+        self.disks[node] = MemoryDisk::default();
+        self.start(node).await;
+        self.install_snapshot(node);
+    }
+
+    pub(crate) fn install_snapshot(&self, node: usize) {
+        self.node(node).skip_to(self.log.len().saturating_sub(1) as u64);
+    }
+
+    pub(crate) async fn failure(&mut self, node: usize) -> String {
+        let upkeep = self.upkeeps.remove(&node).expect("it was started");
+        upkeep.await.expect("it does not panic").to_string()
+    }
+
+    pub(crate) fn set_conduct(&self, nodes: &[usize], conduct: Conduct) {
+        for node in nodes {
+            self.network.lock().entry(address(*node)).and_modify(|node| node.1 = conduct);
+        }
+    }
+
+    /// Commits one log entry, which every running node applies.
+    pub(crate) fn commit(&mut self, events: Vec<Event>) {
+        self.log.push(events);
+        for (storage, _) in self.network.lock().values() {
+            self.record(storage, self.log.len() - 1);
+        }
+    }
+
+    fn record(&self, storage: &Storage, index: usize) {
+        let mut chapter = Chapter::default();
+        self.log[index].iter().for_each(|event| chapter.note(event, &COMMAND));
+        storage.record(index as u64, chapter);
+    }
+
+    /// Stores bytes on some nodes, as vetting does.
+    pub(crate) async fn vet(&self, nodes: &[usize], bytes: &Bytes) -> Blob {
+        let expiry = time_since(self.began) + Span::seconds(VERDICT_LIFETIME);
+        for node in nodes {
+            self.node(*node).put(Content::new(bytes.clone()), expiry).await.expect("it is running");
+        }
+        Blob::of(bytes)
+    }
+
+    pub(crate) fn need(&self, blobs: &[Blob]) {
+        *self.needed.lock() = blobs.to_vec();
+    }
+
+    pub(crate) async fn until_whole(&self, node: usize) {
+        while_not(|| self.node(node).health().is_whole()).await;
+    }
+
+    pub(crate) fn blob_bytes(&self, node: usize) -> usize {
+        self.disks[node].with(|disk| disk.segment_bytes())
+    }
+}
+
+pub(crate) async fn wait(seconds: u64) {
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+}
+
+pub(crate) async fn while_not(condition: impl Fn() -> bool) {
+    let give_up_at = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(Instant::now() < give_up_at, "it never happened");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub(crate) fn address(number: usize) -> Address {
+    Address::from([number as u8; 20])
+}
+
+fn time_since(began: Instant) -> Timestamp {
+    Timestamp(0) + began.elapsed().into()
+}
+
+struct Link {
+    network: Network,
+    others: Vec<Address>,
+}
+
+#[async_trait]
+impl Peers for Link {
+    fn others(&self) -> Vec<Address> {
+        self.others.clone()
+    }
+
+    async fn ask(&self, peer: Address, request: Bytes) -> Option<Bytes> {
+        let (storage, conduct) = self.network.lock().get(&peer)?.clone();
+        match conduct {
+            Conduct::Answers => Some(storage.answer_peer(request).await),
+            Conduct::Unreachable => None,
+            Conduct::Frozen => pending().await,
+            Conduct::Garbles => {
+                let mut answer = storage.answer_peer(request).await.to_vec();
+                *answer.last_mut()? ^= 2;
+                Some(answer.into())
+            }
+        }
+    }
+}
