@@ -1,0 +1,217 @@
+//! Bad input gets a stable code and a sentence that says what to do, and changes nothing.
+
+use anyhow::Result;
+use bytes::Bytes;
+use coppice_client::{Client, Operator, Signer};
+use coppice_market::{
+    Amount, Blob, Instruction, LeaseId, Order, RefusalCode::*, Registration, Span, Submission,
+};
+use coppice_proof::{BatchId, Digest, Profile, Settings, Transactions};
+use coppice_protocol::{ErrorCode, Hello, Key, NetworkId, SignedRequest};
+use coppice_testbed::FUNDS;
+use futures::TryStreamExt;
+
+use crate::scene::{MAX_BATCH_BYTES, MAX_PROOF_BYTES, NOW, Scene, batch, kestrel, transactions};
+
+#[tokio::test]
+async fn a_wrong_signature_or_network() -> Result<()> {
+    let scene = Scene::start().await?;
+    let Scene { client, owner, .. } = &scene;
+    let thief = Key::random();
+    let theft = Instruction::Transfer { to: thief.address(), amount: Amount(1) };
+
+    let impostor = Signer::with_hot_key(client.clone(), owner.account(), thief);
+    scene.refuses(NotAuthorized, impostor.order(theft.clone())).await;
+    scene.refuses(NotAuthorized, impostor.work().next()).await;
+
+    let order = impostor.sign(Order { nonce: 2, instruction: theft }).await?;
+    let forged = SignedRequest { signer: owner.account(), ..order };
+    scene.refuses(ErrorCode::BadSignature, client.send(&forged)).await;
+
+    let lost =
+        Client::builder(scene.cluster.urls()).network(NetworkId(Digest::of(b"another"))).build()?;
+    scene.refuses(ErrorCode::WrongNetwork, lost.genesis()).await;
+    let stranger = Signer::new(lost, Key::random());
+    scene.refuses(ErrorCode::WrongNetwork, stranger.order(Instruction::Faucet)).await;
+
+    scene.refuses(ErrorCode::Malformed, client.send(&owner.sign(Hello {}).await?)).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn someone_elses_rollup_or_lease() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&transactions("first")).await?;
+    let offer = scene.offer().await?;
+    let (lease, proof) = (offer.lease, scene.prove(&offer).await?);
+    let stranger = scene.cluster.signer().await;
+
+    scene.refuses(RollupExists, Operator::register(stranger.clone(), kestrel())).await;
+    scene.refuses(NotYourRollup, stranger.submit(batch(1), &transactions("theirs"), NOW)).await;
+    scene.refuses(NotYourLease, stranger.claim(lease)).await;
+    scene.refuses(NotClaimed, scene.prover.deliver(lease, proof.clone())).await;
+    scene.refuses(UnknownLease, scene.prover.claim(LeaseId { attempt: 9, ..lease })).await;
+
+    scene.prover.claim(lease).await?;
+    scene.refuses(NotYourLease, stranger.deliver(lease, proof.clone())).await;
+
+    scene.win_jobs(3).await?;
+    scene.refuses(NotYourLease, stranger.claim(lease)).await;
+    scene.refuses(NotYourLease, stranger.deliver(lease, proof)).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_gap_or_different_content_under_a_used_number() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let (client, owner, other) = (scene.client.clone(), scene.owner.clone(), transactions("other"));
+
+    let order = |nonce| owner.sign(Order { nonce, instruction: Instruction::Stake(Amount(1)) });
+    scene.refuses(NonceGap, client.send(&order(3).await?)).await;
+    scene.refuses(NonceConflict, client.send(&order(0).await?)).await;
+    scene.refuses(SequenceGap, owner.submit(batch(1), &other, NOW)).await;
+
+    scene.operator.submit(&transactions("first")).await?;
+    let lease = scene.offer().await?.lease;
+    scene.refuses(BatchConflict, owner.submit(batch(0), &other, NOW)).await;
+
+    scene.win_jobs(3).await?;
+    scene.refuses(BatchConflict, owner.submit(batch(0), &other, NOW)).await;
+    scene.refuses(DeliveryConflict, scene.prover.deliver(lease, "another proof".into())).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_empty_oversized_or_mangled_batch() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let submit = async |named: &[u8], sent: &[u8]| {
+        let submission = Submission { batch: batch(0), data: Blob::of(named), sealed_at: NOW };
+        let request = scene.owner.sign(submission).await?;
+        scene.client.submit(&request, Bytes::copy_from_slice(sent)).await
+    };
+    let (good, tampered) = (transactions("good"), transactions("evil"));
+    let huge = Transactions::new([vec![0; MAX_BATCH_BYTES as usize]])?;
+    let cut = &good.bytes()[..7];
+
+    scene.refuses(EmptyBatch, submit(b"", b"")).await;
+    scene.refuses(TooLarge, submit(huge.bytes(), huge.bytes())).await;
+    scene.refuses(ErrorCode::DigestMismatch, submit(good.bytes(), tampered.bytes())).await;
+    scene.refuses(ErrorCode::Unprovable, submit(cut, cut)).await;
+
+    // None of that stands in the way of the real batch.
+    scene.operator.submit(&good).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_oversized_proof() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&transactions("first")).await?;
+    let lease = scene.offer().await?.lease;
+    scene.prover.claim(lease).await?;
+
+    // The market turns down the first, and the second does not even fit in a message.
+    for size in [MAX_PROOF_BYTES as usize + 1, 2 * scene.cluster.genesis().max_request_bytes()] {
+        scene.refuses(TooLarge, scene.prover.deliver(lease, vec![0; size].into())).await;
+    }
+    scene.win_jobs(3).await
+}
+
+#[tokio::test]
+async fn too_little_money_or_stake() -> Result<()> {
+    let scene = Scene::start().await?;
+    let Scene { client, owner, prover, .. } = &scene;
+    let pay = |amount| owner.order(Instruction::Transfer { to: prover.account(), amount });
+
+    scene.refuses(InsufficientFunds, pay(FUNDS)).await;
+    scene.refuses(InsufficientFunds, pay(Amount(u64::MAX))).await;
+    scene.refuses(InsufficientFunds, owner.order(Instruction::Stake(FUNDS))).await;
+    scene.refuses(InsufficientStake, owner.announce(1, vec![kestrel().profile.system])).await;
+    scene.refuses(InsufficientStake, prover.order(Instruction::Unbond(FUNDS))).await;
+
+    pay(client.account(owner.account()).await?.balance).await?;
+    scene.refuses(InsufficientFunds, owner.submit(batch(0), &transactions("first"), NOW)).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn withdrawing_bonded_stake() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&transactions("first")).await?;
+    let lease = scene.offer().await?.lease;
+    let (prover, stake) = (&scene.prover, scene.cluster.genesis().rules.minimum_stake);
+    prover.claim(lease).await?;
+
+    scene.refuses(NotUnbonded, prover.order(Instruction::Withdraw(stake))).await;
+    scene.refuses(StakeBonded, prover.order(Instruction::Unbond(stake))).await;
+
+    prover.order(Instruction::Unbond(Amount(1))).await?;
+    let early = scene.refuses(StillUnbonding, prover.order(Instruction::Withdraw(Amount(1)))).await;
+    assert!(early.retry_after() > Some(Span::ZERO));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hot_key_that_tries_to_withdraw() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let (cold, key) = (scene.prover.clone(), Key::random());
+    let to = key.address();
+    cold.order(Instruction::Authorize(Some(to))).await?;
+    scene.prover = Signer::with_hot_key(scene.client.clone(), cold.account(), key);
+    scene.work = scene.prover.work();
+    scene.operator.submit(&transactions("first")).await?;
+    scene.win_jobs(3).await?;
+
+    let amount = Amount(1);
+    for instruction in [
+        Instruction::Withdraw(amount),
+        Instruction::Unbond(amount),
+        Instruction::Transfer { to, amount },
+        Instruction::Authorize(None),
+    ] {
+        scene.refuses(OwnerOnly, scene.prover.order(instruction)).await;
+    }
+
+    cold.order(Instruction::Authorize(None)).await?;
+    scene.refuses(NotAuthorized, scene.prover.announce(0, Vec::new())).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn terms_that_could_never_work() -> Result<()> {
+    let scene = Scene::start().await?;
+    let tern = Registration { name: "tern".parse()?, ..kestrel() };
+    let register = |terms| scene.owner.order(Instruction::Register(terms));
+    let proved_as = |profile| register(Registration { profile, ..tern.clone() });
+    let (system, settings) = ("groth16".parse()?, Settings::new(&[0xff; 4])?);
+
+    scene.refuses(OutOfRange, register(Registration { window: Span::ZERO, ..tern.clone() })).await;
+    scene.refuses(OutOfRange, register(Registration { backlog_limit: 0, ..tern.clone() })).await;
+    scene.refuses(UnknownSystem, proved_as(Profile { system, ..kestrel().profile })).await;
+    scene
+        .refuses(ErrorCode::Unprovable, proved_as(Profile { settings, ..kestrel().profile }))
+        .await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_full_backlog_and_things_that_are_not_there() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&transactions("first")).await?;
+    scene.operator.submit(&transactions("second")).await?;
+    let lease = scene.offer().await?.lease;
+    let (client, third, tern) = (&scene.client, transactions("third"), "tern".parse()?);
+
+    let full = scene.refuses(BacklogFull, scene.owner.submit(batch(2), &third, NOW)).await;
+    assert!(full.retry_after().is_some());
+
+    scene.refuses(ErrorCode::NotFound, client.batch(batch(2))).await;
+    scene.refuses(ErrorCode::NotFinal, client.final_proof(batch(0))).await;
+    scene.refuses(ErrorCode::NotFound, client.slash(lease)).await;
+    scene
+        .refuses(ErrorCode::NotFound, client.inputs("kestrel/0/7.9/0".parse::<LeaseId>()?.job))
+        .await;
+    scene.refuses(UnknownRollup, client.batch(BatchId { rollup: tern, ..batch(0) })).await;
+    scene.refuses(UnknownRollup, client.watch_rollup(tern, 0).try_next()).await;
+    Ok(())
+}

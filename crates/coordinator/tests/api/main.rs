@@ -1,0 +1,10 @@
+//! The public API as a client meets it: real coordinators on loopback, reached through the SDK.
+
+#![cfg(test)]
+
+mod bad_input;
+mod failover;
+mod links;
+mod proving;
+mod repeats;
+mod scene;

@@ -1,0 +1,93 @@
+//! The main job, and what anyone can read back about it.
+
+use anyhow::Result;
+use coppice_client::Operator;
+use coppice_market::{
+    Amount, BatchChange, Blob, Delivery, Entry, Evidence, LeaseOutcome, Pot, RollupEvent,
+};
+use coppice_proof::{Sequence, Transactions};
+use coppice_protocol::{LedgerQuery, SignedRequest};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::scene::{START, Scene, batch, kestrel, transactions};
+
+#[tokio::test]
+async fn an_operator_gets_proofs_in_order_that_cover_its_own_transactions() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let large = Transactions::new((0..40_000).map(|number| format!("{number:150}")))?;
+    let small = transactions("second");
+    scene.operator.submit(&large).await?;
+    scene.operator.submit(&small).await?;
+
+    let operator = Operator::register(scene.owner.clone(), kestrel()).await?;
+    assert_eq!(operator.next_sequence(), Sequence(2));
+    let (record, proved) = tokio::join!(operator.wait_final(Sequence(1)), scene.win_jobs(6));
+    proved?;
+
+    let first = operator.verified_proof(Sequence(0), START, &large).await?;
+    let second = operator.verified_proof(Sequence(1), first.end, &small).await?;
+    assert_eq!(second.end, record?.admission.end);
+    for (start, data) in [(first.end, &large), (START, &small)] {
+        let error = operator.verified_proof(Sequence(1), start, data).await.unwrap_err();
+        assert_eq!(error.code(), "bad_proof");
+    }
+
+    let events = scene.client.watch_rollup(kestrel().name, 2).take(2);
+    let story = |event: RollupEvent| (event.sequence().0, event.change);
+    let story: Vec<_> = events.map_ok(story).try_collect().await?;
+    assert_eq!(story, [(0, BatchChange::Final), (1, BatchChange::Final)]);
+    let levels = scene.client.batch(batch(0)).await?.levels;
+    assert_eq!(Vec::from_iter(levels.iter().map(|level| level.proved)), [2, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_ledger_reads_the_same_in_pages_and_as_a_stream() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&transactions("first")).await?;
+    scene.win_jobs(3).await?;
+    let (client, prover) = (&scene.client, scene.prover.account());
+
+    let mut query = LedgerQuery { account: Some(prover), limit: 2, from: 0 };
+    let following = client.follow_ledger(query);
+    let mut entries = Vec::new();
+    loop {
+        let page = client.ledger(query).await?;
+        if page.entries.is_empty() {
+            break;
+        }
+        query.from = page.next;
+        entries.extend(page.entries);
+    }
+    assert_eq!(following.take(entries.len()).try_collect::<Vec<_>>().await?, entries);
+
+    let sum = |side: fn(&Entry) -> Pot| -> Amount {
+        let own = entries.iter().filter(|entry| side(entry) == Pot::Balance(prover));
+        own.map(|entry| entry.amount).sum()
+    };
+    assert_eq!(
+        sum(|entry| entry.to) - sum(|entry| entry.from),
+        client.account(prover).await?.balance
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn anyone_can_check_that_a_slash_was_deserved() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&transactions("first")).await?;
+    let lease = scene.offer().await?.lease;
+    scene.prover.claim(lease).await?;
+    let outcome = scene.prover.deliver(lease, "garbage".into()).await?;
+
+    let (report, genesis) = (scene.client.slash(lease).await?, scene.client.genesis().await?);
+    assert_eq!(outcome, LeaseOutcome::Forged { slashed: report.slash.amount });
+    let Evidence::Forgery { delivery, task, .. } = report.slash.evidence else { panic!("forged") };
+    let signed = SignedRequest::decode(delivery)?.open::<Delivery>(genesis.id())?;
+    let proof = report.proof.expect("the evidence includes the proof");
+
+    assert_eq!(signed.signer, scene.prover.account());
+    assert_eq!(signed.request, Delivery { lease, proof: Blob::of(&proof) });
+    assert!(genesis.systems().get(task.profile.system)?.check(&task, &proof).is_err());
+    Ok(())
+}
