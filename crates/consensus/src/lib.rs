@@ -10,6 +10,7 @@
 //! Time comes from `tokio::time` and chance from [`Config::seed`]. On a [`SimulatedDisk`], a paused
 //! clock and one thread, a run repeats exactly.
 
+mod ballot;
 mod batcher;
 mod config;
 mod disk;

@@ -68,7 +68,8 @@ fn publish(node: &Node, figures: &RaftMetrics<Types>) -> Result<(), Fatal> {
         false => figures.last_leader_contact,
     };
     let lately = heard.is_some_and(|heard| heard.elapsed() < node.config.leader_silence());
-    let leader = figures.current_leader.filter(|_| lately);
+    let alone = figures.membership_config.voter_ids().eq([node.config.id]);
+    let leader = figures.current_leader.filter(|_| lately || alone);
     if leader.is_some() {
         *node.leader_seen.lock() = Instant::now();
     }

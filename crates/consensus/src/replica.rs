@@ -58,6 +58,7 @@ impl<R: Send + 'static> Replica<R> {
             peers: Peers(transport),
             raft: OnceLock::new(),
             log_floor: Mutex::default(),
+            voted: Mutex::default(),
             status: watch::Sender::new(Status {
                 gate: Gate::WaitingFor(BTreeSet::new()),
                 leader: None,

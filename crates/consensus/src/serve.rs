@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::ReadPolicy;
-use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest};
+use openraft::raft::{AppendEntriesRequest, AppendError};
 use serde::Serialize;
 
-use crate::NodeId;
 use crate::node::Node;
 use crate::raft::{Raft, Snapshot, SnapshotData, Types, Vote};
 use crate::wire::{self, Answer, Appended, Refusal, Request};
+use crate::{NodeId, ballot};
 
 /// How long an append waits for one that it has overtaken.
 const OVERTAKING_PATIENCE: Duration = Duration::from_millis(500);
@@ -21,16 +21,20 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
     }
     let raft = node.raft.get().ok_or(Refusal::Gated);
     match request {
-        Request::Probe => reply(node.report().await, Refusal::Stopped),
-        Request::Barrier => {
-            reply(raft?.write_blank().await.map(|written| written.log_id), Refusal::NotLeader)
-        }
-        Request::Propose(batch) => {
-            reply(raft?.client_write(batch).await.map(|written| written.log_id), Refusal::NotLeader)
-        }
+        Request::Probe => reply(node.report().await),
+        Request::Barrier => reply(
+            raft?.write_blank().await.map(|written| written.log_id).or(Err(Refusal::NotLeader)),
+        ),
+        Request::Propose(batch) => reply(
+            raft?
+                .client_write(batch)
+                .await
+                .map(|written| written.log_id)
+                .or(Err(Refusal::NotLeader)),
+        ),
         Request::ReadIndex => {
             let confirmed = raft?.get_read_linearizer(ReadPolicy::ReadIndex).await;
-            reply(confirmed.map(|read| *read.read_log_id().log_id()), Refusal::NotLeader)
+            reply(confirmed.map(|read| *read.read_log_id().log_id()).or(Err(Refusal::NotLeader)))
         }
         Request::Append { append, pipelined } => {
             let raft = raft?;
@@ -40,32 +44,30 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
                     .await
                     .or(Err(Refusal::OutOfOrder))?;
             }
-            reply(append_entries(raft, append).await, Refusal::Stopped)
+            reply(append_entries(raft, append).await)
         }
-        Request::PreVote(ballot) => {
-            reply(voter(node, &ballot)?.pre_vote(ballot).await, Refusal::Stopped)
-        }
-        Request::Vote(ballot) => reply(voter(node, &ballot)?.vote(ballot).await, Refusal::Stopped),
+        Request::PreVote(ballot) => reply(ballot::pre_vote(node, raft?, ballot).await),
+        Request::Vote(ballot) => reply(ballot::vote(node, raft?, ballot).await),
         Request::HandOver(hand_over) => {
             if *hand_over.to_node_id() == node.config.id && !node.is_open() {
                 return Err(Refusal::Gated);
             }
-            reply(raft?.handle_transfer_leader(hand_over).await, Refusal::Stopped)
+            reply(raft?.handle_transfer_leader(hand_over).await.or(Err(Refusal::Stopped)))
         }
         Request::SnapshotPiece(piece) => {
             raft?;
-            reply(node.incoming.lock().add(piece), Refusal::OutOfOrder)
+            reply(node.incoming.lock().add(piece))
         }
         Request::InstallSnapshot { vote, meta, length } => {
             let state = node.incoming.lock().take(vote, &meta, length)?;
             let snapshot = Snapshot { meta, snapshot: SnapshotData::InMemory(state) };
-            reply(raft?.install_full_snapshot(vote, snapshot).await, Refusal::Stopped)
+            reply(raft?.install_full_snapshot(vote, snapshot).await.or(Err(Refusal::Stopped)))
         }
     }
 }
 
-fn reply<T: Serialize, E>(outcome: Result<T, E>, otherwise: Refusal) -> Answer<Bytes> {
-    Ok(wire::encode(&Answer::Ok(outcome.or(Err(otherwise))?)))
+fn reply(answer: Answer<impl Serialize>) -> Answer<Bytes> {
+    answer.map(|answer| wire::encode(&Answer::Ok(answer)))
 }
 
 /// The node in whose name a request speaks, which must be the node that sent it.
@@ -80,15 +82,6 @@ fn author(request: &Request) -> Option<NodeId> {
         Request::SnapshotPiece(piece) => named_in(&piece.vote),
         Request::InstallSnapshot { vote, .. } => named_in(vote),
     }
-}
-
-/// Raft compares a candidate's log with ours. The gate also compares it with what ours should be.
-fn voter<'a>(node: &'a Node, ballot: &VoteRequest<Types>) -> Answer<&'a Raft> {
-    let raft = node.raft.get().ok_or(Refusal::Gated)?;
-    if ballot.last_log_id < *node.log_floor.lock() {
-        return Err(Refusal::Gated);
-    }
-    Ok(raft)
 }
 
 async fn append_entries(raft: &Raft, append: AppendEntriesRequest<Types>) -> Answer<Appended> {

@@ -1,15 +1,16 @@
 //! The log in files, kept by raft-log, which checksums each record and syncs on its own thread.
 
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use raft_log::RaftLog;
 use raft_log::api::raft_log_writer::RaftLogWriter;
-use raft_log::codeq::{Decode, Encode};
+use raft_log::codeq::{Decode, Encode, Span};
+use raft_log::{Dump, DumpApi, RaftLog};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -31,8 +32,48 @@ impl WriteAheadLog {
         config.wal.read_buffer_size = Some(FILE_BYTES);
         // Commands are batched before they get here; waiting for more would only add latency.
         config.wal.flush_batch_wait = Some(Duration::ZERO);
-        RaftLog::open(Arc::new(config)).map(Self)
+        let config = Arc::new(config);
+        match RaftLog::open(config.clone()) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && cut_torn_tail(&config)? => {
+                RaftLog::open(config).map(Self)
+            }
+            opened => opened.map(Self),
+        }
     }
+}
+
+/// Drops the end of the log if a power cut tore it, and says whether it did.
+///
+/// An unsynced write can land with holes, which read as sectors of zeros. raft-log forgives that
+/// only when a hole begins exactly at a record. But one power cut can tear every node's log at
+/// once, and to set them all aside would lose what they had synced.
+fn cut_torn_tail(config: &Arc<raft_log::Config>) -> io::Result<bool> {
+    const SECTOR_BYTES: usize = 512;
+    let mut last_good = None;
+    let read = Dump::<Records>::new(config.clone())?.write_with(|file, _, record| {
+        last_good = Some((file, record?.0.end().0 - file.offset()));
+        Ok(())
+    });
+    let (Err(_), Some((file, end))) = (read, last_good) else { return Ok(false) };
+    let path = PathBuf::from(config.wal.chunk_path(file));
+    for other in fs::read_dir(&config.wal.dir)? {
+        // Only the newest file has unsynced writes.
+        if other?.path() > path {
+            return Ok(false);
+        }
+    }
+    let bytes = fs::read(&path)?;
+    let tail = bytes.get(end as usize..).unwrap_or_default();
+    let (part, whole) = tail.split_at(tail.len().min(SECTOR_BYTES - end as usize % SECTOR_BYTES));
+    let is_hole = |sector: &[u8]| !sector.is_empty() && sector.iter().all(|byte| *byte == 0);
+    let torn = is_hole(part) || whole.chunks(SECTOR_BYTES).any(is_hole);
+    if torn {
+        tracing::warn!("dropping {} bytes torn at the end of {}", tail.len(), path.display());
+        let file = File::options().write(true).open(path)?;
+        file.set_len(end)?;
+        file.sync_all()?;
+    }
+    Ok(torn)
 }
 
 impl LogStore for WriteAheadLog {

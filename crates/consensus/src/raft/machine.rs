@@ -163,14 +163,15 @@ impl RaftStateMachine<Types> for Machine {
         meta: &SnapshotMeta,
         data: SnapshotData,
     ) -> io::Result<()> {
-        let state = self.snapshots.contents(meta, data).await?;
+        let state = data.read(meta).await?;
         let snapshot = SavedSnapshot { meta: meta.clone(), state };
         self.snapshots.save(&snapshot).await?;
         self.restore(snapshot).await.map_err(|error| self.alarm.raise(error))
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(self.snapshots.latest().map(|meta| Snapshot { meta, snapshot: SnapshotData::OnDisk }))
+        let snapshot = SnapshotData::OnDisk(self.snapshots.clone());
+        Ok(self.snapshots.latest().map(|meta| Snapshot { meta, snapshot }))
     }
 }
 

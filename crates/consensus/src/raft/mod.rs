@@ -4,6 +4,8 @@ mod log;
 mod machine;
 mod network;
 mod snapshots;
+#[cfg(test)]
+mod storage_suite;
 pub(crate) mod transfer;
 
 use std::sync::Arc;
@@ -49,8 +51,13 @@ pub(crate) fn weigh(entry: &Entry) -> usize {
 pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> {
     let settings =
         settings(&node.config).validate().map_err(|error| Fatal::Raft(error.to_string()))?;
-    let network = network::Network { peers: node.peers.clone(), snapshots: node.snapshots.clone() };
-    let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);
+    let raft = Raft::new(
+        node.config.id,
+        Arc::new(settings),
+        node.peers.clone(),
+        node.log.clone(),
+        machine,
+    );
     raft.await.map_err(|error| Fatal::Raft(error.to_string()))
 }
 

@@ -14,7 +14,7 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 
-use super::{Snapshot, SnapshotData, Snapshots, Types, Vote, transfer};
+use super::{Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::wire::{Appended, Peers, Request};
 use crate::{Member, NodeId};
 
@@ -26,27 +26,17 @@ const CONTROL_PATIENCE: Duration = Duration::from_secs(1);
 
 type Sent<T> = Result<T, RPCError<Types>>;
 
-pub(super) struct Network {
-    pub(super) peers: Peers,
-    pub(super) snapshots: Snapshots,
-}
-
-impl RaftNetworkFactory<Types> for Network {
+impl RaftNetworkFactory<Types> for Peers {
     type Network = Link;
 
     async fn new_client(&mut self, id: NodeId, contact: &String) -> Link {
-        Link {
-            to: Member::new(id, contact),
-            peers: self.peers.clone(),
-            snapshots: self.snapshots.clone(),
-        }
+        Link { to: Member::new(id, contact), peers: self.clone() }
     }
 }
 
-pub(super) struct Link {
+pub(crate) struct Link {
     to: Member,
     peers: Peers,
-    snapshots: Snapshots,
 }
 
 impl Link {
@@ -139,8 +129,7 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let send = async {
-            let state = self.snapshots.contents(&meta, snapshot).await;
-            let state = state.map_err(|error| Unreachable::new(&error))?;
+            let state = snapshot.read(&meta).await.map_err(|error| Unreachable::new(&error))?;
             let installed = transfer::send(&self.peers, &self.to, vote, meta, state).await;
             Ok(installed.map_err(|refusal| Unreachable::new(&refusal))?)
         };

@@ -13,8 +13,17 @@ use crate::error::Alarm;
 
 /// Raft asks for the current snapshot between two applies, which is no time to read a large file.
 pub(crate) enum SnapshotData {
-    OnDisk,
+    OnDisk(Snapshots),
     InMemory(Bytes),
+}
+
+impl SnapshotData {
+    pub(super) async fn read(self, meta: &SnapshotMeta) -> io::Result<Bytes> {
+        match self {
+            Self::OnDisk(snapshots) => snapshots.load(meta).await,
+            Self::InMemory(state) => Ok(state),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -83,14 +92,7 @@ impl Snapshots {
     }
 
     /// Fails if the snapshot has been replaced, or is damaged; then a new one is asked for.
-    pub(super) async fn contents(
-        &self,
-        meta: &SnapshotMeta,
-        data: SnapshotData,
-    ) -> io::Result<Bytes> {
-        if let SnapshotData::InMemory(state) = data {
-            return Ok(state);
-        }
+    async fn load(&self, meta: &SnapshotMeta) -> io::Result<Bytes> {
         match self.0.store.lock().await.as_ref().ok_or_else(closed)?.load().await {
             Ok(saved) if saved.meta == *meta => Ok(saved.state),
             Ok(_) => Err(io::Error::other("the snapshot has been replaced")),
