@@ -44,6 +44,7 @@ struct Cli {
 
 /// Runs the command that this process's arguments name.
 pub fn main() -> ExitCode {
+    coppice_lab::process::die_with_parent();
     let Cli { command, output } = Cli::parse();
     logging::start(command.log_level(), output);
     match command.run(output) {

@@ -1,9 +1,11 @@
 //! The asynchronous runtime, and the signals that ask a long-running command to stop.
 
+use std::path::PathBuf;
+
 use anyhow::Context;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::failure::Outcome;
+use crate::failure::{Exit, Failure, Outcome};
 
 /// Runs `command` to its end on a multi-threaded runtime.
 pub fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
@@ -12,6 +14,20 @@ pub fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
     // Work that nobody waits for any more, such as a cancelled proof, must not delay the exit.
     runtime.shutdown_background();
     outcome
+}
+
+/// Waits for `work`. A stop signal drops it instead, which lets it clean up after itself.
+pub(crate) async fn unless_stopped<T>(work: impl Future<Output = T>) -> Outcome<T> {
+    let mut signals = StopSignals::listen()?;
+    tokio::select! {
+        done = work => Ok(done),
+        () = signals.next() => Err(Failure::new(Exit::Failed, "interrupted", "stopped before the end")),
+    }
+}
+
+/// The running binary, for commands that start others of its subcommands.
+pub(crate) fn this_program() -> Outcome<PathBuf> {
+    Ok(std::env::current_exe().context("cannot find this program's own file")?)
 }
 
 /// Ctrl-C and SIGTERM. Once this exists, they no longer end the process by themselves.

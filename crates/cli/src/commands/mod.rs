@@ -1,8 +1,11 @@
 //! A file for each command. Each has an `Arguments` type and a `run` function.
 
 mod batch;
+mod bench;
 mod completions;
+mod drill;
 mod genesis;
+mod lab_provers;
 mod ledger;
 mod node;
 mod prover;
@@ -24,6 +27,12 @@ use crate::runtime::block_on;
 pub(crate) enum Command {
     /// Play a scenario in virtual time, over the real market
     Sim(sim::Arguments),
+    /// Play a scenario on real processes, faults included
+    Drill(drill::Arguments),
+    /// Find the most jobs a second that five coordinators sustain on this machine
+    Bench(bench::Arguments),
+    #[command(name = coppice_lab::fleet::SUBCOMMAND, hide = true)]
+    LabProvers,
     /// Keep keys, and move money
     #[command(subcommand)]
     Wallet(wallet::Command),
@@ -57,6 +66,9 @@ impl Command {
     pub(crate) fn run(self, output: Output) -> Outcome {
         match self {
             Self::Sim(arguments) => sim::run(&arguments, output),
+            Self::Drill(arguments) => drill::run(&arguments, output),
+            Self::Bench(arguments) => bench::run(&arguments, output),
+            Self::LabProvers => lab_provers::run(),
             Self::Wallet(command) => block_on(command.run(output)),
             Self::Rollup(command) => block_on(command.run(output)),
             Self::Batch(command) => block_on(command.run(output)),

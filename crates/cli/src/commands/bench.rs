@@ -1,0 +1,60 @@
+//! `coppice bench`
+
+use std::time::Duration;
+
+use coppice_lab::bench::{self, Figures, Options};
+
+use crate::failure::Outcome;
+use crate::output::Output;
+use crate::runtime::{block_on, this_program, unless_stopped};
+
+const DETAILS: &str = "\
+Five real coordinators run with fsync, signatures and vetting on. They are saturated by 600 provers \
+whose proofs take next to no work, on batches of 256 transactions, and every final proof is checked.
+
+The coordinators' data goes under TMPDIR, which should be on the disk that you mean to measure.";
+
+#[derive(clap::Args)]
+#[command(after_help = DETAILS)]
+pub(crate) struct Arguments {
+    /// How long to measure for, after five seconds of warm-up
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// Pad each proof to this size
+    #[arg(long, value_name = "B", default_value_t = 0, value_parser = proof_bytes())]
+    proof_bytes: u32,
+}
+
+fn proof_bytes() -> impl clap::builder::TypedValueParser<Value = u32> {
+    let most = coppice_market::Rules::default().max_proof_bytes.cast_signed();
+    clap::value_parser!(u32).range(..=most)
+}
+
+pub(crate) fn run(arguments: &Arguments, output: Output) -> Outcome {
+    let options = Options {
+        program: this_program()?,
+        duration: Duration::from_secs(arguments.seconds.into()),
+        proof_bytes: arguments.proof_bytes,
+    };
+    block_on(async {
+        let figures = unless_stopped(bench::run(&options)).await??;
+        output.print(&figures, describe(&figures));
+        Ok(())
+    })
+}
+
+fn describe(figures: &Figures) -> String {
+    let Figures { jobs_per_s, ack_ms, seconds, proofs_checked, .. } = figures;
+    format!(
+        "throughput      {jobs_per_s} jobs/s over {seconds} s\n\
+         acknowledgement {} ms at the median, {} ms at p99\n\
+         coordinators    {} us of CPU a job together, {} MiB resident in the largest\n\
+         load generator  {} us of CPU a job\n\
+         final proofs    {proofs_checked}, all valid",
+        ack_ms.p50,
+        ack_ms.p99,
+        figures.coordinator_cpu_us_per_job,
+        figures.coordinator_rss_mb,
+        figures.load_cpu_us_per_job,
+    )
+}

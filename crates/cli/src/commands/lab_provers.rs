@@ -1,0 +1,7 @@
+//! `coppice lab-provers`, which only the lab starts.
+
+use crate::failure::Outcome;
+
+pub(crate) fn run() -> Outcome {
+    Ok(coppice_lab::fleet::host()?)
+}
