@@ -33,6 +33,7 @@ mod work;
 pub use config::{Config, ConfigError};
 pub use error::NodeError;
 pub use gateway::Feed;
+pub use log::accusers;
 pub use machine::Machine;
 pub use node::{Node, Settings};
 pub use server::{found, run};

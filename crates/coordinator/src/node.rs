@@ -155,6 +155,7 @@ impl Node {
     /// This coordinator's view of itself, which needs no majority.
     pub fn status(&self) -> NodeStatus {
         let consensus::Status { leader, term, .. } = *self.log.status().borrow();
+        let health = self.storage.health();
         NodeStatus {
             network: self.network,
             coordinator: self.address(),
@@ -163,6 +164,7 @@ impl Node {
             term,
             applied: self.log.applied().0,
             version: env!("CARGO_PKG_VERSION").into(),
+            repairing: (!health.is_whole()).then(|| health.to_string()),
         }
     }
 

@@ -159,19 +159,69 @@ impl StateMachine for Applier {
     }
 
     fn capture(&mut self) -> BoxFuture<'static, Result<Bytes, BoxError>> {
-        let market = self.replica.market().clone();
+        let state = (self.replica.applied(), self.replica.market().clone());
         let (storage, workers) = (self.storage.clone(), self.workers.clone());
         let snapshot = async move {
             storage.flush().await?;
-            Ok(workers.run(move || codec::encode(SNAPSHOT_FORMAT, &market)).await)
+            Ok(workers.run(move || codec::encode(SNAPSHOT_FORMAT, &state)).await)
         };
         snapshot.boxed()
     }
 
-    async fn install(&mut self, index: LogIndex, state: Bytes) -> Result<(), BoxError> {
-        let market = self.workers.run(move || codec::decode(SNAPSHOT_FORMAT, &state)).await;
-        let market = market.ok_or("the snapshot is from another version; run that version")?;
-        self.replica.replace(index.0, market, &self.storage);
+    /// The snapshot's own index may be that of an entry which Raft kept to itself. No node's history
+    /// need reach that far, so the state carries the index of the last entry that the market saw.
+    async fn install(&mut self, _: LogIndex, state: Bytes) -> Result<(), BoxError> {
+        let state = self.workers.run(move || codec::decode(SNAPSHOT_FORMAT, &state)).await;
+        let (index, market) =
+            state.ok_or("the snapshot is from another version; run that version")?;
+        self.replica.replace(index, market, &self.storage);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_consensus::NodeId;
+    use coppice_market::Span;
+    use coppice_proof::Address;
+    use coppice_protocol::{GenesisFile, Member};
+
+    use super::*;
+    use crate::storage::{Disk, Peers, Settings};
+
+    struct Alone;
+
+    #[async_trait]
+    impl Peers for Alone {
+        fn others(&self) -> Vec<Address> {
+            Vec::new()
+        }
+
+        async fn ask(&self, _: Address, _: Bytes) -> Option<Bytes> {
+            None
+        }
+    }
+
+    #[tokio::test]
+    async fn a_snapshot_taken_just_after_an_election_leaves_no_gap_in_history() {
+        let (folder, address) = (tempfile::tempdir().unwrap(), Address::from([1; 20]));
+        let member = Member { address, rpc_url: "http://node:1".into(), peer: "node:2".into() };
+        let genesis = GenesisFile::new("lone", vec![member]);
+        let (systems, workers) = (genesis.systems(), Workers::inline());
+        let settings = Settings { systems, retention: Span::ZERO, verdict_lifetime: Span::ZERO };
+        let disk = Disk::open(folder.path()).unwrap();
+        let opened = Storage::open(disk, settings, Arc::new(Alone), workers.clone()).await;
+        let (storage, upkeep) = opened.unwrap();
+        tokio::spawn(upkeep.run(|| None));
+        let replica = Arc::new(Replica::new(&genesis.market(), &storage));
+        let mut applier = Applier { replica, storage, network: genesis.id(), workers };
+
+        let entry = Committed { index: LogIndex(1), origin: NodeId(0), commands: Vec::new() };
+        applier.apply(vec![entry]).await.unwrap();
+        let snapshot = applier.capture().await.unwrap();
+        let new_leader_s_blank_entry = LogIndex(2);
+        applier.install(new_leader_s_blank_entry, snapshot).await.unwrap();
+
+        assert_eq!(applier.storage.order(address, 0).await, Ok(None));
     }
 }

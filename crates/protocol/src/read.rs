@@ -24,6 +24,8 @@ pub struct NodeStatus {
     pub applied: u64,
     /// The version of its software.
     pub version: String,
+    /// What it lacks a copy of and is fetching from its peers, if anything.
+    pub repairing: Option<String>,
 }
 
 /// The market at one moment.
@@ -82,4 +84,6 @@ pub struct SlashReport {
     pub slash: Slash,
     /// For a forgery, the bad proof.
     pub proof: Option<Bytes>,
+    /// For a forgery, the record in the log that holds the coordinators' signed verdicts on it.
+    pub verdicts: Option<Bytes>,
 }

@@ -161,6 +161,13 @@ impl Cluster {
         }
     }
 
+    /// Waits until a node serves and has its own copy of everything.
+    pub async fn whole(&self, node: usize) {
+        let is_whole = |status: &NodeStatus| status.ready && status.repairing.is_none();
+        let probe = async || self.status(node).await.filter(is_whole);
+        eventually(&format!("node {node} to be whole"), probe).await;
+    }
+
     /// Waits until some node says that it leads.
     pub async fn leader(&self) -> usize {
         let leads = |status: &NodeStatus| status.ready && status.leader == Some(status.coordinator);

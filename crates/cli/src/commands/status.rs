@@ -20,12 +20,14 @@ pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Out
     let client = network.client()?;
     let (market, nodes) = tokio::join!(client.market(), client.node_statuses());
 
-    let mut table = Table::with_header(&["coordinator", "term", "applied", "condition"]);
+    let mut table =
+        Table::with_header(&["coordinator", "term", "applied", "condition", "repairing"]);
     let mut coordinators = Vec::new();
     for (url, status) in &nodes {
         let (term, applied) = status.as_ref().map_or((0, 0), |node| (node.term, node.applied));
         let condition = condition(status);
-        table.row(&[url, &term, &applied, &condition]);
+        let repairing = status.as_ref().ok().and_then(|node| node.repairing.as_deref());
+        table.row(&[url, &term, &applied, &condition, &repairing.unwrap_or("-")]);
         coordinators
             .push(json!({ "url": url, "condition": condition, "status": status.as_ref().ok() }));
     }

@@ -11,6 +11,7 @@ use coppice_protocol::{
 };
 
 use crate::Node;
+use crate::storage::SlashRecord;
 
 impl Node {
     /// Looks at a market that reflects every write acknowledged so far, by any coordinator.
@@ -91,12 +92,13 @@ impl Node {
     pub async fn slash(&self, lease: LeaseId) -> Result<SlashReport, ApiError> {
         self.serve(self.barrier()).await?;
         let unslashed = || ApiError::not_found(format!("slash for {lease}"));
-        let slash = self.storage.slash(lease).await?.ok_or_else(unslashed)?.slash;
+        let SlashRecord { slash, command } =
+            self.storage.slash(lease).await?.ok_or_else(unslashed)?;
         let proof = match slash.evidence {
             Evidence::Forgery { proof, .. } => Some(self.storage.forged_proof(proof).await?),
             Evidence::Expiry { .. } => None,
         };
-        Ok(SlashReport { slash, proof })
+        Ok(SlashReport { slash, proof, verdicts: command })
     }
 
     /// What a job is proved from.

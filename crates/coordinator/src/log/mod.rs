@@ -1,5 +1,6 @@
 //! The replicated log as a node uses it: records go in, and the market's answers come out.
 
+mod accusers;
 mod record;
 mod sealed;
 
@@ -7,6 +8,7 @@ use coppice_consensus::Unavailable;
 use coppice_market::{Receipt, Refusal};
 use coppice_protocol::ApiError;
 
+pub use self::accusers::accusers;
 pub(crate) use self::record::{MAX_GROUP, Record};
 pub(crate) use self::sealed::{Attestation, Finding, Sealed};
 use crate::Node;

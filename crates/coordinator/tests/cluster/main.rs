@@ -4,6 +4,7 @@
 
 mod clocks;
 mod isolation;
+mod repair;
 mod restarts;
 mod sizes;
 mod world;

@@ -1,5 +1,6 @@
 //! A rollup and a few honest provers, with which a test gives its cluster something to do.
 
+use std::mem;
 use std::sync::Arc;
 
 use coppice_client::{Client, Operator};
@@ -19,6 +20,7 @@ pub(crate) struct World {
     /// Every batch that was acknowledged.
     batches: Vec<Transactions>,
     provers: JoinSet<()>,
+    dismissal: CancellationToken,
 }
 
 impl World {
@@ -33,7 +35,13 @@ impl World {
             backlog_limit: 100,
         };
         let operator = Operator::register(cluster.signer().await, registration).await.unwrap();
-        World { operator, depth, batches: Vec::new(), provers: JoinSet::new() }
+        World {
+            operator,
+            depth,
+            batches: Vec::new(),
+            provers: JoinSet::new(),
+            dismissal: CancellationToken::new(),
+        }
     }
 
     pub(crate) async fn hire(&mut self, cluster: &Cluster, provers: usize) {
@@ -41,8 +49,15 @@ impl World {
             let worker = Arc::new(HonestWorker::new(cluster.genesis().systems()));
             let config = Config { slots: 4, stake_target: Some(Amount(10_000_000)) };
             let daemon = Daemon::new(cluster.signer().await, worker, config);
-            self.provers.spawn(async { daemon.run(CancellationToken::new()).await.unwrap() });
+            let dismissal = self.dismissal.clone();
+            self.provers.spawn(async { daemon.run(dismissal).await.unwrap() });
         }
+    }
+
+    /// Lets every prover finish what it holds, and leave.
+    pub(crate) async fn dismiss(&mut self) {
+        mem::take(&mut self.dismissal).cancel();
+        mem::take(&mut self.provers).join_all().await;
     }
 
     pub(crate) async fn submit(&mut self) -> BatchId {

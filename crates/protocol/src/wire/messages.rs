@@ -71,11 +71,11 @@ structs! {
     Entry { serial, time, from, to, amount, reason }
 
     // slash.proto
-    SlashReport { slash, proof }
+    SlashReport { slash, proof, verdicts }
     Slash { lease, prover, amount, time, evidence }
 
     // network.proto
-    NodeStatus { network, coordinator, ready, leader, term, applied, version }
+    NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing }
     MarketStatus { time, lease_time, headroom, supply }
     Headroom { provers, slots, busy_slots, waiting_jobs, open_batches }
     Supply { next_serial, minted, held, escrowed, burnt }

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use coppice_coordinator::accusers;
 use coppice_market::{Blob, Claim, Delivery, Evidence, LeaseId, Slash};
 use coppice_proof::{CheckError, Task};
 use coppice_protocol::{GenesisFile, SignedRequest, SlashReport};
@@ -23,7 +24,7 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { lease, network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
     let (report, genesis) = (client.slash(lease).await?, client.genesis().await?);
-    let grounds = check(&report, &genesis).map_err(|error| {
+    let grounds = check(&report, &genesis).await.map_err(|error| {
         let message = format!("the evidence does not hold: {error:#}; tell the coordinators");
         Failure::new(Exit::Failed, "bad_evidence", message)
     })?;
@@ -41,7 +42,8 @@ pub(crate) async fn run(Arguments { lease, network }: Arguments, output: Output)
 }
 
 /// Checks the evidence here, taking no coordinator's word, and says what it shows.
-fn check(SlashReport { slash, proof }: &SlashReport, genesis: &GenesisFile) -> Result<String> {
+async fn check(report: &SlashReport, genesis: &GenesisFile) -> Result<String> {
+    let SlashReport { slash, proof, .. } = report;
     match &slash.evidence {
         Evidence::Expiry { claim, term, .. } => {
             let claim = SignedRequest::decode(claim.clone())?.open::<Claim>(genesis.id())?;
@@ -57,6 +59,10 @@ fn check(SlashReport { slash, proof }: &SlashReport, genesis: &GenesisFile) -> R
             let delivered = (signed.account, signed.request);
             ensure!(delivered == (slash.prover, expected), "the delivery is of another proof");
             let flaw = flaw(task, proof, genesis)?;
+            let (accusers, members) = (accusers(report, genesis.id()).await, &genesis.coordinators);
+            let verdicts =
+                members.iter().filter(|member| accusers.contains(&member.address)).count();
+            ensure!(verdicts > members.len() / 2, "only {verdicts} coordinators signed verdicts");
             Ok(format!("forgery: {} signed for a proof that fails ({flaw})", signed.signer))
         }
     }
@@ -70,15 +76,18 @@ fn flaw(task: &Task, proof: &[u8], genesis: &GenesisFile) -> Result<String> {
     }
 }
 
-fn evidence(SlashReport { slash, proof }: &SlashReport) -> Value {
+fn evidence(SlashReport { slash, proof, verdicts }: &SlashReport) -> Value {
     let hex = |bytes: &Bytes| format!("0x{}", hex::encode(bytes));
     match &slash.evidence {
         Evidence::Expiry { claim, term, settled_at } => {
             json!({ "kind": "expiry", "claim": hex(claim), "term": term, "settled_at": settled_at })
         }
         Evidence::Forgery { delivery, task, .. } => {
-            let proof = proof.as_ref().map(hex);
-            json!({ "kind": "forgery", "delivery": hex(delivery), "task": task, "proof": proof })
+            let (proof, verdicts) = (proof.as_ref().map(hex), verdicts.as_ref().map(hex));
+            json!({
+                "kind": "forgery", "delivery": hex(delivery), "task": task, "proof": proof,
+                "verdicts": verdicts,
+            })
         }
     }
 }

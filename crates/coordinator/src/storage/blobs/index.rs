@@ -165,11 +165,6 @@ impl Index {
         in_order.into_values().collect()
     }
 
-    /// The room that all segments take on disk.
-    pub(super) fn stored_bytes(&self) -> u64 {
-        self.segments.values().map(|usage| usage.written).sum()
-    }
-
     /// Points a blob's entry, new or not, at `place`.
     fn locate(&mut self, digest: Digest, place: Place) -> &mut Entry {
         if let Some(old) = self.place(&digest) {

@@ -191,11 +191,6 @@ impl Blobs {
         moves.buffered(BLOBS_MOVED_AT_ONCE).collect::<()>().await;
         Ok(())
     }
-
-    /// The room that blobs take on disk.
-    pub(super) fn stored_bytes(&self) -> u64 {
-        self.index.lock().stored_bytes()
-    }
 }
 
 /// The range that reads all of any blob.

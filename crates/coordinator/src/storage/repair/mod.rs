@@ -5,6 +5,7 @@
 //! Readers never wait for it: they fetch what they need themselves.
 
 mod fetch;
+mod health;
 mod reconcile;
 mod scrub;
 mod survey;
@@ -16,6 +17,7 @@ use futures::future::BoxFuture;
 use tokio::task::JoinSet;
 
 pub(super) use self::fetch::DOWNLOAD_BUDGET;
+pub use self::health::Health;
 use super::{Storage, archive::Keepsake, disk::DiskFailure};
 
 /// What the market needs, read from one and the same state.
@@ -25,30 +27,6 @@ pub struct Needs {
     pub now: Timestamp,
     /// The data and accepted proofs of every batch that is not closed.
     pub blobs: Vec<Blob>,
-}
-
-/// What this node lacks, as of a few seconds ago.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Health {
-    /// It has not yet been through everything since it started, or since it skipped part of the log.
-    pub is_reconciling: bool,
-    /// Part of its history failed a checksum, and has not been replaced yet.
-    pub is_damaged: bool,
-    /// Blobs that open work needs.
-    pub missing_blobs: usize,
-    /// Log entries whose history it has yet to copy.
-    pub missing_chapters: u64,
-    /// Final proofs and forgeries from recent entries. Older ones count as reconciling.
-    pub missing_keepsakes: usize,
-    /// The room that blobs take on its disk.
-    pub blob_bytes: u64,
-}
-
-impl Health {
-    /// Whether this node has its own copy of everything.
-    pub fn is_whole(&self) -> bool {
-        !self.is_reconciling && !self.is_damaged && self.missing_blobs + self.missing_keepsakes == 0
-    }
 }
 
 /// How far this node has come since it last lost track of why it holds its blobs.
@@ -76,7 +54,7 @@ pub(super) struct Progress {
 }
 
 impl Storage {
-    /// Answers "is this node whole?".
+    /// What this node lacks.
     pub fn health(&self) -> Health {
         let repair = self.repair.lock();
         Health {
@@ -85,7 +63,6 @@ impl Storage {
             missing_blobs: repair.missing_blobs.len(),
             missing_chapters: repair.missing_chapters,
             missing_keepsakes: repair.missing_keepsakes,
-            blob_bytes: self.blobs.stored_bytes(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Comparing the blobs that are here with those that are needed: pruning some, fetching others.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use coppice_market::{Blob, Timestamp};
 use futures::{StreamExt, stream};
@@ -17,6 +17,7 @@ impl Storage {
         &self,
         needs: &impl Fn() -> Option<Needs>,
     ) -> Result<(), DiskFailure> {
+        let mut was_whole = false;
         loop {
             let skips = self.repair.lock().skips;
             // The market is read before the pins, since blobs pass from the one to the other.
@@ -29,6 +30,12 @@ impl Storage {
             blobs.extend(self.pins.lock().values().flat_map(|pin| &pin.blobs));
             self.release_inherited(now);
             self.blobs.sweep(now, &blobs).await?;
+            let health = self.health();
+            match (mem::replace(&mut was_whole, health.is_whole()), health.is_whole()) {
+                (false, true) => tracing::info!("this node's data is whole"),
+                (true, false) => tracing::warn!("repairing {health}"),
+                _ => {}
+            }
             sleep(SURVEY_INTERVAL).await;
         }
     }

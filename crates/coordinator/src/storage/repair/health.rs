@@ -1,0 +1,45 @@
+//! The answer to "is this node whole?".
+
+use std::fmt;
+
+/// What this node lacks, as of a few seconds ago.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Health {
+    /// It has not yet been through everything since it started, or since it skipped part of the log.
+    pub is_reconciling: bool,
+    /// Part of its history failed a checksum, and has not been replaced yet.
+    pub is_damaged: bool,
+    /// Blobs that open work needs.
+    pub missing_blobs: usize,
+    /// Log entries whose history it has yet to copy.
+    pub missing_chapters: u64,
+    /// Final proofs and forgeries from recent entries. Older ones count as reconciling.
+    pub missing_keepsakes: usize,
+}
+
+impl Health {
+    /// Whether this node has its own copy of everything.
+    pub fn is_whole(&self) -> bool {
+        !self.is_reconciling && !self.is_damaged && self.missing_blobs + self.missing_keepsakes == 0
+    }
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Health { missing_blobs, missing_chapters, missing_keepsakes, .. } = *self;
+        let lacks = [
+            (self.is_damaged, "damaged history".into()),
+            (missing_chapters > 0, format!("the history of {missing_chapters} log entries")),
+            (missing_blobs > 0, format!("{missing_blobs} blobs of open batches")),
+            (missing_keepsakes > 0, format!("{missing_keepsakes} recent final proofs")),
+            (self.is_reconciling, "whatever it missed while it was away".into()),
+        ];
+        let lacks: Vec<_> =
+            lacks.into_iter().filter_map(|(is_so, what)| is_so.then_some(what)).collect();
+        if lacks.is_empty() {
+            formatter.write_str("nothing")
+        } else {
+            formatter.write_str(&lacks.join(", "))
+        }
+    }
+}
