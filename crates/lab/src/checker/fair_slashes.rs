@@ -1,6 +1,7 @@
 //! Only a bad proof or an expired held lease is slashed: never an unclaimed offer, a cancelled
 //! lease, a valid proof delivered before expiry, or time lost to an outage of the market.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use coppice_market::{Entry, Evidence, LeaseOutcome, Slash};
@@ -65,9 +66,7 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
     require(expiry + lost <= slashed_by, "whose time ran out in an outage of the market")?;
 
     // A delivery that was never answered may never have arrived.
-    let (Some(sent), Some(answered)) = (lease.valid_proof_sent, lease.delivery_refused) else {
-        return Ok(());
-    };
+    let Some(Range { start: sent, end: answered }) = lease.delivery_refused else { return Ok(()) };
     let had_time = sent + story.weather.tolerance < expiry && story.weather.is_calm(sent..expiry);
     require(answered >= expiry && !had_time, "though it delivered a valid proof before expiry")
 }

@@ -1,5 +1,6 @@
 //! What provers and auditors know of one job.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use coppice_market::{Amount, Entry, LeaseId, LeaseOutcome, LeaseTime, Slash, Span};
@@ -31,7 +32,11 @@ pub(crate) struct LeaseStory {
     pub(crate) honest_work: Duration,
     pub(crate) valid_proof_sent: Option<Duration>,
     pub(crate) forgery_sent: Option<Duration>,
-    pub(crate) delivery_refused: Option<Duration>,
+    /// When the latest proof was sent. A daemon that restarts proves and sends again, and can get
+    /// no answer to what it sent before.
+    last_sent: Duration,
+    /// From the sending of a refused proof until its refusal.
+    pub(crate) delivery_refused: Option<Range<Duration>>,
     /// When the prover learnt how it ended.
     pub(crate) ended: Option<(Duration, LeaseOutcome)>,
     /// A different ending, of which the prover was told later.
@@ -91,6 +96,7 @@ impl LeaseStory {
             honest_work: Duration::ZERO,
             valid_proof_sent: None,
             forgery_sent: None,
+            last_sent: Duration::ZERO,
             delivery_refused: None,
             ended: None,
             revised: None,
@@ -111,9 +117,11 @@ impl LeaseStory {
             Step::Declined => self.declined = true,
             Step::Worked { conduct: Conduct::Honest, work } => self.honest_work += work,
             Step::Worked { .. } => {}
-            Step::Delivering { valid: true } => first(&mut self.valid_proof_sent, at),
-            Step::Delivering { valid: false } => first(&mut self.forgery_sent, at),
-            Step::DeliveryRefused => first(&mut self.delivery_refused, at),
+            Step::Delivering { valid } => {
+                first(if valid { &mut self.valid_proof_sent } else { &mut self.forgery_sent }, at);
+                self.last_sent = at;
+            }
+            Step::DeliveryRefused => first(&mut self.delivery_refused, self.last_sent..at),
             Step::Ended(outcome) if self.outcome().is_some_and(|known| known != outcome) => {
                 self.revised = Some(outcome);
             }
