@@ -17,8 +17,25 @@ pub struct InvalidHex {
 macro_rules! fixed_bytes {
     ($(#[$doc:meta])* $name:ident, $length:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::From)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash, derive_more::From)]
         pub struct $name(pub [u8; $length]);
+
+        /// The order of the bytes. The first eight nearly always decide it, and comparing them as
+        /// one integer saves a call to `memcmp` at every step through the market's maps.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let head = |bytes: &[u8]| bytes.first_chunk().copied().map(u64::from_be_bytes);
+                head(&self.0).cmp(&head(&other.0)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl $name {
             /// All zeroes.

@@ -4,10 +4,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use coppice_market::{Entry, Evidence, LeaseOutcome, Slash};
+use coppice_market::{Evidence, LeaseOutcome, Slash};
 
 use super::{Findings, Promise};
-use crate::story::{JobStory, LeaseStory, Story};
+use crate::story::{JobStory, LeaseStory, Payment, Story};
 
 pub(super) struct FairSlashes;
 
@@ -16,10 +16,10 @@ type Grounds = Result<(), &'static str>;
 impl Promise for FairSlashes {
     fn review(&mut self, job: &JobStory, story: &Story, found: &mut Findings) {
         for lease in &job.leases {
-            let Some((read_at, entry)) = lease.slashes.first() else { continue };
+            let Some(&slash) = lease.slashes.first() else { continue };
             let mut grounds = lease.evidence.as_ref().map_or(Ok(()), |it| evidence(lease, it));
             if story.provers.contains_key(&lease.prover) {
-                grounds = conduct(lease, slashed_by(*read_at, entry, story), story).and(grounds);
+                grounds = conduct(lease, slashed_by(slash, story), story).and(grounds);
             }
             if let Err(objection) = grounds {
                 found.add(format!("{} was slashed for {}, {objection}", lease.prover, lease.id));
@@ -29,9 +29,9 @@ impl Promise for FairSlashes {
 }
 
 /// The latest moment at which the slash can have been made.
-fn slashed_by(read_at: Duration, entry: &Entry, story: &Story) -> Duration {
+fn slashed_by(Payment { read_at, made_at, .. }: Payment, story: &Story) -> Duration {
     if story.weather.clocks_are_true() {
-        read_at.min(story.run.timeline.moment(entry.time) + story.weather.tolerance)
+        read_at.min(story.run.timeline.moment(made_at) + story.weather.tolerance)
     } else {
         read_at
     }

@@ -43,7 +43,7 @@ fn review_lease(lease: &LeaseStory, story: &Story, found: &mut Findings) {
         }
     }
     // One slash makes two entries if it reaches unbonding stake, but never two from one pot.
-    if !lease.slashes.iter().map(|(_, entry)| entry.from).all_unique() {
+    if !lease.slashes.iter().map(|slash| slash.from_unbonding).all_unique() {
         found.add(format!("{id} was slashed more than once"));
     }
     if let Some(LeaseOutcome::Expired { slashed: told } | LeaseOutcome::Forged { slashed: told }) =

@@ -23,6 +23,9 @@ mod probe;
 mod proofs;
 mod provers;
 
+use std::panic::resume_unwind;
+use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 
 use coppice_market::{Amount, Event, Genesis, Market, Rules, Timestamp};
@@ -45,13 +48,21 @@ use crate::scenario::Scenario;
 const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_893_456_000_000), speedup: 1 };
 /// How often the run asks whether it is over.
 const ROLL_CALL: Duration = Duration::from_secs(1);
+/// The judge works on a thread of its own, and gets this many observations at a time.
+const PARCEL: usize = 512;
+const PARCELS_IN_FLIGHT: usize = 256;
 
 /// Plays `scenario` on a network with `rules`, and judges what its clients saw.
 pub fn simulate(scenario: &Scenario, rules: &Rules) -> Report {
     let run = conditions(scenario, rules);
+    let (parcels, history) = mpsc::sync_channel::<Vec<Observation>>(PARCELS_IN_FLIGHT);
     let mut judge = Judge::new(run.clone());
-    play(&run, &mut |observation| judge.observe(observation));
-    judge.finish()
+    let judging = thread::spawn(move || {
+        history.into_iter().flatten().for_each(|observation| judge.observe(observation));
+        judge.finish()
+    });
+    play(&run, move |parcel| drop(parcels.send(parcel)));
+    judging.join().unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 /// The conditions under which [`simulate`] plays.
@@ -59,9 +70,9 @@ pub(crate) fn conditions(scenario: &Scenario, rules: &Rules) -> Run {
     Run { scenario: scenario.clone(), rules: rules.clone(), timeline: TIMELINE, burn: false }
 }
 
-/// Plays a run to its end, and hands over its history in order.
-pub(crate) fn play(run: &Run, history: &mut dyn FnMut(Observation)) {
-    let mut world = World::new(run, history);
+/// Plays a run to its end, and hands over its history in order, a parcel at a time.
+pub(crate) fn play(run: &Run, mut history: impl FnMut(Vec<Observation>)) {
+    let mut world = World::new(run, &mut history);
     world.open();
     while !world.is_over {
         let (now, happening) = world.agenda.pop().expect("a roll call is always due");
@@ -106,7 +117,9 @@ enum Happening {
 struct World<'run> {
     scenario: &'run Scenario,
     cast: Cast,
-    history: &'run mut dyn FnMut(Observation),
+    history: &'run mut dyn FnMut(Vec<Observation>),
+    /// The observations that have yet to be handed over.
+    parcel: Vec<Observation>,
     now: Duration,
     agenda: Agenda<Happening>,
     market: Market,
@@ -129,7 +142,7 @@ struct World<'run> {
 impl<'run> World<'run> {
     fn new(
         Run { scenario, rules, .. }: &'run Run,
-        history: &'run mut dyn FnMut(Observation),
+        history: &'run mut dyn FnMut(Vec<Observation>),
     ) -> Self {
         let cast = Cast::draw(scenario);
         let cluster = Cluster::new(cast.seed, scenario.coordinators);
@@ -151,6 +164,7 @@ impl<'run> World<'run> {
         Self {
             scenario,
             history,
+            parcel: Vec::new(),
             now: Duration::ZERO,
             agenda: Agenda::default(),
             market: Market::new(&genesis, &mut events),
@@ -238,13 +252,14 @@ impl<'run> World<'run> {
     }
 
     /// Stops everyone, and audits the accounts.
-    fn close(&mut self) {
+    fn close(mut self) {
         (0..self.provers.len()).for_each(|prover| self.abandon_leases(prover));
         self.observe(Fact::ProbeStopped);
         for account in std::mem::take(&mut self.accounts) {
             self.observe(Fact::Account { account, view: Box::new(self.market.account(account)) });
         }
         self.observe(Fact::LedgerEnded { entries: self.market.supply().next_serial });
+        (self.history)(self.parcel);
     }
 
     fn after(&mut self, delay: Duration, happening: Happening) {
@@ -252,7 +267,10 @@ impl<'run> World<'run> {
     }
 
     fn observe(&mut self, fact: Fact) {
-        (self.history)(Observation { at: self.now, fact });
+        self.parcel.push(Observation { at: self.now, fact });
+        if self.parcel.len() == PARCEL {
+            (self.history)(std::mem::replace(&mut self.parcel, Vec::with_capacity(PARCEL)));
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use coppice_market::{Amount, Entry, LeaseId, LeaseOutcome, LeaseTime, Slash, Span};
+use coppice_market::{Amount, LeaseId, LeaseOutcome, LeaseTime, Slash, Span, Timestamp};
 use coppice_proof::{Address, JobId};
 
 use crate::adversary::Conduct;
@@ -41,10 +41,18 @@ pub(crate) struct LeaseStory {
     pub(crate) ended: Option<(Duration, LeaseOutcome)>,
     /// A different ending, of which the prover was told later.
     pub(crate) revised: Option<LeaseOutcome>,
-    /// Its ledger entries, each with the time at which it was read.
-    pub(crate) rewards: Vec<(Duration, Entry)>,
-    pub(crate) slashes: Vec<(Duration, Entry)>,
+    pub(crate) rewards: Vec<Payment>,
+    pub(crate) slashes: Vec<Payment>,
     pub(crate) evidence: Option<Box<Slash>>,
+}
+
+/// What matters of a ledger entry that names a lease.
+#[derive(Clone, Copy)]
+pub(crate) struct Payment {
+    pub(crate) read_at: Duration,
+    pub(crate) made_at: Timestamp,
+    pub(crate) amount: Amount,
+    pub(crate) from_unbonding: bool,
 }
 
 impl JobStory {
@@ -136,18 +144,18 @@ impl LeaseStory {
     /// When its prover or an auditor first knew that it had won.
     pub(crate) fn won_at(&self) -> Option<Duration> {
         let told = self.ended.filter(|(_, outcome)| matches!(outcome, LeaseOutcome::Won { .. }));
-        let paid = self.rewards.first().map(|&(at, _)| at);
+        let paid = self.rewards.first().map(|reward| reward.read_at);
         told.map(|(at, _)| at).into_iter().chain(paid).min()
     }
 
     /// What the ledger paid for it.
     pub(crate) fn rewarded(&self) -> Amount {
-        self.rewards.iter().map(|(_, entry)| entry.amount).sum()
+        self.rewards.iter().map(|reward| reward.amount).sum()
     }
 
     /// What the ledger took for it.
     pub(crate) fn slashed(&self) -> Amount {
-        self.slashes.iter().map(|(_, entry)| entry.amount).sum()
+        self.slashes.iter().map(|slash| slash.amount).sum()
     }
 
     fn is_settled(&self) -> bool {

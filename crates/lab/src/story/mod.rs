@@ -11,13 +11,13 @@ mod weather;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{Entry, LeaseId, Reason, Rules};
+use coppice_market::{Entry, LeaseId, Pot, Reason, Rules};
 use coppice_proof::{Address, BatchId, JobId, RollupName};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use batch::BatchStory;
-pub(crate) use job::{JobStory, LeaseStory};
+pub(crate) use job::{JobStory, LeaseStory, Payment};
 pub(crate) use weather::Weather;
 
 use crate::cast::{Cast, Rollup};
@@ -126,12 +126,15 @@ impl Story {
 
     fn entry(&mut self, at: Duration, entry: &Entry) {
         self.entries_read = entry.serial + 1;
+        let from_unbonding = matches!(entry.from, Pot::Unbonding(_));
+        let payment =
+            Payment { read_at: at, made_at: entry.time, amount: entry.amount, from_unbonding };
         match (entry.reason, entry.from.account(), entry.to.account()) {
             (Reason::Reward(lease), _, Some(prover)) => {
-                self.lease(lease, prover).rewards.push((at, *entry));
+                self.lease(lease, prover).rewards.push(payment);
             }
             (Reason::Slash(lease), Some(prover), _) => {
-                self.lease(lease, prover).slashes.push((at, *entry));
+                self.lease(lease, prover).slashes.push(payment);
             }
             _ => {}
         }
