@@ -1,1 +1,101 @@
+use coppice_market::Policy;
 
+use super::*;
+use crate::scenario::Overrides;
+
+/// Six batches on a fleet with room to spare. It ends inside `[[provers]]`.
+const BASE: &str = r#"
+    duration = "1m"
+    work = { leaf = "2s", merge = "1s", spread = 0.1 }
+    network = { rtt = "30ms", jitter = "10ms" }
+    rollups = [{ name = "tern", every = "10s", transactions = 1, window = "10m", backlog_limit = 9 }]
+    [[provers]]
+    name = "fleet"
+    count = 200
+    stake = 10
+"#;
+
+fn scenario(more: &str) -> Scenario {
+    Scenario::parse(&format!("{BASE}{more}"), Overrides::default()).unwrap()
+}
+
+#[track_caller]
+fn finishes(scenario: &Scenario) -> Report {
+    let report = simulate(scenario, &Rules::default());
+    assert_eq!(report.violations, []);
+    assert_eq!((report.service.accepted, report.service.finalized), (6, 6));
+    report
+}
+
+/// The longest that writes stop under a fault of 15 s, which must cost no prover any stake.
+#[track_caller]
+fn gap(fault: &str) -> f64 {
+    let report = finishes(&scenario(&format!("[[faults]]\nat = '21s'\nduration = '15s'\n{fault}")));
+    assert_eq!(report.provers["fleet"].slashed, Amount::ZERO);
+    report.faults[0].longest_gap_s
+}
+
+#[test]
+fn the_same_seed_gives_the_same_report_and_another_seed_another() {
+    let scenario = scenario("stall = 0.02\nforge = 0.01\nuptime = '3m'\ndowntime = '5s'");
+    assert_eq!(finishes(&scenario), finishes(&scenario));
+    let other = finishes(&Scenario { seed: 2, ..scenario.clone() });
+    assert_ne!(other.service, finishes(&scenario).service);
+}
+
+#[test]
+fn with_provers_to_spare_a_batch_takes_its_critical_path_and_a_few_round_trips() {
+    let mut scenario = scenario("slots = 4");
+    scenario.work.spread = 0.0;
+    let stretch = finishes(&scenario).stretch_p99;
+    // Each of the nine levels adds about five round trips of 35 ms to a path of 10 s.
+    assert!((1.1..1.25).contains(&stretch), "{stretch}");
+}
+
+#[test]
+fn every_policy_finishes_against_every_adversary_at_once() {
+    let scenario = scenario(
+        "[[provers]]\nname = 'mixed'\ncount = 20\nstake = 3\nspeed = [0.5, 2]\nslots = 2
+         stall = 0.1\ndrag = 0.1\nsandbag = 0.1\nforge = 0.1\njoin = '5s'\nleave = '40s'",
+    );
+    for policy in [Policy::Race, Policy::Timeout, Policy::Duplicate] {
+        let report = simulate(&scenario, &Rules { policy, ..Rules::default() });
+        assert!(report.passed(), "{report}");
+        assert!(report.provers["mixed"].slashed > Amount::ZERO);
+        assert_eq!(report.provers.values().map(|group| group.jobs_won).sum::<u64>(), 6 * 511);
+    }
+}
+
+#[test]
+fn losing_the_leader_costs_an_election() {
+    for kind in ["kill", "pause", "isolate", "partition", "wipe", "rollback"] {
+        let gap = gap(&format!("kind = '{kind}'\ntarget = 'leader'"));
+        assert!((0.9..3.0).contains(&gap), "{kind} cost {gap} s");
+    }
+}
+
+#[test]
+fn losing_a_majority_stops_the_market_and_expires_nothing() {
+    assert!(gap("kind = 'kill'\ntarget = 'all'") > 15.0);
+    assert!(gap("kind = 'pause'\ntarget = [1, 2, 4]") > 15.0);
+}
+
+#[test]
+fn a_stepped_clock_moves_nothing() {
+    assert!(gap("kind = 'skew'\ntarget = 'all'\noffset = '-1h'") < 0.1);
+}
+
+#[test]
+fn provers_that_are_cut_off_for_longer_than_a_lease_are_slashed_and_come_back() {
+    let cut = "[[faults]]\nat = '21s'\nduration = '5m'\nkind = 'cut_provers'\nshare = 1";
+    let report = finishes(&scenario(cut));
+    assert!(report.provers["fleet"].slashed > Amount::ZERO);
+    assert!(report.service.seal_to_final_s.max > 300.0);
+}
+
+#[test]
+fn a_run_that_nobody_can_finish_ends_and_says_so() {
+    let report = simulate(&scenario("leave = '15s'"), &Rules::default());
+    assert!(report.violations.iter().all(|violation| violation.promise == "never_dropped"));
+    assert!(report.service.finalized < 6 && !report.passed());
+}
