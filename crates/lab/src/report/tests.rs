@@ -17,7 +17,12 @@ struct Transcript(Judge);
 impl Transcript {
     fn new(more: &str, speedup: u32) -> Self {
         let timeline = Timeline { epoch: Timestamp(0), speedup };
-        Self(Judge::new(Run { scenario: minimal(more), rules: Rules::default(), timeline, burn: false }))
+        Self(Judge::new(Run {
+            scenario: minimal(more),
+            rules: Rules::default(),
+            timeline,
+            burn: false,
+        }))
     }
 
     fn at(&mut self, seconds: f64, fact: Fact) {

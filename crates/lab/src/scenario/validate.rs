@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use coppice_market::Rules;
 use coppice_proof::{Depth, RollupName};
 
 use super::{Fault, FaultKind, ProverGroup, RollupGroup, Scenario, ScenarioError, Target};
@@ -12,6 +13,7 @@ const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 /// Speeds and weights stay within a range in which no proving time overflows.
 const FACTOR: RangeInclusive<f64> = 0.001..=1000.0;
 const LONGEST: Duration = Duration::from_hours(365 * 24);
+const LONGEST_WINDOW: Duration = Duration::from_hours(30 * 24);
 const MOST_IN_A_GROUP: f64 = 1e6;
 
 type Checked = Result<(), ScenarioError>;
@@ -64,6 +66,8 @@ impl Scenario {
         work.span("leaf", self.work.leaf)?;
         work.span("merge", self.work.merge)?;
         work.within("spread", self.work.spread, 0.0..=10.0)?;
+        let largest = Rules::default().max_proof_bytes as f64;
+        work.within("proof_bytes", self.work.proof_bytes, 0.0..=largest)?;
         work.moment("check", self.work.check)?;
 
         let network = Table::named("network");
@@ -107,7 +111,9 @@ fn rollups(table: &Table, group: &RollupGroup, names: &mut BTreeSet<String>) -> 
     table.moment("start", group.start)?;
     table.require(group.transactions >= 1, "transactions", "must be at least 1")?;
     table.span("window", group.window)?;
-    table.require(group.backlog_limit >= 1, "backlog_limit", "must be at least 1")?;
+    table.require(group.window <= LONGEST_WINDOW, "window", "must be at most 30 days")?;
+    let most = Rules::default().max_backlog_limit;
+    table.within("backlog_limit", group.backlog_limit, 1.0..=most.into())?;
     table.within("weight", group.weight, FACTOR)
 }
 
@@ -117,7 +123,7 @@ fn provers(table: &Table, group: &ProverGroup) -> Checked {
     table.within("speed", slowest, FACTOR)?;
     table.within("speed", fastest, FACTOR)?;
     table.require(slowest <= fastest, "speed", "must be [min, max], the lesser first")?;
-    table.require(group.slots >= 1, "slots", "must be at least 1")?;
+    table.within("slots", group.slots, 1.0..=Rules::default().max_slots.into())?;
     table.within("stake", group.stake, 1.0..=1e6)?;
     table.moment("join", group.join)?;
     let joins_first = group.leave.is_none_or(|leave| leave >= group.join);

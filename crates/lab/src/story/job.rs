@@ -85,10 +85,10 @@ impl JobStory {
         })
     }
 
-    /// Whether it has been paid for, and the ledger and the observed provers agree on each lease.
-    pub(super) fn is_settled(&self, is_observed: impl Fn(&Address) -> bool) -> bool {
+    /// Whether it has been paid for, and the ledger and the provers agree on each lease.
+    pub(super) fn is_settled(&self) -> bool {
         (self.reopened || self.leases.iter().any(|lease| !lease.rewards.is_empty()))
-            && self.leases.iter().all(|lease| lease.is_settled() || !is_observed(&lease.prover))
+            && self.leases.iter().all(LeaseStory::is_settled)
     }
 }
 
@@ -160,12 +160,12 @@ impl LeaseStory {
 
     fn is_settled(&self) -> bool {
         match self.outcome() {
-            _ if self.claim_sent.is_none() => true,
             Some(LeaseOutcome::Won { .. }) => !self.rewards.is_empty(),
             Some(LeaseOutcome::Expired { slashed } | LeaseOutcome::Forged { slashed }) => {
                 self.slashed() >= slashed
             }
             Some(_) => true,
+            None if self.claim_sent.is_none() => true,
             None => self.declined || !self.rewards.is_empty() || !self.slashes.is_empty(),
         }
     }

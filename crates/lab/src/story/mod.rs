@@ -108,10 +108,9 @@ impl Story {
             return Vec::new();
         }
         self.next_sweep = self.now + QUIET;
-        let (now, provers) = (self.now, &self.provers);
-        let settled = self.jobs.extract_if(|_, job| {
-            job.last_heard + QUIET <= now && job.is_settled(|prover| provers.contains_key(prover))
-        });
+        let now = self.now;
+        let settled =
+            self.jobs.extract_if(|_, job| job.last_heard + QUIET <= now && job.is_settled());
         let settled: Vec<_> = settled.map(|(_, job)| job).collect();
         for job in &settled {
             self.batch(job.id.batch).close(job.id.position);

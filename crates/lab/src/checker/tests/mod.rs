@@ -123,7 +123,8 @@ impl History {
             _ => None,
         });
         let fact = Fact::Entry(Box::new(Entry { serial, ..entry }));
-        let end = self.observations.iter().position(|it| matches!(it.fact, Fact::LedgerEnded { .. }));
+        let end =
+            self.observations.iter().position(|it| matches!(it.fact, Fact::LedgerEnded { .. }));
         self.observations.insert(end.unwrap(), Observation { at, fact });
     }
 
