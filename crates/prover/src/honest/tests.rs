@@ -74,3 +74,44 @@ async fn dropping_a_job_stops_its_thread() {
     assert!(tokio::time::timeout(Duration::ZERO, endless).await.is_err());
     has_stopped.await.unwrap();
 }
+
+/// The stand-in on a machine whose memory garbles every merge that it makes.
+#[derive(Debug)]
+struct Faulty(StandIn);
+
+impl ProofSystem for Faulty {
+    fn merge(&self, task: &Task, children: &[Proof; 2], stop: Cancelled<'_>) -> Result<Bytes, ProveError> {
+        Ok(self.0.merge(task, children, stop)?.iter().map(|byte| byte ^ 1).collect())
+    }
+    fn name(&self) -> SystemName {
+        self.0.name()
+    }
+    fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+        self.0.validate(profile)
+    }
+    fn describe(&self, profile: &Profile, start: State, data: &Transactions) -> Result<Manifest, CheckError> {
+        self.0.describe(profile, start, data)
+    }
+    fn prove_leaf(&self, task: &Task, input: &[u8], stop: Cancelled<'_>) -> Result<Bytes, ProveError> {
+        self.0.prove_leaf(task, input, stop)
+    }
+    fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
+        self.0.check(task, proof)
+    }
+    fn parts(&self, profile: &Profile) -> Vec<Part> {
+        self.0.parts(profile)
+    }
+    fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
+        self.0.assemble(profile, parts)
+    }
+    fn check_final(&self, profile: &Profile, batch: BatchId, start: State, data: &Transactions, proof: &[u8]) -> Result<State, CheckError> {
+        self.0.check_final(profile, batch, start, data, proof)
+    }
+}
+
+#[test]
+fn our_own_proof_is_checked_before_it_can_be_delivered() {
+    let (task, children) = merge();
+    let outcome = attempt(&Faulty(StandIn::default()), &task, &JobInputs::Merge(children.into()), NEVER);
+    assert!(matches!(outcome, Err(Setback::BadProof(_))));
+}
