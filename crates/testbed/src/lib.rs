@@ -3,6 +3,7 @@
 //! Anything that goes wrong here panics, and fails the test. Set `RUST_LOG` to see the nodes' logs.
 
 mod host;
+mod links;
 
 use std::fs;
 use std::time::Duration;
@@ -16,12 +17,13 @@ use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 
 use self::host::{Host, Port};
+pub use self::links::{Links, Way};
 
 /// What the faucet gives, unless the test says otherwise.
 pub const FUNDS: Amount = Amount(1_000_000_000);
 
 /// Only a test that has failed waits this long.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Asks `probe` again and again until it has something, which is described as `wanted`.
 pub async fn eventually<T>(wanted: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {

@@ -7,12 +7,10 @@ use coppice_client::{Client, Error};
 use coppice_market::{Amount, Instruction};
 use coppice_proof::{Sequence, Transactions};
 use coppice_protocol::{LedgerQuery, Notice};
+use coppice_testbed::{Links, Way};
 use futures::{StreamExt, TryStreamExt};
 
-use crate::{
-    links::{Links, Way},
-    scene::{NODES, START, Scene, kestrel, transactions},
-};
+use crate::scene::{NODES, START, Scene, kestrel, transactions};
 
 const STAKE_ONE: Instruction = Instruction::Stake(Amount(1));
 

@@ -4,7 +4,6 @@
 
 mod bad_input;
 mod failover;
-mod links;
 mod proving;
 mod repeats;
 mod scene;

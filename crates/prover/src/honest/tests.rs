@@ -80,7 +80,12 @@ async fn dropping_a_job_stops_its_thread() {
 struct Faulty(StandIn);
 
 impl ProofSystem for Faulty {
-    fn merge(&self, task: &Task, children: &[Proof; 2], stop: Cancelled<'_>) -> Result<Bytes, ProveError> {
+    fn merge(
+        &self,
+        task: &Task,
+        children: &[Proof; 2],
+        stop: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
         Ok(self.0.merge(task, children, stop)?.iter().map(|byte| byte ^ 1).collect())
     }
     fn name(&self) -> SystemName {
@@ -89,10 +94,20 @@ impl ProofSystem for Faulty {
     fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
         self.0.validate(profile)
     }
-    fn describe(&self, profile: &Profile, start: State, data: &Transactions) -> Result<Manifest, CheckError> {
+    fn describe(
+        &self,
+        profile: &Profile,
+        start: State,
+        data: &Transactions,
+    ) -> Result<Manifest, CheckError> {
         self.0.describe(profile, start, data)
     }
-    fn prove_leaf(&self, task: &Task, input: &[u8], stop: Cancelled<'_>) -> Result<Bytes, ProveError> {
+    fn prove_leaf(
+        &self,
+        task: &Task,
+        input: &[u8],
+        stop: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
         self.0.prove_leaf(task, input, stop)
     }
     fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
@@ -104,7 +119,14 @@ impl ProofSystem for Faulty {
     fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
         self.0.assemble(profile, parts)
     }
-    fn check_final(&self, profile: &Profile, batch: BatchId, start: State, data: &Transactions, proof: &[u8]) -> Result<State, CheckError> {
+    fn check_final(
+        &self,
+        profile: &Profile,
+        batch: BatchId,
+        start: State,
+        data: &Transactions,
+        proof: &[u8],
+    ) -> Result<State, CheckError> {
         self.0.check_final(profile, batch, start, data, proof)
     }
 }
@@ -112,6 +134,7 @@ impl ProofSystem for Faulty {
 #[test]
 fn our_own_proof_is_checked_before_it_can_be_delivered() {
     let (task, children) = merge();
-    let outcome = attempt(&Faulty(StandIn::default()), &task, &JobInputs::Merge(children.into()), NEVER);
+    let outcome =
+        attempt(&Faulty(StandIn::default()), &task, &JobInputs::Merge(children.into()), NEVER);
     assert!(matches!(outcome, Err(Setback::BadProof(_))));
 }
