@@ -4,6 +4,7 @@ use std::time::Duration;
 
 const QUICKEST_HEDGE: Duration = Duration::from_millis(500);
 const SLOWEST_HEDGE: Duration = Duration::from_secs(5);
+const PUNCTUAL: Duration = Duration::from_millis(25);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const SHORTEST_ATTEMPT: Duration = Duration::from_secs(10);
@@ -34,6 +35,14 @@ impl Pace {
         let wait = (self.usual * 4).clamp(QUICKEST_HEDGE, SLOWEST_HEDGE);
         (wait + time_for(size, USUAL_BYTES_PER_SECOND)) * running.max(1) as u32
     }
+}
+
+/// Adds to a call's `grace` when the timer for its hedge was noticed `late`.
+///
+/// A late timer means that this process is short of CPU, and the answer is probably in its own
+/// queue. An answer needs several turns of that queue, and a hedge would only lengthen it.
+pub(super) fn grace(grace: Duration, late: Duration) -> Duration {
+    if late < PUNCTUAL { grace } else { (grace + late * 4).min(SLOWEST_HEDGE) }
 }
 
 /// How long to rest once every coordinator has failed, `elapsed` into a call. Being a share of the

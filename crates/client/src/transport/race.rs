@@ -99,6 +99,8 @@ struct Race<'a> {
     last_failure: Option<String>,
     /// Set while a failed attempt waits to be replaced.
     retry_at: Option<Instant>,
+    /// How far hedges are put off because this process is itself behind.
+    grace: Duration,
 }
 
 impl<'a> Race<'a> {
@@ -117,6 +119,7 @@ impl<'a> Race<'a> {
             failures: 0,
             last_failure: None,
             retry_at: Some(started),
+            grace: Duration::ZERO,
         }
     }
 
@@ -132,6 +135,7 @@ impl<'a> Race<'a> {
             let last_failure = self.last_failure.take().unwrap_or_else(silent);
             return Err(Error::Unreachable { waited: self.elapsed(), last_failure });
         }
+        self.grace = pace::grace(self.grace, now.saturating_duration_since(self.hedge_at()));
         if now < self.next_attempt_at() {
             return Ok(None);
         }
@@ -149,8 +153,12 @@ impl<'a> Race<'a> {
     }
 
     fn next_attempt_at(&self) -> Instant {
+        self.retry_at.unwrap_or_else(|| self.hedge_at())
+    }
+
+    fn hedge_at(&self) -> Instant {
         let wait = self.transport.state.lock().pace.hedge_after(self.size, self.running.len());
-        self.retry_at.unwrap_or(self.launched.max(self.progress.last()) + wait)
+        self.launched.max(self.progress.last()) + wait + self.grace
     }
 
     /// Patience runs from the start, or from the last progress of a call that has never failed.

@@ -107,6 +107,14 @@ async fn a_network_that_is_slow_everywhere_soon_gets_no_copies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_client_that_is_itself_starved_does_not_blame_its_coordinator() {
+    let transport = transport(0);
+    let starve = tokio::time::advance(Duration::from_millis(800));
+    let (outcome, ()) = tokio::join!(race(&transport, &[AnswerAfter(1_200)]), starve);
+    assert_eq!(outcome.attempts, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn patience_ends_and_a_long_outage_is_not_hammered() {
     for reaction in [Fail, Freeze] {
         let outcome = race(&transport(0), &[reaction]).await;
