@@ -174,6 +174,7 @@ impl StateMachine for Applier {
         let state = self.workers.run(move || codec::decode(SNAPSHOT_FORMAT, &state)).await;
         let (index, market) =
             state.ok_or("the snapshot is from another version; run that version")?;
+        tracing::info!(index, "took up a snapshot");
         self.replica.replace(index, market, &self.storage);
         Ok(())
     }

@@ -4,6 +4,7 @@
 
 mod host;
 mod links;
+mod memory_disk;
 
 use std::fs;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tracing_subscriber::EnvFilter;
 
 use self::host::{Host, Port};
 pub use self::links::{Links, Way};
+pub use self::memory_disk::{MemoryDisk, Platter};
 
 /// What the faucet gives, unless the test says otherwise.
 pub const FUNDS: Amount = Amount(1_000_000_000);

@@ -157,8 +157,7 @@ async fn receive(
         match chunk.map_err(|_| ApiError::unavailable("the upload stalled"))?.transpose()? {
             Some(chunk) if !chunk.is_empty() => data.extend_from_slice(&chunk),
             Some(_) => return Err(Malformed::new("a chunk is empty").into()),
-            // A connection that breaks can look like a stream that ends, so this is no refusal.
-            None => return Err(ApiError::unavailable("the upload ended before its last byte")),
+            None => return Err(ApiError::digest_mismatch(named)),
         }
     }
     Ok(data.freeze())

@@ -84,3 +84,91 @@ async fn recover_vetted(
     };
     requests.into_iter().map(command).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use coppice_market::{
+        Blob, BootId, Claim, Delivery, LeaseId, LeaseTime, ProofFinding, Timestamp,
+    };
+    use coppice_proof::{Address, Digest, ProofId};
+    use coppice_protocol::{Action, Key};
+    use futures::executor::block_on;
+
+    use super::*;
+
+    const NETWORK: NetworkId = NetworkId(Digest::ZERO);
+
+    fn recover(encoded: &[u8]) -> Option<Vec<Command>> {
+        block_on(Record::recover(encoded, NETWORK, &Workers::inline()))
+    }
+
+    fn lease() -> LeaseId {
+        "kestrel/0/0.0/0".parse().unwrap()
+    }
+
+    fn request(action: impl Into<Action>) -> SignedRequest {
+        let key = Key::from_seed(b"prover");
+        SignedRequest::new(&key, NETWORK, key.address(), action)
+    }
+
+    fn delivery(proof: &[u8]) -> SignedRequest {
+        request(Delivery { lease: lease(), proof: Blob::of(proof) })
+    }
+
+    fn finding(is_valid: bool) -> Finding {
+        let valid = is_valid.then_some(ProofId(Digest::ZERO));
+        Finding::Proof(ProofFinding { task: Digest::ZERO, valid })
+    }
+
+    /// `key` says, in the name of `coordinator`, that the proof "good" is valid.
+    fn attestation(key: &Key, coordinator: Address) -> Sealed<Attestation> {
+        let subjects =
+            vec![(finding(true).subject(Digest::of(&delivery(b"good").payload)), LeaseTime(0))];
+        let (boot, expires_at) = (BootId(1), Timestamp(1));
+        Sealed::new(key, NETWORK, Attestation { coordinator, boot, expires_at, subjects })
+    }
+
+    #[test]
+    fn a_verdict_counts_only_for_its_signer_its_request_and_its_finding() {
+        let [oak, ash] = [b"oak", b"ash"].map(|seed| Key::from_seed(seed));
+        let record = Record::Vetted {
+            findings: vec![
+                (delivery(b"good"), finding(true)),
+                (delivery(b"good"), finding(false)),
+                (delivery(b"other"), finding(true)),
+            ],
+            attestations: vec![attestation(&oak, oak.address()), attestation(&oak, ash.address())],
+        };
+        let witnesses = |command| match command {
+            Command::Deliver(vetted) => vetted.verdicts.iter().map(|it| it.coordinator).collect(),
+            other => panic!("{other:?} is no delivery"),
+        };
+        let witnesses: Vec<Vec<_>> =
+            recover(&record.encode()).unwrap().into_iter().map(witnesses).collect();
+        assert_eq!(witnesses, [vec![oak.address()], vec![], vec![]]);
+    }
+
+    #[test]
+    fn a_delivery_cannot_slip_in_unvetted() {
+        assert_eq!(recover(&Record::Request(delivery(b"good")).encode()), None);
+    }
+
+    #[test]
+    fn any_damage_to_a_signed_record_makes_it_garbage() {
+        let key = Key::from_seed(b"oak");
+        let reading =
+            Reading { coordinator: key.address(), boot: BootId(1), serial: 2, time: Timestamp(3) };
+        let claim = Record::Request(request(Claim { lease: lease() }));
+        for record in [claim, Record::Reading(Sealed::new(&key, NETWORK, reading))] {
+            let encoded = record.encode();
+            assert!(recover(&encoded).is_some());
+            assert_eq!(recover(&[&encoded[..], &[0]].concat()), None);
+            for place in 0..encoded.len() {
+                let mut flipped = encoded.to_vec();
+                flipped[place] ^= 1;
+                assert_eq!(recover(&flipped), None, "byte {place} is not covered");
+                assert_eq!(recover(&encoded[..place]), None);
+            }
+        }
+    }
+}

@@ -100,7 +100,8 @@ impl Switchboard {
 
     pub(super) fn hear(&mut self, prover: Address, leases: &[LeaseId]) {
         let now = Instant::now();
-        for lease in leases {
+        // The log waits while this runs, so a heartbeat cannot be allowed to go on and on.
+        for lease in leases.iter().take(self.backlog) {
             if let Some(watched) = self.watched.get_mut(lease).filter(|it| it.prover == prover) {
                 watched.heard_at = now;
             }

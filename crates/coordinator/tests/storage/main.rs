@@ -4,7 +4,6 @@
 
 mod archive;
 mod blobs;
-mod disk;
 mod files;
 mod history;
 mod repair;

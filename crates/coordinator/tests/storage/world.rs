@@ -10,10 +10,9 @@ use coppice_coordinator::{
 };
 use coppice_market::{Blob, Event, Span, Timestamp};
 use coppice_proof::{Address, StandIn, Systems};
+use coppice_testbed::{MemoryDisk, Platter};
 use parking_lot::Mutex;
 use tokio::{task::JoinHandle, time::Instant};
-
-use crate::disk::{MemoryDisk, Platter};
 
 pub(crate) const RETENTION: u64 = 100;
 pub(crate) const VERDICT_LIFETIME: u64 = 60;

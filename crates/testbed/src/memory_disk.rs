@@ -9,20 +9,28 @@ use parking_lot::Mutex;
 
 const SYNC_TAKES: Duration = Duration::from_millis(1);
 
+/// Holds blobs and history. Clones share their contents, which outlive any one node.
 #[derive(Clone, Default)]
-pub(crate) struct MemoryDisk(Arc<Mutex<Platter>>);
+pub struct MemoryDisk(Arc<Mutex<Platter>>);
 
+/// A disk's contents, faults and counters.
 #[derive(Default)]
-pub(crate) struct Platter {
+pub struct Platter {
     segments: BTreeMap<SegmentId, Segment>,
     rows: BTreeMap<Vec<u8>, Bytes>,
     synced_rows: BTreeMap<Vec<u8>, Bytes>,
-    pub(crate) is_full: bool,
-    pub(crate) fails_to_sync: bool,
-    pub(crate) is_out_of_descriptors: bool,
-    pub(crate) has_rotten_table: bool,
-    pub(crate) segment_syncs: usize,
-    pub(crate) bytes_read: u64,
+    /// Every write fails.
+    pub is_full: bool,
+    /// Every sync fails.
+    pub fails_to_sync: bool,
+    /// Every read of a segment fails, though nothing is damaged.
+    pub is_out_of_descriptors: bool,
+    /// The table fails its checksums.
+    pub has_rotten_table: bool,
+    /// How often a segment has been synced.
+    pub segment_syncs: usize,
+    /// How much has been read from segments.
+    pub bytes_read: u64,
 }
 
 #[derive(Default)]
@@ -32,11 +40,13 @@ struct Segment {
 }
 
 impl MemoryDisk {
-    pub(crate) fn open(&self) -> Disk {
+    /// The disk, as a node is given it.
+    pub fn open(&self) -> Disk {
         Disk { segments: Arc::new(self.clone()), table: Arc::new(self.clone()) }
     }
 
-    pub(crate) fn with<T>(&self, change: impl FnOnce(&mut Platter) -> T) -> T {
+    /// Looks at the disk or tampers with it.
+    pub fn with<T>(&self, change: impl FnOnce(&mut Platter) -> T) -> T {
         change(&mut self.0.lock())
     }
 
@@ -49,7 +59,7 @@ impl MemoryDisk {
 
 impl Platter {
     /// Unsynced rows vanish. Of a segment's unsynced end, the second half turns to zeros.
-    pub(crate) fn cut_power(&mut self) {
+    pub fn cut_power(&mut self) {
         self.rows = self.synced_rows.clone();
         for Segment { bytes, synced } in self.segments.values_mut() {
             let torn_from = synced.midpoint(bytes.len());
@@ -58,11 +68,12 @@ impl Platter {
     }
 
     /// Flips a bit at this offset of the oldest segment.
-    pub(crate) fn flip(&mut self, offset: usize) {
+    pub fn flip(&mut self, offset: usize) {
         self.segments.values_mut().next().expect("there is a segment").bytes[offset] ^= 1;
     }
 
-    pub(crate) fn segment_bytes(&self) -> usize {
+    /// The room that segments take.
+    pub fn segment_bytes(&self) -> usize {
         self.segments.values().map(|segment| segment.bytes.len()).sum()
     }
 }

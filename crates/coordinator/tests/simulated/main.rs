@@ -1,0 +1,29 @@
+//! Whole coordinators on one thread and a paused clock, where time and traffic can be counted.
+
+#![cfg(test)]
+
+mod network;
+mod silence;
+mod stage;
+mod vetting;
+
+use std::time::Duration;
+
+use crate::stage::{Stage, proof_for};
+
+async fn one_job_proved() -> (Duration, network::Traffic) {
+    let started = tokio::time::Instant::now();
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
+    (started.elapsed(), stage.network.traffic())
+}
+
+#[test]
+fn a_run_repeats_exactly() {
+    let run = || {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(one_job_proved())
+    };
+    assert_eq!(run(), run());
+}

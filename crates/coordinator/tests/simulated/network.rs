@@ -1,0 +1,75 @@
+//! Links between nodes in one process, on which a node can be made to vet badly.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_coordinator::Node;
+use coppice_coordinator::machine::{Lane, Network, Unreachable};
+use coppice_proof::Address;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+const ONE_WAY: Duration = Duration::from_millis(2);
+
+/// How a node treats the bytes that its peers send it. Its part in consensus is always sound.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Manner {
+    Sound,
+    /// It takes them and never answers.
+    Frozen,
+    /// It answers before anyone else can, with a signature that is worth nothing.
+    QuickAndFalse,
+}
+
+/// The calls made and the bytes sent in each lane.
+pub(crate) type Traffic = BTreeMap<Lane, (usize, usize)>;
+
+#[derive(Default)]
+pub(crate) struct Links {
+    nodes: Mutex<BTreeMap<Address, (Arc<Node>, Manner)>>,
+    traffic: Mutex<Traffic>,
+}
+
+impl Links {
+    pub(crate) fn attach(&self, node: &Arc<Node>, manner: Manner) {
+        self.nodes.lock().insert(node.address(), (node.clone(), manner));
+    }
+
+    /// The traffic since this was last asked.
+    pub(crate) fn traffic(&self) -> Traffic {
+        std::mem::take(&mut self.traffic.lock())
+    }
+
+    fn count(&self, lane: Lane, message: &Bytes) {
+        let mut traffic = self.traffic.lock();
+        let (calls, bytes) = traffic.entry(lane).or_default();
+        (*calls, *bytes) = (*calls + 1, *bytes + message.len());
+    }
+}
+
+#[async_trait]
+impl Network for Links {
+    async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
+        self.count(lane, &message);
+        let attached = self.nodes.lock().get(&peer).cloned();
+        let (node, manner) = attached.ok_or(Unreachable("it has not started".into()))?;
+        match (manner, lane) {
+            (Manner::Frozen, Lane::Proofs | Lane::Bulk) => pending().await,
+            (Manner::QuickAndFalse, Lane::Proofs) => {
+                let mut report = node.answer_peer(message).await?.to_vec();
+                *report.iter_mut().nth_back(10).expect("a report ends in a signature") ^= 1;
+                Ok(report.into())
+            }
+            _ => {
+                sleep(ONE_WAY).await;
+                let answer = node.answer_peer(message).await;
+                sleep(ONE_WAY).await;
+                answer
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! A cluster with one rollup, and the steps by which a test plays its clients.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_consensus::SimulatedDisk;
+use coppice_coordinator::machine::{WallClock, Workers};
+use coppice_coordinator::{Machine, Node, Settings};
+use coppice_market::*;
+use coppice_proof::{
+    BatchId, Depth, Digest, Sequence, StandIn, StandInConfig, StandInSettings, State, Transactions,
+    Work,
+};
+use coppice_protocol::{Action, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest};
+use coppice_testbed::{FUNDS, MemoryDisk, eventually};
+use futures::future::join_all;
+use futures::stream;
+
+use crate::network::{Links, Manner};
+
+pub(crate) const PROOF_BYTES: u32 = 50_000;
+/// Long enough that no lease falls due unless a test waits for it.
+pub(crate) const WORK: Work = Work(60_000);
+
+/// A node reads its wall clock only as it starts, and here all start together.
+struct Noon;
+
+impl WallClock for Noon {
+    fn now(&self) -> Timestamp {
+        Timestamp(1_800_014_400_000)
+    }
+}
+
+pub(crate) struct Stage {
+    pub(crate) nodes: Vec<Arc<Node>>,
+    pub(crate) disks: Vec<MemoryDisk>,
+    pub(crate) network: Arc<Links>,
+    pub(crate) operator: Key,
+}
+
+pub(crate) fn proof_for(assignment: &Assignment) -> Bytes {
+    StandIn::new(StandInConfig::default()).solve(&assignment.task, &|| false).unwrap()
+}
+
+pub(crate) fn first_batch() -> BatchId {
+    BatchId { rollup: "kestrel".parse().unwrap(), sequence: Sequence(0) }
+}
+
+async fn boot(
+    genesis: &GenesisFile,
+    number: u8,
+    network: Arc<Links>,
+    disk: &MemoryDisk,
+) -> Arc<Node> {
+    let key = Key::from_seed(&[number]);
+    let log_disk = SimulatedDisk::new(Duration::from_millis(1));
+    Node::found(genesis, key.address(), log_disk.open()).await.unwrap();
+    let machine = Machine {
+        boot: BootId(number.into()),
+        network,
+        log_disk: log_disk.open(),
+        disk: disk.open(),
+        wall_clock: Arc::new(Noon),
+        log_workers: Workers::inline(),
+        check_workers: Workers::inline(),
+    };
+    let settings =
+        Settings { retention: Duration::ZERO, snapshot_after_bytes: 1 << 20, trust_disk: false };
+    Node::start(genesis.clone(), key, settings, machine).await.unwrap()
+}
+
+impl Stage {
+    pub(crate) async fn new(size: u8, depth: u8, edit: impl FnOnce(&mut Rules)) -> Stage {
+        let member = |number| Member {
+            address: Key::from_seed(&[number]).address(),
+            rpc_url: format!("http://node-{number}:1"),
+            peer: format!("node-{number}:2"),
+        };
+        let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
+        genesis.faucet = Some(FUNDS);
+        edit(&mut genesis.rules);
+
+        let (network, operator) = (Arc::<Links>::default(), Key::from_seed(b"operator"));
+        let mut stage = Stage { nodes: Vec::new(), disks: Vec::new(), network, operator };
+        for number in 0..size {
+            let disk = MemoryDisk::default();
+            let node = boot(&genesis, number, stage.network.clone(), &disk).await;
+            stage.network.attach(&node, Manner::Sound);
+            stage.nodes.push(node);
+            stage.disks.push(disk);
+        }
+        let all_serve = async || stage.nodes.iter().all(|node| node.status().ready).then_some(());
+        eventually("every node to serve", all_serve).await;
+
+        let settings =
+            StandInSettings { proof_bytes: PROOF_BYTES, ..StandInSettings::new(WORK, WORK) };
+        let registration = Registration {
+            name: first_batch().rollup,
+            profile: settings.profile(Depth::new(depth).unwrap()),
+            start: State(Digest::ZERO),
+            window: Span::seconds(36_000),
+            backlog_limit: 1,
+        };
+        stage.open_account(&stage.operator, Instruction::Register(registration)).await;
+        stage
+    }
+
+    pub(crate) fn behave(&self, node: usize, manner: Manner) {
+        self.network.attach(&self.nodes[node], manner);
+    }
+
+    pub(crate) fn sign(&self, key: &Key, action: impl Into<Action>) -> SignedRequest {
+        SignedRequest::new(key, self.nodes[0].genesis().id(), key.address(), action)
+    }
+
+    async fn send(&self, key: &Key, action: impl Into<Action>) {
+        self.nodes[0].send(self.sign(key, action)).await.unwrap();
+    }
+
+    async fn open_account(&self, key: &Key, instruction: Instruction) {
+        self.send(key, Order { nonce: 0, instruction: Instruction::Faucet }).await;
+        self.send(key, Order { nonce: 1, instruction }).await;
+    }
+
+    pub(crate) async fn hire(&self, name: &str, slots: u32) -> Key {
+        let prover = Key::from_seed(name.as_bytes());
+        self.open_account(&prover, Instruction::Stake(FUNDS)).await;
+        let systems = self.nodes[0].genesis().market().systems.into_iter().collect();
+        self.send(&prover, Announcement { serial: 1, slots, systems }).await;
+        prover
+    }
+
+    pub(crate) async fn submit(&self, key: &Key, data: Bytes) -> Result<Receipt, ApiError> {
+        let submission =
+            Submission { batch: first_batch(), data: Blob::of(&data), sealed_at: Noon.now() };
+        self.nodes[0].submit_batch(self.sign(key, submission), stream::iter([Ok(data)])).await
+    }
+
+    /// Submits the first batch, and has a new prover claim its every leaf.
+    pub(crate) async fn lease_leaves(&self, name: &str) -> (Key, Vec<Assignment>) {
+        let rollup = self.nodes[0].rollup(first_batch().rollup).await.unwrap();
+        let prover = self.hire(name, rollup.registration.profile.depth.leaves().into()).await;
+        let transactions = Transactions::new(["alice pays bob"]).unwrap();
+        self.submit(&self.operator, transactions.bytes().clone()).await.unwrap();
+        let offers = self.assignments(&prover).await;
+        join_all(offers.iter().map(|offer| self.send(&prover, Claim { lease: offer.lease }))).await;
+        let leases = self.assignments(&prover).await;
+        (prover, leases)
+    }
+
+    pub(crate) async fn assignments(&self, prover: &Key) -> Vec<Assignment> {
+        self.nodes[0].prover(prover.address()).await.unwrap().assignments
+    }
+
+    pub(crate) async fn deliver(
+        &self,
+        node: usize,
+        prover: &Key,
+        lease: LeaseId,
+        proof: Bytes,
+    ) -> Result<Receipt, ApiError> {
+        let request = self.sign(prover, Delivery { lease, proof: Blob::of(&proof) });
+        self.nodes[node].deliver(ProofUpload { request, proof }).await
+    }
+
+    /// The bytes of blobs on each node's disk.
+    pub(crate) fn stored(&self) -> Vec<usize> {
+        self.disks.iter().map(|disk| disk.with(|platter| platter.segment_bytes())).collect()
+    }
+}

@@ -1,0 +1,137 @@
+//! A majority checks and stores every batch and proof, and nothing else gets near a disk.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_coordinator::machine::Lane;
+use coppice_market::{LeaseOutcome, Receipt, RefusalCode, Span};
+use coppice_protocol::{ApiError, ErrorCode, Key};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::network::Manner;
+use crate::stage::{PROOF_BYTES, Stage, proof_for};
+
+fn has_won(answer: &Result<Receipt, ApiError>) -> bool {
+    matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. })))
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_proofs_travel_together_and_never_through_the_log() {
+    let stage = Stage::new(5, 5, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    stage.network.traffic();
+
+    let deliveries =
+        leases.iter().map(|held| stage.deliver(1, &prover, held.lease, proof_for(held)));
+    assert!(join_all(deliveries).await.iter().all(has_won));
+
+    let traffic = stage.network.traffic();
+    let ((calls, vetted), (_, logged)) = (traffic[&Lane::Proofs], traffic[&Lane::Log]);
+    assert_eq!(calls, 4, "one group goes to each of four peers");
+    assert!(vetted > 4 * 32 * PROOF_BYTES as usize && logged < vetted / 50, "{traffic:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_minority_delays_nothing_and_gets_its_copies_later() {
+    let stage = Stage::new(5, 1, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    [1, 2].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
+
+    let sent = Instant::now();
+    assert!(has_won(&stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await));
+    assert!(sent.elapsed() < Duration::from_millis(50), "it took {:?}", sent.elapsed());
+
+    sleep(Duration::from_secs(15)).await;
+    assert!(stage.stored().iter().all(|bytes| *bytes > PROOF_BYTES as usize));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minority_cannot_have_a_proof_acknowledged() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let deliver = || stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0]));
+
+    [1, 2, 3].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
+    assert!(deliver().await.unwrap_err().retryable);
+    stage.behave(3, Manner::Sound);
+    assert!(has_won(&deliver().await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_that_is_quick_with_worthless_verdicts_is_outvoted() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    stage.behave(1, Manner::QuickAndFalse);
+    assert!(has_won(&stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
+    let stage = Stage::new(5, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let deliver = |node| stage.deliver(node, &prover, leases[0].lease, proof_for(&leases[0]));
+    sleep(Duration::from(leases[0].time_allowed) - Duration::from_secs(1)).await;
+
+    // Three nodes get the bytes before expiry, but the gateway cannot show it.
+    [3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
+    stage.behave(2, Manner::QuickAndFalse);
+    assert!(deliver(0).await.unwrap_err().retryable);
+
+    [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
+    sleep(Duration::from_secs(3)).await;
+    assert!(has_won(&deliver(1).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgery_is_slashed_once_and_every_node_has_the_evidence() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("forger").await;
+    let (lease, forgery) = (leases[0].lease, Bytes::from("trust me"));
+
+    let first = stage.deliver(0, &prover, lease, forgery.clone()).await;
+    assert!(matches!(first, Ok(Receipt::Delivered(LeaseOutcome::Forged { .. }))));
+    assert_eq!(stage.deliver(2, &prover, lease, forgery.clone()).await, first);
+    for node in &stage.nodes {
+        assert_eq!(node.slash(lease).await.unwrap().proof, Some(forgery.clone()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_strangers_bytes_reach_no_peer_and_no_disk() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (_, leases) = stage.lease_leaves("prover").await;
+    sleep(Duration::from_secs(1)).await;
+    let (stranger, before) = (Key::from_seed(b"stranger"), stage.stored());
+    stage.network.traffic();
+
+    let theft = stage.deliver(0, &stranger, leases[0].lease, proof_for(&leases[0])).await;
+    assert!(theft.unwrap_err().is(RefusalCode::NotYourLease));
+    let intrusion = stage.submit(&stranger, "junk".into()).await;
+    assert!(intrusion.unwrap_err().is(RefusalCode::NotYourRollup));
+    assert_eq!(stage.stored(), before);
+    assert!(!stage.network.traffic().contains_key(&Lane::Proofs));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_account_cannot_pile_up_bytes_that_never_commit() {
+    const MEBIBYTE: u64 = 1 << 20;
+    let stage = Stage::new(3, 0, |rules| {
+        (rules.max_batch_bytes, rules.max_proof_bytes, rules.max_slots) = (MEBIBYTE, MEBIBYTE, 1);
+        rules.reading_interval = Span::seconds(1);
+    })
+    .await;
+    let junk = async |fill: u8| {
+        let data = vec![fill; MEBIBYTE as usize].into();
+        stage.submit(&stage.operator, data).await.unwrap_err().code
+    };
+    for fill in 1..=4 {
+        assert_eq!(junk(fill).await, ErrorCode::Unprovable);
+    }
+    assert_eq!(junk(5).await, ErrorCode::Busy);
+
+    let lifetime = stage.nodes[0].genesis().rules.verdict_lifetime;
+    sleep(lifetime.scaled(3, 1).into()).await;
+    assert_eq!(stage.stored(), [0; 3]);
+    assert_eq!(junk(5).await, ErrorCode::Unprovable);
+}
