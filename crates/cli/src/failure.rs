@@ -12,11 +12,11 @@ use coppice_prover::DaemonError;
 use serde::Serialize;
 
 /// What a command returns.
-pub type Outcome<T = ()> = Result<T, Failure>;
+pub(crate) type Outcome<T = ()> = Result<T, Failure>;
 
 /// The process's exit status. Scripts rely on these numbers, so they never change.
 #[derive(Clone, Copy, Debug)]
-pub enum Exit {
+pub(crate) enum Exit {
     /// A check did not hold, or this machine had an error.
     Failed = 1,
     /// A bad argument, file or password.
@@ -31,7 +31,7 @@ pub enum Exit {
 
 /// An error with a stable code, and a message that ends with the next step.
 #[derive(Debug, Serialize)]
-pub struct Failure {
+pub(crate) struct Failure {
     #[serde(skip)]
     pub(crate) exit: Exit,
     pub(crate) code: String,
@@ -42,12 +42,12 @@ pub struct Failure {
 
 impl Failure {
     /// A failure whose `code` is in snake case, and whose `message` says what to do.
-    pub fn new(exit: Exit, code: impl Into<String>, message: impl Display) -> Self {
+    pub(crate) fn new(exit: Exit, code: impl Into<String>, message: impl Display) -> Self {
         Self { exit, code: code.into(), message: format!("{message:#}"), retry_after_ms: None }
     }
 
     /// A fault in what the user gave us.
-    pub fn bad_input(code: &str, message: impl Display) -> Self {
+    pub(crate) fn bad_input(code: &str, message: impl Display) -> Self {
         Self::new(Exit::BadInput, code, message)
     }
 

@@ -1,5 +1,63 @@
-//! The `coppice` binary.
+//! The `coppice` command line: it parses arguments, calls the other crates and prints the result.
+//!
+//! Every command keeps three conventions. Results go to stdout, as text or with `--json` as one
+//! object a line. Logs and progress go to stderr. A [`failure::Failure`] has a stable code, says
+//! what to do next, and picks the [`failure::Exit`] status.
 
-fn main() -> std::process::ExitCode {
-    coppice::main()
+mod account;
+mod commands;
+mod failure;
+mod logging;
+mod options;
+mod output;
+mod runtime;
+mod shell;
+mod table;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::failure::Failure;
+use crate::output::Output;
+
+const AFTER_HELP: &str = "\
+To try it, run `coppice dev` in one terminal. It prints what to type in another.
+
+Exit status:
+  0  done
+  1  failed: a proof is invalid, a promise was broken, or this machine had an error
+  2  a bad argument, file or password
+  3  refused by the network; nothing changed
+  4  the batch is final, but was late
+  5  the network gave no answer; a request may still take effect";
+
+/// An open proving network for rollups: staked provers, leased jobs, one proof for each batch.
+#[derive(Parser)]
+#[command(name = "coppice", version, max_term_width = 100, after_help = AFTER_HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    output: Output,
+}
+
+fn main() -> ExitCode {
+    coppice_lab::process::die_with_parent();
+    let Cli { command, output } = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) => return reject(&error),
+    };
+    logging::start(command.log_level(), output);
+    command.run(output).map_or_else(|failure| output.fail(&failure), |()| ExitCode::SUCCESS)
+}
+
+/// People get clap's own help and errors, and scripts get an error like any other.
+fn reject(error: &clap::Error) -> ExitCode {
+    let output = Output::despite_bad_arguments();
+    if !(output.json && error.use_stderr()) {
+        error.exit();
+    }
+    output.fail(&Failure::bad_input("usage", error.render()))
 }

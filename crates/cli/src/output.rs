@@ -2,31 +2,41 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::process::ExitCode;
 
 use clap::builder::FalseyValueParser;
+use clap::{Args, FromArgMatches};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::failure::{Exit, Failure};
 
 /// The form in which the user asked for results.
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Args)]
 #[command(next_help_heading = "Output")]
-pub struct Output {
+pub(crate) struct Output {
     /// Print results, errors and logs as JSON, one object a line
     #[arg(long, global = true, env = "COPPICE_JSON", value_parser = FalseyValueParser::new())]
-    pub json: bool,
+    pub(crate) json: bool,
 }
 
 impl Output {
+    /// Reads `--json` and its variable alone, from a command line that does not parse as a whole.
+    pub(crate) fn despite_bad_arguments() -> Self {
+        let flag = std::env::args_os().find(|argument| argument == "--json");
+        let command = Self::augment_args(clap::Command::new("coppice").no_binary_name(true));
+        Self::from_arg_matches(&command.get_matches_from(flag)).expect("one flag always parses")
+    }
+
     /// Prints one result: `data` for a script, or `text` for a person.
-    pub fn print(self, data: &impl Serialize, text: impl Display) {
+    pub(crate) fn print(self, data: &impl Serialize, text: impl Display) {
         write_line(self.render(data, text).trim_end());
     }
 
     /// Tells of progress, on stderr.
-    pub fn note(self, data: &impl Serialize, text: impl Display) {
-        eprintln!("{}", self.render(data, text));
+    pub(crate) fn note(self, data: &impl Serialize, text: impl Display) {
+        // A closed stderr is no reason to abandon the work that it tells of.
+        let _ = writeln!(io::stderr(), "{}", self.render(data, text));
     }
 
     fn render(self, data: &impl Serialize, text: impl Display) -> String {
@@ -38,9 +48,10 @@ impl Output {
     }
 
     /// Errors go to stderr in either form, so that stdout holds nothing but results.
-    pub(crate) fn fail(self, failure: &Failure) {
+    pub(crate) fn fail(self, failure: &Failure) -> ExitCode {
         let text = format!("error[{}]: {}", failure.code, failure.message);
         self.note(&json!({ "error": failure }), text);
+        ExitCode::from(failure.exit as u8)
     }
 }
 

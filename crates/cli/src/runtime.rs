@@ -8,7 +8,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use crate::failure::{Exit, Failure, Outcome};
 
 /// Runs `command` to its end on a multi-threaded runtime.
-pub fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
+pub(crate) fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
     let runtime = tokio::runtime::Runtime::new().context("cannot start the runtime")?;
     let outcome = runtime.block_on(command);
     // Work that nobody waits for any more, such as a cancelled proof, must not delay the exit.
@@ -31,14 +31,14 @@ pub(crate) fn this_program() -> Outcome<PathBuf> {
 }
 
 /// Ctrl-C and SIGTERM. Once this exists, they no longer end the process by themselves.
-pub struct StopSignals {
+pub(crate) struct StopSignals {
     interrupt: Signal,
     terminate: Signal,
 }
 
 impl StopSignals {
     /// Starts listening, so that no signal is missed between now and [`Self::next`].
-    pub fn listen() -> Outcome<Self> {
+    pub(crate) fn listen() -> Outcome<Self> {
         let listen = |kind| signal(kind).context("cannot listen for signals");
         Ok(Self {
             interrupt: listen(SignalKind::interrupt())?,
@@ -47,7 +47,7 @@ impl StopSignals {
     }
 
     /// Waits for the next of either signal.
-    pub async fn next(&mut self) {
+    pub(crate) async fn next(&mut self) {
         tokio::select! {
             _ = self.interrupt.recv() => {}
             _ = self.terminate.recv() => {}

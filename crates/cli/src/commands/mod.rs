@@ -3,6 +3,7 @@
 mod batch;
 mod bench;
 mod completions;
+mod dev;
 mod drill;
 mod genesis;
 mod lab_provers;
@@ -25,14 +26,8 @@ use crate::runtime::block_on;
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
-    /// Play a scenario in virtual time, over the real market
-    Sim(sim::Arguments),
-    /// Play a scenario on real processes, faults included
-    Drill(drill::Arguments),
-    /// Find the most jobs a second that five coordinators sustain on this machine
-    Bench(bench::Arguments),
-    #[command(name = coppice_lab::fleet::SUBCOMMAND, hide = true)]
-    LabProvers,
+    /// Run a whole network on this machine, to try things against
+    Dev(dev::Arguments),
     /// Keep keys, and move money
     #[command(subcommand)]
     Wallet(wallet::Command),
@@ -58,6 +53,14 @@ pub(crate) enum Command {
     Node(node::Arguments),
     /// Show the coordinators, the provers' spare capacity and the money supply
     Status(status::Arguments),
+    /// Play a scenario in virtual time, over the real market
+    Sim(sim::Arguments),
+    /// Play a scenario on real processes, faults included
+    Drill(drill::Arguments),
+    /// Find the most jobs a second that five coordinators sustain on this machine
+    Bench(bench::Arguments),
+    #[command(name = coppice_lab::fleet::SUBCOMMAND, hide = true)]
+    LabProvers,
     /// Print a completion script for your shell
     Completions(completions::Arguments),
 }
@@ -65,6 +68,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn run(self, output: Output) -> Outcome {
         match self {
+            Self::Dev(arguments) => block_on(dev::run(arguments, output)),
             Self::Sim(arguments) => sim::run(&arguments, output),
             Self::Drill(arguments) => drill::run(&arguments, output),
             Self::Bench(arguments) => bench::run(&arguments, output),

@@ -1,5 +1,7 @@
 //! `coppice node`
 
+use coppice_coordinator::Config;
+
 use crate::failure::Outcome;
 use crate::options::NodeOptions;
 use crate::runtime::StopSignals;
@@ -15,12 +17,17 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
+    /// Start on the word of a bare majority, when a coordinator is gone for good and the others
+    /// wait for it. Acknowledged writes are lost if a disk in that majority is old
+    #[arg(long)]
+    trust_disk: bool,
     #[command(flatten)]
     node: NodeOptions,
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Outcome {
     let (config, key) = arguments.node.load()?;
+    let config = Config { trust_disk: arguments.trust_disk, ..config };
     let mut signals = StopSignals::listen()?;
     Ok(coppice_coordinator::run(config, key, signals.next()).await?)
 }

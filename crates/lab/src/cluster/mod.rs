@@ -23,7 +23,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use node::Node;
-use ports::PortBlock;
+pub use ports::PortBlock;
 
 use crate::network::Mesh;
 use crate::process;
@@ -132,6 +132,10 @@ impl Cluster {
     /// Where clients reach each node.
     pub fn urls(&self) -> Vec<String> {
         self.genesis.coordinators.iter().map(|member| member.rpc_url.clone()).collect()
+    }
+
+    pub(crate) fn first_port(&self) -> u16 {
+        self.nodes[0].config.listen.port()
     }
 
     pub(crate) fn nodes(&self) -> &[Node] {

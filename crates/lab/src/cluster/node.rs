@@ -67,7 +67,7 @@ impl Node {
     }
 
     /// Fails if the process has ended by itself.
-    pub(super) async fn check(&self) -> Result<()> {
+    pub(crate) async fn check(&self) -> Result<()> {
         match self.state.lock().await.process.as_mut().and_then(Process::exit_status) {
             Some(status) => bail!("a coordinator ended ({status}): see {}", self.log().display()),
             None => Ok(()),

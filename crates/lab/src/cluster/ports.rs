@@ -15,14 +15,14 @@ const BLOCK: u16 = 40;
 
 /// A run of ports reserved for one cluster.
 #[derive(Debug)]
-pub(super) struct PortBlock {
+pub struct PortBlock {
     first: u16,
     _lock: TcpListener,
 }
 
 impl PortBlock {
     /// Reserves `count` consecutive ports.
-    pub(super) fn reserve(count: usize) -> io::Result<Self> {
+    pub fn reserve(count: usize) -> io::Result<Self> {
         let count = u16::try_from(count).ok().filter(|count| *count < BLOCK);
         let count = count.ok_or_else(|| io::Error::other("too many coordinators"))?;
         PORTS
@@ -34,7 +34,8 @@ impl PortBlock {
             .ok_or_else(|| io::Error::other(format!("no free loopback ports in {PORTS:?}")))
     }
 
-    pub(super) fn first(&self) -> u16 {
+    /// The first of them.
+    pub fn first(&self) -> u16 {
         self.first
     }
 }

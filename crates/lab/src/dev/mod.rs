@@ -1,9 +1,161 @@
 //! A whole network on this machine, to try Coppice against.
+//!
+//! It is a drill that never ends and judges nothing: the same [`Cluster`], [`Fleet`] and operators,
+//! with a faucet for newcomers and ports that other commands can guess. A coordinator that a
+//! curious user kills is started again.
+
+mod home;
+mod news;
+
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use coppice_client::Client;
+use coppice_protocol::GenesisFile;
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+pub use home::SetupError;
+pub use news::{News, Pulse};
+
+use crate::clock::Clock;
+use crate::cluster::{Cluster, Node};
+use crate::fleet::Fleet;
+use crate::operator::Operation;
+use crate::recorder::Recorder;
+use crate::run_directory::RunDirectory;
+use crate::stage::Stage;
 
 /// The first of a dev network's ports, unless it is told otherwise.
 pub const DEFAULT_PORT: u16 = 7400;
 
+/// Few enough processes for a laptop, and still several to lose one of.
+const PROVERS_PER_PROCESS: usize = 150;
+
+/// Long enough to watch the others carry on without it.
+const RESTART_DELAY: Duration = Duration::from_secs(5);
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Where a dev network that was started without flags serves its clients.
 pub fn default_urls() -> Vec<String> {
     (DEFAULT_PORT..).take(5).map(|port| format!("http://127.0.0.1:{port}")).collect()
+}
+
+/// What the user may choose. A network that is resumed keeps its port and scenario.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Where to keep the network between runs. Without it, the network is deleted at the end.
+    pub data_dir: Option<PathBuf>,
+    /// The first of its ports: one for each coordinator's clients, then one for each one's peers.
+    pub port: Option<u16>,
+    /// A scenario file to play instead of the built-in one.
+    pub scenario: Option<PathBuf>,
+}
+
+/// A dev network's files. Dropping it kills every process, and then deletes what is temporary.
+#[derive(Debug)]
+pub struct DevNetwork {
+    cluster: Cluster,
+    stage: Stage,
+    directory: PathBuf,
+    temporary: Option<RunDirectory>,
+}
+
+impl DevNetwork {
+    /// Founds a network, or finds the one that an earlier run kept. Nothing runs yet.
+    pub async fn set_up(options: Options) -> Result<Self, SetupError> {
+        let (directory, temporary) = match &options.data_dir {
+            Some(directory) => (directory.clone(), None),
+            None => RunDirectory::new("dev").map(|run| (run.path().into(), Some(run)))?,
+        };
+        let (stage, cluster) = home::found_or_open(&directory, &options).await?;
+        Ok(Self { cluster, stage, directory, temporary })
+    }
+
+    /// The network's founding document.
+    pub fn genesis(&self) -> &GenesisFile {
+        self.cluster.genesis()
+    }
+
+    /// Where the data and every process's log are.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Runs the network, as subcommands of `program`, and tells what happens. It ends only if it
+    /// breaks down, and then keeps its logs.
+    pub async fn run(mut self, program: &Path, tell: impl Fn(&Self, News)) -> anyhow::Error {
+        let Err(breakdown) = self.serve(program, &|news| tell(&self, news)).await;
+        self.temporary.take().map(RunDirectory::keep);
+        breakdown.context(format!("the logs are in {}", self.directory.display()))
+    }
+
+    async fn serve(&self, program: &Path, tell: &impl Fn(News)) -> Result<Infallible> {
+        self.cluster.start(program).await?;
+        let client = self.cluster.client().patience(Duration::MAX).build()?;
+        let rollups = self.stage.cast.rollups.iter();
+        let operations = rollups.map(|rollup| Operation::open(&self.stage, rollup, client.clone()));
+        let operations = try_join_all(operations).await?;
+
+        let (stage, genesis) = (&self.stage, self.genesis());
+        let mut fleet =
+            Fleet::launch(program, &self.directory, stage, genesis, PROVERS_PER_PROCESS).await?;
+        let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), stage.pace.speedup));
+        fleet.begin(&recorder).await?;
+        let rollups = stage.cast.rollups.iter().map(|rollup| rollup.name).collect();
+        tell(News::Ready { provers: stage.cast.provers.len(), rollups });
+
+        let nodes = self.cluster.nodes().iter().enumerate();
+        let keepers = nodes.map(|(number, node)| keep_alive(number, node, program, tell));
+        tokio::select! {
+            Err(error) = try_join_all(keepers) => Err(error),
+            Err(error) = operate(&operations, &client, &recorder, tell) => Err(error),
+            Err(error) = news::take_pulse(&client, tell) => Err(error),
+            never = mind(&fleet, &recorder) => match never {},
+        }
+    }
+}
+
+async fn operate(
+    operations: &[Operation],
+    client: &Client,
+    recorder: &Recorder,
+    tell: &impl Fn(News),
+) -> Result<()> {
+    let rollups = operations.iter().map(async |operation| {
+        tokio::try_join!(news::follow(operation, client, tell), operation.operate(recorder))
+    });
+    try_join_all(rollups).await.map(drop)
+}
+
+async fn keep_alive(
+    number: usize,
+    node: &Node,
+    program: &Path,
+    tell: &impl Fn(News),
+) -> Result<Infallible> {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        if let Err(end) = node.check().await {
+            tell(News::Restarting { coordinator: number, reason: end.to_string() });
+            node.kill().await;
+            sleep(RESTART_DELAY).await;
+            node.revive(program).await?;
+        }
+    }
+}
+
+/// Provers may vanish, so the loss of a process of them is only worth a warning.
+async fn mind(fleet: &Fleet, recorder: &Recorder) -> Infallible {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        // Nobody judges a dev network, so what the cast observes would only pile up.
+        recorder.take();
+        if let Err(end) = fleet.check().await {
+            tracing::warn!("{end}");
+        }
+    }
 }

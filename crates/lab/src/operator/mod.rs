@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coppice_client::{Client, Error, Signer};
-use coppice_market::{Instruction, RefusalCode, Registration};
+use coppice_market::{Instruction, RefusalCode, Registration, RollupEvent};
 use coppice_proof::{BatchId, Digest, ProofSystem, Sequence, State, Transactions};
+use futures::stream::BoxStream;
 use tokio::task::spawn_blocking;
 
 use crate::cast::{Operator, Rollup};
@@ -24,6 +25,8 @@ pub struct Operation {
     signer: Signer,
     /// The first number that earlier runs on this network left unused.
     first: Sequence,
+    /// The first of its events that those runs did not cause.
+    first_cursor: u64,
 }
 
 impl Operation {
@@ -33,15 +36,20 @@ impl Operation {
         let system =
             Arc::clone(client.genesis().await?.systems().get(registration.profile.system)?);
         let signer = Signer::new(client.clone(), stage.operator_key(rollup));
-        let first = match client.rollup(rollup.name).await {
+        let (first, first_cursor) = match client.rollup(rollup.name).await {
             Err(error) if error.is(RefusalCode::UnknownRollup) => {
                 let order = signer.order(Instruction::Register(registration.clone())).await;
                 order.with_context(|| format!("cannot register {}", rollup.name))?;
-                Sequence(0)
+                (Sequence(0), 0)
             }
-            known => known?.next_sequence,
+            known => known.map(|view| (view.next_sequence, view.next_cursor))?,
         };
-        Ok(Self { rollup: rollup.clone(), registration, system, signer, first })
+        Ok(Self { rollup: rollup.clone(), registration, system, signer, first, first_cursor })
+    }
+
+    /// The rollup's events since it was opened.
+    pub(crate) fn watch(&self) -> BoxStream<'static, Result<RollupEvent, Error>> {
+        self.signer.client().watch_rollup(self.rollup.name, self.first_cursor)
     }
 
     /// Seals and submits on the scenario's schedule, and returns how many batches were accepted.
@@ -87,7 +95,7 @@ impl Operation {
 
     /// Fetches a final proof and checks it offline against the operator's own transactions and
     /// starting state. Gives the proof's digest and the state after the batch.
-    async fn check(
+    pub(crate) async fn check(
         &self,
         client: &Client,
         sequence: Sequence,

@@ -7,6 +7,8 @@ mod submit;
 mod verify;
 mod watch;
 
+pub(super) use watch::describe;
+
 use crate::failure::Outcome;
 use crate::output::Output;
 

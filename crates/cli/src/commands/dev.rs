@@ -1,0 +1,134 @@
+//! `coppice dev`
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use coppice_lab::dev::{self, DevNetwork, News, Options, Pulse, SetupError};
+use coppice_market::BatchChange;
+use serde_json::json;
+
+use super::batch;
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::runtime::{StopSignals, this_program};
+use crate::shell;
+
+const EXAMPLES: &str = "\
+Five coordinators and 600 provers, some of whom stall, vanish or forge, prove the batches of three
+rollups. Other commands find this network without any flag. Ctrl-C stops every process.
+
+Examples:
+  coppice dev
+  coppice dev --data-dir .coppice/dev     keep the network, and carry on with it next time
+  coppice dev --port 8400                 use ports 8400 to 8409";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    /// Keep the network here between runs [default: a temporary directory, deleted at the end]
+    #[arg(long, env = "COPPICE_DEV_DATA_DIR", value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// The first of ten consecutive ports on 127.0.0.1 [default: 7400]
+    #[arg(long, env = "COPPICE_DEV_PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    port: Option<u16>,
+    /// Play this scenario's coordinators, rollups and provers instead
+    #[arg(long, value_name = "FILE")]
+    scenario: Option<PathBuf>,
+}
+
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let Arguments { data_dir, port, scenario } = arguments;
+    let (program, mut signals) = (this_program()?, StopSignals::listen()?);
+    // A signal waits for the founding, which is brief, so that it never leaves half a network.
+    let network = DevNetwork::set_up(Options { data_dir, port, scenario }).await?;
+    tokio::select! {
+        breakdown = network.run(&program, |network, news| show(network, &news, output)) => {
+            return Err(breakdown.into());
+        }
+        () = signals.next() => {}
+    }
+    output.print(&json!({ "event": "stopped" }), "\nEvery process has stopped.");
+    Ok(())
+}
+
+fn show(network: &DevNetwork, news: &News, output: Output) {
+    let line = match news {
+        News::Ready { provers, rollups } => {
+            let rollups: Vec<_> = rollups.iter().map(|name| name.as_str()).collect();
+            return welcome(network, *provers, &rollups, output);
+        }
+        News::Batch(event) if event.change == BatchChange::Final => {
+            format!("{}; its proof checks", batch::describe(event))
+        }
+        News::Batch(event) => batch::describe(event),
+        News::Pulse(pulse) => describe(pulse),
+        News::Restarting { reason, .. } => format!("{reason}; starting it again in a moment"),
+    };
+    let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+    output.print(news, format!("{}  {line}", &now["2000-01-01T".len()..]));
+}
+
+fn describe(Pulse { headroom, jobs, slashed, latest_slash }: &Pulse) -> String {
+    let fleet = format!(
+        "  fleet: {} of {} slots busy, {jobs} more jobs paid",
+        headroom.busy_slots, headroom.slots
+    );
+    match latest_slash {
+        Some(lease) => format!("{fleet}, {slashed} slashed (see `ledger slash {lease}`)"),
+        None => fleet,
+    }
+}
+
+fn welcome(network: &DevNetwork, provers: usize, rollups: &[&str], output: Output) {
+    let (genesis, directory) = (network.genesis(), network.directory().display().to_string());
+    let urls: Vec<_> = genesis.coordinators.iter().map(|member| member.rpc_url.clone()).collect();
+    let export = if urls == dev::default_urls() {
+        String::new()
+    } else {
+        format!("  export COPPICE_RPC_URL={}\n", urls.join(","))
+    };
+    let text = format!(
+        "\
+Coppice is running {coordinators} coordinators and {provers} provers for {names}.
+The first coordinator is at {first}, and the logs are in {directory}.
+
+In another terminal, make a wallet and fund it:
+{export}  export COPPICE_PASSWORD=play-money
+  {coppice} wallet new
+  {coppice} wallet faucet
+
+Prove a batch of your own, with a transaction on each line:
+  {coppice} rollup register demo
+  seq 1000 > transactions.txt
+  {coppice} batch submit --wait transactions.txt
+
+Or join as a prover, and earn:
+  {coppice} stake deposit
+  {coppice} prover run
+
+Ctrl-C stops everything. Meanwhile, here is what happens:",
+        coordinators = urls.len(),
+        names = rollups.join(", "),
+        first = urls[0],
+        coppice = shell::program(),
+    );
+    let data = json!({
+        "event": "ready", "network": genesis.id(), "rpc_urls": urls, "directory": directory,
+        "provers": provers, "rollups": rollups,
+    });
+    output.print(&data, text);
+}
+
+impl From<SetupError> for Failure {
+    fn from(error: SetupError) -> Self {
+        let code = match error {
+            SetupError::Port(..) => "port_taken",
+            SetupError::Scenario(_) => "bad_scenario",
+            SetupError::ForeignDirectory(_) | SetupError::Changed(_) | SetupError::Disk(_) => {
+                "bad_data_dir"
+            }
+            SetupError::Cluster(error) => return error.into(),
+        };
+        Self::bad_input(code, error)
+    }
+}

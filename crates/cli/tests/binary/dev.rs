@@ -1,0 +1,108 @@
+//! `coppice dev`, in a world small and quick enough for a test.
+
+use std::fs;
+
+use coppice_lab::cluster::PortBlock;
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::user::{BAD_INPUT, Terminal, User, eventually, send};
+
+const WORLD: &str = r#"
+    duration = "1h"
+    coordinators = 3
+    work = { leaf = "40ms", merge = "20ms" }
+    rollups = [{ name = "wren", every = "1h", transactions = 300, window = "10m", backlog_limit = 4 }]
+    provers = [{ name = "honest", count = 12, stake = 10 }, { name = "forger", forge = 1.0 }]
+"#;
+
+fn start(user: &User, ports: &PortBlock, flags: &str) -> Terminal {
+    user.write("world.toml", WORLD);
+    user.start(&format!("coppice dev --scenario world.toml --port {} {flags}", ports.first()))
+}
+
+/// The id, parent and command line of every process that has not ended.
+fn processes() -> Vec<(u32, u32, String)> {
+    let read = |entry: fs::DirEntry| {
+        let id = entry.file_name().to_str()?.parse().ok()?;
+        let stat = fs::read_to_string(entry.path().join("stat")).ok()?;
+        let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+        let (state, parent) = (fields.next()?, fields.next()?.parse().ok()?);
+        let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        (state != "Z").then_some((id, parent, line))
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(read).collect()
+}
+
+fn children(dev: &Terminal, containing: &str) -> Vec<u32> {
+    let own = processes().into_iter().filter(|(_, parent, _)| *parent == dev.id());
+    own.filter(|(.., line)| line.contains(containing)).map(|(id, ..)| id).collect()
+}
+
+fn any_alive(ids: &[u32]) -> bool {
+    processes().iter().any(|(id, ..)| ids.contains(id))
+}
+
+#[test]
+fn a_newcomer_who_pastes_what_it_prints_gets_a_proof_and_earns() {
+    let (host, mut newcomer, ports) = (User::new(), User::new(), PortBlock::reserve(6).unwrap());
+    let mut dev = start(&host, &ports, "");
+    let welcome = dev.read_until("Ctrl-C");
+    dev.read_until("wren/0 FINAL");
+
+    let mut prover = None;
+    for line in welcome.iter().filter_map(|line| line.strip_prefix("  ")) {
+        if let Some(urls) = line.strip_prefix("export COPPICE_RPC_URL=") {
+            newcomer.export("COPPICE_RPC_URL", urls);
+        } else if line.ends_with("prover run") {
+            prover = Some(newcomer.start(line));
+        } else if line.contains("rollup register") {
+            // The default is minutes of work for so few provers.
+            newcomer.run(&format!("{line} --leaf-work 40ms --merge-work 20ms"));
+        } else {
+            newcomer.run(line);
+        }
+    }
+    assert!(prover.is_some() && newcomer.path("demo-0.proof").exists());
+    let status = || newcomer.json("coppice prover status")["prover"].clone();
+    eventually("the newcomer's prover is ready", || status()["standing"] == "ready");
+    newcomer.run("coppice batch submit --wait transactions.txt");
+    assert!(status()["tally"]["rewards"].as_u64() > Some(0));
+
+    let slashes = newcomer.start("coppice ledger follow --from 0").read_until("slash for");
+    let lease = slashes.last().unwrap().rsplit(' ').next().unwrap();
+    assert!(newcomer.run(&format!("coppice ledger slash {lease}")).contains("forgery"));
+
+    let started = children(&dev, "coppice");
+    assert_eq!(started.len(), 4);
+    assert_eq!(dev.stop(Signal::SIGINT), Some(0));
+    assert!(!any_alive(&started));
+    let mut files = fs::read_dir(host.path("")).unwrap().map(|file| file.unwrap().file_name());
+    assert!(!files.any(|name| name.to_string_lossy().starts_with("coppice-dev")));
+}
+
+#[test]
+fn a_kept_network_survives_sigkill_and_leaves_no_process() {
+    let (mut user, ports) = (User::new(), PortBlock::reserve(6).unwrap());
+    let mut dev = start(&user, &ports, "--data-dir kept --json");
+    let ready: Value = serde_json::from_str(&dev.read_until("ready")[0]).unwrap();
+    user.export("COPPICE_RPC_URL", ready["rpc_urls"][0].as_str().unwrap());
+    user.run("coppice wallet new && coppice wallet faucet");
+    dev.read_until(r#""change":"Final""#);
+    user.run("coppice batch proof wren/0 --out before.proof");
+    user.fails("coppice dev --data-dir kept", BAD_INPUT, "port_taken");
+
+    let started = children(&dev, "coppice");
+    dev.stop(Signal::SIGKILL);
+    eventually("the children follow their parent", || !any_alive(&started));
+
+    user.fails("coppice dev --data-dir kept --port 9", BAD_INPUT, "bad_data_dir");
+    user.fails("coppice dev --data-dir .", BAD_INPUT, "bad_data_dir");
+    let dev = user.start("coppice dev --data-dir kept");
+    dev.read_until("wren/1 FINAL");
+
+    send(children(&dev, "node-0")[0], Signal::SIGKILL);
+    dev.read_until("starting it again");
+    user.run("coppice batch proof wren/0 --out after.proof && cmp before.proof after.proof");
+    assert_eq!(user.json("coppice wallet balance")["balance"], 100_000_000);
+}

@@ -1,0 +1,11 @@
+//! The `coppice` binary, run as a user runs it, against real coordinators in their own processes.
+#![cfg(test)]
+
+mod coordinator;
+#[cfg(target_os = "linux")]
+mod dev;
+mod network;
+mod offline;
+mod operator;
+mod prover;
+mod user;

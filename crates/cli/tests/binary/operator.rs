@@ -1,0 +1,106 @@
+//! A rollup's operator.
+
+use std::fs;
+
+use crate::network::Network;
+use crate::user::{BAD_INPUT, FAILED, LATE, REFUSED, UNREACHABLE};
+
+#[test]
+fn a_file_of_transactions_gets_a_proof_that_anyone_can_check_offline() {
+    let network = Network::start(1);
+    let (prover, operator) = (network.prover(), network.newcomer());
+    operator.run("coppice rollup register demo --depth 3 --proof-bytes 1000");
+    operator.run("seq 100 > 'first batch.txt'; printf '0xdead\\nbeef\\n' > second.hex");
+
+    let first = operator.json("coppice batch submit --wait 'first batch.txt'");
+    let second = operator.json("coppice batch submit --wait --format hex second.hex");
+    assert_eq!(second["admission"]["batch"]["sequence"], 1);
+    assert_eq!(second["admission"]["start"], first["admission"]["end"]);
+
+    operator.run("coppice batch proof demo/0 --out again.proof && cmp again.proof demo-0.proof");
+    operator.run("coppice genesis show > genesis.toml");
+    assert!(operator.run("coppice batch status demo/1").contains("on time"));
+    let events = operator.start("coppice batch watch demo --cursor 0").read_until("demo/1 FINAL");
+    assert!(events[1].contains("demo/0 FINAL"), "{events:?}");
+    drop((prover, network));
+
+    let verify = first["verify"].as_str().unwrap();
+    assert_eq!(operator.json(verify)["end"], first["admission"]["end"]);
+    operator.run(second["verify"].as_str().unwrap());
+    operator.run(&verify.replace("--hash-rate 100", "--genesis genesis.toml"));
+
+    operator.fails(&verify.replace("demo/0", "demo/1"), FAILED, "bad_proof");
+    operator.fails(&verify.replace("--hash-rate 100", "--hash-rate 1000"), FAILED, "bad_proof");
+    for tampered in ["seq 99", "seq 101", "seq 100 | sed s/42/24/", "seq 100 | sort"] {
+        operator.fails(&format!("{tampered} > 'first batch.txt'; {verify}"), FAILED, "bad_proof");
+    }
+}
+
+#[test]
+fn a_refused_request_changes_nothing_and_a_repeated_one_is_charged_once() {
+    let network = Network::with_rules(1, &[("max_batch_bytes", 10_000)]);
+    let (operator, stranger) = (network.newcomer(), network.newcomer());
+    operator.run("seq 10 > one.txt; seq 20 > other.txt; seq 10000 > huge.txt");
+    operator.fails("coppice batch submit one.txt", BAD_INPUT, "rollup_needed");
+    operator.run("coppice rollup register demo --depth 1 --backlog-limit 2");
+    operator.run("coppice rollup register dear --leaf-work 1h");
+    stranger.fails("coppice rollup register demo", REFUSED, "rollup_exists");
+    stranger.fails(
+        "seq 5 > mine; coppice batch submit --rollup demo mine",
+        REFUSED,
+        "not_your_rollup",
+    );
+
+    let submit = "coppice batch submit --rollup demo";
+    let first = operator.json(&format!("{submit} --sequence 0 one.txt"));
+    let pay =
+        format!("coppice wallet transfer {} --nonce 3", stranger.run("coppice wallet address"));
+    let account = operator.json(&format!("{pay} 500"));
+
+    assert_eq!(operator.json(&format!("{submit} --sequence 0 one.txt")), first);
+    operator.run(&format!("{pay} 500"));
+    operator.fails(&format!("{pay} 600"), REFUSED, "nonce_conflict");
+    operator.fails(&format!("{submit} --sequence 0 other.txt"), REFUSED, "batch_conflict");
+    operator.fails(&format!("{submit} --sequence 2 other.txt"), REFUSED, "sequence_gap");
+    operator.fails(&format!("{submit} huge.txt"), REFUSED, "too_large");
+    let elsewhere = format!("{submit} other.txt --network 0x{}", "ab".repeat(32));
+    operator.fails(&elsewhere, REFUSED, "wrong_network");
+    operator.fails("coppice batch submit --rollup dear one.txt", REFUSED, "insufficient_funds");
+    operator.fails("coppice batch submit --rollup nobody one.txt", REFUSED, "unknown_rollup");
+    operator.fails("coppice batch proof demo/0", REFUSED, "not_final");
+    assert_eq!(operator.json("coppice wallet balance"), account);
+    assert_eq!(stranger.json("coppice wallet balance")["balance"], 10_000_500);
+
+    operator.run(&format!("{submit} other.txt"));
+    operator.fails(&format!("{submit} one.txt"), REFUSED, "backlog_full");
+    assert_eq!(operator.json("coppice rollup list")[1]["next_sequence"], 2);
+}
+
+#[test]
+fn a_late_batch_is_still_proved_and_has_its_own_exit_status() {
+    let network = Network::start(1);
+    let operator = network.newcomer();
+    operator.run("coppice rollup register demo --depth 1 --window 1s; seq 10 > batch.txt");
+    operator.run("coppice batch submit batch.txt");
+    operator.start("coppice batch watch demo --cursor 0").read_until("demo/0 is LATE");
+
+    let _prover = network.prover();
+    operator.fails("coppice batch submit --sequence 0 --wait batch.txt", LATE, "late");
+    assert!(fs::exists(operator.path("demo-0.proof")).unwrap());
+    operator.fails("coppice batch watch demo/0", LATE, "late");
+}
+
+#[test]
+fn silence_is_not_taken_for_a_refusal() {
+    let mut network = Network::start(3);
+    let user = network.newcomer();
+    network.nodes.truncate(1);
+
+    user.fails("coppice wallet balance --timeout 2s", UNREACHABLE, "unreachable");
+    let advice =
+        user.fails("coppice stake deposit 5 --nonce 1 --timeout 5s", UNREACHABLE, "unreachable");
+    assert!(advice.contains("--nonce 1"), "{advice}");
+
+    network.nodes.extend([network.start_node(1), network.start_node(2)]);
+    assert_eq!(user.json("coppice stake deposit 5 --nonce 1")["stake"], 5);
+}

@@ -1,0 +1,77 @@
+//! A prover's owner.
+
+use nix::sys::signal::Signal;
+
+use crate::network::Network;
+use crate::user::{FAILED, REFUSED, eventually, send};
+
+#[test]
+fn a_prover_stakes_earns_with_a_hot_key_and_takes_its_money_home() {
+    let network = Network::start(1);
+    let (owner, operator) = (network.newcomer(), network.newcomer());
+    owner.fails("coppice prover run", REFUSED, "insufficient_stake");
+    owner.fails("coppice stake deposit 99000000", REFUSED, "insufficient_funds");
+    owner.run("coppice stake deposit && coppice wallet new hot");
+
+    let hot = "--account hot --owner default";
+    owner.fails(&format!("coppice prover run {hot}"), REFUSED, "not_authorized");
+    owner.run("coppice wallet authorize hot");
+    let rewards = owner.start("coppice ledger follow default --from 0");
+    let mut prover = owner.start(&format!("coppice prover run {hot}"));
+    operator.run("coppice rollup register demo --depth 1; seq 10 > batch.txt");
+    operator.run("coppice batch submit --wait batch.txt");
+
+    rewards.read_until("reward for demo/0/1.0");
+    assert_eq!(prover.stop(Signal::SIGTERM), Some(0));
+    assert!(prover.log().contains("won"), "{}", prover.log());
+    let status = owner.json("coppice prover status");
+    assert_eq!(status["prover"]["standing"], "stopped");
+    assert_eq!(status["prover"]["tally"]["won"], 3);
+    let earned = status["prover"]["tally"]["rewards"].as_u64().unwrap();
+    assert_eq!(owner.run("coppice ledger list default").matches("reward for").count(), 3);
+
+    owner.fails("coppice stake withdraw", REFUSED, "not_unbonded");
+    owner.fails(&format!("coppice stake unbond {hot}"), REFUSED, "owner_only");
+    owner.run("coppice stake unbond");
+    owner.fails(&format!("coppice stake withdraw {hot}"), REFUSED, "owner_only");
+    owner.run("coppice stake withdraw --wait");
+    let account = owner.json("coppice stake show");
+    assert_eq!(
+        (&account["balance"], &account["stake"]),
+        (&(10_000_000 + earned).into(), &0.into())
+    );
+}
+
+/// Makes a second of declared work into minutes of real hashing, so that no job gets finished.
+const HOPELESS: (&str, u64) = ("hashes_per_second", 10_000_000_000);
+
+const ONE_LONG_JOB: &str = "coppice rollup register demo --depth 0 --leaf-work 100s \
+    && seq 10 > batch.txt && coppice batch submit batch.txt";
+
+#[test]
+fn a_lease_holds_its_bond_and_its_prover_until_a_second_signal() {
+    let network = Network::with_rules(1, &[HOPELESS]);
+    let owner = network.newcomer();
+    let mut prover = owner.start("coppice prover run --stake 1000000");
+    network.newcomer().run(ONE_LONG_JOB);
+
+    let status = || owner.json("coppice prover status")["prover"].clone();
+    eventually("the prover holds a lease", || status()["assignments"][0]["expires_at"].is_u64());
+    owner.fails("coppice stake unbond 1000000", REFUSED, "stake_bonded");
+
+    send(prover.id(), Signal::SIGTERM);
+    eventually("the prover takes no more jobs", || status()["slots"] == 0);
+    assert_eq!(prover.stop(Signal::SIGTERM), Some(FAILED));
+}
+
+#[test]
+fn a_prover_that_is_too_slow_can_read_why_it_was_slashed() {
+    let quick = [HOPELESS, ("speedup", 100), ("lease_allowance", 2_000), ("slash_delay", 500)];
+    let network = Network::with_rules(1, &quick);
+    let (_prover, owner) = network.prover();
+    network.newcomer().run(ONE_LONG_JOB);
+
+    let entries = owner.start("coppice ledger follow default --from 0").read_until("slash for");
+    let lease = entries.last().unwrap().rsplit(' ').next().unwrap();
+    assert_eq!(owner.json(&format!("coppice ledger slash {lease}"))["evidence"]["kind"], "expiry");
+}

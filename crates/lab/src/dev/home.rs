@@ -1,0 +1,126 @@
+//! A dev network's directory: a [`Cluster`]'s files, and the scenario that it was founded for.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use coppice_market::{Amount, Rules};
+
+use super::{DEFAULT_PORT, Options};
+use crate::cluster::Cluster;
+use crate::scenario::{Overrides, Scenario, ScenarioError};
+use crate::stage::{Pace, Stage};
+
+const BUILT_IN: &str = include_str!("world.toml");
+
+/// Written last, so it also shows that the founding was finished.
+const SCENARIO: &str = "scenario.toml";
+
+/// Pays for a prover's stake and some thirty full batches.
+const FAUCET: Amount = Amount(100_000_000);
+
+/// Why a dev network cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum SetupError {
+    #[error(
+        "cannot listen on port {0}: {1}; stop the `coppice dev` that is running, or start another \
+         network with --port"
+    )]
+    Port(u16, io::Error),
+    #[error("{} holds something other than a dev network; choose an empty directory", .0.display())]
+    ForeignDirectory(PathBuf),
+    #[error("this network was founded with another {0}; leave {0} out, or change --data-dir")]
+    Changed(&'static str),
+    #[error(transparent)]
+    Scenario(#[from] ScenarioError),
+    #[error("cannot use the data directory: {0}; check its path and free space")]
+    Disk(#[from] io::Error),
+    #[error(transparent)]
+    Cluster(#[from] anyhow::Error),
+}
+
+pub(super) async fn found_or_open(
+    directory: &Path,
+    options: &Options,
+) -> Result<(Stage, Cluster), SetupError> {
+    let chosen = options.scenario.as_deref().map(read).transpose()?;
+    if directory.join(SCENARIO).exists() {
+        return open(directory, chosen.as_deref(), options.port);
+    }
+    if fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(SetupError::ForeignDirectory(directory.into()));
+    }
+    let (text, port) =
+        (chosen.as_deref().unwrap_or(BUILT_IN), options.port.unwrap_or(DEFAULT_PORT));
+    let stage = stage(text)?;
+    let size = stage.scenario.coordinators;
+    require_free(port, size)?;
+
+    let mut genesis = stage.genesis("dev", Rules::default());
+    genesis.faucet = Some(FAUCET);
+    let cluster = Cluster::found(directory, genesis, size, Some(port)).await?;
+    fs::write(directory.join(SCENARIO), text)?;
+    Ok((stage, cluster))
+}
+
+fn open(
+    directory: &Path,
+    chosen: Option<&str>,
+    port: Option<u16>,
+) -> Result<(Stage, Cluster), SetupError> {
+    let (text, cluster) = (read(&directory.join(SCENARIO))?, Cluster::open(directory)?);
+    let first_port = cluster.first_port();
+    if chosen.is_some_and(|chosen| chosen != text) {
+        return Err(SetupError::Changed("--scenario"));
+    }
+    if port.is_some_and(|port| port != first_port) {
+        return Err(SetupError::Changed("--port"));
+    }
+    require_free(first_port, cluster.nodes().len())?;
+    Ok((stage(&text)?, cluster))
+}
+
+fn read(path: &Path) -> Result<String, ScenarioError> {
+    fs::read_to_string(path)
+        .map_err(|reason| ScenarioError::Unreadable { path: path.into(), reason })
+}
+
+fn stage(text: &str) -> Result<Stage, ScenarioError> {
+    let scenario = Scenario::parse(text, Overrides::default())?;
+    let for_drills = [
+        ("faults", !scenario.faults.is_empty()),
+        ("network", scenario.network != Default::default()),
+        ("expect", scenario.expect != Default::default()),
+    ];
+    if let Some((key, _)) = for_drills.into_iter().find(|(_, present)| *present) {
+        let requirement = "is for `coppice drill`; leave it out of a dev network's".into();
+        return Err(ScenarioError::Invalid { key: key.into(), requirement });
+    }
+    Ok(Stage::new(scenario, Pace::REAL))
+}
+
+/// Without this, a second network would take the first one's nodes for its own.
+fn require_free(first_port: u16, coordinators: usize) -> Result<(), SetupError> {
+    (first_port..=u16::MAX).take(2 * coordinators).try_for_each(|port| {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+        listener.map(drop).map_err(|error| SetupError::Port(port, error))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_built_in_world_is_sized_for_any_honest_majority() {
+        let Stage { scenario, cast, .. } = stage(BUILT_IN).unwrap();
+        let slots_needed = cast
+            .rollups
+            .iter()
+            .map(|rollup| rollup.work_per_batch().as_secs_f64() / rollup.group.every.as_secs_f64());
+        assert_eq!(cast.provers.len(), 600);
+        assert_eq!((100.0 * slots_needed.sum::<f64>() / 600.0).round(), 38.0);
+        assert_eq!(scenario.coordinators, crate::dev::default_urls().len());
+    }
+}
