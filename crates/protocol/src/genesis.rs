@@ -114,9 +114,13 @@ impl GenesisFile {
 
         // A job's inputs are a whole batch at most, or two proofs.
         let room = (MAX_RESPONSE_BYTES - OVERHEAD_BYTES) as u64;
-        if self.rules.max_batch_bytes > room || self.rules.max_proof_bytes > room / 2 {
-            let limits = format!("keep max_batch_bytes within {room}, and max_proof_bytes half so");
-            return Err(invalid(limits));
+        for (name, value, most) in [
+            ("max_batch_bytes", self.rules.max_batch_bytes, room),
+            ("max_proof_bytes", self.rules.max_proof_bytes, room / 2),
+        ] {
+            if value > most {
+                return Err(invalid(format!("lower `{name}` to at most {most}")));
+            }
         }
         self.market().validate().map_err(invalid)
     }
