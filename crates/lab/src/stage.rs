@@ -1,9 +1,9 @@
 //! A scenario, in the terms that a real network understands.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use coppice_market::{Amount, Registration, Rules};
-use coppice_proof::{Depth, Digest, StandInConfig, StandInSettings, State, Work, calibrate};
+use coppice_proof::{StandInConfig, calibrate};
 use coppice_protocol::{GenesisFile, Key};
 use serde::{Deserialize, Serialize};
 
@@ -69,22 +69,8 @@ impl Stage {
         genesis
     }
 
-    /// The terms on which `rollup` registers. Its window is in real time, and its work in the
-    /// scenario's, which the market's rules convert.
     pub(crate) fn registration(&self, rollup: &Rollup) -> Registration {
-        let work = |time: Duration| Work((time.as_millis() as u64).max(1));
-        let settings = StandInSettings {
-            proof_bytes: self.scenario.work.proof_bytes,
-            check_hashes: self.check_hashes(),
-            ..StandInSettings::new(work(rollup.leaf), work(rollup.merge))
-        };
-        Registration {
-            name: rollup.name,
-            profile: settings.profile(Depth::FULL),
-            start: State(Digest::ZERO),
-            window: (rollup.group.window / self.pace.speedup).into(),
-            backlog_limit: rollup.group.backlog_limit,
-        }
+        rollup.registration(self.pace.speedup, self.check_hashes())
     }
 
     pub(crate) fn operator_key(&self, rollup: &Rollup) -> Key {

@@ -8,4 +8,5 @@ mod network;
 mod offline;
 mod operator;
 mod prover;
+mod sim;
 mod user;

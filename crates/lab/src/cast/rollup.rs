@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use coppice_proof::{RollupName, Sequence};
+use coppice_market::Registration;
+use coppice_proof::{Depth, Digest, RollupName, Sequence, StandInSettings, State, Work};
 use rand::{Rng, RngCore};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,7 @@ pub struct Rollup {
     pub leaf: Duration,
     /// A merge's mean proving time at speed 1, with the rollup's weight.
     pub merge: Duration,
+    proof_bytes: u32,
     first_seal: Duration,
     stop: Duration,
     seed: Seed,
@@ -34,6 +36,7 @@ impl Rollup {
                 group: group.clone(),
                 leaf: scenario.work.leaf.mul_f64(group.weight),
                 merge: scenario.work.merge.mul_f64(group.weight),
+                proof_bytes: scenario.work.proof_bytes,
                 first_seal: group.start + group.every * turn / group.count,
                 stop: group.stop.map_or(scenario.duration, |stop| stop.min(scenario.duration)),
                 seed: Seed(scenario.seed),
@@ -59,6 +62,25 @@ impl Rollup {
             draws.fill_bytes(&mut transaction);
             transaction
         })
+    }
+
+    /// Its jobs' work, in scenario time, and its proofs' size.
+    pub fn settings(&self) -> StandInSettings {
+        let work = |time: Duration| Work((time.as_millis() as u64).max(1));
+        let unpadded = StandInSettings::new(work(self.leaf), work(self.merge));
+        StandInSettings { proof_bytes: self.proof_bytes, ..unpadded }
+    }
+
+    /// The terms on which it registers. Its window is in real time, and its work in the
+    /// scenario's, which the market's rules convert.
+    pub fn registration(&self, speedup: u32, check_hashes: u64) -> Registration {
+        Registration {
+            name: self.name,
+            profile: StandInSettings { check_hashes, ..self.settings() }.profile(Depth::FULL),
+            start: State(Digest::ZERO),
+            window: (self.group.window / speedup).into(),
+            backlog_limit: self.group.backlog_limit,
+        }
     }
 
     /// One leaf and eight merges in a row at speed 1, against which stretch is measured.

@@ -148,7 +148,8 @@ impl<'run> World<'run> {
         let cluster = Cluster::new(cast.seed, scenario.coordinators);
         let provers = cast.provers.iter().map(|it| SimulatedProver::new(it, scenario, rules));
         let provers: Vec<_> = provers.collect();
-        let rollups = (0..).zip(&cast.rollups).map(|it| SimulatedRollup::new(it, scenario));
+        let rollups = (0..).zip(&cast.rollups);
+        let rollups = rollups.map(|(number, it)| SimulatedRollup::new(cast.seed, number, it));
         let rollups: Vec<_> = rollups.collect();
 
         let stakes = provers.iter().map(|prover| (prover.account, prover.stake));

@@ -7,20 +7,16 @@ use coppice_market::{
     Admission, Amount, BatchChange, BatchFinding, Blob, Command, Instruction, Preview, ProvedBatch,
     Receipt, Refusal, Registration, RollupEvent, Rules, Signed, Submission, Vetted,
 };
-use coppice_proof::{
-    Address, BatchId, Depth, Digest, Manifest, Sequence, StandInSettings, State, Work,
-};
+use coppice_proof::{Address, BatchId, Depth, Digest, Manifest, Sequence, StandInSettings, State};
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
 use super::{Happening, TIMELINE, World, address, proofs};
 use crate::cast::{Operator, Rollup, Seed};
 use crate::observation::{Fact, Submitted};
-use crate::scenario::Scenario;
 
 /// A transaction's mean size, with its length in front.
 const TRANSACTION_BYTES: u64 = 154;
-const FIRST_STATE: State = State(Digest::ZERO);
 
 pub(super) type Answer = Box<Result<Admission, Refusal>>;
 
@@ -28,6 +24,7 @@ pub(super) struct SimulatedRollup {
     pub(super) account: Address,
     pub(super) settings: StandInSettings,
     rollup: Rollup,
+    registration: Registration,
     operator: Operator,
     /// When the pending submission was first sent, if it has been.
     sent: Option<Duration>,
@@ -42,19 +39,19 @@ pub(super) struct SimulatedRollup {
 }
 
 impl SimulatedRollup {
-    pub(super) fn new((number, rollup): (u64, &Rollup), scenario: &Scenario) -> Self {
-        let work = |time: Duration| Work(time.as_millis().max(1) as u64);
-        let settings = StandInSettings::new(work(rollup.leaf), work(rollup.merge));
+    pub(super) fn new(seed: Seed, number: u64, rollup: &Rollup) -> Self {
+        let registration = rollup.registration(TIMELINE.speedup, 0);
         Self {
-            account: address(Seed(scenario.seed), "operator", number),
-            settings: StandInSettings { proof_bytes: scenario.work.proof_bytes, ..settings },
+            account: address(seed, "operator", number),
+            settings: rollup.settings(),
             rollup: rollup.clone(),
             operator: Operator::new(rollup),
             sent: None,
             admitted: None,
             unread: VecDeque::new(),
             checks: VecDeque::new(),
-            checked_state: FIRST_STATE,
+            checked_state: registration.start,
+            registration,
             seen_final: 0,
         }
     }
@@ -93,16 +90,9 @@ impl SimulatedRollup {
 
 impl World<'_> {
     pub(super) fn register(&mut self, number: usize) {
-        let SimulatedRollup { account, settings, rollup, .. } = &self.rollups[number];
-        let registration = Registration {
-            name: rollup.name,
-            profile: settings.profile(Depth::FULL),
-            start: FIRST_STATE,
-            window: rollup.group.window.into(),
-            backlog_limit: rollup.group.backlog_limit,
-        };
+        let SimulatedRollup { account, registration, .. } = &self.rollups[number];
         // A rollup that the rules turn away has every batch refused.
-        self.order(*account, Instruction::Register(registration));
+        self.order(*account, Instruction::Register(registration.clone()));
         self.dial(Client::Rollup(number), Duration::ZERO);
         self.await_seal(number);
     }
@@ -178,8 +168,11 @@ impl World<'_> {
     pub(super) fn assemble(&mut self, proved: &ProvedBatch) {
         let rollup = &mut self.rollups[self.rollup_numbers[&proved.batch.rollup]];
         let manifest = rollup.describe(proved.batch.sequence, rollup.checked_state);
-        let profile = rollup.settings.profile(Depth::FULL);
-        rollup.checks.push_back(proofs::check_final(&profile, &manifest, proved));
+        rollup.checks.push_back(proofs::check_final(
+            &rollup.registration.profile,
+            &manifest,
+            proved,
+        ));
         rollup.checked_state = manifest.end();
     }
 

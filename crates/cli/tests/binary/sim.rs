@@ -1,0 +1,49 @@
+//! `coppice sim`: its report and its exit status.
+
+use serde_json::Value;
+
+use crate::user::{BAD_INPUT, FAILED, User};
+
+const SCENARIO: &str = r#"
+    duration = "1h"
+    work = { leaf = "2s", merge = "1s", spread = 0.1 }
+    rollups = [{ name = "tern", every = "10s", transactions = 1, window = "10m", backlog_limit = 9 }]
+    provers = [{ name = "fleet", count = 100, stake = 10 }]
+    [expect]
+    on_time = 1
+"#;
+const SIM: &str = "coppice sim scenario.toml --duration 20s";
+
+fn user_with(more: &str) -> User {
+    let user = User::new();
+    user.write("scenario.toml", format!("{SCENARIO}{more}"));
+    user
+}
+
+#[test]
+fn the_flags_override_the_file_and_the_same_seed_gives_the_same_report() {
+    let user = user_with("");
+    let line = format!("{SIM} --seed 7 --policy timeout");
+    let report = user.json(&line);
+    assert_eq!([&report["seed"], &report["accepted"], &report["finalized"]], [7, 2, 2]);
+    assert_eq!(report["policy"], "timeout");
+    assert_eq!(report["provers"]["fleet"]["jobs_won"], 2 * 511);
+    assert_eq!(user.json(&line), report);
+    assert!(user.run(&line).ends_with("Passed: no promise was broken, and [expect] holds."));
+}
+
+#[test]
+fn a_missed_limit_fails_and_still_prints_the_report() {
+    let user = user_with("stretch_p99 = 0.5");
+    user.fails(SIM, FAILED, "expectation_missed");
+    let printed = user.attempt(&format!("{SIM} --json")).stdout;
+    let report: Value = serde_json::from_slice(&printed).unwrap();
+    assert_eq!(report["unmet"][0]["key"], "stretch_p99");
+}
+
+#[test]
+fn a_bad_file_names_its_key() {
+    let user = user_with("on_tim = 1");
+    assert!(user.fails(SIM, BAD_INPUT, "bad_scenario").contains("`on_tim`"));
+    user.fails("coppice sim missing.toml", BAD_INPUT, "bad_scenario");
+}
