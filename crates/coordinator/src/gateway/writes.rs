@@ -1,5 +1,6 @@
 //! Requests that change the market.
 
+use std::iter;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use crate::Node;
 use crate::log::{Outcome, Record};
 use crate::request::Request;
 use crate::storage::Content;
-use crate::vetting::{Care, Case, Ruling};
+use crate::vetting::{Case, Ruling};
 
 /// How long an upload may stay silent while it holds memory.
 const CHUNK_PATIENCE: Duration = Duration::from_secs(10);
@@ -108,21 +109,29 @@ impl Node {
             return Err(ApiError::digest_mismatch(named));
         }
 
-        let case = Arc::new(Case { sealed, request, content });
-        for care in [Care::Quick, Care::Thorough] {
-            match self.vet(case.clone(), care, room.clone()).await? {
-                Ruling::Applied(Err(refusal))
-                    if care == Care::Quick && blames_verdicts(&refusal) => {}
+        self.vet_until_answered(Arc::new(Case { sealed, request, content }), room).await
+    }
+
+    /// Verdicts that the market will not count have gone stale, or come from a coordinator that is
+    /// quick to sign nonsense. So ask for fresh ones, and after that for one more each time.
+    async fn vet_until_answered(
+        &self,
+        case: Arc<Case>,
+        room: Arc<OwnedSemaphorePermit>,
+    ) -> Result<Receipt, ApiError> {
+        let majority = self.replica.market().majority();
+        for wanted in iter::once(majority).chain(majority..=self.genesis.coordinators.len()) {
+            match self.vet(case.clone(), wanted, room.clone()).await? {
+                Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)) => {}
                 Ruling::Applied(outcome) => return self.conclude(&case.request, outcome).await,
                 Ruling::Unprovable(reason) => return Err(CheckError::Rejected(reason).into()),
-                // Most likely the others know something that this node has yet to apply.
-                Ruling::NoMajority => self.barrier().await?,
-            }
-            if let Some(receipt) = self.screen(&case.request).await? {
-                return Ok(receipt);
+                Ruling::NoMajority => break,
             }
         }
-        Err(ApiError::unavailable("no majority of coordinators would vouch for the bytes"))
+        // Most likely the others know something that this node has yet to apply.
+        self.barrier().await?;
+        let unvouched = || ApiError::unavailable("no majority would vouch for the bytes");
+        self.screen(&case.request).await?.ok_or_else(unvouched)
     }
 
     /// Charges an upload to its account and to this node's memory, before it is read.
@@ -138,11 +147,6 @@ impl Node {
         let room = self.upload_room.clone().try_acquire_many_owned(size);
         room.map_err(|_| ApiError::busy("this coordinator has too many uploads in hand"))
     }
-}
-
-/// Whether fresh verdicts, or those of other coordinators, might get another answer.
-fn blames_verdicts(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)
 }
 
 /// Reads as many bytes as were `named`.

@@ -65,7 +65,7 @@ async fn recover_vetted(
     network: NetworkId,
     workers: &Workers,
 ) -> Option<Vec<Command>> {
-    if findings.len() > MAX_GROUP {
+    if findings.len().max(attestations.len()) > MAX_GROUP {
         return None;
     }
     let (requests, attestations) = futures::join!(

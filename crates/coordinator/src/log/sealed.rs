@@ -7,6 +7,7 @@ use coppice_proof::{Address, Digest};
 use coppice_protocol::{Key, NetworkId, Purpose, Signature};
 use serde::{Deserialize, Serialize};
 
+use super::MAX_GROUP;
 use crate::codec;
 
 /// Something that a coordinator says under its own name.
@@ -84,6 +85,13 @@ impl Attestation {
         let Attestation { coordinator, boot, expires_at, ref subjects } = *self;
         let &(_, received_at) = subjects.iter().find(|(attested, _)| *attested == subject)?;
         Some(Verdict { coordinator, boot, expires_at, received_at })
+    }
+}
+
+impl Sealed<Attestation> {
+    /// One that was padded would make its record too large for the log, and sink the others.
+    pub(crate) fn fits_a_record(&self) -> bool {
+        self.testimony.subjects.len() <= MAX_GROUP
     }
 }
 

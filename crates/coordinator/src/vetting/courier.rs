@@ -48,7 +48,8 @@ impl Courier {
         };
         let call = self.peers.call(self.peer, self.lane, message);
         if let Ok(Ok(answer)) = tokio::time::timeout(patience(self.lane), call).await
-            && let Some(report) = codec::decode(&[], &answer)
+            && let Some(report) = codec::decode::<Report>(&[], &answer)
+            && report.attestation.fits_a_record()
         {
             let _ = reports.try_send(report);
         }

@@ -24,17 +24,6 @@ const MAX_BATCHES: usize = 8;
 /// The next group sets out once a majority has reported on the last, or after this long. Whatever
 /// arrives meanwhile shares its signatures and syncs, so groups grow with the load.
 const SPACING: Duration = Duration::from_millis(10);
-/// Once a majority has reported, how long the rest are given to settle what it left open.
-const LINGER: Duration = Duration::from_millis(500);
-
-/// Whose reports a case waits for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Care {
-    /// The first majority that agrees.
-    Quick,
-    /// Everyone's. This outvotes a coordinator that is quick to give worthless verdicts.
-    Thorough,
-}
 
 /// How vetting ended.
 pub(crate) enum Ruling {
@@ -47,7 +36,8 @@ pub(crate) enum Ruling {
 
 struct Waiting {
     case: Arc<Case>,
-    care: Care,
+    /// How many matching opinions to wait for.
+    wanted: usize,
     ruling: oneshot::Sender<Result<Ruling, ApiError>>,
     /// The case's share of the gateway's memory, which outlives a client that gives up.
     _room: Arc<OwnedSemaphorePermit>,
@@ -73,17 +63,17 @@ impl Queues {
 }
 
 impl Node {
-    /// Has a majority vet `case`, and commits what they found.
+    /// Has the coordinators vet `case`, and commits what they found once `wanted` of them agree.
     pub(crate) async fn vet(
         &self,
         case: Arc<Case>,
-        care: Care,
+        wanted: usize,
         room: Arc<OwnedSemaphorePermit>,
     ) -> Result<Ruling, ApiError> {
         let is_batch = matches!(case.request, Request::Submit(_));
         let queue = if is_batch { &self.queues.batches } else { &self.queues.proofs };
         let (ruling, ruled) = oneshot::channel();
-        let waiting = Waiting { case, care, ruling, _room: room };
+        let waiting = Waiting { case, wanted, ruling, _room: room };
         queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;
         ruled.await.unwrap_or(Ok(Ruling::NoMajority))
     }
@@ -136,7 +126,8 @@ impl Node {
         reports
     }
 
-    /// Settles each case of a group as soon as the reports allow.
+    /// Settles each case of a group as soon as the reports allow. It drops `quorate` once a
+    /// majority has reported.
     async fn gather(
         self: Arc<Self>,
         group: Vec<Waiting>,
@@ -146,22 +137,18 @@ impl Node {
     ) {
         let mut tally = Tally::new(self.replica.market().majority());
         let mut open: Vec<_> = group.into_iter().enumerate().collect();
-        let mut deadline = Instant::now() + courier::patience(lane);
+        let deadline = Instant::now() + courier::patience(lane);
         let mut quorate = Some(quorate);
         while !open.is_empty()
             && let Ok(Some(report)) = timeout_at(deadline, reports.recv()).await
         {
             tally.add(report);
-            if tally.is_quorate() && quorate.take().is_some() {
-                deadline = Instant::now() + LINGER;
-            }
-            let settled = open.extract_if(.., |(place, waiting)| {
-                let is_agreed = tally.consensus(*place) != Consensus::Undecided;
-                tally.is_hopeless(*place) || (is_agreed && waiting.care == Care::Quick)
-            });
-            self.settle(settled.collect(), &tally);
+            quorate.take_if(|_| tally.is_quorate());
+            let is_settled =
+                |(place, waiting): &mut (_, Waiting)| tally.is_settled(*place, waiting.wanted);
+            self.settle(open.extract_if(.., is_settled).collect(), &tally);
         }
-        self.settle(open, &tally);
+        open.into_iter().for_each(|(_, waiting)| waiting.answer(Ok(Ruling::NoMajority)));
     }
 
     fn settle(self: &Arc<Self>, cases: Vec<(usize, Waiting)>, tally: &Tally) {

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use coppice_protocol::SignedRequest;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::gather::{Care, Queues, Ruling};
+pub(crate) use self::gather::{Queues, Ruling};
 pub(crate) use self::holdings::Holdings;
 use crate::log::{Attestation, Finding, Sealed};
 use crate::request::Request;

@@ -4,7 +4,7 @@ use super::{Opinion, Report};
 use crate::log::{Attestation, Finding, Sealed};
 
 /// The reports so far. They are taken at their word: the market checks the signatures later, and
-/// if it finds too few the gateway asks again and waits for everyone.
+/// if it finds too few the gateway asks again, for more.
 pub(super) struct Tally {
     majority: usize,
     reports: Vec<Report>,
@@ -32,9 +32,10 @@ impl Tally {
         self.reports.len() >= self.majority
     }
 
-    /// Whether a majority is against giving `case` a verdict, so that nobody need be waited for.
-    pub(super) fn is_hopeless(&self, case: usize) -> bool {
+    /// Whether there is no need to wait longer: `wanted` agree on `case`, or a majority abstain.
+    pub(super) fn is_settled(&self, case: usize, wanted: usize) -> bool {
         self.count(case, &Opinion::Abstain) >= self.majority
+            || self.opinions(case).any(|opinion| self.count(case, opinion) >= wanted)
     }
 
     pub(super) fn consensus(&self, case: usize) -> Consensus {
@@ -89,10 +90,11 @@ mod tests {
         tally.add(report(vec![good.clone(), Opinion::Abstain]));
         tally.add(report(vec![bad]));
         assert_eq!(tally.consensus(0), Consensus::Undecided);
-        assert!(!tally.is_hopeless(1), "a short report is not an abstention");
+        assert!(!tally.is_settled(1, 2), "a short report is not an abstention");
 
         tally.add(report(vec![good, Opinion::Abstain]));
         assert_eq!(tally.consensus(0), Consensus::Found(finding(true)));
-        assert!(tally.is_hopeless(1));
+        assert!(tally.is_settled(0, 2) && !tally.is_settled(0, 3));
+        assert!(tally.is_settled(1, 3));
     }
 }

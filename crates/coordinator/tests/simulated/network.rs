@@ -19,6 +19,8 @@ const ONE_WAY: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Manner {
     Sound,
+    /// It takes two seconds over them.
+    Slow,
     /// It takes them and never answers.
     Frozen,
     /// It answers before anyone else can, with a signature that is worth nothing.
@@ -59,6 +61,10 @@ impl Network for Links {
         let (node, manner) = attached.ok_or(Unreachable("it has not started".into()))?;
         match (manner, lane) {
             (Manner::Frozen, Lane::Proofs | Lane::Bulk) => pending().await,
+            (Manner::Slow, Lane::Proofs) => {
+                sleep(Duration::from_secs(2)).await;
+                node.answer_peer(message).await
+            }
             (Manner::QuickAndFalse, Lane::Proofs) => {
                 let mut report = node.answer_peer(message).await?.to_vec();
                 *report.iter_mut().nth_back(10).expect("a report ends in a signature") ^= 1;

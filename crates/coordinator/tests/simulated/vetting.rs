@@ -67,6 +67,15 @@ async fn a_coordinator_that_is_quick_with_worthless_verdicts_is_outvoted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_coordinator_is_waited_for_when_there_is_no_majority_without_it() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    stage.behave(1, Manner::QuickAndFalse);
+    stage.behave(2, Manner::Slow);
+    assert!(has_won(&stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
     let stage = Stage::new(5, 0, |rules| rules.speedup = 60).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
@@ -76,7 +85,8 @@ async fn a_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
     // Three nodes get the bytes before expiry, but the gateway cannot show it.
     [3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
     stage.behave(2, Manner::QuickAndFalse);
-    assert!(deliver(0).await.unwrap_err().retryable);
+    let error = deliver(0).await.unwrap_err();
+    assert!(error.retryable, "{error}");
 
     [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
     sleep(Duration::from_secs(3)).await;
