@@ -48,7 +48,8 @@ pub struct Node {
     pub(crate) storage: Arc<Storage>,
     pub(crate) queues: Queues,
     pub(crate) upload_room: Arc<Semaphore>,
-    pub(crate) workers: Workers,
+    pub(crate) quick_workers: Workers,
+    pub(crate) check_workers: Workers,
     pub(crate) tasks: Tasks,
     in_service: watch::Sender<bool>,
     is_leaving: AtomicBool,
@@ -86,7 +87,7 @@ impl Node {
             log_disk,
             disk,
             wall_clock,
-            log_workers,
+            quick_workers,
             check_workers,
         } = machine;
         let (network, systems) = (genesis.id(), genesis.systems());
@@ -110,7 +111,7 @@ impl Node {
             replica: replica.clone(),
             storage: storage.clone(),
             network,
-            workers: log_workers,
+            workers: quick_workers.clone(),
         };
         let log = Log::start(config, log_disk, peers.clone(), applier).await?;
 
@@ -128,7 +129,8 @@ impl Node {
             storage,
             queues,
             upload_room: Arc::new(Semaphore::new(UPLOAD_ROOM)),
-            workers: check_workers,
+            quick_workers,
+            check_workers,
             tasks: Tasks::default(),
             in_service: watch::Sender::new(false),
             is_leaving: AtomicBool::new(false),

@@ -104,7 +104,7 @@ impl Node {
         }
         let room = Arc::new(self.make_room(&request, named)?);
         let bytes = bytes.await?;
-        let content = self.workers.run(|| Content::new(bytes)).await;
+        let content = self.quick_workers.run(|| Content::new(bytes)).await;
         if content.blob() != named {
             return Err(ApiError::digest_mismatch(named));
         }
@@ -122,7 +122,8 @@ impl Node {
         let majority = self.replica.market().majority();
         for wanted in iter::once(majority).chain(majority..=self.genesis.coordinators.len()) {
             match self.vet(case.clone(), wanted, room.clone()).await? {
-                Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)) => {}
+                Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)) => {
+                }
                 Ruling::Applied(outcome) => return self.conclude(&case.request, outcome).await,
                 Ruling::Unprovable(reason) => return Err(CheckError::Rejected(reason).into()),
                 Ruling::NoMajority => break,

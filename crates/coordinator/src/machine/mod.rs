@@ -29,8 +29,9 @@ pub struct Machine {
     pub disk: Disk,
     /// Tells the time of day.
     pub wall_clock: Arc<dyn WallClock>,
-    /// Recovers the signers in the log, and does nothing slow that `apply` would have to wait for.
-    pub log_workers: Workers,
-    /// Hashes and checks batches and proofs.
+    /// Recovers signers and hashes uploads. Neither the log nor the time at which a proof counts
+    /// as received may wait behind a backlog of checks.
+    pub quick_workers: Workers,
+    /// Checks batches and proofs.
     pub check_workers: Workers,
 }

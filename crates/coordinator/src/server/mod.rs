@@ -27,8 +27,8 @@ use crate::{Config, Machine, Node, NodeError, Settings};
 const LISTEN_BACKLOG: u32 = 8_192;
 /// How long connections are given to close once the node has stopped.
 const FAREWELL: Duration = Duration::from_secs(1);
-/// Enough to recover 100,000 signatures a second.
-const MAX_LOG_THREADS: usize = 4;
+/// Enough to recover 200,000 signatures a second.
+const MAX_QUICK_THREADS: usize = 8;
 const MAX_CHECK_THREADS: usize = 16;
 
 /// Makes this coordinator a founder of a new network. Do it once, before its first [`run`].
@@ -93,7 +93,7 @@ async fn machine(
         log_disk,
         disk: data_dir::open_storage(&config.data_dir).await?,
         wall_clock: Arc::new(SystemClock { offset_file: config.clock_offset_file.clone() }),
-        log_workers: Workers::pool("recover", cores.clamp(2, MAX_LOG_THREADS))?,
+        quick_workers: Workers::pool("quick", cores.clamp(2, MAX_QUICK_THREADS))?,
         check_workers: Workers::pool("check", cores.clamp(2, MAX_CHECK_THREADS))?,
     })
 }

@@ -12,6 +12,7 @@ use coppice_protocol::{NetworkId, SignedRequest};
 use futures::future::join_all;
 use tokio::time::timeout;
 
+use super::holdings::Docket;
 use super::{Case, Opinion, Parcel, Report};
 use crate::log::{Attestation, Finding, MAX_GROUP, Sealed};
 use crate::request::{Request, Terms};
@@ -23,8 +24,8 @@ const CATCH_UP: Duration = Duration::from_secs(2);
 
 /// What this node's market makes of one case.
 enum Standing {
-    /// It is worth checking, and its bytes first came at this time.
-    Open(Terms, LeaseTime),
+    /// It is worth checking.
+    Open(Terms, Arc<Docket>),
     /// The log may have accepted it already, on the word of quicker coordinators.
     Settled,
     Unwanted,
@@ -39,7 +40,8 @@ impl Node {
             return None;
         }
         let network = self.network;
-        let cases = self.workers.map(cases, move |(sealed, bytes)| open(sealed, bytes, network));
+        let cases =
+            self.quick_workers.map(cases, move |(sealed, bytes)| open(sealed, bytes, network));
         let cases: Vec<_> = cases.await.into_iter().collect::<Option<_>>()?;
         timeout(CATCH_UP, self.replica.reached(applied)).await.ok()?;
         Some(codec::encode(&[], &self.examine(&cases).await?))
@@ -73,7 +75,7 @@ impl Node {
         let standing = |case: &Arc<Case>| match case.request.preview(&market) {
             Ok(Preview::Vet(terms)) => holdings
                 .hold(&case.request, case.content.blob(), &market)
-                .map_or(Standing::Unwanted, |received_at| Standing::Open(terms, received_at)),
+                .map_or(Standing::Unwanted, |docket| Standing::Open(terms, docket)),
             Ok(Preview::Answered(_)) | Err(Refusal::Forgotten) => Standing::Settled,
             Err(_) => Standing::Unwanted,
         };
@@ -88,11 +90,10 @@ impl Node {
     ) -> Option<(Opinion, LeaseTime)> {
         let store = || self.storage.put(case.content.clone(), expires_at);
         match standing {
-            Standing::Open(terms, received_at) => {
-                let (systems, bytes) = (self.systems.clone(), case.content.bytes().clone());
-                let check = self.workers.run(move || check(&systems, terms, bytes));
+            Standing::Open(terms, docket) => {
+                let check = self.check_once(terms, case.content.bytes().clone(), docket.clone());
                 let (opinion, stored) = futures::join!(check, store());
-                stored.ok().map(|()| (opinion, received_at))
+                stored.ok().and(opinion).map(|opinion| (opinion, docket.received_at))
             }
             Standing::Settled => {
                 // It is too late for a verdict, but keeping the bytes saves fetching them again.
@@ -101,6 +102,15 @@ impl Node {
             }
             Standing::Unwanted => None,
         }
+    }
+
+    /// The check is seen through even if its caller gives up, so that a resend finds it done.
+    async fn check_once(&self, terms: Terms, bytes: Bytes, docket: Arc<Docket>) -> Option<Opinion> {
+        if let Some(opinion) = docket.opinion() {
+            return Some(opinion);
+        }
+        let systems = self.systems.clone();
+        self.check_workers.run(move || docket.form_opinion(|| check(&systems, terms, bytes))).await
     }
 }
 
@@ -111,18 +121,19 @@ fn open(sealed: SignedRequest, bytes: Bytes, network: NetworkId) -> Option<Arc<C
     (request.blob() == Some(content.blob())).then(|| Arc::new(Case { sealed, request, content }))
 }
 
-fn check(systems: &Systems, terms: Terms, bytes: Bytes) -> Opinion {
+/// Gives nothing if the proof system cannot tell just now.
+fn check(systems: &Systems, terms: Terms, bytes: Bytes) -> Option<Opinion> {
     let finding = match terms {
         Terms::Batch(task) => describe(systems, task, bytes),
         Terms::Proof(task) => check_proof(systems, &task, &bytes),
-        Terms::NoBytes => return Opinion::Abstain,
+        Terms::NoBytes => return None,
     };
     match finding {
-        Ok(finding) => Opinion::Found(finding),
-        Err(CheckError::Rejected(reason)) => Opinion::Unprovable(reason),
+        Ok(finding) => Some(Opinion::Found(finding)),
+        Err(CheckError::Rejected(reason)) => Some(Opinion::Unprovable(reason)),
         Err(error @ CheckError::Unavailable(_)) => {
             tracing::warn!(%error, "abstaining");
-            Opinion::Abstain
+            None
         }
     }
 }

@@ -4,10 +4,13 @@
 //! sending different bytes again and again.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use coppice_market::{Blob, LeaseTime, Market, Rules, Timestamp};
 use coppice_proof::{Address, Digest};
+use parking_lot::Mutex;
 
+use super::Opinion;
 use crate::request::Request;
 
 /// What the smallest blob is charged, which bounds the number of holdings as well as their size.
@@ -27,8 +30,39 @@ struct Account {
 
 struct Holding {
     charge: u64,
-    received_at: LeaseTime,
     expires_at: Timestamp,
+    docket: Arc<Docket>,
+}
+
+/// What this node remembers of a request that may be sent to it again.
+#[derive(Debug)]
+pub(crate) struct Docket {
+    /// When it first came, which may decide whether its lease is slashed.
+    pub(super) received_at: LeaseTime,
+    /// Clients resend when answers are slow. If that cost another check, a network that was short
+    /// of CPU would spend it all on repeats.
+    opinion: Mutex<Option<Opinion>>,
+}
+
+impl Docket {
+    /// The opinion, if it has been formed. This never blocks.
+    pub(super) fn opinion(&self) -> Option<Opinion> {
+        self.opinion.try_lock()?.clone()
+    }
+
+    /// Runs `check`, unless an earlier one came to an opinion.
+    pub(super) fn form_opinion(&self, check: impl FnOnce() -> Option<Opinion>) -> Option<Opinion> {
+        let mut opinion = self.opinion.lock();
+        *opinion = opinion.take().or_else(check);
+        opinion.clone()
+    }
+}
+
+impl Holding {
+    fn new(charge: u64, received_at: LeaseTime, expires_at: Timestamp) -> Holding {
+        let docket = Arc::new(Docket { received_at, opinion: Mutex::default() });
+        Holding { charge, expires_at, docket }
+    }
 }
 
 impl Holdings {
@@ -38,24 +72,18 @@ impl Holdings {
         Holdings { limit, accounts: BTreeMap::new() }
     }
 
-    /// Charges a request's `blob` to its account for a verdict's lifetime, and says when it first
-    /// arrived. Gives nothing if the account is at its limit.
+    /// Charges a request's `blob` to its account for a verdict's lifetime, unless the account is at
+    /// its limit.
     pub(crate) fn hold(
         &mut self,
         request: &Request,
         blob: Blob,
         market: &Market,
-    ) -> Option<LeaseTime> {
-        let holding = Holding {
-            charge: blob.size.max(LEAST_CHARGE),
-            received_at: market.lease_time(),
-            expires_at: market.now() + market.rules().verdict_lifetime,
-        };
-        self.accounts.entry(request.account()).or_default().add(
-            request.digest(),
-            holding,
-            self.limit,
-        )
+    ) -> Option<Arc<Docket>> {
+        let expires_at = market.now() + market.rules().verdict_lifetime;
+        let holding = Holding::new(blob.size.max(LEAST_CHARGE), market.lease_time(), expires_at);
+        let account = self.accounts.entry(request.account()).or_default();
+        account.add(request.digest(), holding, self.limit)
     }
 
     /// The log has accepted the request, so the market answers for its bytes from now on.
@@ -76,13 +104,13 @@ impl Holdings {
 }
 
 impl Account {
-    fn add(&mut self, request: Digest, holding: Holding, limit: u64) -> Option<LeaseTime> {
+    fn add(&mut self, request: Digest, holding: Holding, limit: u64) -> Option<Arc<Docket>> {
         if let Some(earlier) = self.holdings.get_mut(&request) {
             earlier.expires_at = holding.expires_at;
-            return Some(earlier.received_at);
+            return Some(earlier.docket.clone());
         }
         self.charged = self.charged.checked_add(holding.charge).filter(|sum| *sum <= limit)?;
-        Some(self.holdings.entry(request).or_insert(holding).received_at)
+        Some(self.holdings.entry(request).or_insert(holding).docket.clone())
     }
 }
 
@@ -93,10 +121,21 @@ mod tests {
     const OWNER: [u8; 20] = [1; 20];
 
     fn hold(holdings: &mut Holdings, name: &str, time: u64) -> Option<LeaseTime> {
-        let holding =
-            Holding { charge: 40, received_at: LeaseTime(time), expires_at: Timestamp(time + 60) };
+        let holding = Holding::new(40, LeaseTime(time), Timestamp(time + 60));
         let account = holdings.accounts.entry(OWNER.into()).or_default();
-        account.add(Digest::of(name.as_bytes()), holding, holdings.limit)
+        account
+            .add(Digest::of(name.as_bytes()), holding, holdings.limit)
+            .map(|docket| docket.received_at)
+    }
+
+    #[test]
+    fn a_resend_is_checked_again_only_if_the_checker_could_not_tell() {
+        let docket = Holding::new(1, LeaseTime(0), Timestamp(0)).docket;
+        let opinion = Some(Opinion::Unprovable("truncated".into()));
+        assert_eq!(docket.form_opinion(|| None), None);
+        assert_eq!(docket.form_opinion(|| opinion.clone()), opinion);
+        assert_eq!(docket.form_opinion(|| panic!("checked twice")), opinion);
+        assert_eq!(docket.opinion(), opinion);
     }
 
     #[test]

@@ -62,7 +62,7 @@ async fn boot(
         log_disk: log_disk.open(),
         disk: disk.open(),
         wall_clock: Arc::new(Noon),
-        log_workers: Workers::inline(),
+        quick_workers: Workers::inline(),
         check_workers: Workers::inline(),
     };
     let settings =
