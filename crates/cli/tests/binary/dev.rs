@@ -82,7 +82,7 @@ fn a_newcomer_who_pastes_what_it_prints_gets_a_proof_and_earns() {
 }
 
 #[test]
-fn a_kept_network_survives_sigkill_and_leaves_no_process() {
+fn a_kept_network_survives_sigkill_and_a_move_and_leaves_no_process() {
     let (mut user, ports) = (User::new(), PortBlock::reserve(6).unwrap());
     let mut dev = start(&user, &ports, "--data-dir kept --json");
     let ready: Value = serde_json::from_str(&dev.read_until("ready")[0]).unwrap();
@@ -98,7 +98,8 @@ fn a_kept_network_survives_sigkill_and_leaves_no_process() {
 
     user.fails("coppice dev --data-dir kept --port 9", BAD_INPUT, "bad_data_dir");
     user.fails("coppice dev --data-dir .", BAD_INPUT, "bad_data_dir");
-    let dev = user.start("coppice dev --data-dir kept");
+    user.run("mv kept moved");
+    let dev = user.start("coppice dev --data-dir moved");
     dev.read_until("wren/1 FINAL");
 
     send(children(&dev, "node-0")[0], Signal::SIGKILL);

@@ -76,14 +76,15 @@ impl Cluster {
         fs::create_dir_all(&directory)?;
         fs::write(directory.join(GENESIS), genesis.to_toml())?;
         for (number, key) in keys.iter().enumerate() {
-            let home = home(&directory, number);
-            let (data, key_file) = (home.join("data"), home.join("key.json"));
+            // Paths are relative to the config file, so that the directory can be moved or copied.
             let (rpc, peer) = (listen(number), listen(size + number));
-            let mut config = Config::new(data, key_file, directory.join(GENESIS), rpc, peer);
-            config.clock_offset_file = Some(home.join("clock-offset"));
-            keystore::save(&config.key, key, PASSWORD)?;
-            coppice_coordinator::found(&config, key).await?;
-            Node::new(home, config).save_config()?;
+            let shared = Path::new("..").join(GENESIS);
+            let mut config = Config::new("data".into(), "key.json".into(), shared, rpc, peer);
+            config.clock_offset_file = Some("clock-offset".into());
+            let home = home(&directory, number);
+            keystore::save(&home.join(&config.key), key, PASSWORD)?;
+            Node::new(home.clone(), config).save_config()?;
+            coppice_coordinator::found(&Config::load(&home.join(Node::CONFIG))?, key).await?;
         }
         Ok(Self { _ports: block, ..Self::open(&directory)? })
     }
