@@ -36,7 +36,6 @@ async fn main() -> anyhow::Result<()> {
         let contents: Vec<_> =
             (0..count).map(|seed| Content::new(noise(seed as u64, length))).collect();
         blobs(&contents, at_once).await?;
-        rivals::run(&contents, at_once).await?;
     }
     for jobs_per_entry in [1, 20] {
         println!("history of {JOBS} jobs, {jobs_per_entry} to a log entry");
@@ -178,47 +177,4 @@ fn size_of(path: &Path) -> anyhow::Result<u64> {
         return Ok(fs::metadata(path).map_or(0, |file| file.len()));
     }
     fs::read_dir(path)?.map(|entry| size_of(&entry?.path())).sum()
-}
-
-/// The other ways in which blobs could be stored.
-mod rivals {
-    use std::io::Write;
-
-    use coppice_coordinator::storage::disk::Change;
-
-    use super::*;
-
-    pub(super) async fn run(contents: &[Content], at_once: usize) -> anyhow::Result<()> {
-        let folder = tempfile::tempdir()?;
-        let table = Disk::open(folder.path())?.table;
-        let key = |content: &Content| content.blob().digest.as_bytes().to_vec();
-        let meter = Meter::start()?;
-        for group in contents.chunks(at_once) {
-            let put = |content| Change::Put(key(content), content.bytes().clone());
-            table.write(group.iter().map(put).collect()).await?;
-            table.sync().await?;
-        }
-        meter.report("fjall, put", contents.len())?;
-        let meter = Meter::start()?;
-        for content in contents {
-            table.get(key(content)).await?;
-        }
-        meter.report("fjall, read", contents.len())?;
-        drop(table);
-
-        let (meter, some) = (Meter::start()?, &contents[..contents.len().min(10_000)]);
-        let puts = stream::iter(some.to_vec()).map(|content| {
-            let folder = folder.path().to_owned();
-            tokio::task::spawn_blocking(move || {
-                let mut file = fs::File::create(folder.join(content.blob().digest.to_string()))?;
-                file.write_all(content.bytes())?;
-                file.sync_data()?;
-                fs::File::open(folder)?.sync_all()
-            })
-        });
-        anyhow::ensure!(
-            puts.buffer_unordered(at_once).all(async |put| matches!(put, Ok(Ok(())))).await
-        );
-        meter.report("a file each, put", some.len())
-    }
 }

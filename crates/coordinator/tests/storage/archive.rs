@@ -1,7 +1,10 @@
 //! Final proofs and forgeries, and the pruning that waits for them.
 
+use std::time::Duration;
+
 use coppice_coordinator::storage::SlashRecord;
 use coppice_market::Event;
+use tokio::time::Instant;
 
 use crate::{
     story::{Batch, noise},
@@ -120,4 +123,19 @@ async fn a_forgery_and_its_verdicts_outlive_pruning_and_a_wipe() {
     let found = world.node(0).slash(slash.lease).await;
     assert_eq!(found, Ok(Some(SlashRecord { slash, command: Some(COMMAND) })));
     assert_eq!(world.node(0).forged_proof(blob).await, Ok(forged));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_peer_does_not_keep_a_reader_from_a_proof_with_one_part_missing() {
+    let (mut world, batch) = (World::of(3).await, Batch::prove(0));
+    batch.vet(&world, &[1]).await;
+    for (_, _, proof) in &batch.proofs {
+        world.vet(&[0], proof).await;
+    }
+    world.set_conduct(&[2], Conduct::Frozen);
+    world.commit(batch.finality());
+
+    let asked = Instant::now();
+    batch.check_on(&world, 0).await;
+    assert!(asked.elapsed() < Duration::from_millis(200));
 }

@@ -124,3 +124,24 @@ async fn a_compaction_that_meets_corruption_is_not_taken_for_a_failed_disk() {
     }
     panic!("no compaction met the corruption");
 }
+
+#[test]
+fn a_flipped_bit_in_a_manifest_is_noticed_and_a_sound_one_is_left_alone() {
+    for offset in (0..100).step_by(10) {
+        let directory = TempDir::new().unwrap();
+        let is_set_aside_on_opening = || {
+            drop(Disk::open(directory.path()).unwrap());
+            directory.path().join("history.damaged-1").exists()
+        };
+        assert!(!is_set_aside_on_opening());
+        assert!(!is_set_aside_on_opening());
+
+        let keyspace = directory.path().join("history/keyspaces/0");
+        let current = fs::read(keyspace.join("current")).unwrap()[0];
+        let manifest = keyspace.join(format!("v{current}"));
+        let mut bytes = fs::read(&manifest).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(&manifest, bytes).unwrap();
+        assert!(is_set_aside_on_opening(), "a flip at {offset} went unnoticed");
+    }
+}

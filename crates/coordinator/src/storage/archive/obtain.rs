@@ -40,11 +40,16 @@ impl Storage {
 
     async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
         let Some((proved, record)) = self.finality(batch).await? else { return Ok(None) };
-        let lacks_blobs = !self.blobs.doubtful(&blobs_of(&proved)).is_empty();
-        if lacks_blobs && let Some(copy) = self.copy_final_proof(batch).await {
+        // A few missing blobs are still on their way. If most are missing, they have been pruned.
+        let blobs = blobs_of(&proved);
+        let lacks_most = self.blobs.doubtful(&blobs).len() > blobs.len() / 2;
+        if lacks_most && let Some(copy) = self.copy_final_proof(batch).await {
             return Ok(Some(copy));
         }
-        self.assemble(proved, record).await.map(Some)
+        match self.assemble(proved, record).await {
+            Ok(proof) => Ok(Some(proof)),
+            Err(failure) => self.copy_final_proof(batch).await.ok_or(failure).map(Some),
+        }
     }
 
     /// The batch's data may be gone, and with it the means to check a proof. Assembly is a pure

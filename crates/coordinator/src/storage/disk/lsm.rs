@@ -8,12 +8,13 @@ use std::{
 };
 
 use async_trait::async_trait;
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use fjall::{
     Database, Guard, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
     config::PartitioningPolicy,
 };
 use parking_lot::RwLock;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Change, Row, Table, blocking, is_damage};
 
@@ -123,6 +124,7 @@ impl Table for LsmTable {
 
 impl Store {
     fn open(directory: &Path) -> fjall::Result<Self> {
+        check_manifests(directory)?;
         let database = Database::builder(directory)
             .cache_size(CACHE_BYTES)
             .max_journaling_size(JOURNAL_BYTES)
@@ -158,6 +160,25 @@ impl Store {
         tracing::warn!(path = %aside.display(), "set the damaged history aside; delete it once this node is whole");
         Self::open(directory).map_err(to_io)
     }
+}
+
+/// fjall writes a checksum of each keyspace's list of tables, but does not check it, and one flipped
+/// bit in that list can hide a table's rows without any error.
+fn check_manifests(directory: &Path) -> io::Result<()> {
+    let Ok(keyspaces) = fs::read_dir(directory.join("keyspaces")) else { return Ok(()) };
+    for keyspace in keyspaces {
+        let keyspace = keyspace?.path();
+        // The manifest's number, its checksum, and 0 for XXH3. Anything else is for fjall to judge.
+        let current = fs::read(keyspace.join("current")).unwrap_or_default();
+        let Ok([fields @ .., 0]) = <[u8; 25]>::try_from(current) else { continue };
+        let mut fields = fields.as_slice();
+        let manifest = keyspace.join(format!("v{}", fields.get_u64_le()));
+        if xxh3_128(&fs::read(&manifest)?) != fields.get_u128_le() {
+            let message = format!("{} fails its checksum", manifest.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+    }
+    Ok(())
 }
 
 fn row(guard: Guard) -> fjall::Result<Row> {
