@@ -1,6 +1,10 @@
 //! Two reasons to turn a candidate away that Raft does not know.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use openraft::raft::{VoteRequest, VoteResponse};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::node::Node;
@@ -9,27 +13,40 @@ use crate::wire::{Answer, Refusal};
 
 type Ballot = VoteRequest<Types>;
 
-pub(crate) async fn vote(node: &Node, raft: &Raft, ballot: Ballot) -> Answer<VoteResponse<Types>> {
-    check_floor(node, &ballot)?;
-    let response = raft.vote(ballot).await.or(Err(Refusal::Stopped))?;
-    if response.vote_granted {
-        *node.voted.lock() = Some(Instant::now());
-    }
-    Ok(response)
+/// Gives a candidate that has asked for real votes the time to win.
+///
+/// It has passed a pre-vote, so it very likely will. But on slow links a second candidate can set
+/// out in the round trip before the winner is heard from, depose it, and fail to win itself; then
+/// the cluster sits out a second timeout. So for a while no pre-vote succeeds, ours or another's.
+#[derive(Clone, Default)]
+pub(crate) struct Truce {
+    until: Arc<Mutex<Option<Instant>>>,
 }
 
-/// A node that has just voted gives its candidate time to win. Otherwise, on slow links, a second
-/// candidate sets out in the round trip before the winner is heard from, deposes it, and cannot
-/// win itself; and the cluster sits out a second timeout.
+impl Truce {
+    fn begin(&self, length: Duration) {
+        *self.until.lock() = Some(Instant::now() + length);
+    }
+
+    pub(crate) fn check(&self) -> Answer<()> {
+        let over = self.until.lock().is_none_or(|until| until <= Instant::now());
+        over.then_some(()).ok_or(Refusal::Electing)
+    }
+}
+
+pub(crate) async fn vote(node: &Node, raft: &Raft, ballot: Ballot) -> Answer<VoteResponse<Types>> {
+    check_floor(node, &ballot)?;
+    node.truce.begin(node.config.election_timeout);
+    raft.vote(ballot).await.or(Err(Refusal::Stopped))
+}
+
 pub(crate) async fn pre_vote(
     node: &Node,
     raft: &Raft,
     ballot: Ballot,
 ) -> Answer<VoteResponse<Types>> {
     check_floor(node, &ballot)?;
-    if node.voted.lock().is_some_and(|voted| voted.elapsed() < node.config.election_timeout) {
-        return Err(Refusal::JustVoted);
-    }
+    node.truce.check()?;
     raft.pre_vote(ballot).await.or(Err(Refusal::Stopped))
 }
 

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::ballot::Truce;
 use crate::error::Alarm;
 use crate::gate::{Report, Roster};
 use crate::member::Boot;
@@ -26,8 +27,7 @@ pub(crate) struct Node {
     pub(crate) raft: OnceLock<Raft>,
     /// While catching up, the least log that a candidate needs for this node's vote.
     pub(crate) log_floor: Mutex<Option<LogId>>,
-    /// When this node last voted for another.
-    pub(crate) voted: Mutex<Option<Instant>>,
+    pub(crate) truce: Truce,
     pub(crate) status: watch::Sender<Status>,
     /// When `status` last named a leader, or when the gate opened if that is later.
     pub(crate) leader_seen: Mutex<Instant>,

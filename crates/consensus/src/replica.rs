@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use crate::ballot::Truce;
 use crate::error::Alarm;
 use crate::gate::Report;
 use crate::member::Boot;
@@ -58,7 +59,7 @@ impl<R: Send + 'static> Replica<R> {
             peers: Peers(transport),
             raft: OnceLock::new(),
             log_floor: Mutex::default(),
-            voted: Mutex::default(),
+            truce: Truce::default(),
             status: watch::Sender::new(Status {
                 gate: Gate::WaitingFor(BTreeSet::new()),
                 leader: None,

@@ -68,8 +68,8 @@ pub(crate) enum Refusal {
     NotLeader,
     #[error("the peer lacks what was sent before")]
     OutOfOrder,
-    #[error("the peer has just voted for another")]
-    JustVoted,
+    #[error("another candidate is being elected")]
+    Electing,
     #[error("the peer has stopped")]
     Stopped,
 }

@@ -14,8 +14,9 @@ use std::path::Path;
 
 use super::snapshot_file::SnapshotFile;
 use super::write_ahead_log::WriteAheadLog;
-use super::{Disk, LogStore, damaged};
+use super::{Disk, LogStore, Summary, damaged};
 use crate::Fatal;
+use crate::raft::LogId;
 
 const FORMAT_PREFIX: &str = "format-";
 const FORMAT: &str = "format-1";
@@ -57,10 +58,28 @@ fn open_as_found(directory: &Path) -> io::Result<Disk> {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         read => Some(read?),
     };
-    if snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id) < log.summary().purged {
+    check_fit(&log, snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id))?;
+    Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot })
+}
+
+/// Checksums cannot show that a whole file is missing, or is older than the rest.
+fn check_fit(log: &WriteAheadLog, snapshot: Option<LogId>) -> io::Result<()> {
+    let Summary { purged, last, .. } = log.summary();
+    let id_at = |index| {
+        log.read(index..index + 1).next().transpose().map(|entry| entry.map(|entry| entry.log_id))
+    };
+    if snapshot < purged {
         return Err(damaged("the snapshot does not reach the start of the log"));
     }
-    Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot })
+    if last > purged && id_at(purged.map_or(0, |purged| purged.index + 1))?.is_none() {
+        return Err(damaged("the start of the log is missing"));
+    }
+    if let Some(snapshot) = snapshot
+        && id_at(snapshot.index)?.is_some_and(|logged| logged != snapshot)
+    {
+        return Err(damaged("the log contradicts the snapshot"));
+    }
+    Ok(())
 }
 
 fn set_aside(directory: &Path) -> io::Result<()> {

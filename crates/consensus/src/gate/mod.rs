@@ -15,6 +15,8 @@
 //!
 //! This is safe while the nodes that have lost data and not yet passed the gate are a minority.
 
+#[cfg(test)]
+mod model;
 mod survey;
 
 use std::time::Duration;

@@ -49,7 +49,7 @@ impl<M: StateMachine> Application for Responding<M> {
             commands,
         });
         let mut responses = self.machine.apply(entries.collect()).await?.into_iter();
-        if responses.len() != sizes.iter().map(|(_, size)| size).sum() {
+        if responses.len() != sizes.iter().map(|(_, size)| size).sum::<usize>() {
             return Err("it did not return one response for each command".into());
         }
         for (id, size) in sizes {

@@ -15,6 +15,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 
 use super::{Snapshot, SnapshotData, Types, Vote, transfer};
+use crate::ballot::Truce;
 use crate::wire::{Appended, Peers, Request};
 use crate::{Member, NodeId};
 
@@ -26,17 +27,23 @@ const CONTROL_PATIENCE: Duration = Duration::from_secs(1);
 
 type Sent<T> = Result<T, RPCError<Types>>;
 
-impl RaftNetworkFactory<Types> for Peers {
+pub(super) struct Network {
+    pub(super) peers: Peers,
+    pub(super) truce: Truce,
+}
+
+impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, id: NodeId, contact: &String) -> Link {
-        Link { to: Member::new(id, contact), peers: self.clone() }
+        Link { to: Member::new(id, contact), peers: self.peers.clone(), truce: self.truce.clone() }
     }
 }
 
-pub(crate) struct Link {
+pub(super) struct Link {
     to: Member,
     peers: Peers,
+    truce: Truce,
 }
 
 impl Link {
@@ -110,7 +117,9 @@ impl RaftNetworkV2<Types> for Link {
         ballot: VoteRequest<Types>,
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
-        self.ask(Request::PreVote(ballot), CONTROL_PATIENCE).await
+        let response = self.ask(Request::PreVote(ballot), CONTROL_PATIENCE).await?;
+        self.truce.check().map_err(|refusal| Unreachable::new(&refusal))?;
+        Ok(response)
     }
 
     async fn transfer_leader(

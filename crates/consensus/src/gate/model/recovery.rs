@@ -1,0 +1,249 @@
+//! The faults, and the way back through the gate.
+
+use super::raft::{Ballot, End, Node, Nodes, Role, World};
+use super::{Design, Shape};
+use crate::NodeId;
+use crate::gate::survey::{Floor, Report, Roster, Round, conclude};
+use crate::member::Boot;
+use crate::raft::{LeaderId, LogId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Phase {
+    /// Probing the others in turn, twice over. Silent, unless it has a floor from an earlier survey.
+    Surveying {
+        answers: Vec<Option<Answer>>,
+        floor: Option<End>,
+    },
+    AwaitingBarrier {
+        leader: usize,
+        entry: End,
+    },
+    CatchingUp {
+        floor: End,
+    },
+    Open,
+}
+
+impl Phase {
+    const BOOTED: Self = Self::Surveying { answers: Vec::new(), floor: None };
+
+    pub(super) fn is_silent(&self) -> bool {
+        matches!(self, Self::Surveying { floor: None, .. } | Self::AwaitingBarrier { .. })
+    }
+
+    pub(super) fn log_floor(&self) -> End {
+        match self {
+            Self::Surveying { floor: Some(floor), .. } | Self::CatchingUp { floor } => *floor,
+            _ => End::default(),
+        }
+    }
+}
+
+/// A [`Report`], made small.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Answer {
+    boots: u8,
+    vote: Ballot,
+    end: End,
+    stage: (u8, End),
+    leading: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum RecoveryStep {
+    Crash(usize),
+    /// The node returns with this much of its log, and with the vote that it had then.
+    LoseDisk {
+        id: usize,
+        keep: usize,
+    },
+    PowerCut,
+    Probe {
+        by: usize,
+        answered: bool,
+    },
+    AskForBarrier {
+        by: usize,
+        leader: usize,
+    },
+    HearOfBarrier(usize),
+    SurveyAgain(usize),
+}
+
+impl World {
+    pub(super) fn recovery_steps(&self) -> impl Iterator<Item = RecoveryStep> {
+        let mut steps = vec![RecoveryStep::PowerCut];
+        for (id, node) in self.nodes.iter().enumerate() {
+            steps.push(RecoveryStep::Crash(id));
+            if self.budget.lost_disks > 0 {
+                steps.extend((0..=node.log.len()).map(|keep| RecoveryStep::LoseDisk { id, keep }));
+            }
+            if node.phase == Phase::BOOTED {
+                let leaders = 0..self.nodes.len();
+                steps.extend(leaders.map(|leader| RecoveryStep::AskForBarrier { by: id, leader }));
+            }
+            match node.phase {
+                Phase::Surveying { .. } => {
+                    steps.extend(
+                        [true, false].map(|answered| RecoveryStep::Probe { by: id, answered }),
+                    );
+                }
+                Phase::AwaitingBarrier { .. } => steps.push(RecoveryStep::HearOfBarrier(id)),
+                Phase::CatchingUp { .. } => steps.push(RecoveryStep::SurveyAgain(id)),
+                Phase::Open => {}
+            }
+        }
+        steps.into_iter()
+    }
+
+    /// Returns nothing if the step cannot be taken.
+    pub(super) fn take_recovery_step(&mut self, step: RecoveryStep, design: Design) -> Option<()> {
+        match step {
+            RecoveryStep::Crash(id) => {
+                self.budget.crashes = self.budget.crashes.checked_sub(1)?;
+                self.restart(id, design);
+            }
+            RecoveryStep::PowerCut => {
+                self.budget.power_cuts = self.budget.power_cuts.checked_sub(1)?;
+                (0..self.nodes.len()).for_each(|id| self.restart(id, design));
+            }
+            RecoveryStep::LoseDisk { id, keep } => {
+                self.budget.lost_disks -= 1;
+                self.restart(id, design);
+                let node = &mut self.nodes[id];
+                node.log.truncate(keep);
+                (node.vote, node.damaged) = (node.end().0, true);
+                let damaged = self.nodes.iter().filter(|node| node.damaged).count();
+                (2 * damaged < self.nodes.len()).then_some(())?;
+            }
+            RecoveryStep::Probe { by, answered } => self.probe(by, answered, design)?,
+            RecoveryStep::AskForBarrier { by, leader } => {
+                let node = &mut self.nodes[leader];
+                matches!(node.role, Role::Leader { .. }).then_some(())?;
+                node.append(node.stage());
+                self.nodes[by].phase = Phase::AwaitingBarrier { leader, entry: node.end() };
+            }
+            RecoveryStep::HearOfBarrier(id) => {
+                let Phase::AwaitingBarrier { leader, entry } = self.nodes[id].phase else {
+                    return None;
+                };
+                let Node { role: Role::Leader { committed, .. }, vote, .. } = self.nodes[leader]
+                else {
+                    return None;
+                };
+                (vote == entry.0 && committed >= entry.1).then_some(())?;
+                self.nodes[id].adopt(Floor::at_barrier(log_id(entry)?), design);
+            }
+            RecoveryStep::SurveyAgain(id) => {
+                self.budget.second_surveys = self.budget.second_surveys.checked_sub(1)?;
+                let floor = Some(self.nodes[id].phase.log_floor());
+                self.nodes[id].phase = Phase::Surveying { answers: Vec::new(), floor };
+            }
+        }
+        Some(())
+    }
+
+    pub(super) fn open_gates(&mut self) {
+        for node in &mut self.nodes {
+            if !node.phase.is_silent() && node.end() >= node.phase.log_floor() {
+                (node.phase, node.damaged) = (Phase::Open, false);
+            }
+        }
+    }
+
+    pub(super) fn has_recovered(&self) -> bool {
+        let faults_left = self.budget.crashes + self.budget.lost_disks + self.budget.power_cuts;
+        let leads = |node: &Node| matches!(node.role, Role::Leader { committed: 1.., .. });
+        faults_left == 0
+            && self.nodes.iter().all(|node| node.phase == Phase::Open)
+            && self.nodes.iter().any(leads)
+    }
+
+    fn restart(&mut self, id: usize, design: Design) {
+        let node = &mut self.nodes[id];
+        if let Role::Leader { matched, .. } = node.role {
+            node.log.truncate(usize::from(matched[id]));
+        }
+        (node.role, node.boots) = (Role::Follower, node.boots + 1);
+        node.phase = if design == Design::NoGate { Phase::Open } else { Phase::BOOTED };
+    }
+
+    fn probe(&mut self, by: usize, answered: bool, design: Design) -> Option<()> {
+        let others: Vec<usize> = (0..self.nodes.len()).filter(|id| *id != by).collect();
+        let Phase::Surveying { mut answers, floor } = self.nodes[by].phase.clone() else {
+            return None;
+        };
+        let asked = others[answers.len() % others.len()];
+        // A survey ends only if all who must answer do, so only one who need not may stay silent.
+        (answered || (self.shape == Shape::Replacing && asked == 0)).then_some(())?;
+        let rounds = if design == Design::OneRound { 1 } else { 2 };
+        let last_round = answers.len() / others.len() + 1 == rounds;
+        let answer = self.nodes[asked].answer();
+        // Little of a follower's first answer is used. Blanking the rest can only lower the floor,
+        // and it saves a great many states.
+        let blank = Answer { boots: answer.boots, ..Answer::default() };
+        answers.push(answered.then_some(if last_round || answer.leading { answer } else { blank }));
+        if answers.len() < rounds * others.len() {
+            self.nodes[by].phase = Phase::Surveying { answers, floor };
+            return Some(());
+        }
+
+        let round = |answers: &[Option<Answer>]| -> Round {
+            let answers = others.iter().copied().zip(answers.iter().copied());
+            let all = answers.chain([(by, Some(self.nodes[by].answer()))]);
+            all.filter_map(|(id, answer)| Some((NodeId(id as u64), answer?.report(self.shape))))
+                .collect()
+        };
+        let (earlier, latest) = (round(&answers), round(&answers[answers.len() - others.len()..]));
+        let floor = conclude(&earlier, &latest, false).ok()?;
+        self.nodes[by].adopt(floor, design);
+        Some(())
+    }
+}
+
+impl Node {
+    fn answer(&self) -> Answer {
+        Answer {
+            boots: self.boots,
+            vote: self.vote,
+            end: self.end(),
+            stage: (self.stage(), self.stage_start()),
+            leading: matches!(self.role, Role::Leader { .. }),
+        }
+    }
+
+    fn adopt(&mut self, floor: Floor, design: Design) {
+        let ballot = |id: LeaderId| (id.term as u8, id.node_id.0 as u8);
+        if self.phase.is_silent() && design != Design::NoVoteFloor {
+            self.vote = self.vote.max(floor.vote.map(ballot).unwrap_or_default());
+        }
+        let floor = floor.log.map(|last| (ballot(last.leader_id), last.index as u8));
+        self.phase = Phase::CatchingUp { floor: floor.unwrap_or_default() };
+    }
+}
+
+impl Answer {
+    fn report(self, shape: Shape) -> Report {
+        let membership = shape.membership(self.stage.0);
+        let ids = |nodes: Nodes| (0..8).filter(move |id| nodes & 1 << id != 0).map(NodeId);
+        Report {
+            boot: Boot(self.boots.into()),
+            vote: Some(leader_id(self.vote)),
+            last: log_id(self.end),
+            roster: log_id(self.stage.1).map(|entry| Roster {
+                entry,
+                voters: membership.voters.map(|voters| ids(voters).collect()).into(),
+                members: ids(membership.members).map(|id| (id, String::new())).collect(),
+            }),
+            leading: self.leading,
+        }
+    }
+}
+
+fn leader_id((term, node): Ballot) -> LeaderId {
+    LeaderId { term: term.into(), node_id: NodeId(node.into()) }
+}
+
+fn log_id((ballot, length): End) -> Option<LogId> {
+    (length > 0).then(|| LogId::new(leader_id(ballot), length.into()))
+}

@@ -1,0 +1,101 @@
+//! Random faults under load. `CHAOS_SEEDS=1000..2000` runs other seeds than the usual few.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use coppice_consensus::{NodeId, SimulatedDisk};
+use futures::FutureExt;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, LAN, SECOND, WAN, simulate};
+
+const FAULTS: usize = 60;
+
+struct Chaos {
+    cluster: Cluster,
+    size: u64,
+    chance: ChaCha8Rng,
+    backups: BTreeMap<u64, SimulatedDisk>,
+    /// Nodes that have lost data and not passed the gate since. Never more than a minority.
+    damaged: BTreeSet<u64>,
+}
+
+impl Chaos {
+    async fn strike(&mut self) {
+        let Self { cluster, size, chance, backups, damaged } = self;
+        damaged.retain(|id| !cluster.is_open(*id));
+        let (id, other) = (chance.random_range(1..=*size), chance.random_range(1..=*size));
+        match chance.random_range(0..24) {
+            0..3 => cluster.kill(id),
+            3 => (1..=*size).for_each(|id| cluster.kill(id)),
+            4..8 if damaged.contains(&id) || (damaged.len() as u64) < *size / 2 => {
+                damaged.insert(id);
+                match backups.get(&id).filter(|_| chance.random()) {
+                    Some(backup) => cluster.roll_back(id, backup),
+                    None => cluster.wipe(id),
+                }
+                cluster.start(id).await;
+            }
+            8 => _ = backups.insert(id, cluster.disk(id).backup()),
+            9 | 10 => cluster.isolate(id),
+            11 | 12 => _ = cluster.network.lock().cut.insert((NodeId(id), NodeId(other))),
+            13 => {
+                cluster.disk(id).set_sync_time(Duration::from_millis(chance.random_range(1..300)))
+            }
+            14 if cluster.running.contains_key(&id) => _ = cluster.replica(id).hand_over().await,
+            15..19 => cluster.heal(),
+            _ => self.restart_all().await,
+        }
+    }
+
+    async fn restart_all(&mut self) {
+        for id in 1..=self.size {
+            if !self.cluster.running.contains_key(&id) {
+                self.cluster.start(id).await;
+            }
+        }
+    }
+}
+
+/// Returns what was acknowledged.
+async fn endure(seed: u64) -> BTreeMap<usize, u64> {
+    let mut chance = ChaCha8Rng::seed_from_u64(seed);
+    let size = [3, 5][chance.random_range(0..2)];
+    let mut cluster = Cluster::new(size, [LAN, WAN / 5, WAN][chance.random_range(0..3)], seed);
+    (cluster.load_every, cluster.config.snapshot_after_bytes) = (Some(SECOND / 10), 10_000);
+    let cluster = cluster.launch().await;
+    let mut chaos =
+        Chaos { cluster, size, chance, backups: BTreeMap::new(), damaged: BTreeSet::new() };
+    for _ in 0..FAULTS {
+        chaos.strike().await;
+        let longest = [10, 300, 3000][chaos.chance.random_range(0..3)];
+        sleep(Duration::from_millis(chaos.chance.random_range(0..longest))).await;
+        for node in chaos.cluster.running.values() {
+            assert_eq!(node.replica.failed().now_or_never(), None);
+        }
+    }
+    chaos.cluster.heal();
+    chaos.restart_all().await;
+    chaos.cluster.settle().await;
+    chaos.cluster.write(1, 1).await;
+    chaos.cluster.record.lock().acknowledged.clone()
+}
+
+fn run(seed: u64) -> BTreeMap<usize, u64> {
+    println!("seed {seed}");
+    simulate(endure(seed))
+}
+
+#[test]
+fn nothing_acknowledged_is_lost_and_the_cluster_always_recovers() {
+    let seeds = std::env::var("CHAOS_SEEDS").unwrap_or("0..20".into());
+    let (first, end) = seeds.split_once("..").expect("CHAOS_SEEDS is a range");
+    (first.parse().unwrap()..end.parse().unwrap()).map(run).for_each(drop);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(run(7), run(7));
+}

@@ -1,0 +1,77 @@
+//! Links with delay, jitter and cuts. A cut link is silent; a stopped node refuses at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_consensus::{Lane, MAX_MESSAGE_BYTES, Member, NodeId, Replica, Transport};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio_util::sync::CancellationToken;
+
+pub(crate) struct Network {
+    pub(crate) listening: BTreeMap<NodeId, (Weak<Replica<usize>>, CancellationToken)>,
+    pub(crate) cut: BTreeSet<(NodeId, NodeId)>,
+    pub(crate) round_trip: Duration,
+    pub(crate) chance: ChaCha8Rng,
+}
+
+impl Network {
+    pub(crate) fn new(seed: u64, round_trip: Duration) -> Self {
+        let chance = ChaCha8Rng::seed_from_u64(seed);
+        Self { listening: BTreeMap::new(), cut: BTreeSet::new(), round_trip, chance }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Socket {
+    pub(crate) network: Arc<Mutex<Network>>,
+    pub(crate) owner: NodeId,
+    pub(crate) stopped: CancellationToken,
+}
+
+impl Socket {
+    async fn travel(&self, from: NodeId, to: NodeId, message: &Bytes) -> Option<()> {
+        assert!(message.len() <= MAX_MESSAGE_BYTES);
+        let delay = {
+            let mut network = self.network.lock();
+            network.round_trip.mul_f64(network.chance.random_range(0.4..0.6))
+        };
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        (!self.network.lock().cut.contains(&(from, to))).then_some(())
+    }
+
+    /// Returns nothing if a message is lost.
+    async fn exchange(self, to: NodeId, request: Bytes) -> Option<io::Result<Bytes>> {
+        self.travel(self.owner, to, &request).await?;
+        let listener = self.network.lock().listening.get(&to).cloned();
+        let Some((Some(replica), stopped)) =
+            listener.map(|(replica, stopped)| (replica.upgrade(), stopped))
+        else {
+            return Some(Err(io::ErrorKind::ConnectionRefused.into()));
+        };
+        let response = stopped.run_until_cancelled(replica.handle(self.owner, request)).await?;
+        drop(replica);
+        self.travel(to, self.owner, &response).await?;
+        Some(Ok(response))
+    }
+}
+
+#[async_trait]
+impl Transport for Socket {
+    async fn call(&self, to: &Member, _: Lane, request: Bytes) -> io::Result<Bytes> {
+        // A request already on its way arrives even if its sender has given up or died.
+        if !self.stopped.is_cancelled()
+            && let Ok(Some(response)) = tokio::spawn(self.clone().exchange(to.id, request)).await
+        {
+            return response;
+        }
+        std::future::pending().await
+    }
+}

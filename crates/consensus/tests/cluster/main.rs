@@ -1,0 +1,10 @@
+//! Whole clusters. All but `files` run on a paused clock, so their timings are exact and repeat.
+#![cfg(test)]
+
+mod boot_gate;
+mod chaos;
+mod failover;
+mod files;
+mod harness;
+mod membership;
+mod replication;

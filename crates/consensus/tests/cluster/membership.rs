@@ -1,0 +1,84 @@
+//! Adding, removing and replacing nodes under load.
+
+use coppice_consensus::{Members, NodeId, Unavailable};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, LAN, SECOND, members, simulate};
+
+async fn busy(size: u64) -> Cluster {
+    let mut cluster = Cluster::new(size, LAN, 0);
+    (cluster.load_every, cluster.config.snapshot_after_bytes) = (Some(SECOND / 50), 10_000);
+    let cluster = cluster.launch().await;
+    sleep(2 * SECOND).await;
+    cluster
+}
+
+/// Does as an application should: whoever leads keeps at it until it is done.
+async fn change_to(cluster: &mut Cluster, voters: Members) {
+    for NodeId(id) in voters.keys() {
+        if !cluster.running.contains_key(id) {
+            cluster.start(*id).await;
+        }
+    }
+    let mut attempts = 0..5;
+    while let Err(reason) =
+        cluster.replica(cluster.leader().await).change_members(voters.clone()).await
+    {
+        assert!(attempts.next().is_some(), "{reason}");
+        sleep(SECOND / 10).await;
+    }
+    let leavers = cluster.running.keys().copied().filter(|id| !voters.contains_key(&NodeId(*id)));
+    leavers.collect::<Vec<_>>().into_iter().for_each(|id| cluster.wipe(id));
+    sleep(SECOND).await;
+    cluster.settle().await;
+    for id in cluster.running.keys() {
+        let status = cluster.status(*id);
+        assert_eq!((status.voters, status.learners), (voters.clone(), Members::new()));
+    }
+}
+
+#[test]
+fn a_cluster_grows_from_one_to_five_and_shrinks_to_three() {
+    simulate(async {
+        let mut cluster = busy(1).await;
+        change_to(&mut cluster, members(1..=5)).await;
+        change_to(&mut cluster, members(3..=5)).await;
+    });
+}
+
+#[test]
+fn a_dead_node_is_replaced_and_a_cold_start_no_longer_waits_for_it() {
+    simulate(async {
+        let mut cluster = busy(3).await;
+        cluster.wipe(1);
+        change_to(&mut cluster, members(2..=4)).await;
+        (2..=4).for_each(|id| cluster.kill(id));
+        cluster.wipe(3);
+        for id in 2..=4 {
+            cluster.start(id).await;
+        }
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn every_node_is_replaced_at_once() {
+    simulate(async {
+        let mut cluster = busy(3).await;
+        change_to(&mut cluster, members(4..=6)).await;
+    });
+}
+
+#[test]
+fn a_newcomer_that_never_comes_is_dropped_and_only_the_leader_may_ask() {
+    simulate(async {
+        let cluster = Cluster::started(3).await;
+        let (leader, follower) = (cluster.leader().await, cluster.followers().await[0]);
+        let change = |id| cluster.replica(id).change_members(members(1..=4));
+        assert_eq!(change(follower).await, Err(Unavailable::NotLeader));
+        assert_eq!(change(leader).await, Err(Unavailable::TimedOut));
+        sleep(SECOND).await;
+        let status = cluster.status(follower);
+        assert_eq!((status.voters, status.learners), (members(1..=3), Members::new()));
+    });
+}

@@ -1,0 +1,134 @@
+//! Proposals, reads, snapshots and restarts.
+
+use bytes::Bytes;
+use coppice_consensus::{Fatal, MAX_COMMAND_BYTES, NodeId, Unavailable};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::journal::command;
+use crate::harness::{Cluster, LAN, SECOND, WAN, simulate};
+
+#[test]
+fn every_node_takes_proposals_in_clusters_of_every_size() {
+    simulate(async {
+        for size in [1, 3, 5, 7] {
+            let cluster = Cluster::started(size).await;
+            join_all((1..=size).map(|id| cluster.write(id, 100))).await;
+            cluster.settle().await;
+            assert_eq!(cluster.record.lock().acknowledged.len() as u64, size * 100);
+        }
+    });
+}
+
+#[test]
+fn a_lone_node_does_not_take_the_silence_for_lost_leadership() {
+    simulate(async {
+        let cluster = Cluster::started(1).await;
+        sleep(10 * SECOND).await;
+        cluster.write(1, 1).await;
+    });
+}
+
+#[test]
+fn commands_that_arrive_together_share_an_entry() {
+    simulate(async {
+        let cluster = Cluster::started(3).await;
+        let before = cluster.replica(1).applied();
+        cluster.write(1, 500).await;
+        assert!(cluster.replica(1).applied().0 - before.0 < 10);
+    });
+}
+
+#[test]
+fn a_busy_wide_area_cluster_answers_in_about_two_round_trips() {
+    simulate(async {
+        let mut cluster = Cluster::new(5, WAN, 0);
+        cluster.load_every = Some(SECOND / 200);
+        let cluster = cluster.launch().await;
+        let follower = cluster.followers().await[0];
+        for _ in 0..20 {
+            let start = Instant::now();
+            cluster.write(follower, 1).await;
+            assert!(start.elapsed() < WAN * 3, "{:?}", start.elapsed());
+        }
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_serves_no_read_and_soon_refuses_at_once() {
+    simulate(async {
+        let cluster = Cluster::started(3).await;
+        let leader = cluster.leader().await;
+        cluster.isolate(leader);
+        assert_eq!(cluster.replica(leader).read_barrier().await, Err(Unavailable::NoLeader));
+        let start = Instant::now();
+        assert_eq!(cluster.replica(leader).propose(command(0)).await, Err(Unavailable::NoLeader));
+        assert!(start.elapsed() < LAN);
+    });
+}
+
+#[test]
+fn the_queue_is_bounded_and_so_is_a_command() {
+    simulate(async {
+        let cluster = Cluster::started(3).await;
+        let propose = |length| cluster.replica(1).propose(Bytes::from(vec![7; length]));
+        assert_eq!(propose(MAX_COMMAND_BYTES + 1).await, Err(Unavailable::TooLarge));
+        let answers = join_all((0..40).map(|_| propose(MAX_COMMAND_BYTES))).await;
+        assert_eq!(answers.first(), Some(&Ok(0)));
+        assert_eq!(answers.last(), Some(&Err(Unavailable::Overloaded)));
+    });
+}
+
+#[test]
+fn a_node_that_fell_behind_the_compacted_log_gets_a_large_snapshot_in_pieces() {
+    simulate(async {
+        let mut cluster = Cluster::new(3, WAN, 0);
+        (cluster.ballast, cluster.config.snapshot_after_bytes) = (9 << 20, 1);
+        let mut cluster = cluster.launch().await;
+        let (leader, absent) = (cluster.leader().await, cluster.followers().await[0]);
+        cluster.wipe(absent);
+        for _ in 0..24 {
+            cluster.replica(leader).propose(vec![0; MAX_COMMAND_BYTES].into()).await.unwrap();
+            cluster.write(leader, 10).await;
+        }
+        cluster.start(absent).await;
+        cluster.settle().await;
+        assert_eq!(*cluster.running[&absent].journal.installs.lock(), 1);
+    });
+}
+
+#[test]
+fn a_full_disk_stops_its_node_and_acknowledges_nothing() {
+    simulate(async {
+        let mut cluster = Cluster::started(1).await;
+        cluster.disk(1).set_full(true);
+        assert!(cluster.replica(1).propose(command(0)).await.is_err());
+        let fatal = cluster.replica(1).failed().await;
+        assert!(matches!(fatal, Fatal::Disk(_)), "{fatal}");
+    });
+}
+
+#[test]
+fn an_error_in_the_state_machine_stops_its_node() {
+    simulate(async {
+        let cluster = Cluster::started(1).await;
+        assert!(cluster.replica(1).propose(Bytes::new()).await.is_err());
+        assert_eq!(cluster.replica(1).failed().await, Fatal::StateMachine("not a number".into()));
+    });
+}
+
+#[test]
+fn junk_from_a_peer_changes_nothing() {
+    simulate(async {
+        let cluster = Cluster::started(3).await;
+        for (kind, filler) in (0..12).flat_map(|kind| [0, 1, 0xff].map(|filler| (kind, filler))) {
+            let junk = [vec![1, kind], vec![filler; 64]].concat();
+            join_all((1..=3).map(|id| cluster.replica(id).handle(NodeId(9), junk.clone().into())))
+                .await;
+        }
+        sleep(SECOND).await;
+        cluster.write(1, 1).await;
+        cluster.settle().await;
+        assert_eq!(cluster.running[&1].journal.numbers.lock().len(), 1);
+    });
+}
