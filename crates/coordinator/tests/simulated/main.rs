@@ -23,6 +23,7 @@ async fn one_job_proved() -> (Duration, network::Traffic) {
 fn a_run_repeats_exactly() {
     let run = || {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.rng_seed(tokio::runtime::RngSeed::from_bytes(b"coppice"));
         runtime.enable_time().start_paused(true).build().unwrap().block_on(one_job_proved())
     };
     assert_eq!(run(), run());
