@@ -65,7 +65,8 @@ fn cut_torn_tail(config: &Arc<raft_log::Config>) -> io::Result<bool> {
     let bytes = fs::read(&path)?;
     let tail = bytes.get(end as usize..).unwrap_or_default();
     let (part, whole) = tail.split_at(tail.len().min(SECTOR_BYTES - end as usize % SECTOR_BYTES));
-    let is_hole = |sector: &[u8]| !sector.is_empty() && sector.iter().all(|byte| *byte == 0);
+    // A sound record begins with a few zeros of its own.
+    let is_hole = |sector: &[u8]| sector.len() >= 8 && sector.iter().all(|byte| *byte == 0);
     let torn = is_hole(part) || whole.chunks(SECTOR_BYTES).any(is_hole);
     if torn {
         tracing::warn!("dropping {} bytes torn at the end of {}", tail.len(), path.display());

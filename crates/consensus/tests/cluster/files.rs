@@ -72,10 +72,12 @@ fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
     fs::write(file, bytes).expect("the file writes");
 }
 
+/// In a command if the file has any, since a damaged length can pass for a torn tail.
 fn flip_a_bit(file: &Path) {
     edit(file, |bytes| {
-        let middle = bytes.len() / 2;
-        bytes[middle] ^= 1;
+        let command = bytes.windows(16).position(|run| run == [0xc0; 16]);
+        let place = command.map_or(bytes.len() / 2, |start| start + 8);
+        bytes[place] ^= 1;
     });
 }
 

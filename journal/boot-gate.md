@@ -1,0 +1,68 @@
+# The boot gate asks everybody twice
+
+**Problem.** Raft assumes that a disk never forgets. Ours may come back empty or old, and an old one
+looks like any other. Our first design: stay silent until either a leader commits a fresh entry
+without us, or every other voter has answered one probe; take the highest vote and log as a floor.
+It had an argument for its safety, and no check.
+
+**The check.** `crates/consensus/src/gate/model` is Raft as openraft plays it (several leaders in a
+term, a leader that sends before it syncs, joint membership), under stateright. Surveys are judged
+by the very function that the product calls.
+
+| gate | result |
+|---|---|
+| none | loses a committed entry in 8 steps |
+| no vote floor | 13 steps: a forgotten vote lets a deposed leader commit |
+| **one round of probes** (the first design) | 14 steps, found after 3.6 million states |
+| asks only the newest membership | a node being removed is elected on a forgotten vote |
+| asks only voters, not learners | the same |
+| as built | no failure within the bounds below |
+
+**Why one round fails.** Its answers are not simultaneous. We ask a follower, which lacks an entry
+that we once acknowledged. The entry then reaches it and is committed. The leader crashes before its
+own sync, and we ask it next. Our floor misses the entry, we pass the gate, and the next lost disk
+takes the only copy. So every member must answer in two consecutive rounds from the same boot. It
+costs one round trip, and only when there is no leader.
+
+*A wrong guess:* I expected one lost disk and one crash to show this on three nodes. They do not,
+because the crashed leader's own survey finds the entry. It takes a second lost disk. *And a hole
+in the model:* at first the leader was always probed first, which hid the order that matters.
+
+**Other changes from the first design.**
+
+- A leaving node becomes a learner before it is dropped, and learners are asked too. Older
+  memberships count until a majority holds the newest. These are the table's rows 4 and 5.
+- One voting rule serves both paths: vote only for a log that reaches the floor.
+- If a majority of disks is visibly empty, the gate waits for an operator.
+- `trust_disk` does not skip the survey. It settles for a majority's answers.
+- Founding writes the same entry 0 on each founder, and that is all. A "founding" flag that skipped
+  the gate would have come back with an old disk. The price: every founder must be up once.
+
+**Bounds explored in full** (`WHOLE_MODEL=1 cargo test --release -p coppice-consensus --lib model`;
+at most 21 s each on 8 threads of a busy machine. Without the variable each search stops early):
+
+| nodes | elections | faults | states |
+|---|---|---|---|
+| 3 | 2 | a lost disk | 476,380 |
+| 3 | 1 | two lost disks in turn, a crash | 11,628,066 |
+| 3 | 1 | power cut to all, a lost disk, a second survey | 6,934,677 |
+| 3, one being replaced | 1 | a lost disk | 8,362,035 |
+| 5 | 1 | a lost disk | 7,075,994 |
+
+The model has no messages in flight, no snapshots, and rolls a disk back only to a prefix of its
+log. The real code meets those in `tests/cluster/chaos.rs`: 60 random faults a seed, on three and
+five nodes, though without membership changes. 2,000 seeds pass (`CHAOS_SEEDS=0..2000`). With the
+gate taken out, 9 of the first 20 fail.
+
+**What it does not cover.** A node rolled back to a time when it was the only voter, or whose old
+membership is mostly retired machines that were also rolled back and left running, can believe
+that old membership. Shut retired nodes down. And once a majority has been down together, the
+cluster waits for every member, or for an operator.
+
+## Torn is not corrupt
+
+A damaged log or snapshot is set aside, and the node starts empty. But one power cut can tear the
+unsynced end of *every* log, and setting them all aside would lose everything. raft-log forgives a
+short last record, or zeros that begin exactly at a record; a hole inside a record is an error. So
+if the rest of the newest file holds a sector of zeros, we cut it at the last good record. At worst
+that makes an old disk, which the gate allows for.
