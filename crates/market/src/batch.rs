@@ -4,6 +4,7 @@ use coppice_proof::{Address, BatchId, Depth, Manifest, Position, Profile, Statem
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{Lease, Phase};
+use crate::schedule::Aim;
 use crate::{AcceptedProof, BatchRecord, Child, Inputs, LeaseTime};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,9 @@ pub(crate) struct Batch {
     pub open_leases: u32,
     /// The work of the jobs that are not proved yet.
     pub work_left: Work,
+    /// The work of all its jobs.
+    pub work: Work,
+    pub aim: Aim,
     jobs: Vec<Job>,
 }
 
@@ -50,6 +54,11 @@ impl Contest {
         self.failed.push(prover);
     }
 
+    /// How many attempts have gone wrong, or look as if they have.
+    pub(crate) fn failures(&self) -> usize {
+        self.failed.len() + self.leases.iter().filter(|lease| lease.is_doubtful()).count()
+    }
+
     pub(crate) fn was_failed_by(&self, prover: Address) -> bool {
         self.failed.contains(&prover)
     }
@@ -68,6 +77,11 @@ impl Contest {
         self.leases.iter().filter(|lease| lease.phase.takes_a_slot())
     }
 
+    /// Those that there is no reason to doubt.
+    pub(crate) fn trusted(&self) -> impl Iterator<Item = &Lease> {
+        self.active().filter(|lease| !lease.is_doubtful())
+    }
+
     /// Whether `prover` is already answerable for this job.
     pub(crate) fn involves(&self, prover: Address) -> bool {
         self.leases.iter().any(|lease| lease.prover == prover && lease.phase != Phase::Lapsed)
@@ -77,10 +91,13 @@ impl Contest {
 impl Batch {
     pub(crate) fn new(record: BatchRecord, profile: Profile, manifest: Manifest) -> Batch {
         let works = profile.depth.positions().map(|position| manifest.work(position).0);
+        let work = Work(works.fold(0, u64::saturating_add));
         Batch {
             record,
             open_leases: 0,
-            work_left: Work(works.fold(0, u64::saturating_add)),
+            aim: Aim::default(),
+            work,
+            work_left: work,
             jobs: vec![Job::default(); profile.depth.jobs()],
             profile,
             manifest,

@@ -10,8 +10,8 @@ impl Market {
     /// all their work spread over the rollup's share of the fleet. Nothing if there are no provers.
     pub(crate) fn time_to_final(&self, id: BatchId) -> Option<Span> {
         let rollup = self.rollups.get(id.rollup);
-        let slots = Some(self.fleet.totals().slots).filter(|&slots| slots > 0)?;
         let system = rollup.registration.profile.system;
+        let slots = Some(self.fleet.totals_for(system).slots).filter(|&slots| slots > 0)?;
         let sharers = self.queue.rollups_waiting(system).max(1);
 
         let ahead = rollup.batches.range(rollup.next_final..=id.sequence).map(|(_, batch)| batch);

@@ -51,7 +51,7 @@ impl Market {
             ledger: Ledger::default(),
             accounts: BTreeMap::new(),
             rollups: Rollups::default(),
-            fleet: Fleet::default(),
+            fleet: Fleet::new(genesis.systems.iter().copied()),
             queue: Queue::default(),
             alarms: BTreeSet::new(),
             deadlines: BTreeSet::new(),

@@ -6,7 +6,7 @@ use coppice_proof::{Address, Digest, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::schedule::Record;
-use crate::{Amount, LeaseId, Market, Pot, Standing, Tally};
+use crate::{Amount, LeaseId, LeaseOutcome, LeaseTime, Market, Pot, Standing, Tally};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Prover {
@@ -20,6 +20,9 @@ pub(crate) struct Prover {
     pub bonds: BTreeSet<LeaseId>,
     pub bonded: Amount,
     pub busy_slots: u32,
+    /// The busy slots whose leases are overdue.
+    pub overdue_slots: u32,
+    pub last_offer_at: Option<LeaseTime>,
     /// Whether its free stake covers any bond that it could be asked for.
     pub solvent: bool,
     pub record: Record,
@@ -47,13 +50,26 @@ impl Prover {
     }
 }
 
+impl Tally {
+    pub(crate) fn add(&mut self, outcome: LeaseOutcome) {
+        let (count, total, amount) = match outcome {
+            LeaseOutcome::Won { reward } => (&mut self.won, &mut self.rewards, reward),
+            LeaseOutcome::Expired { slashed } => (&mut self.expired, &mut self.slashed, slashed),
+            LeaseOutcome::Forged { slashed } => (&mut self.forged, &mut self.slashed, slashed),
+            LeaseOutcome::Discharged | LeaseOutcome::Cancelled | LeaseOutcome::Lapsed => return,
+        };
+        *count += 1;
+        total.0 = total.0.saturating_add(amount.0);
+    }
+}
+
 impl Market {
     /// Changes a prover, and brings its place among the idle provers up to date. Whatever changes
     /// a prover or its stake goes through here.
     pub(crate) fn update_prover(&mut self, address: Address, change: impl FnOnce(&mut Prover)) {
         let stake = self.ledger.amount(Pot::Stake(address));
         let needed = self.rules.working_stake();
-        self.fleet.update(address, self.clock.lease_time(), |prover| {
+        self.fleet.update(address, &self.rules, |prover| {
             change(prover);
             prover.solvent = stake.saturating_sub(prover.bonded) >= needed;
         });

@@ -6,6 +6,7 @@ use coppice_proof::{Address, BatchId, JobId, RollupName, Sequence, State};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Contest};
+use crate::schedule::Timing;
 use crate::{Refusal, Registration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub(crate) struct Rollup {
     /// The state after the latest accepted batch.
     pub state: State,
     pub next_cursor: u64,
+    pub timing: Timing,
     /// Batches that are not final, and final ones on which a lease is still binding.
     pub batches: BTreeMap<Sequence, Batch>,
 }
@@ -30,6 +32,7 @@ impl Rollup {
             next_sequence: Sequence(0),
             next_final: Sequence(0),
             next_cursor: 0,
+            timing: Timing::default(),
             batches: BTreeMap::new(),
         }
     }

@@ -51,7 +51,7 @@ pub struct Rules {
     pub heartbeat_interval: Span,
     /// The most that the lease clock moves in one step.
     pub lease_clock_step: Span,
-    /// How long an offer waits for its claim.
+    /// How long an offer waits for its claim, or longer if claims have been slow to arrive.
     pub offer_lifetime: Span,
     /// What every lease is allowed for the network, on top of its time for proving.
     pub lease_allowance: Span,

@@ -50,6 +50,13 @@ pub struct Timestamp(pub u64);
 #[derive(Serialize, Deserialize)]
 pub struct LeaseTime(pub u64);
 
+impl LeaseTime {
+    /// The moment `span` earlier.
+    pub(crate) fn before(self, span: Span) -> LeaseTime {
+        LeaseTime(self.0.saturating_sub(span.0))
+    }
+}
+
 /// Times come from strangers, so all arithmetic on them saturates instead of panicking.
 macro_rules! saturating_arithmetic {
     ($($time:ident),*) => {$(
@@ -72,7 +79,8 @@ macro_rules! saturating_arithmetic {
 saturating_arithmetic!(Span, Timestamp, LeaseTime);
 
 /// `value * numerator / denominator`, rounded down and saturating.
-pub(crate) fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
-    let exact = u128::from(value) * u128::from(numerator) / u128::from(denominator.max(1));
-    u64::try_from(exact).unwrap_or(u64::MAX)
+pub(crate) const fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
+    let denominator = if denominator == 0 { 1 } else { denominator };
+    let exact = value as u128 * numerator as u128 / denominator as u128;
+    if exact > u64::MAX as u128 { u64::MAX } else { exact as u64 }
 }

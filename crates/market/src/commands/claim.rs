@@ -45,6 +45,7 @@ impl Market {
             }
         }
 
+        self.learn_from_claim(id);
         let claimed_at = self.clock.lease_time();
         let contest = self.rollups.contest_mut(id.job);
         contest.claims += 1;

@@ -41,7 +41,8 @@ impl Market {
         let falls_due = lease.falls_due_at().is_some_and(|at| at <= now);
         let phase_ends = lease.phase_ends_at(&self.rules).is_some_and(|at| at <= now);
         if falls_due {
-            self.lease_mut(id).overdue = true;
+            self.change_lease(id, |lease| lease.overdue = true);
+            self.learn_from_overdue(id);
         }
         match phase {
             Phase::Offered if phase_ends => self.lapse(id),

@@ -14,6 +14,7 @@ impl Market {
     pub(crate) fn win(&mut self, id: LeaseId, proof_id: ProofId, blob: Blob) -> LeaseOutcome {
         let JobId { batch: batch_id, position } = id.job;
         let prover = self.lease_mut(id).prover;
+        self.fleet.lots.stir(proof_id);
         let batch = self.rollups.batch_mut(batch_id);
         batch.accept(position, AcceptedProof { prover, id: proof_id, blob });
 
@@ -97,8 +98,9 @@ impl Market {
             outcome,
             proof,
         };
-        self.learn(&record);
         self.enter_phase(id, Phase::Lapsed);
+        self.learn_from_end(id, &lease, outcome);
+        self.update_prover(lease.prover, |prover| prover.tally.add(outcome));
 
         let batch = self.rollups.batch_mut(id.job.batch);
         batch.open_leases -= 1;

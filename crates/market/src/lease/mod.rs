@@ -22,6 +22,7 @@ pub(crate) struct Lease {
     pub prover: Address,
     pub bond: Amount,
     pub offered_at: LeaseTime,
+    pub lapses_at: LeaseTime,
     pub due_at: LeaseTime,
     pub time_allowed: Span,
     pub phase: Phase,
@@ -61,10 +62,14 @@ impl Phase {
 }
 
 impl Lease {
+    pub(crate) fn is_doubtful(&self) -> bool {
+        self.overdue || self.silent
+    }
+
     /// When its present phase runs out.
     fn phase_ends_at(&self, rules: &Rules) -> Option<LeaseTime> {
         match self.phase {
-            Phase::Offered => Some(self.offered_at + rules.offer_lifetime),
+            Phase::Offered => Some(self.lapses_at),
             Phase::Lapsed => None,
             Phase::Held(term) => Some(term.expires_at),
             Phase::Expired(term) => Some(term.expires_at + rules.slash_delay),
@@ -121,22 +126,31 @@ impl Market {
         self.rollups.contest_mut(id.job).lease_mut(id.attempt)
     }
 
-    /// Moves a lease to another phase, taking or freeing its prover's slot and bond to match.
     pub(crate) fn enter_phase(&mut self, id: LeaseId, phase: Phase) {
+        self.change_lease(id, |lease| lease.phase = phase);
+    }
+
+    /// Changes a lease, and takes or frees its prover's slot and bond to match.
+    fn change_lease(&mut self, id: LeaseId, change: impl FnOnce(&mut Lease)) {
+        let holdings = |lease: &Lease| {
+            let slot = lease.phase.takes_a_slot();
+            [slot, slot && lease.overdue, lease.phase.locks_a_bond()]
+        };
         let lease = self.lease_mut(id);
-        let (address, bond) = (lease.prover, lease.bond);
-        let before = std::mem::replace(&mut lease.phase, phase);
-        if (before.takes_a_slot(), before.locks_a_bond())
-            == (phase.takes_a_slot(), phase.locks_a_bond())
-        {
+        let before = holdings(lease);
+        change(lease);
+        let (address, bond, after) = (lease.prover, lease.bond, holdings(lease));
+        if before == after {
             return;
         }
+        let ([had_slot, was_overdue, _], [has_slot, is_overdue, has_bond]) = (before, after);
         self.update_prover(address, |prover| {
-            prover.busy_slots += u32::from(phase.takes_a_slot());
-            prover.busy_slots -= u32::from(before.takes_a_slot());
-            if phase.locks_a_bond() && prover.bonds.insert(id) {
+            prover.busy_slots = prover.busy_slots + u32::from(has_slot) - u32::from(had_slot);
+            prover.overdue_slots =
+                prover.overdue_slots + u32::from(is_overdue) - u32::from(was_overdue);
+            if has_bond && prover.bonds.insert(id) {
                 prover.bonded += bond;
-            } else if !phase.locks_a_bond() && prover.bonds.remove(&id) {
+            } else if !has_bond && prover.bonds.remove(&id) {
                 prover.bonded -= bond;
             }
         });

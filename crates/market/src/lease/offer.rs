@@ -20,6 +20,7 @@ impl Market {
             prover,
             bond: self.rules.bond(&batch.manifest, job.position),
             offered_at: now,
+            lapses_at: now + times.to_claim,
             due_at: now + times.due,
             time_allowed: times.allowed,
             // It holds nothing until it enters its first phase, below.
@@ -33,6 +34,7 @@ impl Market {
         let contest = batch.contest_mut(job.position);
         contest.next_attempt += 1;
         contest.leases.push(lease);
+        self.update_prover(prover, |prover| prover.last_offer_at = Some(now));
         self.enter_phase(id, Phase::Offered);
     }
 
@@ -41,6 +43,7 @@ impl Market {
         let prover = self.lease_mut(id).prover;
         self.update_prover(prover, |prover| prover.paused_by = Some(id));
         self.enter_phase(id, Phase::Lapsed);
+        self.learn_from_lapse(prover);
         self.events.push(Event::Lapsed { lease: id, prover });
 
         let leases = &self.rollups.contest_mut(id.job).leases;

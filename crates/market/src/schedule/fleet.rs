@@ -1,19 +1,26 @@
-//! Every prover, and an index of those that could take a job now.
+//! Every prover, and the pools of those that could take a job now.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
+use super::lots::Lots;
+use super::pool::{Listing, Pool};
 use crate::prover::Prover;
-use crate::{LeaseTime, Standing};
+use crate::{Rules, Span, Standing};
+
+/// One prover in this many is kept in reserve.
+const PROVERS_PER_RESERVE: u64 = 16;
+/// How long a prover with the reference score may be passed over before it is owed a trial.
+const PATIENCE: Span = Span::seconds(60);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fleet {
-    /// Each prover, and when it last changed.
-    provers: BTreeMap<Address, (Prover, LeaseTime)>,
-    idle: BTreeSet<(SystemName, LeaseTime, Address)>,
+    provers: BTreeMap<Address, Prover>,
+    systems: BTreeMap<SystemName, (Pool, Totals)>,
     totals: Totals,
+    pub lots: Lots,
 }
 
 /// Sums over the provers that hold a job or could be offered one.
@@ -22,58 +29,84 @@ pub(crate) struct Totals {
     pub provers: u64,
     pub slots: u64,
     pub busy_slots: u64,
+    /// The busy slots whose leases are not overdue, and so should be free again soon.
+    pub timely_slots: u64,
+}
+
+impl Totals {
+    fn count(&mut self, prover: &Prover, operation: fn(u64, u64) -> u64) {
+        let slots = prover.working_slots();
+        self.provers = operation(self.provers, (slots > 0).into());
+        self.slots = operation(self.slots, slots.into());
+        self.busy_slots = operation(self.busy_slots, prover.busy_slots.into());
+        self.timely_slots =
+            operation(self.timely_slots, (prover.busy_slots - prover.overdue_slots).into());
+    }
 }
 
 impl Fleet {
+    pub(crate) fn new(systems: impl Iterator<Item = SystemName>) -> Fleet {
+        Fleet {
+            systems: systems.map(|system| (system, Default::default())).collect(),
+            ..Fleet::default()
+        }
+    }
+
     pub(crate) fn find(&self, address: Address) -> Option<&Prover> {
-        self.provers.get(&address).map(|(prover, _)| prover)
+        self.provers.get(&address)
     }
 
     pub(crate) fn get(&self, address: Address) -> &Prover {
-        &self.provers[&address].0
+        &self.provers[&address]
     }
 
     pub(crate) fn totals(&self) -> Totals {
         self.totals
     }
 
-    /// Takes the prover out of the index and the totals, changes it, and puts it back.
+    pub(crate) fn totals_for(&self, system: SystemName) -> Totals {
+        self.systems[&system].1
+    }
+
+    pub(super) fn pool(&self, system: SystemName) -> &Pool {
+        &self.systems[&system].0
+    }
+
+    /// Takes the prover out of the pools and the totals, changes it, and puts it back.
     pub(crate) fn update(
         &mut self,
         address: Address,
-        now: LeaseTime,
+        rules: &Rules,
         change: impl FnOnce(&mut Prover),
     ) {
-        let (prover, since) = self.provers.entry(address).or_default();
-        for &system in &prover.systems {
-            self.idle.remove(&(system, *since, address));
+        let prover = self.provers.entry(address).or_default();
+        self.totals.count(prover, u64::strict_sub);
+        for system in &prover.systems {
+            let (pool, totals) = self.systems.get_mut(system).expect("announced systems are known");
+            totals.count(prover, u64::strict_sub);
+            pool.remove(address);
         }
-        self.totals.provers -= u64::from(prover.working_slots() > 0);
-        self.totals.slots -= u64::from(prover.working_slots());
-        self.totals.busy_slots -= u64::from(prover.busy_slots);
 
         change(prover);
-        *since = now;
 
-        self.totals.provers += u64::from(prover.working_slots() > 0);
-        self.totals.slots += u64::from(prover.working_slots());
-        self.totals.busy_slots += u64::from(prover.busy_slots);
-        if prover.standing() == Standing::Ready {
-            self.idle.extend(prover.systems.iter().map(|&system| (system, now, address)));
+        self.totals.count(prover, u64::strict_add);
+        for system in &prover.systems {
+            let (pool, totals) = self.systems.get_mut(system).expect("announced systems are known");
+            totals.count(prover, u64::strict_add);
+            if prover.standing() == Standing::Ready {
+                pool.insert(address, listing(prover, rules, self.lots.draw()));
+            }
+            pool.keep_in_reserve(totals.provers / PROVERS_PER_RESERVE);
         }
     }
+}
 
-    pub(super) fn has_idle(&self, system: SystemName) -> bool {
-        self.longest_idle(system, |_| true).is_some()
-    }
-
-    pub(super) fn longest_idle(
-        &self,
-        system: SystemName,
-        suits: impl Fn(Address) -> bool,
-    ) -> Option<Address> {
-        let from = (system, LeaseTime::default(), Address::from([0; 20]));
-        let idle = self.idle.range(from..).take_while(|entry| entry.0 == system);
-        idle.map(|entry| entry.2).find(|&address| suits(address))
-    }
+/// A newcomer is owed a leaf at once. Anyone else is owed one after a wait that grows with the
+/// square of its score, so that a record can always be mended and a bad one is seldom tried.
+fn listing(prover: &Prover, rules: &Rules, ticket: u64) -> Listing {
+    let score = prover.record.score();
+    let (pace, patience) = (score.unwrap_or_default(), PATIENCE.scaled(1, rules.speedup.into()));
+    let wait = pace.over(pace.over(patience)).clamp(patience, patience.scaled(40, 1));
+    let trial_at = prover.last_offer_at.map_or_else(Default::default, |at| at + wait);
+    Listing { score, ticket, trial_at }
 }

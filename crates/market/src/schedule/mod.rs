@@ -3,19 +3,48 @@
 //! Whenever something happens to a job it is *reviewed*: the policy says whether it wants one more
 //! prover, and it joins or leaves the [`Queue`]. After every command, waiting jobs are offered to
 //! idle provers from the [`Fleet`] until one or the other runs out.
+//!
+//! - `race` says when a job wants another prover, within the rollup's `budget`.
+//! - `queue` says which job goes first, `choose` which prover gets it, and `times` for how long.
+//! - `learn` keeps each prover's `record` and each rollup's `timing`, on which all of that rests.
+//!
+//! Nothing here is told how long a proof takes or how provers behave. It is all measured, so the
+//! constants are ratios, and the same ones serve proofs of a second and of five minutes.
 
+mod budget;
+mod choose;
 mod fleet;
-mod policy;
+mod learn;
+mod lots;
+mod pace;
+mod pool;
 mod queue;
+mod race;
 mod record;
+mod times;
+mod timing;
 
-use coppice_proof::JobId;
+use coppice_proof::{JobId, SystemName};
 
+use self::choose::Choice;
 pub(crate) use self::fleet::Fleet;
-pub(crate) use self::policy::Times;
 pub(crate) use self::queue::Queue;
+pub(crate) use self::race::Aim;
 pub(crate) use self::record::Record;
-use crate::{Amount, LeaseOutcome, LeaseRecord, Market};
+pub(crate) use self::times::Times;
+pub(crate) use self::timing::Timing;
+use crate::batch::Batch;
+use crate::{LeaseTime, Market, Policy};
+
+/// What a job wants, as things stand.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Want {
+    Prover,
+    /// No prover now, but perhaps one at this time.
+    Review(LeaseTime),
+    /// Nothing, until something happens to one of its leases.
+    Nothing,
+}
 
 impl Market {
     /// Queues jobs that have never been offered, without giving each a contest yet.
@@ -26,64 +55,67 @@ impl Market {
     /// Brings a ready job's place in the queue, and its alarm, up to date.
     pub(crate) fn review(&mut self, job: JobId) {
         let batch = self.rollups.batch(job.batch);
-        let proved = batch.proof(job.position).is_some();
-        let wanted =
-            !proved && policy::wants_a_prover(self.rules.policy, batch.contest(job.position));
-        self.queue.set(job, wanted);
-        self.set_alarm(job, None);
-        if proved {
+        let is_proved = batch.proof(job.position).is_some();
+        let want = match (batch.contest(job.position), self.rules.policy) {
+            _ if is_proved => Want::Nothing,
+            (None, _) => Want::Prover,
+            (Some(contest), Policy::Race) => self.race(batch, job.position, contest),
+            (Some(contest), Policy::Timeout) if contest.active().count() < 1 => Want::Prover,
+            (Some(contest), Policy::Duplicate) if contest.active().count() < 2 => Want::Prover,
+            (Some(_), Policy::Timeout | Policy::Duplicate) => Want::Nothing,
+        };
+        self.grant(job, want);
+        if is_proved {
             self.close_if_settled(job.batch);
         }
     }
 
+    fn grant(&mut self, job: JobId, want: Want) {
+        self.queue.set(job, want == Want::Prover);
+        self.set_alarm(job, if let Want::Review(at) = want { Some(at) } else { None });
+    }
+
     pub(crate) fn make_offers(&mut self) {
-        while let Some((system, job)) = self.queue.next(|system| self.fleet.has_idle(system)) {
-            let batch = self.rollups.batch(job.batch);
-            let contest = batch.contest(job.position);
-            let free = |prover| !contest.is_some_and(|contest| contest.involves(prover));
-            let fresh =
-                |prover| free(prover) && !contest.is_some_and(|it| it.was_failed_by(prover));
-            let chosen = self.fleet.longest_idle(system, fresh);
-            let Some(prover) = chosen.or_else(|| self.fleet.longest_idle(system, free)) else {
-                // Only provers that already hold this job are idle. It must not block the rest.
-                self.queue.set(job, false);
-                self.set_alarm(job, Some(self.clock.lease_time() + self.rules.heartbeat_interval));
-                continue;
-            };
-            let work = batch.manifest.work(job.position);
-            let times = policy::times(&self.rules, work, &self.fleet.get(prover).record, contest);
-            self.queue.charge(job.batch.rollup, work);
-            self.offer(job, prover, times);
-            self.review(job);
+        for system in self.queue.systems_waiting() {
+            while !self.fleet.pool(system).is_empty() && self.make_offer(system) {}
         }
     }
 
-    /// Adds the way in which a lease ended to its prover's record and tally.
-    pub(crate) fn learn(&mut self, ended: &LeaseRecord) {
-        let job = ended.lease.job;
-        let reference =
-            self.rules.time_for(self.rollups.batch(job.batch).manifest.work(job.position));
-        let add = |total: &mut Amount, amount: Amount| total.0 = total.0.saturating_add(amount.0);
-        self.update_prover(ended.prover, |prover| {
-            let tally = &mut prover.tally;
-            match ended.outcome {
-                LeaseOutcome::Won { reward } => {
-                    tally.won += 1;
-                    add(&mut tally.rewards, reward);
-                }
-                LeaseOutcome::Expired { slashed } => {
-                    tally.expired += 1;
-                    add(&mut tally.slashed, slashed);
-                }
-                LeaseOutcome::Forged { slashed } => {
-                    tally.forged += 1;
-                    add(&mut tally.slashed, slashed);
-                }
-                LeaseOutcome::Discharged | LeaseOutcome::Cancelled | LeaseOutcome::Lapsed => {}
+    /// Deals with the job at the head of the queue, and says whether to go on to the next.
+    fn make_offer(&mut self, system: SystemName) -> bool {
+        let Some(job) = self.queue.next(system) else { return false };
+        let mut lots = self.fleet.lots;
+        let choice = self.choose(job, &mut lots);
+        self.fleet.lots = lots;
+        let (prover, on_merit) = match choice {
+            Choice::Prover(prover) => (prover, true),
+            Choice::Trial(prover) => (prover, false),
+            Choice::Wait => return false,
+            Choice::Nobody => {
+                // It must not hold up the jobs behind it.
+                self.grant(
+                    job,
+                    Want::Review(self.clock.lease_time() + self.rules.heartbeat_interval),
+                );
+                return true;
             }
-            if matches!(ended.outcome, LeaseOutcome::Won { .. } | LeaseOutcome::Discharged) {
-                prover.record.delivered(ended.ended_at - ended.offered_at, reference);
-            }
-        });
+        };
+
+        let batch = self.rollups.batch(job.batch);
+        let contest = batch.contest(job.position);
+        let is_first_leaf = job.position.is_leaf() && contest.is_none_or(|it| it.next_attempt == 0);
+        let is_alone = contest.is_none_or(|contest| contest.trusted().next().is_none());
+        self.queue.charge(job.batch.rollup, batch.manifest.work(job.position));
+        self.learn_from_offer(job, is_first_leaf, on_merit.then_some(prover));
+        if is_alone {
+            self.take_aim(job, is_first_leaf);
+        }
+        self.offer(job, prover, self.times(job, prover));
+        self.review(job);
+        true
+    }
+
+    fn timing(&self, batch: &Batch) -> &Timing {
+        &self.rollups.get(batch.id().rollup).timing
     }
 }

@@ -30,6 +30,7 @@ struct Turns {
     waiting: BTreeSet<(u128, RollupName)>,
     /// How much the rollup that went last had been served.
     level: u128,
+    jobs: u64,
 }
 
 /// A job's place within its rollup.
@@ -50,7 +51,11 @@ impl Queue {
     }
 
     pub(crate) fn jobs_waiting(&self) -> u64 {
-        self.lanes.values().map(|lane| lane.jobs.len() as u64).sum()
+        self.turns.values().map(|turns| turns.jobs).sum()
+    }
+
+    pub(super) fn jobs_waiting_for(&self, system: SystemName) -> u64 {
+        self.turns[&system].jobs
     }
 
     pub(crate) fn rollups_waiting(&self, system: SystemName) -> u64 {
@@ -60,24 +65,29 @@ impl Queue {
     pub(super) fn set(&mut self, job: JobId, waiting: bool) {
         let name = job.batch.rollup;
         let (lane, turns) = self.lane(name);
-        if waiting && lane.jobs.insert(place(job)) && lane.jobs.len() == 1 {
-            lane.served = lane.served.max(turns.level);
-            turns.waiting.insert((lane.served, name));
-        } else if !waiting && lane.jobs.remove(&place(job)) && lane.jobs.is_empty() {
-            turns.waiting.remove(&(lane.served, name));
+        if waiting && lane.jobs.insert(place(job)) {
+            turns.jobs += 1;
+            if lane.jobs.len() == 1 {
+                lane.served = lane.served.max(turns.level);
+                turns.waiting.insert((lane.served, name));
+            }
+        } else if !waiting && lane.jobs.remove(&place(job)) {
+            turns.jobs -= 1;
+            if lane.jobs.is_empty() {
+                turns.waiting.remove(&(lane.served, name));
+            }
         }
     }
 
-    /// The job whose turn it is, among the proof systems that `has_prover`.
-    pub(super) fn next(
-        &self,
-        has_prover: impl Fn(SystemName) -> bool,
-    ) -> Option<(SystemName, JobId)> {
-        self.turns.iter().find_map(|(&system, turns)| {
-            let &(_, rollup) = turns.waiting.first().filter(|_| has_prover(system))?;
-            let &(sequence, Reverse(level), index) = self.lanes[&rollup].jobs.first()?;
-            Some((system, BatchId { rollup, sequence }.job(Position { level, index })))
-        })
+    pub(super) fn systems_waiting(&self) -> Vec<SystemName> {
+        self.turns.iter().filter(|(_, turns)| turns.jobs > 0).map(|(&system, _)| system).collect()
+    }
+
+    /// The job whose turn it is.
+    pub(super) fn next(&self, system: SystemName) -> Option<JobId> {
+        let &(_, rollup) = self.turns.get(&system)?.waiting.first()?;
+        let &(sequence, Reverse(level), index) = self.lanes[&rollup].jobs.first()?;
+        Some(BatchId { rollup, sequence }.job(Position { level, index }))
     }
 
     /// Counts an offer against the turn of a rollup that is waiting.

@@ -1,26 +1,93 @@
-//! What the market has measured of a prover.
+//! What the market has measured of a prover: how fast it is, and how often it lets a job down.
+//!
+//! Only the market's own clock goes into a record. Nothing that a prover says of itself does.
 
 use serde::{Deserialize, Serialize};
 
+use super::pace::Pace;
 use crate::Span;
+use crate::time::scale;
 
-const REFERENCE_PACE: u64 = 1_000;
-const SLOWEST_PACE: u64 = 10 * REFERENCE_PACE;
+/// How many proofs a pace is averaged over.
+const PACE_MEMORY: u64 = 24;
+/// Doubt is counted in thousandths.
+const CERTAIN: u64 = 1_000;
+/// Doubt up to here costs nothing. It covers one miss, which happens to everyone.
+const FORGIVEN: u64 = 350;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
-    /// A moving average of its time over the reference prover's, in thousandths.
-    pace: Option<u64>,
+    pub(super) pace: Pace,
+    /// How many proofs the pace rests on.
+    pub(super) samples: u64,
+    /// Roughly, the chance that it lets its next job down.
+    doubt: u64,
+    /// The level of its latest miss.
+    missed_level: u8,
+}
+
+/// A way of letting a job down.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Miss {
+    Lapsed,
+    Overdue { level: u8 },
+    Forged { level: u8 },
+}
+
+impl Miss {
+    /// How much of the remaining trust it costs, in thousandths, and the level that it counts at.
+    fn weight_and_level(self) -> (u64, u8) {
+        match self {
+            Miss::Lapsed => (150, 0),
+            Miss::Overdue { level } => (200 + 20 * u64::from(level), level),
+            Miss::Forged { level } => (700, level),
+        }
+    }
 }
 
 impl Record {
-    pub(crate) fn delivered(&mut self, taken: Span, reference: Span) {
-        let sample = taken.scaled(REFERENCE_PACE, reference.0).0.min(SLOWEST_PACE);
-        self.pace = Some(self.pace.map_or(sample, |pace| (3 * pace + sample) / 4));
+    /// Whether it has yet to deliver a proof.
+    pub(super) fn is_new(&self) -> bool {
+        self.samples == 0
     }
 
-    /// How long it should take over a job for which the reference prover needs `reference`.
-    pub(crate) fn expected(&self, reference: Span) -> Span {
-        reference.scaled(self.pace.unwrap_or(REFERENCE_PACE), REFERENCE_PACE)
+    /// The pace at which giving it jobs yields proofs, with its misses priced in. Nothing if it has
+    /// neither delivered nor missed.
+    ///
+    /// The price is steep, so that a habit of stalling soon outweighs any speed.
+    pub(super) fn score(&self) -> Option<Pace> {
+        let doubt = self.doubt.min(950);
+        let penalty = 6 * doubt.saturating_sub(FORGIVEN) * doubt / (CERTAIN - doubt);
+        let unproven = if self.is_new() { 2 * CERTAIN } else { 0 };
+        let is_tried = !self.is_new() || doubt > 0;
+        is_tried.then(|| self.pace.scaled(CERTAIN + penalty + unproven, CERTAIN))
+    }
+
+    /// Learns from a valid proof. A job so small that its time is mostly the network's `overhead`
+    /// says little about the prover, and counts for little.
+    pub(super) fn timed(&mut self, taken: Span, reference: Span, overhead: Span) {
+        self.samples = (self.samples + 1).min(PACE_MEMORY);
+        let weight = scale(CERTAIN, reference.0, (reference + overhead).0);
+        let sample = Pace::measured(taken - overhead, reference);
+        self.pace.approach(sample, weight, CERTAIN * self.samples);
+    }
+
+    /// A saboteur earns trust on many cheap jobs to spend it on a few dear ones, so cheap jobs do
+    /// little to buy back what a dear one lost.
+    pub(super) fn was_on_time(&mut self, level: u8) {
+        let kept = if level >= self.missed_level { 850 } else { 990 };
+        self.doubt = self.doubt * kept / CERTAIN;
+    }
+
+    pub(super) fn missed(&mut self, miss: Miss) {
+        let (weight, level) = miss.weight_and_level();
+        self.doubt += (CERTAIN - self.doubt) * weight / CERTAIN;
+        self.missed_level = level;
+    }
+
+    /// Takes back a miss that turned out to be a proof running a little long.
+    pub(super) fn excuse(&mut self, miss: Miss) {
+        let (weight, _) = miss.weight_and_level();
+        self.doubt = self.doubt.saturating_sub(weight) * CERTAIN / (CERTAIN - weight);
     }
 }

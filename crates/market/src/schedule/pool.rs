@@ -1,0 +1,101 @@
+//! The idle provers of one proof system, indexed for each way in which one is chosen.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_proof::Address;
+use serde::{Deserialize, Serialize};
+
+use super::pace::Pace;
+use crate::LeaseTime;
+
+/// A prover's place in each index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Listing {
+    /// Nothing for a prover that has never been tried.
+    pub score: Option<Pace>,
+    /// Drawn anew at each listing, so that no choice of address buys a better chance.
+    pub ticket: u64,
+    /// When it is owed a leaf, whatever its score.
+    pub trial_at: LeaseTime,
+}
+
+/// Orders provers best first, and equals by chance.
+type Rank = (Pace, u64, Address);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Pool {
+    listings: BTreeMap<Address, Listing>,
+    /// The best few, kept back for jobs that cannot wait. All of them rank above all the `rest`.
+    reserve: BTreeSet<Rank>,
+    rest: BTreeSet<Rank>,
+    untried: BTreeSet<(u64, Address)>,
+    by_ticket: BTreeSet<(u64, Address)>,
+    by_trial: BTreeSet<(LeaseTime, u64, Address)>,
+}
+
+impl Pool {
+    pub(super) fn is_empty(&self) -> bool {
+        self.listings.is_empty()
+    }
+
+    pub(super) fn insert(&mut self, address: Address, listing: Listing) {
+        let Listing { score, ticket, trial_at } = listing;
+        match score.map(|score| (score, ticket, address)) {
+            Some(rank) if self.reserve.last() > Some(&rank) => self.reserve.insert(rank),
+            Some(rank) => self.rest.insert(rank),
+            None => self.untried.insert((ticket, address)),
+        };
+        self.by_ticket.insert((ticket, address));
+        self.by_trial.insert((trial_at, ticket, address));
+        self.listings.insert(address, listing);
+    }
+
+    pub(super) fn remove(&mut self, address: Address) {
+        let Some(Listing { score, ticket, trial_at }) = self.listings.remove(&address) else {
+            return;
+        };
+        match score.map(|score| (score, ticket, address)) {
+            Some(rank) => self.reserve.remove(&rank) || self.rest.remove(&rank),
+            None => self.untried.remove(&(ticket, address)),
+        };
+        self.by_ticket.remove(&(ticket, address));
+        self.by_trial.remove(&(trial_at, ticket, address));
+    }
+
+    /// Moves the line between the reserve and the rest.
+    pub(super) fn keep_in_reserve(&mut self, count: u64) {
+        while self.reserve.len() as u64 > count {
+            self.rest.extend(self.reserve.pop_last());
+        }
+        while (self.reserve.len() as u64) < count && !self.rest.is_empty() {
+            self.reserve.extend(self.rest.pop_first());
+        }
+    }
+
+    pub(super) fn best_first(&self) -> impl Iterator<Item = Address> {
+        self.reserve.iter().chain(&self.rest).map(|rank| rank.2)
+    }
+
+    /// The best outside the reserve, and then the worst inside it.
+    pub(super) fn nearest_the_reserve(&self) -> impl Iterator<Item = Address> {
+        self.rest.first().into_iter().chain(self.reserve.last()).map(|rank| rank.2)
+    }
+
+    pub(super) fn slowest_within(&self, limit: Pace) -> Option<Address> {
+        self.rest.range(..(limit, 0, Address::ZERO)).next_back().map(|rank| rank.2)
+    }
+
+    pub(super) fn untried(&self) -> impl Iterator<Item = Address> {
+        self.untried.iter().map(|entry| entry.1)
+    }
+
+    pub(super) fn owed_a_trial(&self, now: LeaseTime) -> Option<Address> {
+        self.by_trial.first().filter(|entry| entry.0 <= now).map(|entry| entry.2)
+    }
+
+    /// The prover whose ticket is the next from `draw`.
+    pub(super) fn by_lot(&self, draw: u64) -> Option<Address> {
+        let next = self.by_ticket.range((draw, Address::ZERO)..).next();
+        next.or(self.by_ticket.first()).map(|entry| entry.1)
+    }
+}

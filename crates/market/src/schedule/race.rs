@@ -1,0 +1,101 @@
+//! When a job is raced.
+//!
+//! A job is raced when its leases go overdue, and the top four levels are doubled from the start.
+
+use coppice_proof::{JobId, Position, SystemName};
+use serde::{Deserialize, Serialize};
+
+use super::Want;
+use crate::batch::{Batch, Contest};
+use crate::{LeaseTime, Market, Span};
+
+// All of these are in thousandths of a batch's critical path.
+
+/// The room in the target beyond one rescue.
+const CUSHION: u64 = 42;
+/// How far the slowest path may fall behind before the target follows it. Following at once would
+/// give away whatever luck that path has afterwards.
+const TRAIL: u64 = 100;
+/// How far ahead of its deadline a batch aims, if its target is not sooner anyway.
+const SAFETY: u64 = 120;
+/// The most that a deadline brings a target forward, which bounds what a short window can buy.
+const MAX_PULL: u64 = 80;
+/// How far the slowest path may be behind the deadline, and still catch up with luck.
+const REACH: u64 = 40;
+
+/// The most leases that repeated failure adds.
+const MAX_WIDENING: usize = 3;
+
+/// How far behind a batch is, and how far behind it is content to be. Both are told as the moment
+/// at which a leaf would have to start to finish with it, and both only ever move back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Aim {
+    slowest_path: LeaseTime,
+    target: LeaseTime,
+}
+
+impl Market {
+    pub(super) fn race(&self, batch: &Batch, position: Position, contest: &Contest) -> Want {
+        let is_near_the_top = position.level + 4 > batch.depth().get();
+        let doubled = is_near_the_top && !self.is_overloaded(batch.profile.system);
+        let copies = if doubled { self.timing(batch).safe_copies().max(2) } else { 1 };
+        let widening = contest.failures().saturating_sub(1).min(MAX_WIDENING);
+        if contest.trusted().count() < copies + widening { Want::Prover } else { Want::Nothing }
+    }
+
+    /// Moves the batch's aim for a job that is starting with no other lease to count on.
+    pub(super) fn take_aim(&mut self, job: JobId, is_first_leaf: bool) {
+        let batch = self.rollups.batch(job.batch);
+        let share = |thousandths| self.critical_path(batch).scaled(thousandths, 1_000);
+        let stands = self.clock.lease_time().before(self.sprint(batch, job.position.level));
+        let target = if is_first_leaf {
+            let timing = self.timing(batch);
+            let longest =
+                self.rules.time_for(batch.manifest.leaf_work.max(batch.manifest.merge_work));
+            let one_stall =
+                timing.with_margin(timing.expected(timing.usual, longest), job.position);
+            stands + one_stall + share(CUSHION)
+        } else {
+            stands.before(share(TRAIL))
+        };
+        let aim = &mut self.rollups.batch_mut(job.batch).aim;
+        aim.slowest_path = aim.slowest_path.max(stands);
+        aim.target = aim.target.max(target);
+    }
+
+    /// The job's last call, with the target eased by `ease` thousandths of the critical path.
+    pub(super) fn last_call(&self, batch: &Batch, position: Position, ease: u64) -> LeaseTime {
+        let needed = self.critical_path(batch) + self.timing(batch).overhead().scaled(3, 1);
+        let share = |thousandths| needed.scaled(thousandths, 1_000);
+        let time_left = batch.record.admission.deadline - self.clock.now();
+        let deadline = (self.clock.lease_time() + time_left).before(needed);
+
+        let mut target = batch.aim.target + share(ease);
+        // A deadline that can still be met outranks the budget. One that cannot is worth nothing.
+        if time_left > Span::ZERO && batch.aim.slowest_path <= deadline + share(REACH) {
+            let soonest = batch.aim.target.before(share(MAX_PULL));
+            target = target.min(deadline.before(share(SAFETY)).max(soonest));
+        }
+        target + self.sprint(batch, position.level)
+    }
+
+    fn critical_path(&self, batch: &Batch) -> Span {
+        self.sprint(batch, batch.depth().get() + 1)
+    }
+
+    /// How long the best provers need for the lowest `levels` of a batch, with no mishap.
+    fn sprint(&self, batch: &Batch, levels: u8) -> Span {
+        let timing = self.timing(batch);
+        // A job in a hurry has twins, and the first of them to finish beats the mean.
+        let time = |work| timing.expected(timing.brisk, self.rules.time_for(work)).scaled(97, 100);
+        levels.checked_sub(1).map_or(Span::ZERO, |merges| {
+            time(batch.manifest.leaf_work)
+                + time(batch.manifest.merge_work).scaled(merges.into(), 1)
+        })
+    }
+
+    /// Whether the queue is so long that a second copy of one job would be another's only copy.
+    fn is_overloaded(&self, system: SystemName) -> bool {
+        2 * self.queue.jobs_waiting_for(system) > self.fleet.totals_for(system).slots
+    }
+}

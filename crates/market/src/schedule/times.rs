@@ -1,0 +1,41 @@
+//! How long a prover gets.
+
+use coppice_proof::{Address, JobId};
+
+use crate::{Market, Policy, Span};
+
+/// The times of one offer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Times {
+    /// From the offer until it lapses.
+    pub to_claim: Span,
+    /// From the offer until the job may be raced.
+    pub due: Span,
+    /// From the claim until the bond is forfeit.
+    pub allowed: Span,
+}
+
+impl Market {
+    pub(super) fn times(&self, job: JobId, prover: Address) -> Times {
+        let (rules, batch) = (&self.rules, self.rollups.batch(job.batch));
+        let (timing, record) = (self.timing(batch), &self.fleet.get(prover).record);
+        let reference = rules.time_for(batch.manifest.work(job.position));
+        let due = timing.due(record, reference, job.position) + rules.reading_interval.scaled(1, 2);
+        // A job that keeps expiring may be harder than it looks, so no limit is final.
+        let expiries = u64::from(batch.contest(job.position).map_or(0, |contest| contest.expiries));
+        let tight =
+            |tenths| due.scaled(tenths + 5 * expiries, 10) + rules.lease_allowance.scaled(1, 10);
+        let allowed = match rules.policy {
+            // Nothing waits for expiry, so it can be generous: most of all to a newcomer, which
+            // may be honest and ten times slower than the rest.
+            Policy::Race => {
+                let multiple = if record.is_new() { 10 } else { 2 };
+                due.max(reference).scaled(multiple + expiries, 1) + rules.lease_allowance
+            }
+            // Here expiry is the only rescue, so it is as tight as honest provers can bear.
+            Policy::Timeout => tight(13),
+            Policy::Duplicate => tight(11),
+        };
+        Times { to_claim: rules.offer_lifetime.max(timing.overhead().scaled(2, 1)), due, allowed }
+    }
+}
