@@ -1,6 +1,18 @@
 //! When a job is raced.
 //!
-//! A job is raced when its leases go overdue, and the top four levels are doubled from the start.
+//! A stall is only seen at its due time, and by then a whole job's time is lost. Nearly every batch
+//! has one, so a batch aims for a *target*: the time at which it would finish if one job stalled
+//! and were rescued. Counting back from the target gives every job a *last call*: the latest moment
+//! at which a fast prover could start it afresh and still keep to the target.
+//!
+//! - Before its last call a job has one trusted lease, replaced when it goes overdue or silent.
+//! - From its last call it has enough that they are most unlikely all to fail.
+//! - Well past its last call, or when it keeps failing, it has more.
+//!
+//! Most jobs finish before their last call and cost nothing extra. Those on a path that has fallen
+//! behind are doubled just as their slack runs out, so the twin usually runs only briefly before it
+//! is cancelled. When a path falls far behind regardless, the target moves back, and every other
+//! path stops paying for a race that it cannot win.
 
 use coppice_proof::{JobId, Position, SystemName};
 use serde::{Deserialize, Serialize};
@@ -16,6 +28,8 @@ const CUSHION: u64 = 42;
 /// How far the slowest path may fall behind before the target follows it. Following at once would
 /// give away whatever luck that path has afterwards.
 const TRAIL: u64 = 100;
+/// How far past its last call a job gets one lease more.
+const WELL_PAST: u64 = 50;
 /// How far ahead of its deadline a batch aims, if its target is not sooner anyway.
 const SAFETY: u64 = 120;
 /// The most that a deadline brings a target forward, which bounds what a short window can buy.
@@ -36,11 +50,27 @@ pub(crate) struct Aim {
 
 impl Market {
     pub(super) fn race(&self, batch: &Batch, position: Position, contest: &Contest) -> Want {
-        let is_near_the_top = position.level + 4 > batch.depth().get();
-        let doubled = is_near_the_top && !self.is_overloaded(batch.profile.system);
-        let copies = if doubled { self.timing(batch).safe_copies().max(2) } else { 1 };
+        let trusted = contest.trusted().count();
+        if trusted == 0 {
+            return Want::Prover;
+        }
+        let (now, timing) = (self.clock.lease_time(), self.timing(batch));
+        let last_call = self.last_call(batch, position, timing.budget.ease());
+        if now < last_call {
+            return Want::Review(last_call);
+        }
+        if self.is_overloaded(batch.profile.system) {
+            return Want::Nothing;
+        }
+        let well_past = last_call + self.critical_path(batch).scaled(WELL_PAST, 1_000);
         let widening = contest.failures().saturating_sub(1).min(MAX_WIDENING);
-        if contest.trusted().count() < copies + widening { Want::Prover } else { Want::Nothing }
+        if trusted < timing.safe_copies() + widening.max(usize::from(now >= well_past)) {
+            Want::Prover
+        } else if now < well_past {
+            Want::Review(well_past)
+        } else {
+            Want::Nothing
+        }
     }
 
     /// Moves the batch's aim for a job that is starting with no other lease to count on.
