@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use coppice_market::{
-    BatchChange, Entry, LeaseId, LeaseOutcome, Policy, Pot, Reason, RollupEvent, Rules,
+    BatchChange, Entry, LeaseId, LeaseOutcome, Policy, Pot, Reason, RollupEvent, Rules, Span,
 };
 use coppice_proof::{Address, Sequence};
 
@@ -29,7 +29,10 @@ const SCENARIO: &str = r#"
 
 static TRUTH: LazyLock<History> = LazyLock::new(|| {
     let scenario = Scenario::parse(SCENARIO, Overrides::default()).unwrap();
-    let run = sim::conditions(&scenario, &Rules { policy: Policy::Timeout, ..Rules::default() });
+    // Long leases make the first batch late, and leave room to tell lies inside a lease's term.
+    let lease_allowance = Span::seconds(130);
+    let rules = Rules { policy: Policy::Timeout, lease_allowance, ..Rules::default() };
+    let run = sim::conditions(&scenario, &rules);
     let mut observations = Vec::new();
     sim::play(&run, |parcel| observations.extend(parcel));
     History { run, observations }
