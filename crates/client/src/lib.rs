@@ -28,6 +28,7 @@
 
 mod client;
 mod error;
+mod membership;
 mod operator;
 mod read;
 mod signer;

@@ -1,8 +1,8 @@
 //! A client's write, once its signature has been checked.
 
 use coppice_market::{
-    Announcement, BatchTask, Blob, Claim, Command, Delivery, Market, Order, Preview, Receipt,
-    Refusal, Signed, Submission, Verdict, Vetted,
+    Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Market, Order, Preview,
+    Receipt, Refusal, Signed, Submission, Verdict, Vetted,
 };
 use coppice_proof::{Address, Digest, Task};
 use coppice_protocol::{Action, ApiError, Malformed, NetworkId, SignedRequest};
@@ -17,6 +17,7 @@ pub(crate) enum Request {
     Claim(Signed<Claim>),
     Submit(Signed<Submission>),
     Deliver(Signed<Delivery>),
+    Consent(Signed<Consent>),
 }
 
 /// What a request's bytes have to be checked against.
@@ -35,6 +36,7 @@ macro_rules! on_signed {
             Request::Claim($signed) => $body,
             Request::Submit($signed) => $body,
             Request::Deliver($signed) => $body,
+            Request::Consent($signed) => $body,
         }
     };
 }
@@ -53,6 +55,7 @@ impl Request {
             Action::Claim(claim) => Request::Claim(signed!(claim)),
             Action::Submit(submission) => Request::Submit(signed!(submission)),
             Action::Deliver(delivery) => Request::Deliver(signed!(delivery)),
+            Action::Consent(consent) => Request::Consent(signed!(consent)),
             Action::Hello(_) => return Err(Malformed::new("a hello only opens Work").into()),
         })
     }
@@ -71,7 +74,9 @@ impl Request {
         match self {
             Request::Submit(signed) => Some(signed.request.data),
             Request::Deliver(signed) => Some(signed.request.proof),
-            Request::Order(_) | Request::Announce(_) | Request::Claim(_) => None,
+            Request::Order(_) | Request::Announce(_) | Request::Claim(_) | Request::Consent(_) => {
+                None
+            }
         }
     }
 
@@ -88,6 +93,7 @@ impl Request {
             Request::Order(signed) => map(market.preview_order(signed)?, no_bytes),
             Request::Announce(signed) => map(market.preview_announcement(signed)?, no_bytes),
             Request::Claim(signed) => map(market.preview_claim(signed)?, no_bytes),
+            Request::Consent(signed) => map(market.preview_consent(signed)?, no_bytes),
             Request::Submit(signed) => map(market.preview_submission(signed)?, Terms::Batch),
             Request::Deliver(signed) => {
                 map(market.preview_delivery(signed)?, |task| Terms::Proof(task.into()))
@@ -115,7 +121,7 @@ impl Request {
             Request::Deliver(signed) => {
                 Some(lease(signed.request.lease).await?.answer_delivery(signed))
             }
-            Request::Announce(_) => None,
+            Request::Announce(_) | Request::Consent(_) => None,
         };
         Ok(answer
             .ok_or_else(|| ApiError::unavailable("this node's history lacks the answer"))??)
@@ -127,6 +133,7 @@ impl Request {
             Request::Order(signed) => Some(Command::Order(signed)),
             Request::Announce(signed) => Some(Command::Announce(signed)),
             Request::Claim(signed) => Some(Command::Claim(signed)),
+            Request::Consent(signed) => Some(Command::Consent(signed)),
             Request::Submit(_) | Request::Deliver(_) => None,
         }
     }

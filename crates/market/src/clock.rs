@@ -4,27 +4,27 @@
 //! push it forward nor hold it back. The lease clock follows it by a bounded step: after an outage
 //! time jumps, as deadlines need, and leases do not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::{CoordinatorView, LeaseTime, Reading, Refusal, Span, Timestamp, Verdict};
+use crate::{CoordinatorView, LeaseTime, Quorum, Reading, Refusal, Span, Timestamp, Verdict};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clock {
+    quorum: Quorum,
+    /// Everyone who has ever had a reading applied, so that none can be replayed.
     coordinators: BTreeMap<Address, CoordinatorView>,
     now: Timestamp,
     lease_time: LeaseTime,
 }
 
 impl Clock {
-    pub(crate) fn new(coordinators: &BTreeSet<Address>) -> Clock {
+    pub(crate) fn new(quorum: Quorum) -> Clock {
         Clock {
-            coordinators: coordinators
-                .iter()
-                .map(|&key| (key, CoordinatorView::default()))
-                .collect(),
+            quorum,
+            coordinators: BTreeMap::new(),
             now: Timestamp::default(),
             lease_time: LeaseTime::default(),
         }
@@ -38,16 +38,13 @@ impl Clock {
         self.lease_time
     }
 
-    pub(crate) fn coordinators(&self) -> &BTreeMap<Address, CoordinatorView> {
-        &self.coordinators
+    pub(crate) fn coordinator(&self, address: Address) -> CoordinatorView {
+        self.coordinators.get(&address).copied().unwrap_or_default()
     }
 
-    pub(crate) fn coordinator(&self, address: Address) -> Result<CoordinatorView, Refusal> {
-        self.coordinators.get(&address).copied().ok_or(Refusal::NotCoordinator(address))
-    }
-
-    pub(crate) fn majority(&self) -> usize {
-        self.coordinators.len() / 2 + 1
+    /// Goes by this quorum from now on.
+    pub(crate) fn heed(&mut self, quorum: Quorum) {
+        self.quorum = quorum;
     }
 
     /// Takes a member's next reading, and moves both clocks as far as the majority now allows.
@@ -56,31 +53,27 @@ impl Clock {
         let view = CoordinatorView { boot: Some(boot), next_serial: serial + 1, time };
         self.coordinators.insert(coordinator, view);
 
-        let mut times: Vec<Timestamp> = self.coordinators.values().map(|view| view.time).collect();
-        times.sort_unstable();
-        let reached = times[times.len() - self.majority()];
+        let reached = self.quorum.reached(|member| self.coordinator(member).time);
         self.lease_time = self.lease_time + (reached - self.now).min(longest_step);
         self.now = self.now.max(reached);
     }
 
-    /// How many different members stand behind `verdicts`. A verdict vouches for stored bytes, so
-    /// it counts only until it expires or its signer restarts.
-    pub(crate) fn count_live<'a>(
+    /// Whether a majority stands behind `verdicts`. A verdict vouches for stored bytes, so it counts
+    /// only until it expires or its signer restarts.
+    pub(crate) fn check_majority<'a>(
         &self,
-        verdicts: impl Iterator<Item = &'a Verdict> + Clone,
-    ) -> usize {
-        let vouches = |address: &Address, member: &CoordinatorView| {
-            verdicts.clone().any(|verdict| {
-                verdict.coordinator == *address
-                    && Some(verdict.boot) == member.boot
+        verdicts: impl IntoIterator<Item = &'a Verdict> + Clone,
+    ) -> Result<(), Refusal> {
+        let vouches = |member| {
+            verdicts.clone().into_iter().any(|verdict| {
+                verdict.coordinator == member
+                    && Some(verdict.boot) == self.coordinator(member).boot
                     && verdict.expires_at > self.now
             })
         };
-        self.coordinators.iter().filter(|(address, member)| vouches(address, member)).count()
-    }
-
-    pub(crate) fn check_majority(&self, verdicts: &[Verdict]) -> Result<(), Refusal> {
-        let (live, needed) = (self.count_live(verdicts.iter()), self.majority());
-        if live >= needed { Ok(()) } else { Err(Refusal::TooFewVerdicts { live, needed }) }
+        match self.quorum.shortfall(0, vouches) {
+            None => Ok(()),
+            Some((live, needed)) => Err(Refusal::TooFewVerdicts { live, needed }),
+        }
     }
 }

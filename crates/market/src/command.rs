@@ -8,7 +8,7 @@ use coppice_proof::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, LeaseId, LeaseTime, Span, Timestamp};
+use crate::{Amount, LeaseId, LeaseTime, Proposal, Span, Stage, Timestamp};
 
 /// One input to the market.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,10 @@ pub enum Command {
     Reading(Reading),
     /// A coordinator has stopped hearing about some leases.
     Hint(Hint),
+    /// A coordinator votes for a change of members.
+    Consent(Signed<Consent>),
+    /// A proposed member holds all the data.
+    Ready(Readiness),
 }
 
 /// A client's request, and who signed it.
@@ -213,4 +217,26 @@ pub struct Hint {
     pub coordinator: Address,
     /// The leases that went silent.
     pub leases: Vec<LeaseId>,
+}
+
+/// A coordinator's vote for a change of members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consent {
+    /// The change.
+    pub proposal: Proposal,
+    /// A time that the market has reached. The signer's later consents replace this one.
+    pub signed_at: Timestamp,
+}
+
+/// A proposed member's signed word that it holds all that was acknowledged before `stage` began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Readiness {
+    /// Who signed.
+    pub coordinator: Address,
+    /// The serial of the proposal.
+    pub serial: u64,
+    /// The stage that may end.
+    pub stage: Stage,
+    /// The market's time when it signed.
+    pub time: Timestamp,
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Rules, Span};
+use crate::{Amount, Member, Rules, Span};
 
 /// Everything that two markets must share in order to stay identical.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct Genesis {
     /// The network's constants.
     pub rules: Rules,
     /// The founding coordinators.
-    pub coordinators: BTreeSet<Address>,
+    pub coordinators: Vec<Member>,
     /// The proof systems that a rollup may pick.
     pub systems: BTreeSet<SystemName>,
     /// Opening balances.

@@ -25,7 +25,7 @@
 //! - `commands/` has a file for each [`Command`]: first what refuses it, then what it does.
 //! - `lease/` takes a lease from its offer to its end, and `finality` a batch.
 //! - `schedule/` decides which job goes to which prover, and when a job is raced.
-//! - `ledger/` holds the money, and `clock` the time.
+//! - `ledger/` holds the money, `clock` the time, and `membership/` the coordinators.
 
 mod account;
 mod amount;
@@ -40,6 +40,7 @@ mod genesis;
 mod lease;
 mod ledger;
 mod market;
+mod membership;
 mod prover;
 mod read;
 mod receipt;
@@ -58,6 +59,7 @@ pub use genesis::{Genesis, GenesisError};
 pub use lease::terms::*;
 pub use ledger::entry::{Entry, Pot, Reason};
 pub use market::Market;
+pub use membership::*;
 pub use receipt::{Admission, Receipt};
 pub use refusal::{Refusal, RefusalCode};
 pub use rules::{Policy, Rules};

@@ -11,7 +11,8 @@ use crate::ledger::Ledger;
 use crate::rollup::Rollups;
 use crate::schedule::{Fleet, Queue};
 use crate::{
-    Amount, Command, Event, Genesis, LeaseTime, Pot, Reason, Receipt, Refusal, Rules, Timestamp,
+    Amount, Command, Event, Genesis, LeaseTime, Membership, Pot, Reason, Receipt, Refusal, Rules,
+    Timestamp,
 };
 
 /// The replicated state machine. Its size depends on accounts and open work, never on history.
@@ -20,6 +21,7 @@ pub struct Market {
     pub(crate) rules: Rules,
     pub(crate) systems: BTreeSet<SystemName>,
     pub(crate) faucet: Option<Amount>,
+    pub(crate) membership: Membership,
     pub(crate) clock: Clock,
     pub(crate) ledger: Ledger,
     pub(crate) accounts: BTreeMap<Address, Account>,
@@ -43,11 +45,13 @@ impl Market {
     /// If the genesis fails [`Genesis::validate`].
     pub fn new(genesis: &Genesis, events: &mut Vec<Event>) -> Market {
         genesis.validate().expect("the caller has validated the genesis");
+        let membership = Membership::founded_by(genesis.coordinators.clone());
         let mut market = Market {
             rules: genesis.rules.clone(),
             systems: genesis.systems.clone(),
             faucet: genesis.faucet,
-            clock: Clock::new(&genesis.coordinators),
+            clock: Clock::new(membership.quorum()),
+            membership,
             ledger: Ledger::default(),
             accounts: BTreeMap::new(),
             rollups: Rollups::default(),
@@ -74,6 +78,8 @@ impl Market {
             Command::Deliver(delivery) => self.deliver(delivery),
             Command::Reading(reading) => self.reading(reading),
             Command::Hint(hint) => self.hint(hint),
+            Command::Consent(consent) => self.consent(consent),
+            Command::Ready(readiness) => self.ready(readiness),
         };
         match answer {
             Ok(_) => self.make_offers(),

@@ -6,7 +6,8 @@ use crate::batch::Batch;
 use crate::rollup::Rollup;
 use crate::{
     AccountView, Assignment, BatchView, Blob, CoordinatorView, Headroom, Inputs, LeaseId,
-    LeaseTime, LevelProgress, Market, Pot, ProverView, RollupView, Rules, Supply, Timestamp,
+    LeaseTime, LevelProgress, Market, Membership, Pot, ProverView, Refusal, RollupView, Rules,
+    Supply, Timestamp,
 };
 
 impl Market {
@@ -25,19 +26,18 @@ impl Market {
         self.clock.lease_time()
     }
 
-    /// How many coordinators make a majority.
-    pub fn majority(&self) -> usize {
-        self.clock.majority()
+    /// The coordinators, past, present and proposed.
+    pub fn membership(&self) -> &Membership {
+        &self.membership
     }
 
-    /// One coordinator, if it is a member.
+    /// One coordinator, if it is a member or on its way in.
     pub fn coordinator(&self, address: Address) -> Option<CoordinatorView> {
-        self.clock.coordinator(address).ok()
+        self.membership.is_enrolled(address).then(|| self.clock.coordinator(address))
     }
 
-    /// Every member.
-    pub fn coordinators(&self) -> impl Iterator<Item = (Address, CoordinatorView)> {
-        self.clock.coordinators().iter().map(|(&address, &view)| (address, view))
+    pub(crate) fn check_enrolled(&self, address: Address) -> Result<CoordinatorView, Refusal> {
+        self.coordinator(address).ok_or(Refusal::NotCoordinator(address))
     }
 
     /// An account's money and settings.

@@ -78,10 +78,18 @@ pub enum Refusal {
     TooFewVerdicts { live: usize, needed: usize },
     #[error("the verdicts are about something other than this request; send the request again")]
     VerdictMismatch,
-    #[error("{0} is not a coordinator; check the node's key against the genesis file")]
+    #[error("{0} is not a coordinator; check the key against the list of members")]
     NotCoordinator(Address),
     #[error("the coordinator's next reading is number {expected}; catch up and sign that one")]
     StaleReading { expected: u64 },
+    #[error("the membership or the time has moved on since this was signed; look and sign again")]
+    StaleConsent,
+    #[error("a change of members is too far on to be altered; wait until it is complete")]
+    ChangeUnderWay,
+    #[error("{0}")]
+    BadMembers(String),
+    #[error("{0} has been removed, and a key serves only once; give the node a new key")]
+    Retired(Address),
 
     /// The market keeps only open work. The gateway answers these from history, with
     /// [`crate::OrderRecord::answer`] and its like, so a client never sees this.

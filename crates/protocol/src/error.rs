@@ -73,7 +73,7 @@ impl ErrorCode {
             Self::Malformed
             | Self::DigestMismatch
             | Self::Unprovable
-            | Self::Refused(OutOfRange | EmptyBatch | TooLarge | UnknownSystem) => {
+            | Self::Refused(OutOfRange | EmptyBatch | TooLarge | UnknownSystem | BadMembers) => {
                 Code::InvalidArgument
             }
             Self::NotFound | Self::Pruned | Self::Refused(UnknownRollup | UnknownLease) => {

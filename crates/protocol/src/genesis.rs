@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use coppice_market::{Amount, Genesis, Rules};
+use coppice_market::{Amount, Genesis, Member, Rules};
 use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, Systems};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,7 @@ pub struct GenesisFile {
     pub name: String,
     /// What the faucet tops an account's balance up to, if there is a faucet.
     pub faucet: Option<Amount>,
-    /// The founding coordinators. Each one's number is its place in this list, from 0.
+    /// The founding coordinators.
     pub coordinators: Vec<Member>,
     /// The market's constants.
     #[serde(default)]
@@ -38,18 +38,6 @@ pub struct GenesisFile {
     /// Opening balances.
     #[serde(default)]
     pub balances: BTreeMap<Address, Amount>,
-}
-
-/// A founding coordinator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Member {
-    /// The address of its key.
-    pub address: Address,
-    /// Where clients reach it: `http://host:port`.
-    pub rpc_url: String,
-    /// Where the other coordinators reach it: `host:port`.
-    pub peer: String,
 }
 
 /// Why a genesis file cannot be used.
@@ -85,6 +73,12 @@ impl GenesisFile {
 
     /// Parses and validates a file's text.
     pub fn from_toml(text: &str) -> Result<Self, GenesisFileError> {
+        /// A later version may have any other fields, so this one is read first.
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        check_version(toml::from_str::<Versioned>(text).map_err(invalid)?.version)?;
         let file: Self = toml::from_str(text).map_err(invalid)?;
         file.validate().map(|()| file)
     }
@@ -96,21 +90,8 @@ impl GenesisFile {
 
     /// Checks that a network could start from this.
     pub fn validate(&self) -> Result<(), GenesisFileError> {
-        if self.version != VERSION {
-            return Err(invalid(format!("this program reads only `version = {VERSION}`")));
-        }
-        let mut seen = BTreeSet::new();
-        for Member { address, rpc_url, peer } in &self.coordinators {
-            if !seen.insert(address) {
-                return Err(invalid(format!("{address} is listed twice; give each its own key")));
-            }
-            if !rpc_url.strip_prefix("http://").is_some_and(is_host_and_port) {
-                return Err(invalid(format!("write rpc_url \"{rpc_url}\" as http://host:port")));
-            }
-            if !is_host_and_port(peer) {
-                return Err(invalid(format!("write peer \"{peer}\" as host:port")));
-            }
-        }
+        check_version(self.version)?;
+        Member::check_list(&self.coordinators).map_err(invalid)?;
 
         // A job's inputs are a whole batch at most, or two proofs.
         let room = (MAX_RESPONSE_BYTES - OVERHEAD_BYTES) as u64;
@@ -134,7 +115,7 @@ impl GenesisFile {
     pub fn market(&self) -> Genesis {
         Genesis {
             rules: self.rules.clone(),
-            coordinators: self.coordinators.iter().map(|member| member.address).collect(),
+            coordinators: self.coordinators.clone(),
             systems: BTreeSet::from([StandIn::new(self.stand_in).name()]),
             balances: self.balances.clone(),
             faucet: self.faucet,
@@ -152,9 +133,10 @@ impl GenesisFile {
     }
 }
 
-fn is_host_and_port(text: &str) -> bool {
-    text.rsplit_once(':')
-        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+fn check_version(version: u32) -> Result<(), GenesisFileError> {
+    let advice =
+        format!("this program reads only `version = {VERSION}`; run one that reads {version}");
+    if version == VERSION { Ok(()) } else { Err(invalid(advice)) }
 }
 
 fn invalid(reason: impl ToString) -> GenesisFileError {

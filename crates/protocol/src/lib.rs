@@ -9,6 +9,7 @@ mod error;
 mod genesis;
 mod key;
 pub mod keystore;
+mod membership;
 mod read;
 mod request;
 mod wire;
@@ -16,8 +17,9 @@ mod work;
 
 use std::time::Duration;
 
+pub use coppice_market::Member;
 pub use error::{ApiError, ErrorCode};
-pub use genesis::{GenesisFile, GenesisFileError, Member};
+pub use genesis::{GenesisFile, GenesisFileError};
 pub use key::{InvalidKey, InvalidSignature, Key, NetworkId, Purpose, Signature};
 pub use read::{LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport, WatchQuery};
 pub use request::{Action, BatchPiece, ProofUpload, SignedRequest};

@@ -1,7 +1,7 @@
 //! Signed requests: how a client seals an [`Action`], and how a coordinator opens it.
 
 use bytes::Bytes;
-use coppice_market::{Announcement, Claim, Delivery, Order, Refusal, Signed, Submission};
+use coppice_market::{Announcement, Claim, Consent, Delivery, Order, Refusal, Signed, Submission};
 use coppice_proof::{Address, Digest};
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub enum Action {
     Deliver(Delivery),
     /// A prover opens its work stream.
     Hello(Hello),
+    /// A coordinator votes for a change of members.
+    Consent(Consent),
 }
 
 /// What is signed.

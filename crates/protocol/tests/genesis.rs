@@ -29,6 +29,7 @@ fn a_bad_file_is_refused_with_the_name_of_its_fault() {
     let coordinator = &SMALLEST[SMALLEST.find("[[").unwrap()..];
     let faults = [
         (SMALLEST.replace("version = 1", "version = 2"), "version = 1"),
+        (SMALLEST.replace("version = 1", "version = 2\nnovelty = 1"), "version = 1"),
         (SMALLEST.replace("name", "nmae"), "nmae"),
         (SMALLEST.replace("http://", "ftp://"), "rpc_url"),
         (SMALLEST.replace(":7500", ""), "peer"),

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use coppice_market::{
-    AccountView, BatchView, Child, Evidence, Inputs, LeaseId, LevelProgress, Market, ProverView,
-    Refusal, RollupView,
+    AccountView, BatchView, Child, Evidence, Inputs, LeaseId, LevelProgress, Market, Membership,
+    ProverView, Refusal, RollupView,
 };
 use coppice_proof::{Address, BatchId, Depth, JobId, Proof, RollupName};
 use coppice_protocol::{
@@ -29,6 +29,16 @@ impl Node {
             supply: market.supply(),
         })
         .await
+    }
+
+    /// The coordinators, past, present and proposed.
+    pub async fn membership(&self) -> Result<Membership, ApiError> {
+        self.consult(|market| market.membership().clone()).await
+    }
+
+    /// The same as far as this node has applied the log, which needs no majority.
+    pub fn local_membership(&self) -> Membership {
+        self.replica.market().membership().clone()
     }
 
     /// An account's money.

@@ -23,7 +23,7 @@ use crate::vetting::{Case, Ruling};
 const CHUNK_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Node {
-    /// Applies an order, an announcement or a claim.
+    /// Applies an order, an announcement, a claim or a consent.
     pub async fn send(&self, sealed: SignedRequest) -> Result<Receipt, ApiError> {
         let request = Request::open(&sealed, self.network)?;
         if request.blob().is_some() {
@@ -119,9 +119,9 @@ impl Node {
         case: Arc<Case>,
         room: Arc<OwnedSemaphorePermit>,
     ) -> Result<Receipt, ApiError> {
-        let majority = self.replica.market().majority();
-        for wanted in iter::once(majority).chain(majority..=self.genesis.coordinators.len()) {
-            match self.vet(case.clone(), wanted, room.clone()).await? {
+        let largest_minority = self.replica.market().membership().enrolled().count() / 2;
+        for spare in iter::once(0).chain(0..=largest_minority) {
+            match self.vet(case.clone(), spare, room.clone()).await? {
                 Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)) => {
                 }
                 Ruling::Applied(outcome) => return self.conclude(&case.request, outcome).await,

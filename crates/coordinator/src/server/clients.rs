@@ -86,6 +86,14 @@ impl Coordinator for Service {
         give(self.0.market().await?)
     }
 
+    async fn get_membership(
+        &self,
+        query: Request<proto::MembershipQuery>,
+    ) -> Answer<proto::Membership> {
+        let is_local: bool = take(query)?;
+        give(if is_local { self.0.local_membership() } else { self.0.membership().await? })
+    }
+
     async fn send(&self, request: Request<proto::SignedRequest>) -> Answer<proto::Receipt> {
         give(self.0.send(take(request)?).await?)
     }

@@ -39,7 +39,7 @@ impl Courier {
     ///
     /// A group that has set out is seen through, so that the peer has the bytes too. One that is
     /// still waiting for room when the others have settled it is dropped, and left to repair.
-    pub(super) async fn deliver(self, message: Bytes, reports: mpsc::Sender<Report>) {
+    pub(super) async fn deliver(self, message: Bytes, reports: mpsc::Sender<(Address, Report)>) {
         let size = message.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
         let _room = tokio::select! {
             biased;
@@ -51,7 +51,7 @@ impl Courier {
             && let Some(report) = codec::decode::<Report>(&[], &answer)
             && report.attestation.fits_a_record()
         {
-            let _ = reports.try_send(report);
+            let _ = reports.try_send((self.peer, report));
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use coppice_proof::Address;
 use coppice_protocol::ApiError;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -36,8 +37,8 @@ pub(crate) enum Ruling {
 
 struct Waiting {
     case: Arc<Case>,
-    /// How many matching opinions to wait for.
-    wanted: usize,
+    /// How many matching opinions to wait for, beyond a majority.
+    spare: usize,
     ruling: oneshot::Sender<Result<Ruling, ApiError>>,
     /// The case's share of the gateway's memory, which outlives a client that gives up.
     _room: Arc<OwnedSemaphorePermit>,
@@ -63,17 +64,18 @@ impl Queues {
 }
 
 impl Node {
-    /// Has the coordinators vet `case`, and commits what they found once `wanted` of them agree.
+    /// Has the coordinators vet `case`, and commits what they found once a majority and `spare`
+    /// more agree.
     pub(crate) async fn vet(
         &self,
         case: Arc<Case>,
-        wanted: usize,
+        spare: usize,
         room: Arc<OwnedSemaphorePermit>,
     ) -> Result<Ruling, ApiError> {
         let is_batch = matches!(case.request, Request::Submit(_));
         let queue = if is_batch { &self.queues.batches } else { &self.queues.proofs };
         let (ruling, ruled) = oneshot::channel();
-        let waiting = Waiting { case, wanted, ruling, _room: room };
+        let waiting = Waiting { case, spare, ruling, _room: room };
         queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;
         ruled.await.unwrap_or(Ok(Ruling::NoMajority))
     }
@@ -108,7 +110,7 @@ impl Node {
         self: &Arc<Self>,
         group: &[Waiting],
         couriers: &[Courier],
-    ) -> mpsc::Receiver<Report> {
+    ) -> mpsc::Receiver<(Address, Report)> {
         let (sender, reports) = mpsc::channel(couriers.len() + 1);
         let cases: Vec<_> = group.iter().map(|waiting| waiting.case.clone()).collect();
         let packed = cases.iter().map(|case| (case.sealed.clone(), case.content.bytes().clone()));
@@ -120,7 +122,7 @@ impl Node {
         let node = self.clone();
         self.tasks.spawn(async move {
             if let Some(report) = node.examine(&cases).await {
-                let _ = sender.try_send(report);
+                let _ = sender.try_send((node.address(), report));
             }
         });
         reports
@@ -132,20 +134,20 @@ impl Node {
         self: Arc<Self>,
         group: Vec<Waiting>,
         lane: Lane,
-        mut reports: mpsc::Receiver<Report>,
+        mut reports: mpsc::Receiver<(Address, Report)>,
         quorate: oneshot::Sender<()>,
     ) {
-        let mut tally = Tally::new(self.replica.market().majority());
+        let mut tally = Tally::new(self.replica.market().membership().quorum());
         let mut open: Vec<_> = group.into_iter().enumerate().collect();
         let deadline = Instant::now() + courier::patience(lane);
         let mut quorate = Some(quorate);
         while !open.is_empty()
-            && let Ok(Some(report)) = timeout_at(deadline, reports.recv()).await
+            && let Ok(Some((author, report))) = timeout_at(deadline, reports.recv()).await
         {
-            tally.add(report);
+            tally.add(author, report);
             quorate.take_if(|_| tally.is_quorate());
             let is_settled =
-                |(place, waiting): &mut (_, Waiting)| tally.is_settled(*place, waiting.wanted);
+                |(place, waiting): &mut (_, Waiting)| tally.is_settled(*place, waiting.spare);
             self.settle(open.extract_if(.., is_settled).collect(), &tally);
         }
         open.into_iter().for_each(|(_, waiting)| waiting.answer(Ok(Ruling::NoMajority)));

@@ -1,13 +1,18 @@
 //! Counts the reports on one group.
 
+use std::collections::BTreeMap;
+
+use coppice_market::Quorum;
+use coppice_proof::Address;
+
 use super::{Opinion, Report};
 use crate::log::{Attestation, Finding, Sealed};
 
 /// The reports so far. They are taken at their word: the market checks the signatures later, and
 /// if it finds too few the gateway asks again, for more.
 pub(super) struct Tally {
-    majority: usize,
-    reports: Vec<Report>,
+    quorum: Quorum,
+    reports: BTreeMap<Address, Report>,
 }
 
 /// What a majority says of one case.
@@ -19,27 +24,28 @@ pub(super) enum Consensus {
 }
 
 impl Tally {
-    pub(super) fn new(majority: usize) -> Tally {
-        Tally { majority, reports: Vec::new() }
+    pub(super) fn new(quorum: Quorum) -> Tally {
+        Tally { quorum, reports: BTreeMap::new() }
     }
 
-    pub(super) fn add(&mut self, report: Report) {
-        self.reports.push(report);
+    pub(super) fn add(&mut self, author: Address, report: Report) {
+        self.reports.insert(author, report);
     }
 
     /// Whether a majority has reported, whatever they said.
     pub(super) fn is_quorate(&self) -> bool {
-        self.reports.len() >= self.majority
+        self.quorum.is_met(|member| self.reports.contains_key(&member))
     }
 
-    /// Whether there is no need to wait longer: `wanted` agree on `case`, or a majority abstain.
-    pub(super) fn is_settled(&self, case: usize, wanted: usize) -> bool {
-        self.count(case, &Opinion::Abstain) >= self.majority
-            || self.opinions(case).any(|opinion| self.count(case, opinion) >= wanted)
+    /// Whether there is no need to wait longer: a majority and `spare` more agree on `case`, or a
+    /// majority abstain.
+    pub(super) fn is_settled(&self, case: usize, spare: usize) -> bool {
+        self.is_held(case, &Opinion::Abstain, 0)
+            || self.opinions(case).any(|opinion| self.is_held(case, opinion, spare))
     }
 
     pub(super) fn consensus(&self, case: usize) -> Consensus {
-        match self.opinions(case).find(|opinion| self.count(case, opinion) >= self.majority) {
+        match self.opinions(case).find(|opinion| self.is_held(case, opinion, 0)) {
             Some(Opinion::Found(finding)) => Consensus::Found(finding.clone()),
             Some(Opinion::Unprovable(reason)) => Consensus::Unprovable(reason.clone()),
             Some(Opinion::Abstain) | None => Consensus::Undecided,
@@ -47,15 +53,16 @@ impl Tally {
     }
 
     pub(super) fn attestations(&self) -> Vec<Sealed<Attestation>> {
-        self.reports.iter().map(|report| report.attestation.clone()).collect()
+        self.reports.values().map(|report| report.attestation.clone()).collect()
     }
 
     fn opinions(&self, case: usize) -> impl Iterator<Item = &Opinion> {
-        self.reports.iter().filter_map(move |report| report.opinions.get(case))
+        self.reports.values().filter_map(move |report| report.opinions.get(case))
     }
 
-    fn count(&self, case: usize, opinion: &Opinion) -> usize {
-        self.opinions(case).filter(|other| *other == opinion).count()
+    fn is_held(&self, case: usize, opinion: &Opinion, spare: usize) -> bool {
+        let said = |member| self.reports.get(&member)?.opinions.get(case);
+        self.quorum.is_exceeded_by(spare, |member| said(member) == Some(opinion))
     }
 }
 
@@ -86,15 +93,17 @@ mod tests {
     #[test]
     fn only_matching_opinions_add_up() {
         let [good, bad] = [true, false].map(|is_valid| Opinion::Found(finding(is_valid)));
-        let mut tally = Tally::new(2);
-        tally.add(report(vec![good.clone(), Opinion::Abstain]));
-        tally.add(report(vec![bad]));
+        let [oak, ash, elm, learner] = [1, 2, 3, 4].map(|number| Address([number; 20]));
+        let mut tally = Tally::new(Quorum::of([[oak, ash, elm].into()]));
+        tally.add(oak, report(vec![good.clone(), Opinion::Abstain]));
+        tally.add(ash, report(vec![bad]));
+        tally.add(learner, report(vec![good.clone(), Opinion::Abstain]));
         assert_eq!(tally.consensus(0), Consensus::Undecided);
-        assert!(!tally.is_settled(1, 2), "a short report is not an abstention");
+        assert!(!tally.is_settled(1, 0), "a short report is not an abstention");
 
-        tally.add(report(vec![good, Opinion::Abstain]));
+        tally.add(elm, report(vec![good, Opinion::Abstain]));
         assert_eq!(tally.consensus(0), Consensus::Found(finding(true)));
-        assert!(tally.is_settled(0, 2) && !tally.is_settled(0, 3));
-        assert!(tally.is_settled(1, 3));
+        assert!(tally.is_settled(0, 0) && !tally.is_settled(0, 1));
+        assert!(tally.is_settled(1, 1));
     }
 }

@@ -28,7 +28,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use coppice_market::{Amount, Event, Genesis, Market, Rules, Timestamp};
+use coppice_market::{Amount, Event, Genesis, Market, Member, Rules, Timestamp};
 use coppice_proof::{Address, RollupName};
 use rustc_hash::FxHashMap;
 
@@ -154,9 +154,10 @@ impl<'run> World<'run> {
 
         let stakes = provers.iter().map(|prover| (prover.account, prover.stake));
         let funds = rollups.iter().map(|rollup| (rollup.account, rollup.funds(rules)));
+        let member = |address| Member { address, rpc_url: String::new(), peer: String::new() };
         let genesis = Genesis {
             rules: rules.clone(),
-            coordinators: cluster.nodes.iter().map(|node| node.address).collect(),
+            coordinators: cluster.nodes.iter().map(|node| member(node.address)).collect(),
             systems: [proofs::system()].into(),
             balances: stakes.chain(funds).chain([(probe::ACCOUNT, Amount(1 << 40))]).collect(),
             faucet: None,

@@ -42,7 +42,7 @@ impl Market {
         if let (Phase::Expired(term), Some(_)) = (phase, finding.valid) {
             // It takes a majority to call a proof late, so no one coordinator can cost a bond.
             let late = verdicts.iter().filter(|verdict| verdict.received_at >= term.expires_at);
-            if self.clock.count_live(late) >= self.clock.majority() {
+            if self.clock.check_majority(late).is_ok() {
                 return Err(Refusal::LeaseExpired(id));
             }
         }

@@ -7,7 +7,7 @@ use crate::{Hint, Market, Receipt, Refusal};
 
 impl Market {
     pub(crate) fn hint(&mut self, hint: Hint) -> Result<Receipt, Refusal> {
-        self.clock.coordinator(hint.coordinator)?;
+        self.check_enrolled(hint.coordinator)?;
         for id in hint.leases {
             // A lease may well have ended while the hint was on its way.
             if self

@@ -6,8 +6,10 @@
 
 mod announce;
 mod claim;
+mod consent;
 mod deliver;
 mod hint;
 mod orders;
 mod reading;
+mod ready;
 mod submit;

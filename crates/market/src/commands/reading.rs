@@ -4,7 +4,7 @@ use crate::{Market, Reading, Receipt, Refusal};
 
 impl Market {
     pub(crate) fn reading(&mut self, reading: Reading) -> Result<Receipt, Refusal> {
-        let expected = self.clock.coordinator(reading.coordinator)?.next_serial;
+        let expected = self.check_enrolled(reading.coordinator)?.next_serial;
         if reading.serial != expected {
             return Err(Refusal::StaleReading { expected });
         }

@@ -5,6 +5,7 @@
 mod batches;
 mod clock;
 mod leases;
+mod membership;
 mod money;
 mod verdicts;
 mod world;

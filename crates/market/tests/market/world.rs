@@ -26,6 +26,10 @@ pub(crate) const fn address(number: u8) -> Address {
     Address([number; 20])
 }
 
+pub(crate) fn member(address: Address) -> Member {
+    Member { address, rpc_url: "http://host:1".into(), peer: "host:2".into() }
+}
+
 pub(crate) fn system() -> SystemName {
     "stand-in".parse().expect("a valid name")
 }
@@ -55,7 +59,7 @@ impl World {
     pub(crate) fn new(policy: Policy, levels: u8) -> World {
         let genesis = Genesis {
             rules: Rules { policy, ..Rules::default() },
-            coordinators: COORDINATORS.into(),
+            coordinators: COORDINATORS.map(member).into(),
             systems: [system()].into(),
             balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
             faucet: Some(STAKE),

@@ -74,6 +74,17 @@ structs! {
     SlashReport { slash, proof, verdicts }
     Slash { lease, prover, amount, time, evidence }
 
+    // membership.proto
+    Member { address, rpc_url, peer }
+    Proposal { serial, version, members }
+    Consent { proposal, signed_at }
+    Pledge { coordinator, consent, envelope }
+    Agreement { proposal, consents }
+    Era { since, agreement }
+    Readiness { coordinator, serial, stage, time }
+    Transition { agreement, stage, ready }
+    Membership { eras, transition, pledges }
+
     // network.proto
     NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing }
     MarketStatus { time, lease_time, headroom, supply }
@@ -84,7 +95,7 @@ structs! {
 oneofs! {
     Action in action {
         Order(order), Announce(announce), Claim(claim), Submit(submit), Deliver(deliver),
-        Hello(hello)
+        Hello(hello), Consent(consent)
     }
     BatchPiece in batch_piece { Request(request), Chunk(chunk) }
     WorkReport in work_report { Hello(hello), Heartbeat(heartbeat) }
@@ -109,11 +120,13 @@ oneofs! {
 }
 
 enums! {
+    Stage { Learning, Joint }
     BatchChange { Admitted, Late, Final }
     Standing { Ready, Busy, Stopped, Paused, ShortOfStake }
 }
 
 wrapped! {
+    bool as MembershipQuery.local;
     Address as AccountQuery.address;
     Option<Address> as HotKey.address;
     RollupName as RollupQuery.name;

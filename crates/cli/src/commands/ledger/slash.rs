@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use coppice_coordinator::accusers;
-use coppice_market::{Blob, Claim, Delivery, Evidence, LeaseId, Slash};
+use coppice_market::{Blob, Claim, Delivery, Evidence, LeaseId, Membership, Slash};
 use coppice_proof::{CheckError, Task};
 use coppice_protocol::{GenesisFile, SignedRequest, SlashReport};
 use serde_json::{Value, json};
@@ -24,7 +24,8 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { lease, network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
     let (report, genesis) = (client.slash(lease).await?, client.genesis().await?);
-    let grounds = check(&report, &genesis).await.map_err(|error| {
+    let membership = client.membership().await?;
+    let grounds = check(&report, &genesis, &membership).await.map_err(|error| {
         let message = format!("the evidence does not hold: {error:#}; tell the coordinators");
         Failure::new(Exit::Failed, "bad_evidence", message)
     })?;
@@ -42,7 +43,11 @@ pub(crate) async fn run(Arguments { lease, network }: Arguments, output: Output)
 }
 
 /// Checks the evidence here, taking no coordinator's word, and says what it shows.
-async fn check(report: &SlashReport, genesis: &GenesisFile) -> Result<String> {
+async fn check(
+    report: &SlashReport,
+    genesis: &GenesisFile,
+    membership: &Membership,
+) -> Result<String> {
     let SlashReport { slash, proof, .. } = report;
     match &slash.evidence {
         Evidence::Expiry { claim, term, .. } => {
@@ -59,10 +64,9 @@ async fn check(report: &SlashReport, genesis: &GenesisFile) -> Result<String> {
             let delivered = (signed.account, signed.request);
             ensure!(delivered == (slash.prover, expected), "the delivery is of another proof");
             let flaw = flaw(task, proof, genesis)?;
-            let (accusers, members) = (accusers(report, genesis.id()).await, &genesis.coordinators);
-            let verdicts =
-                members.iter().filter(|member| accusers.contains(&member.address)).count();
-            ensure!(verdicts > members.len() / 2, "only {verdicts} coordinators signed verdicts");
+            let accusers = accusers(report, genesis.id()).await;
+            let is_majority = membership.was_majority(slash.time, &accusers);
+            ensure!(is_majority, "no majority of the coordinators of the time signed verdicts");
             Ok(format!("forgery: {} signed for a proof that fails ({flaw})", signed.signer))
         }
     }

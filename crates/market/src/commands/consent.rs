@@ -1,0 +1,74 @@
+//! A coordinator consents to a change of members. A majority of matching consents starts it.
+
+use crate::{
+    Agreement, Consent, Market, Member, Pledge, Preview, Proposal, Quorum, Receipt, Refusal,
+    Signed, Span, Stage, Transition,
+};
+
+/// A consent cannot be taken back from whoever has seen it, so it must not last for ever.
+const LIFETIME: Span = Span::seconds(24 * 3_600);
+
+impl Market {
+    /// What applying this consent would do.
+    pub fn preview_consent(&self, signed: &Signed<Consent>) -> Result<Preview<()>, Refusal> {
+        let (membership, Consent { proposal, signed_at }) = (&self.membership, &signed.request);
+        if signed.signer != signed.account {
+            return Err(Refusal::OwnerOnly);
+        }
+        let is_pledged = membership.pledges.iter().any(|it| it.envelope == signed.envelope);
+        if is_pledged || membership.agreements().any(|agreed| agreed.proposal == *proposal) {
+            return Ok(Preview::Answered(Receipt::Applied));
+        }
+        if !membership.present().includes(signed.signer) {
+            return Err(Refusal::NotCoordinator(signed.signer));
+        }
+        self.check_proposal(proposal)?;
+
+        let earlier = membership.pledges.iter().find(|it| it.coordinator == signed.signer);
+        let is_overtaken = earlier.is_some_and(|it| it.consent.signed_at >= *signed_at);
+        if is_overtaken || *signed_at > self.now() || *signed_at + LIFETIME <= self.now() {
+            return Err(Refusal::StaleConsent);
+        }
+        Ok(Preview::Vet(()))
+    }
+
+    fn check_proposal(&self, proposal: &Proposal) -> Result<(), Refusal> {
+        let latest = self.membership.latest();
+        if proposal.serial != latest.serial + 1 {
+            return Err(Refusal::StaleConsent);
+        }
+        // Consensus may have changed its voters already, so there is no way back.
+        if self.membership.stage() == Some(Stage::Joint) {
+            return Err(Refusal::ChangeUnderWay);
+        }
+        let versions = u64::from(latest.version);
+        Refusal::check_range("the version", proposal.version.into(), versions, versions + 1)?;
+        Member::check_list(&proposal.members).map_err(Refusal::BadMembers)?;
+        match proposal.members.iter().find(|it| self.membership.is_retired(it.address)) {
+            Some(retired) => Err(Refusal::Retired(retired.address)),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn consent(&mut self, signed: Signed<Consent>) -> Result<Receipt, Refusal> {
+        if let Preview::Answered(receipt) = self.preview_consent(&signed)? {
+            return Ok(receipt);
+        }
+        let Signed { signer: coordinator, envelope, request: consent, .. } = signed;
+        let (now, proposal) = (self.now(), consent.proposal.clone());
+        let members = Quorum::of([self.membership.present().addresses()]);
+        let pledges = &mut self.membership.pledges;
+        pledges.retain(|it| it.coordinator != coordinator && it.consent.signed_at + LIFETIME > now);
+        pledges.push(Pledge { coordinator, consent, envelope });
+
+        let matching = || pledges.iter().filter(|it| it.consent.proposal == proposal);
+        if members.is_met(|member| matching().any(|it| it.coordinator == member)) {
+            let consents = matching().map(|it| it.envelope.clone()).collect();
+            pledges.clear();
+            let agreement = Agreement { proposal, consents };
+            self.membership.transition =
+                Some(Transition { agreement, stage: Stage::Learning, ready: Vec::new() });
+        }
+        Ok(Receipt::Applied)
+    }
+}

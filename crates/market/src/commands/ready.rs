@@ -1,0 +1,43 @@
+//! A proposed member says that it holds all the data. Enough such words move a change on.
+
+use crate::{Era, Market, Quorum, Readiness, Receipt, Refusal, Span, Stage, Transition};
+
+/// A node that was ready a while ago may be dead by now, and a change must not lean on it.
+const LIFETIME: Span = Span::seconds(5);
+
+impl Market {
+    pub(crate) fn ready(&mut self, readiness: Readiness) -> Result<Receipt, Refusal> {
+        let (now, present) = (self.now(), self.membership.present().addresses());
+        let is_fresh = |word: &Readiness| word.time <= now && word.time + LIFETIME > now;
+        let is_about = |change: &&mut Transition| {
+            (change.agreement.proposal.serial, change.stage) == (readiness.serial, readiness.stage)
+        };
+        let change = self.membership.transition.as_mut().filter(is_about);
+        let change = change.filter(|_| is_fresh(&readiness)).ok_or(Refusal::StaleConsent)?;
+        let proposed = change.agreement.proposal.addresses();
+        if !proposed.contains(&readiness.coordinator) {
+            return Err(Refusal::NotCoordinator(readiness.coordinator));
+        }
+        change.ready.retain(|word| word.coordinator != readiness.coordinator && is_fresh(word));
+        change.ready.push(readiness);
+
+        let is_ready = |member| change.ready.iter().any(|word| word.coordinator == member);
+        let newcomers_are_ready = proposed.difference(&present).copied().all(is_ready);
+        if Quorum::of([proposed]).is_met(is_ready) {
+            match change.stage {
+                Stage::Learning if newcomers_are_ready => {
+                    change.stage = Stage::Joint;
+                    change.ready.clear();
+                }
+                Stage::Learning => {}
+                Stage::Joint => {
+                    let agreement = change.agreement.clone();
+                    self.membership.eras.push(Era { since: now, agreement });
+                    self.membership.transition = None;
+                }
+            }
+            self.clock.heed(self.membership.quorum());
+        }
+        Ok(Receipt::Applied)
+    }
+}

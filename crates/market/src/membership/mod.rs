@@ -1,0 +1,183 @@
+//! Who the coordinators are, who they were, and how that changes.
+//!
+//! ```text
+//!  consents ── a majority ─▶ learning ── ready ─▶ joint ── ready ─▶ a new era
+//!                              │
+//!                              └─ a majority may agree on something else instead
+//! ```
+//!
+//! While newcomers are *learning* they count for nothing, so one that is slow or never comes costs
+//! nothing. Once they and a majority of the proposed members hold all the data, the change goes
+//! *joint*: time and verdicts need a majority of the old members and a majority of the new. Whatever
+//! is acknowledged from then on is therefore with a majority of the new, and when a majority of
+//! them has fetched all that came before, the old members are needed no longer.
+
+mod member;
+mod quorum;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use coppice_proof::Address;
+use serde::{Deserialize, Serialize};
+
+pub use self::member::Member;
+pub use self::quorum::Quorum;
+use crate::{Consent, Readiness, Timestamp};
+
+/// The latest version of the market's rules, and of the log's format, that this program knows.
+pub const VERSION: u32 = 1;
+
+/// A set of coordinators, as its predecessors are asked to agree to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// One more than that of the last proposal agreed, so that a consent can be used only once.
+    pub serial: u64,
+    /// The version of the rules from the next log entry on. It never falls.
+    pub version: u32,
+    /// Everyone who is to be a member afterwards.
+    pub members: Vec<Member>,
+}
+
+/// A proposal that a majority consented to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Agreement {
+    /// What was agreed.
+    pub proposal: Proposal,
+    /// Their signed consents, as they arrived. The founders have the genesis file instead.
+    pub consents: Vec<Bytes>,
+}
+
+/// A stretch of time with one set of members. It lasts until the next begins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era {
+    /// When it began.
+    pub since: Timestamp,
+    /// Who served, and by whose leave.
+    pub agreement: Agreement,
+}
+
+/// A change that is agreed and not yet complete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transition {
+    /// Where it leads.
+    pub agreement: Agreement,
+    /// How far it has come.
+    pub stage: Stage,
+    /// Who has lately said that it is ready for the next stage.
+    pub ready: Vec<Readiness>,
+}
+
+/// How far a [`Transition`] has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// Newcomers are catching up, and count for nothing.
+    Learning,
+    /// Every decision needs a majority of the old members and a majority of the new.
+    Joint,
+}
+
+/// One member's consent, waiting for those of a majority.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pledge {
+    /// Who gave it.
+    pub coordinator: Address,
+    /// What they signed.
+    pub consent: Consent,
+    /// The signed request.
+    pub envelope: Bytes,
+}
+
+/// The coordinators, past, present and proposed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// From the founders' to the present one.
+    pub eras: Vec<Era>,
+    /// The change under way.
+    pub transition: Option<Transition>,
+    /// At most one for each member.
+    pub pledges: Vec<Pledge>,
+}
+
+impl Proposal {
+    /// The members' addresses.
+    pub fn addresses(&self) -> BTreeSet<Address> {
+        self.members.iter().map(|member| member.address).collect()
+    }
+
+    /// Whether `address` is among the members.
+    pub fn includes(&self, address: Address) -> bool {
+        self.members.iter().any(|member| member.address == address)
+    }
+}
+
+impl Membership {
+    /// The membership of a new network.
+    pub fn founded_by(members: Vec<Member>) -> Membership {
+        let proposal = Proposal { serial: 0, version: 1, members };
+        let agreement = Agreement { proposal, consents: Vec::new() };
+        let era = Era { since: Timestamp::default(), agreement };
+        Membership { eras: vec![era], transition: None, pledges: Vec::new() }
+    }
+
+    /// The proposal under which the present members serve.
+    pub fn present(&self) -> &Proposal {
+        &self.eras.last().expect("the founders' era is always there").agreement.proposal
+    }
+
+    /// The last proposal agreed: the one under way, or else the present one.
+    pub fn latest(&self) -> &Proposal {
+        self.transition.as_ref().map_or(self.present(), |change| &change.agreement.proposal)
+    }
+
+    /// What a majority has agreed to, oldest first, but for changes that it gave up.
+    pub fn agreements(&self) -> impl Iterator<Item = &Agreement> {
+        let under_way = self.transition.iter().map(|change| &change.agreement);
+        self.eras.iter().map(|era| &era.agreement).chain(under_way)
+    }
+
+    /// The stage of the change under way.
+    pub fn stage(&self) -> Option<Stage> {
+        self.transition.as_ref().map(|change| change.stage)
+    }
+
+    /// The proposal that would make `members` the coordinators next.
+    pub fn propose(&self, mut members: Vec<Member>) -> Proposal {
+        members.sort();
+        Proposal { serial: self.latest().serial + 1, version: self.latest().version, members }
+    }
+
+    /// The present members, and those on their way in.
+    pub fn enrolled(&self) -> impl Iterator<Item = &Member> {
+        let latest = self.latest();
+        let leaving = self.present().members.iter().filter(|it| !latest.includes(it.address));
+        latest.members.iter().chain(leaving)
+    }
+
+    /// Whether `address` is a member, or on its way in.
+    pub fn is_enrolled(&self, address: Address) -> bool {
+        self.present().includes(address) || self.latest().includes(address)
+    }
+
+    /// Whether `address` was a member and is one no longer. It can never be one again.
+    pub fn is_retired(&self, address: Address) -> bool {
+        !self.present().includes(address)
+            && self.eras.iter().any(|era| era.agreement.proposal.includes(address))
+    }
+
+    /// Whose word it takes now to move the time or accept a verdict.
+    pub fn quorum(&self) -> Quorum {
+        let incoming = (self.stage() == Some(Stage::Joint)).then(|| self.latest().addresses());
+        Quorum::of([self.present().addresses()].into_iter().chain(incoming))
+    }
+
+    /// Whether `signers` include a majority of those who were the members at `time`. Time moves in
+    /// steps, so at the moment of a change either era will do.
+    pub fn was_majority(&self, time: Timestamp, signers: &BTreeSet<Address>) -> bool {
+        let ends = self.eras.iter().skip(1).map(|next| next.since).chain([Timestamp(u64::MAX)]);
+        self.eras.iter().zip(ends).any(|(era, end)| {
+            let quorum = Quorum::of([era.agreement.proposal.addresses()]);
+            (era.since..=end).contains(&time) && quorum.is_met(|member| signers.contains(&member))
+        })
+    }
+}

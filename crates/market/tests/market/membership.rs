@@ -1,0 +1,143 @@
+use coppice_market::*;
+use coppice_proof::Address;
+
+use crate::world::*;
+
+const NEWCOMERS: [Address; 2] = [address(211), address(212)];
+const DAY: Span = Span::seconds(24 * 3_600);
+
+impl World {
+    fn propose(&self, members: &[Address]) -> Proposal {
+        self.market.membership().propose(members.iter().copied().map(member).collect())
+    }
+
+    fn sign_consent(&self, coordinator: Address, proposal: &Proposal) -> Command {
+        let consent = Consent { proposal: proposal.clone(), signed_at: self.market.now() };
+        Command::Consent(signed(coordinator, consent))
+    }
+
+    fn consent(&mut self, coordinator: Address, proposal: &Proposal) -> Answer {
+        self.apply(self.sign_consent(coordinator, proposal))
+    }
+
+    fn agree(&mut self, members: &[Address]) {
+        let proposal = self.propose(members);
+        COORDINATORS[2..].iter().for_each(|&it| _ = self.consent(it, &proposal).unwrap());
+    }
+
+    fn stage(&self) -> Option<Stage> {
+        self.market.membership().stage()
+    }
+
+    fn get_ready(&mut self, coordinators: &[Address]) {
+        let (serial, stage) = (self.market.membership().latest().serial, self.stage().unwrap());
+        for &coordinator in coordinators {
+            let readiness = Readiness { coordinator, serial, stage, time: self.market.now() };
+            self.apply(Command::Ready(readiness)).unwrap();
+        }
+    }
+
+    fn submit_on_the_word_of(&mut self, coordinators: &[Address]) -> Answer {
+        let sequence = self.market.rollup(kestrel(0).rollup).unwrap().next_sequence;
+        let mut vetted = self.submission(kestrel(sequence.0), "data");
+        let verdict = |&coordinator| Verdict { coordinator, ..self.verdicts()[0] };
+        vetted.verdicts = coordinators.iter().map(verdict).collect();
+        self.apply(Command::Submit(vetted))
+    }
+}
+
+/// The last founder, and both newcomers.
+const SUCCESSORS: [Address; 3] = [COORDINATORS[4], NEWCOMERS[0], NEWCOMERS[1]];
+
+#[test]
+fn it_takes_a_majority_of_members_consenting_to_the_same_thing() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let (coup, other) = (world.propose(&[STRANGER]), world.propose(&SUCCESSORS));
+
+    assert_eq!(refused(world.consent(STRANGER, &coup)), RefusalCode::NotCoordinator);
+    for coordinator in [0, 0, 1] {
+        world.consent(COORDINATORS[coordinator], &coup).unwrap();
+    }
+    world.consent(COORDINATORS[2], &other).unwrap();
+    assert_eq!(world.stage(), None);
+
+    world.consent(COORDINATORS[3], &coup).unwrap();
+    assert_eq!(world.stage(), Some(Stage::Learning));
+}
+
+#[test]
+fn a_consent_is_worth_nothing_once_it_is_replaced_spent_or_a_day_old() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let (regretted, wanted) = (world.propose(&[STRANGER]), world.propose(&SUCCESSORS));
+    let saved = COORDINATORS.map(|coordinator| world.sign_consent(coordinator, &regretted));
+    world.apply(saved[0].clone()).unwrap();
+    world.apply(saved[1].clone()).unwrap();
+
+    world.wait(Span(250));
+    world.consent(COORDINATORS[0], &wanted).unwrap();
+    assert_eq!(refused(world.apply(saved[0].clone())), RefusalCode::StaleConsent);
+
+    world.clocks_read(world.market.now() + DAY);
+    assert_eq!(refused(world.apply(saved[2].clone())), RefusalCode::StaleConsent);
+    world.consent(COORDINATORS[2], &regretted).unwrap();
+    world.consent(COORDINATORS[3], &regretted).unwrap();
+    assert_eq!(world.stage(), None, "the second founder's consent has lapsed");
+
+    world.wait(Span(250));
+    world.agree(&SUCCESSORS);
+    assert_eq!(refused(world.consent(COORDINATORS[1], &regretted)), RefusalCode::StaleConsent);
+}
+
+#[test]
+fn newcomers_count_for_nothing_then_as_well_as_the_old_members_then_instead() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.agree(&SUCCESSORS);
+    let before = world.market.now();
+    NEWCOMERS.into_iter().for_each(|it| world.clock_reads(it, before + DAY));
+    assert_eq!(refused(world.submit_on_the_word_of(&SUCCESSORS)), RefusalCode::TooFewVerdicts);
+    world.submit_on_the_word_of(&COORDINATORS[..3]).unwrap();
+
+    world.get_ready(&SUCCESSORS[..2]);
+    assert_eq!(world.stage(), Some(Stage::Learning), "every newcomer must be ready");
+    world.get_ready(&SUCCESSORS[2..]);
+    for too_few in [&SUCCESSORS[..], &COORDINATORS] {
+        assert_eq!(refused(world.submit_on_the_word_of(too_few)), RefusalCode::TooFewVerdicts);
+    }
+    world.submit_on_the_word_of(&[&COORDINATORS[..3], &NEWCOMERS].concat()).unwrap();
+    world.clock_reads(NEWCOMERS[0], before + DAY);
+    assert_eq!(world.market.now(), before, "the old members still have a say in the time");
+    let retreat = world.propose(&COORDINATORS);
+    assert_eq!(refused(world.consent(COORDINATORS[0], &retreat)), RefusalCode::ChangeUnderWay);
+
+    world.get_ready(&NEWCOMERS);
+    assert_eq!(world.stage(), None);
+    assert_eq!(refused(world.submit_on_the_word_of(&COORDINATORS)), RefusalCode::TooFewVerdicts);
+    world.submit_on_the_word_of(&NEWCOMERS).unwrap();
+}
+
+#[test]
+fn a_change_does_not_lean_on_a_node_that_was_ready_long_ago() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.agree(&COORDINATORS[..2]);
+    world.get_ready(&COORDINATORS[..1]);
+    world.wait(Span::seconds(5));
+    world.get_ready(&COORDINATORS[1..2]);
+    assert_eq!(world.stage(), Some(Stage::Learning));
+}
+
+#[test]
+fn the_removed_stay_removed_and_their_old_verdicts_stay_good() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let then = world.market.now();
+    world.wait(Span(250));
+    world.agree(&SUCCESSORS);
+    world.get_ready(&SUCCESSORS);
+    world.get_ready(&NEWCOMERS);
+
+    let comeback = world.propose(&COORDINATORS);
+    assert_eq!(refused(world.consent(NEWCOMERS[0], &comeback)), RefusalCode::Retired);
+    let (membership, later) = (world.market.membership(), then + DAY);
+    let founders = COORDINATORS[..3].iter().copied().collect();
+    assert!(membership.was_majority(then, &founders) && !membership.was_majority(later, &founders));
+    assert!(!membership.was_majority(then, &NEWCOMERS.into()));
+}
