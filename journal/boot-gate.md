@@ -16,6 +16,7 @@ by the very function that the product calls.
 | **one round of probes** (the first design) | 14 steps, found after 3.6 million states |
 | asks only the newest membership | a node being removed is elected on a forgotten vote |
 | asks only voters, not learners | the same |
+| asks the members of every *reported* membership | 30 steps, found after 51 million states |
 | as built | no failure within the bounds below |
 
 **Why one round fails.** Its answers are not simultaneous. We ask a follower, which lacks an entry
@@ -32,6 +33,10 @@ in the model:* at first the leader was always probed first, which hid the order 
 
 - A leaving node becomes a learner before it is dropped, and learners are asked too. Older
   memberships count until a majority holds the newest. These are the table's rows 4 and 5.
+- Row 6 was our own code, which passed every bound with one election. With two, successive leaders
+  can each write the entry that drops a node, so that nobody reports the membership it campaigns
+  under. An answer now names the membership before its last, unless it knows the last is committed.
+  (The model's nodes never know that, so the exception rests on argument.)
 - One voting rule serves both paths: vote only for a log that reaches the floor.
 - If a majority of disks is visibly empty, the gate waits for an operator.
 - `trust_disk` does not skip the survey. It settles for a majority's answers.
@@ -39,7 +44,7 @@ in the model:* at first the leader was always probed first, which hid the order 
   the gate would have come back with an old disk. The price: every founder must be up once.
 
 **Bounds explored in full** (`WHOLE_MODEL=1 cargo test --release -p coppice-consensus --lib model`;
-at most 21 s each on 8 threads of a busy machine. Without the variable each search stops early):
+without the variable each search stops early):
 
 | nodes | elections | faults | states |
 |---|---|---|---|

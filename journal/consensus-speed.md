@@ -52,6 +52,9 @@ The longest gap in acknowledgements, half by killing and half by freezing
 Only the second row was measured again after the last change below. Followers wait 0.9 to 1.2 s
 before they campaign, so a leader can stall for 0.75 s and stay.
 
+On real processes (`coppice drill`, five coordinators, 100 provers, 30 ms round trips, a load average
+near 190), the worst of 20 kills and freezes was 1.38 s for the leader and 126 ms for a follower.
+
 **A bug: the winner was deposed.** At 150 ms, some failovers took 2.4 to 2.9 s. In every trace a
 second candidate passed its pre-vote in the round trip between the first one's votes and its first
 append. openraft orders ballots by node within a term, so the second deposed the winner, then lost

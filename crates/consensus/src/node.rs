@@ -66,7 +66,10 @@ impl Node {
             boot,
             vote: Some(state.vote_ref().leader_id),
             last: state.log_ids.last().copied(),
-            roster: Roster::of(state.membership_state.effective()),
+            roster: Roster::of(
+                state.membership_state.effective(),
+                state.membership_state.committed(),
+            ),
             leading: state.server_state.is_leader(),
         });
         report.await.or(Err(Refusal::Stopped))

@@ -116,7 +116,8 @@ async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
         earlier.values().filter_map(|report| report.roster.as_ref()).collect();
     rosters.sort_by_key(|roster| roster.entry);
     let mut contacts = node.config.peers.clone();
-    contacts.extend(rosters.into_iter().flat_map(|roster| roster.members.clone()));
+    let named = rosters.into_iter().flat_map(|roster| [&roster.former, &roster.members]);
+    contacts.extend(named.flat_map(Members::clone));
     contacts.entry(node.config.id).or_default();
 
     let probes = contacts.iter().map(async |(&id, contact)| {

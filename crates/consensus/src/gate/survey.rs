@@ -51,6 +51,7 @@ impl Report {
         const READ_WEIGHT: usize = 1 << 20;
         let summary = log.summary()?;
         let SnapshotMeta { last_log_id, mut last_membership } = snapshot.unwrap_or_default();
+        let mut before = last_membership.clone();
         let mut next = last_log_id.map_or(0, |last| last.index + 1);
         while let entries = log.read(next, u64::MAX, READ_WEIGHT)?
             && !entries.is_empty()
@@ -58,7 +59,8 @@ impl Report {
             for entry in entries {
                 next = entry.log_id.index + 1;
                 if let EntryPayload::Membership(members) = entry.payload {
-                    last_membership = StoredMembership::new(Some(entry.log_id), members);
+                    let membership = StoredMembership::new(Some(entry.log_id), members);
+                    before = std::mem::replace(&mut last_membership, membership);
                 }
             }
         }
@@ -66,7 +68,7 @@ impl Report {
             boot,
             vote: summary.vote.map(|vote| vote.leader_id),
             last: summary.last.max(last_log_id),
-            roster: Roster::of(&last_membership),
+            roster: Roster::of(&last_membership, &before),
             leading: false,
         })
     }
@@ -80,15 +82,20 @@ pub(crate) struct Roster {
     pub(super) voters: Vec<BTreeSet<NodeId>>,
     /// Voters and learners.
     pub(super) members: Members,
+    /// The members before it, unless it is known to be committed.
+    pub(super) former: Members,
 }
 
 impl Roster {
-    pub(crate) fn of(stored: &StoredMembership) -> Option<Self> {
-        let membership = stored.membership();
+    pub(crate) fn of(stored: &StoredMembership, committed: &StoredMembership) -> Option<Self> {
+        let members = |of: &StoredMembership| {
+            of.nodes().map(|(id, contact)| (*id, contact.clone())).collect()
+        };
         Some(Self {
             entry: (*stored.log_id())?,
-            voters: membership.get_joint_config().clone(),
-            members: membership.nodes().map(|(id, contact)| (*id, contact.clone())).collect(),
+            voters: stored.membership().get_joint_config().clone(),
+            members: members(stored),
+            former: members(committed),
         })
     }
 
@@ -122,8 +129,9 @@ pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Res
     let holds_newest =
         |report: &Report| report.roster.as_ref().is_some_and(|held| held.entry == newest.entry);
     let established = newest.has_majority(latest, holds_newest);
-    let in_force = rosters().filter(|roster| !established || roster.entry == newest.entry);
-    let members = in_force.flat_map(|roster| roster.members.keys().copied());
+    let earlier_members = rosters().map(|roster| &roster.members).chain([&newest.former]);
+    let in_force = earlier_members.filter(|_| !established).chain([&newest.members]);
+    let members = in_force.flat_map(|members| members.keys().copied());
     let awaited: BTreeSet<NodeId> = members.filter(|id| !steady.contains_key(id)).collect();
 
     let enough = awaited.is_empty() || (trust_disk && newest.has_majority(&steady, |_| true));

@@ -59,6 +59,14 @@ struct Cluster {
     budget: Budget,
 }
 
+impl Cluster {
+    /// Takes these steps, from a start at which node 2 leads.
+    fn replay(&self, steps: Vec<Step>) -> World {
+        let start = World::settled(self.shape, 2, self.budget);
+        steps.into_iter().try_fold(start, |world, step| self.next_state(&world, step)).unwrap()
+    }
+}
+
 impl Model for Cluster {
     type State = World;
     type Action = Step;
@@ -110,6 +118,7 @@ fn explore(design: Design, shape: Shape, budget: Budget) -> Option<Vec<Step>> {
 const THREE: Shape = Shape::Fixed(3);
 const LOST_DISK: Budget =
     Budget { writes: 1, campaigns: 1, crashes: 0, lost_disks: 1, power_cuts: 0, second_surveys: 0 };
+const REPLACING: Budget = Budget { writes: 0, campaigns: 2, ..LOST_DISK };
 const TWO_LOST_DISKS_AND_A_CRASH: Budget = Budget { crashes: 1, lost_disks: 2, ..LOST_DISK };
 
 #[test]
@@ -140,10 +149,33 @@ fn one_round_of_probes_misses_an_entry_that_moves() {
     ];
     let cluster =
         Cluster { design: Design::OneRound, shape: THREE, budget: TWO_LOST_DISKS_AND_A_CRASH };
-    let start = World::settled(THREE, 2, cluster.budget);
-    let end =
-        steps.concat().into_iter().try_fold(start, |world, step| cluster.next_state(&world, step));
-    assert!(end.unwrap().violated);
+    assert!(cluster.replay(steps.concat()).violated);
+}
+
+/// An earlier gate asked only the members of the memberships that were reported to it. The search
+/// took 51 million states to find that the one that mattered may be reported by nobody.
+#[test]
+fn a_leaver_is_awaited_though_every_answer_has_dropped_it() {
+    use Step::{Raft, Recovery};
+    let change = |leader| vec![Raft(RaftStep::ChangeMembership(leader))];
+    let send = |leader, to: &[usize]| {
+        to.iter().map(|&to| Raft(RaftStep::Replicate { leader, to })).collect()
+    };
+    let vote = |by, candidate| {
+        vec![Raft(RaftStep::Campaign(candidate)), Raft(RaftStep::Vote { by, candidate })]
+    };
+    let probe = |answered| Recovery(RecoveryStep::Probe { by: 1, answered });
+    let steps = [
+        // Two leaders in turn write the entry that drops node 0, and neither sends it to anybody.
+        [change(2), send(2, &[1, 2, 3]), change(2), send(2, &[2, 3]), change(2)].concat(),
+        [vote(1, 3), send(3, &[0, 1, 3]), change(3)].concat(),
+        // Node 0 campaigns. Node 1 votes for it, forgets, and then does not hear from it.
+        [vote(1, 0), vec![Recovery(RecoveryStep::LoseDisk { id: 1, keep: 0 })]].concat(),
+        [false, true, true, false, true].map(probe).into(),
+    ];
+    let cluster = Cluster { design: Design::Real, shape: Shape::Replacing, budget: REPLACING };
+    let world = cluster.replay(steps.concat());
+    assert_eq!(cluster.next_state(&world, probe(true)), None, "the survey must not end");
 }
 
 #[test]
@@ -164,7 +196,7 @@ fn the_gate_survives_a_power_cut_to_all_and_a_lost_disk() {
 
 #[test]
 fn the_gate_survives_a_lost_disk_while_a_node_is_replaced() {
-    assert_eq!(explore(Design::Real, Shape::Replacing, Budget { writes: 0, ..LOST_DISK }), None);
+    assert_eq!(explore(Design::Real, Shape::Replacing, REPLACING), None);
 }
 
 #[test]

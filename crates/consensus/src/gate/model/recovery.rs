@@ -226,14 +226,16 @@ impl Answer {
     fn report(self, shape: Shape) -> Report {
         let membership = shape.membership(self.stage.0);
         let ids = |nodes: Nodes| (0..8).filter(move |id| nodes & 1 << id != 0).map(NodeId);
+        let members = |nodes| ids(nodes).map(|id| (id, String::new())).collect();
         Report {
             boot: Boot(self.boots.into()),
             vote: Some(leader_id(self.vote)),
             last: log_id(self.end),
             roster: log_id(self.stage.1).map(|entry| Roster {
                 entry,
+                former: members(shape.membership(self.stage.0.saturating_sub(1)).members),
                 voters: membership.voters.map(|voters| ids(voters).collect()).into(),
-                members: ids(membership.members).map(|id| (id, String::new())).collect(),
+                members: members(membership.members),
             }),
             leading: self.leading,
         }
