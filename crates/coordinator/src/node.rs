@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use coppice_consensus::{self as consensus, Members, NodeId};
+use coppice_consensus as consensus;
 use coppice_market::BootId;
 use coppice_proof::{Address, Systems};
 use coppice_protocol::{GenesisFile, Key, NetworkId, NodeStatus};
@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::log::Log;
 use crate::machine::Workers;
-use crate::peers::{self, Peers};
+use crate::peers::{self, Peers, founders};
 use crate::replica::{Applier, Replica};
 use crate::storage::{self, DiskFailure, Needs, Storage};
 use crate::tasks::Tasks;
@@ -54,11 +54,6 @@ pub struct Node {
     in_service: watch::Sender<bool>,
     is_leaving: AtomicBool,
     disk_failure: Mutex<mpsc::Receiver<DiskFailure>>,
-}
-
-fn founders(genesis: &GenesisFile) -> Members {
-    let contacts = genesis.coordinators.iter().map(|member| member.peer.clone());
-    (0..).map(NodeId).zip(contacts).collect()
 }
 
 impl Node {
@@ -141,6 +136,8 @@ impl Node {
         node.tasks.spawn(node.clone().keep_time(wall_clock.now()));
         node.tasks.spawn(node.clone().listen_for_silence());
         node.tasks.spawn(node.clone().expire_holdings());
+        node.tasks.spawn(node.clone().follow_membership());
+        node.tasks.spawn(node.clone().ask_for_rosters());
         Ok(node)
     }
 

@@ -12,6 +12,7 @@ pub mod keystore;
 mod membership;
 mod read;
 mod request;
+pub mod tls;
 mod wire;
 mod work;
 

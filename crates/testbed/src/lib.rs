@@ -120,6 +120,11 @@ impl Cluster {
         &self.genesis
     }
 
+    /// A node's key.
+    pub fn key(&self, node: usize) -> &Key {
+        &self.seats[node].key
+    }
+
     /// A node's config, which takes effect when it is next started.
     pub fn config(&mut self, node: usize) -> &mut Config {
         &mut self.seats[node].config

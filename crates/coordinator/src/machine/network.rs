@@ -24,9 +24,12 @@ pub struct Unreachable(pub String);
 
 /// Carries a message to a peer's [`crate::Node::answer_peer`], and the answer back.
 ///
-/// A call may take for ever, so every caller sets its own limit.
+/// It vouches for who is at each end. A call may take for ever, so every caller sets its own limit.
 #[async_trait]
 pub trait Network: Send + Sync {
     /// Sends `message` at most once.
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable>;
+
+    /// Learns a peer's `host:port`, which a network without sockets has no use for.
+    fn locate(&self, _peer: Address, _place: &str) {}
 }

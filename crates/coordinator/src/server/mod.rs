@@ -4,7 +4,6 @@ mod clients;
 mod data_dir;
 mod peers;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZero;
 use std::pin::pin;
@@ -13,6 +12,7 @@ use std::time::Duration;
 
 use coppice_market::BootId;
 use coppice_proof::Address;
+use coppice_protocol::tls::Certificate;
 use coppice_protocol::{GenesisFile, Key};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
@@ -48,7 +48,8 @@ pub async fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), NodeError> {
     let genesis = GenesisFile::load(&config.genesis)?;
-    let machine = machine(&config, &genesis, key.address()).await?;
+    let certificate = Certificate::new(&key);
+    let machine = machine(&config, &genesis, key.address(), certificate.clone()).await?;
     let (clients, peers) = (listen(config.listen)?, listen(config.peer_listen)?);
     let Config { retention, snapshot_after_bytes, trust_disk, .. } = config;
     let settings = Settings { retention, snapshot_after_bytes, trust_disk };
@@ -56,10 +57,10 @@ pub async fn run(
     tracing::info!(clients = %config.listen, peers = %config.peer_listen, "listening");
 
     let closing = CancellationToken::new();
-    let mut servers = pin!(futures::future::try_join(
-        clients::router(node.clone()).serve_with_incoming_shutdown(clients, closing.cancelled()),
-        peers::router(node.clone()).serve_with_incoming_shutdown(peers, closing.cancelled()),
-    ));
+    let clients = TcpIncoming::from(clients).with_nodelay(Some(true));
+    let mut servers = pin!(
+        clients::router(node.clone()).serve_with_incoming_shutdown(clients, closing.cancelled())
+    );
     let leave = async {
         shutdown.await;
         node.leave().await;
@@ -67,6 +68,7 @@ pub async fn run(
     let result = tokio::select! {
         () = leave => Ok(()),
         failure = node.failed() => Err(failure),
+        () = peers::serve(node.clone(), peers, certificate) => unreachable!("it serves for ever"),
         Err(failure) = &mut servers => {
             node.stop().await;
             return Err(failure.into());
@@ -82,9 +84,10 @@ async fn machine(
     config: &Config,
     genesis: &GenesisFile,
     address: Address,
+    certificate: Certificate,
 ) -> Result<Machine, NodeError> {
     node_id(genesis, address)?;
-    let network = Arc::new(Dialler::new(peer_places(config, genesis)?)?);
+    let network = Arc::new(Dialler::new(certificate, config.peers.clone())?);
     let log_disk = data_dir::open_log(&config.data_dir, genesis.id(), address).await?;
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     Ok(Machine {
@@ -98,26 +101,12 @@ async fn machine(
     })
 }
 
-/// Where to dial each coordinator.
-fn peer_places(
-    config: &Config,
-    genesis: &GenesisFile,
-) -> Result<BTreeMap<Address, String>, NodeError> {
-    let listed = genesis.coordinators.iter().map(|member| (member.address, member.peer.clone()));
-    let mut places: BTreeMap<_, _> = listed.collect();
-    for (peer, place) in &config.peers {
-        *places.get_mut(peer).ok_or(NodeError::NotCoordinator(*peer))? = place.clone();
-    }
-    Ok(places)
-}
-
-fn listen(address: SocketAddr) -> Result<TcpIncoming, NodeError> {
+fn listen(address: SocketAddr) -> Result<TcpListener, NodeError> {
     let bind = || -> std::io::Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     };
-    let listener = bind().map_err(|cause| NodeError::Listen { address, cause })?;
-    Ok(TcpIncoming::from(listener).with_nodelay(Some(true)))
+    bind().map_err(|cause| NodeError::Listen { address, cause })
 }

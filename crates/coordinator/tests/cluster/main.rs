@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod clocks;
+mod impostors;
 mod isolation;
 mod repair;
 mod restarts;

@@ -53,26 +53,32 @@ impl Links {
     }
 }
 
+/// One node's end of the links.
+pub(crate) struct Plug {
+    pub(crate) links: Arc<Links>,
+    pub(crate) owner: Address,
+}
+
 #[async_trait]
-impl Network for Links {
+impl Network for Plug {
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
-        self.count(lane, &message);
-        let attached = self.nodes.lock().get(&peer).cloned();
+        self.links.count(lane, &message);
+        let attached = self.links.nodes.lock().get(&peer).cloned();
         let (node, manner) = attached.ok_or(Unreachable("it has not started".into()))?;
         match (manner, lane) {
             (Manner::Frozen, Lane::Proofs | Lane::Bulk) => pending().await,
             (Manner::Slow, Lane::Proofs) => {
                 sleep(Duration::from_secs(2)).await;
-                node.answer_peer(message).await
+                node.answer_peer(self.owner, message).await
             }
             (Manner::QuickAndFalse, Lane::Proofs) => {
-                let mut report = node.answer_peer(message).await?.to_vec();
+                let mut report = node.answer_peer(self.owner, message).await?.to_vec();
                 *report.iter_mut().nth_back(10).expect("a report ends in a signature") ^= 1;
                 Ok(report.into())
             }
             _ => {
                 sleep(ONE_WAY).await;
-                let answer = node.answer_peer(message).await;
+                let answer = node.answer_peer(self.owner, message).await;
                 sleep(ONE_WAY).await;
                 answer
             }

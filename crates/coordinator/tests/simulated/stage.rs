@@ -17,7 +17,7 @@ use coppice_testbed::{FUNDS, MemoryDisk, eventually};
 use futures::future::join_all;
 use futures::stream;
 
-use crate::network::{Links, Manner};
+use crate::network::{Links, Manner, Plug};
 
 pub(crate) const PROOF_BYTES: u32 = 50_000;
 /// Long enough that no lease falls due unless a test waits for it.
@@ -50,7 +50,7 @@ pub(crate) fn first_batch() -> BatchId {
 async fn boot(
     genesis: &GenesisFile,
     number: u8,
-    network: Arc<Links>,
+    links: Arc<Links>,
     disk: &MemoryDisk,
 ) -> Arc<Node> {
     let key = Key::from_seed(&[number]);
@@ -58,7 +58,7 @@ async fn boot(
     Node::found(genesis, key.address(), log_disk.open()).await.unwrap();
     let machine = Machine {
         boot: BootId(number.into()),
-        network,
+        network: Arc::new(Plug { links, owner: key.address() }),
         log_disk: log_disk.open(),
         disk: disk.open(),
         wall_clock: Arc::new(Noon),

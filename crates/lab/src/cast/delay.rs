@@ -19,7 +19,7 @@ impl Network {
         if self.loss == 0.0 {
             return transit;
         }
-        transit + self.timeouts().take_while(|_| draws.random_bool(self.loss)).sum()
+        transit + self.timeouts().take_while(|_| draws.random_bool(self.loss)).sum::<Duration>()
     }
 
     /// The delay from losses that only one message in a billion exceeds.

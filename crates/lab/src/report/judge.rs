@@ -92,7 +92,7 @@ impl Judge {
         self.checker.review(job, &self.story);
         self.payroll.review(job);
         let losers = job.leases.iter().filter(|lease| lease.won_at().is_none());
-        self.wasted_work += losers.map(|lease| lease.honest_work).sum();
+        self.wasted_work += losers.map(|lease| lease.honest_work).sum::<Duration>();
         self.redone_jobs += u64::from(job.redone_by().is_some());
         if job.leases.len() > self.most_live_leases {
             self.most_live_leases = self.most_live_leases.max(most_live_leases(job, &self.story));

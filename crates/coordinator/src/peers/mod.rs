@@ -1,38 +1,39 @@
 //! What coordinators say to each other: consensus, vetting, silence and repair over one seam.
 //!
-//! A message is the network's id, a [`Topic`] and a body that only that topic's module reads.
+//! A message is the network's id, a [`Topic`] and a body that only that topic's module reads. It
+//! does not say whom it is from or for: the [`Network`] vouches for both ends.
+
+mod roster;
 
 use std::io;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_consensus::{self as consensus, NodeId};
+use coppice_consensus::{self as consensus, Members, NodeId};
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFile, NetworkId};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
+use self::roster::Roster;
 use crate::machine::{Lane, Network, Unreachable};
 use crate::{Node, NodeError, codec, storage};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Topic {
-    /// It names both ends, because a misdialled vote would otherwise be counted twice.
-    Consensus {
-        from: NodeId,
-        to: NodeId,
-    },
+    Consensus,
     Vet,
     Hearing,
     Storage,
+    Roster,
 }
 
 /// The coordinators, as one of them sees them.
 pub(crate) struct Peers {
     network: NetworkId,
     links: Arc<dyn Network>,
-    /// Each one's place in this list is its [`NodeId`].
-    members: Vec<Address>,
+    roster: RwLock<Roster>,
     pub(crate) id: NodeId,
     pub(crate) others: Vec<Address>,
 }
@@ -43,19 +44,39 @@ pub(crate) fn node_id(genesis: &GenesisFile, address: Address) -> Result<NodeId,
     place.map(|place| NodeId(place as u64)).ok_or(NodeError::NotCoordinator(address))
 }
 
+/// The membership with which the network starts.
+pub(crate) fn founders(genesis: &GenesisFile) -> Members {
+    let contacts = genesis.coordinators.iter().map(|it| roster::contact(it.address, &it.peer));
+    (0..).map(NodeId).zip(contacts).collect()
+}
+
 impl Peers {
     pub(crate) fn new(
         genesis: &GenesisFile,
         own: Address,
         links: Arc<dyn Network>,
     ) -> Result<Peers, NodeError> {
-        let members: Vec<_> = genesis.coordinators.iter().map(|member| member.address).collect();
-        let others = members.iter().copied().filter(|member| *member != own).collect();
-        Ok(Peers { network: genesis.id(), links, members, id: node_id(genesis, own)?, others })
+        genesis.coordinators.iter().for_each(|member| links.locate(member.address, &member.peer));
+        let members = genesis.coordinators.iter().map(|member| member.address);
+        let others = members.filter(|member| *member != own).collect();
+        let roster = RwLock::new(Roster::new(founders(genesis)));
+        Ok(Peers { network: genesis.id(), links, roster, id: node_id(genesis, own)?, others })
     }
 
     pub(crate) fn address(&self, id: NodeId) -> Option<Address> {
-        self.members.get(id.0 as usize).copied()
+        self.roster.read().admitted().find(|member| member.0 == id).map(|member| member.1)
+    }
+
+    /// The number of the member with this address, if there is one at present.
+    pub(crate) fn id_of(&self, address: Address) -> Option<NodeId> {
+        self.roster.read().admitted().find(|member| member.1 == address).map(|member| member.0)
+    }
+
+    /// Makes sure that the network can dial a contact, and says whose it is.
+    fn locate(&self, contact: &str) -> Option<Address> {
+        let (peer, place) = roster::read_contact(contact)?;
+        self.links.locate(peer, place);
+        Some(peer)
     }
 
     pub(crate) fn message(&self, topic: Topic, body: &impl Serialize) -> Bytes {
@@ -94,14 +115,13 @@ impl consensus::Transport for Peers {
         lane: consensus::Lane,
         request: Bytes,
     ) -> io::Result<Bytes> {
-        let peer = self.address(to.id).ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let peer = self.locate(&to.contact).ok_or(io::ErrorKind::AddrNotAvailable)?;
         let lane = match lane {
             consensus::Lane::Control => Lane::Control,
             consensus::Lane::Log => Lane::Log,
             consensus::Lane::Snapshot => Lane::Bulk,
         };
-        let message =
-            self.message_of_bytes(Topic::Consensus { from: self.id, to: to.id }, &request);
+        let message = self.message_of_bytes(Topic::Consensus, &request);
         self.links.call(peer, lane, message).await.map_err(io::Error::other)
     }
 }
@@ -121,16 +141,17 @@ impl storage::Peers for Peers {
 }
 
 impl Node {
-    /// Answers what another coordinator sent through its [`Network`], in or out of service.
-    pub async fn answer_peer(&self, message: Bytes) -> Result<Bytes, Unreachable> {
+    /// Answers what `sender` sent through its [`Network`], in or out of service. Membership is
+    /// checked for each message, because a connection can outlast it.
+    pub async fn answer_peer(&self, sender: Address, message: Bytes) -> Result<Bytes, Unreachable> {
+        let outsider = || Unreachable(format!("it does not know {sender} as a coordinator"));
+        let from = self.peers.id_of(sender).ok_or_else(outsider)?;
         let stranger = || Unreachable("it belongs to another network or version".into());
         let (topic, body) = self.peers.unwrap(&message).ok_or_else(stranger)?;
         drop(message);
         let answer = match topic {
-            Topic::Consensus { to, .. } if to != self.peers.id => {
-                return Err(Unreachable(format!("node {} is at that address", self.peers.id)));
-            }
-            Topic::Consensus { from, .. } => Some(self.log.handle(from, body).await),
+            Topic::Consensus => Some(self.log.handle(from, body).await),
+            Topic::Roster => Some(self.answer_roster()),
             Topic::Vet => self.answer_parcel(body).await,
             Topic::Hearing => self.answer_hearing(&body),
             Topic::Storage => Some(self.storage.answer_peer(body).await),

@@ -1,0 +1,106 @@
+//! Calling the other coordinators.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_proof::Address;
+use coppice_protocol::tls::{self, Certificate, SERVER_NAME, Verifier};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tonic::Response;
+use tonic::transport::{Channel, Endpoint};
+
+use super::generated::peer_client::PeerClient;
+use super::{MAX_MESSAGE_BYTES, WINDOW_BYTES};
+use crate::NodeError;
+use crate::machine::{Lane, Network, Unreachable};
+
+/// For TCP and TLS together, which take a round trip each.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Connections to the other coordinators, made on first use and again after every loss.
+pub(in crate::server) struct Dialler {
+    certificate: Certificate,
+    /// The places that the config gives, which count for more than the membership's.
+    overrides: BTreeMap<Address, String>,
+    routes: Mutex<BTreeMap<Address, Route>>,
+}
+
+struct Route {
+    place: String,
+    lanes: BTreeMap<Lane, PeerClient<Channel>>,
+}
+
+impl Dialler {
+    pub(in crate::server) fn new(
+        certificate: Certificate,
+        overrides: BTreeMap<Address, String>,
+    ) -> Result<Dialler, NodeError> {
+        for (&peer, place) in &overrides {
+            if place.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
+                return Err(NodeError::BadPeerAddress { peer, place: place.clone() });
+            }
+        }
+        Ok(Dialler { certificate, overrides, routes: Mutex::default() })
+    }
+
+    fn client(&self, peer: Address, lane: Lane) -> Option<PeerClient<Channel>> {
+        let mut routes = self.routes.lock();
+        let Route { place, lanes } = routes.get_mut(&peer)?;
+        Some(lanes.entry(lane).or_insert_with(|| self.connect(peer, place.clone(), lane)).clone())
+    }
+
+    /// After a partition TCP may wait for minutes before it tries again, so a connection that stops
+    /// answering pings is replaced. A ping queues behind the data, so busy lanes are given longer.
+    fn connect(&self, peer: Address, place: String, lane: Lane) -> PeerClient<Channel> {
+        let patience = match lane {
+            Lane::Control | Lane::Log => Duration::from_secs(2),
+            Lane::Proofs => Duration::from_secs(3),
+            Lane::Bulk => Duration::from_secs(10),
+        };
+        let verifier = Verifier::new(move |holder| holder == peer);
+        let tls = TlsConnector::from(Arc::new(tls::client(verifier, Some(&self.certificate))));
+        let connector = tower::service_fn(move |_| {
+            let (tls, place) = (tls.clone(), place.clone());
+            async move {
+                let socket = TcpStream::connect(place).await?;
+                socket.set_nodelay(true)?;
+                let name = ServerName::try_from(SERVER_NAME).expect("a well-formed name");
+                tls.connect(name, socket).await.map(TokioIo::new)
+            }
+        });
+        let channel = Endpoint::from_static("http://peer")
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(patience)
+            .keep_alive_while_idle(true)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .connect_with_connector_lazy(connector);
+        PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES)
+    }
+}
+
+#[async_trait]
+impl Network for Dialler {
+    async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
+        let unknown = || Unreachable(format!("no address is known for {peer}"));
+        let answer = self.client(peer, lane).ok_or_else(unknown)?.call(message).await;
+        answer.map(Response::into_inner).map_err(|status| Unreachable(status.message().into()))
+    }
+
+    fn locate(&self, peer: Address, place: &str) {
+        let place = self.overrides.get(&peer).map_or(place, String::as_str);
+        let mut routes = self.routes.lock();
+        if routes.get(&peer).is_none_or(|route| route.place != place) {
+            routes.insert(peer, Route { place: place.into(), lanes: BTreeMap::new() });
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Only a member can speak on the peer port, and only under its own name.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_client::Client;
+use coppice_protocol::Key;
+use coppice_protocol::tls::{self, Certificate, SERVER_NAME, Verifier};
+use coppice_testbed::Cluster;
+use rustls::ClientConfig;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+fn showing(certificate: Option<&Certificate>) -> ClientConfig {
+    tls::client(Verifier::new(|_| true), certificate)
+}
+
+/// Succeeds if node 0 begins to speak HTTP/2.
+async fn knock(cluster: &Cluster, config: ClientConfig) -> io::Result<u8> {
+    let socket = TcpStream::connect(&cluster.genesis().coordinators[0].peer).await?;
+    let connector = TlsConnector::from(Arc::new(config));
+    connector.connect(SERVER_NAME.try_into().unwrap(), socket).await?.read_u8().await
+}
+
+#[tokio::test]
+async fn the_peer_port_opens_only_to_the_holder_of_a_member_s_key() {
+    let cluster = Cluster::start(3).await;
+    let (member, stranger) = (Certificate::new(cluster.key(1)), Certificate::new(&Key::random()));
+    knock(&cluster, showing(Some(&member))).await.unwrap();
+
+    knock(&cluster, showing(None)).await.unwrap_err();
+    knock(&cluster, showing(Some(&stranger))).await.unwrap_err();
+
+    let copied = CertifiedKey::new(member.key().cert.clone(), stranger.key().key.clone());
+    let mut thief = showing(None);
+    thief.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(copied));
+    knock(&cluster, thief).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_member_does_not_pass_for_another_by_sitting_at_its_place() {
+    let mut cluster = Cluster::start(3).await;
+    let members = cluster.genesis().coordinators.clone();
+    cluster.kill(0);
+    cluster.config(0).peers.insert(members[1].address, members[2].peer.clone());
+    cluster.kill(1);
+    cluster.restart(0);
+
+    // Taking node 2's answers for node 1's, node 0 would have heard from all, and open its gate.
+    let client = Client::builder(cluster.urls());
+    let client = client.patience(Duration::from_secs(3)).build().unwrap();
+    client.market().await.unwrap_err();
+}

@@ -1,0 +1,128 @@
+//! The certificate that a coordinator makes for itself.
+
+use std::sync::Arc;
+
+use coppice_proof::{Address, Digest};
+use p256::ecdsa::signature::Signer;
+use p256::pkcs8::EncodePrivateKey;
+use rcgen::{CertificateParams, DnType, PublicKeyData, SanType, SerialNumber};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
+use rustls::sign::CertifiedKey;
+
+use super::{SERVER_NAME, provider};
+use crate::{Key, NetworkId, Purpose, Signature};
+
+const VOUCHER: Purpose = Purpose("Coppice certificate v1\n");
+/// A voucher only says whose a TLS key is. A client may check it before it knows the network.
+const EVERY_NETWORK: NetworkId = NetworkId(Digest::ZERO);
+/// The voucher is one of the certificate's names, a URI, which other TLS libraries pass over.
+const SCHEME: &str = "coppice-voucher:";
+
+/// A self-signed certificate and its private key. One [`Key`] always gives the same bytes, so
+/// there is nothing to store, and whoever trusts a copy can go on doing so after a lost disk.
+#[derive(Clone)]
+pub struct Certificate {
+    key: Arc<CertifiedKey>,
+    pem: String,
+}
+
+impl Certificate {
+    /// The certificate that `key` vouches for.
+    pub fn new(key: &Key) -> Certificate {
+        let tls_key = TlsKey::derive(key);
+        let voucher = key.sign(VOUCHER, EVERY_NETWORK, &tls_key.subject_public_key_info());
+        tls_key.certify(key.address(), voucher)
+    }
+
+    /// What rustls serves.
+    pub fn key(&self) -> Arc<CertifiedKey> {
+        self.key.clone()
+    }
+
+    /// The public part, for a stock client to trust as its root.
+    pub fn pem(&self) -> &str {
+        &self.pem
+    }
+}
+
+/// The address whose key vouches for `certificate`. Any voucher names somebody, so callers must
+/// compare, and it counts only once a handshake has been signed with the certificate's key.
+pub fn holder(certificate: &CertificateDer<'_>) -> Option<Address> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    let digits = certificate.valid_uri_names().find_map(|name| name.strip_prefix(SCHEME))?;
+    let voucher = Signature(hex::decode(digits).ok()?.try_into().ok()?);
+    voucher.recover(VOUCHER, EVERY_NETWORK, &certificate.subject_public_key_info()).ok()
+}
+
+/// P-256, because the TLS library inside gRPC's own clients does not offer Ed25519.
+struct TlsKey {
+    secret: p256::ecdsa::SigningKey,
+    public: p256::EncodedPoint,
+}
+
+impl TlsKey {
+    fn derive(key: &Key) -> TlsKey {
+        let mut draws = blake3::Hasher::new_derive_key("Coppice TLS key v1");
+        let draw = || {
+            let bytes = draws.update(key.secret()).finalize();
+            p256::ecdsa::SigningKey::from_slice(bytes.as_bytes()).ok()
+        };
+        let secret = std::iter::repeat_with(draw).flatten().next().expect("the draws never end");
+        TlsKey { public: secret.verifying_key().to_encoded_point(false), secret }
+    }
+
+    fn certify(&self, name: Address, voucher: Signature) -> Certificate {
+        let names = [SERVER_NAME, "localhost", "127.0.0.1"].map(String::from);
+        let mut fields = CertificateParams::new(names).expect("the names are ASCII");
+        let voucher = format!("{SCHEME}{}", hex::encode(voucher.0));
+        fields.subject_alt_names.push(SanType::URI(voucher.try_into().expect("hex is ASCII")));
+        fields.distinguished_name.push(DnType::CommonName, name.to_string());
+        fields.serial_number = Some(SerialNumber::from(1));
+        let certificate = fields.self_signed(self).expect("the fields are sound");
+
+        let secret = self.secret.to_pkcs8_der().expect("a valid key has an encoding");
+        let secret = PrivatePkcs8KeyDer::from(secret.as_bytes().to_vec()).into();
+        let key = CertifiedKey::from_der(vec![certificate.der().clone()], secret, &provider());
+        Certificate { key: Arc::new(key.expect("ring reads P-256 keys")), pem: certificate.pem() }
+    }
+}
+
+impl PublicKeyData for TlsKey {
+    fn der_bytes(&self) -> &[u8] {
+        self.public.as_bytes()
+    }
+
+    fn algorithm(&self) -> &'static rcgen::SignatureAlgorithm {
+        &rcgen::PKCS_ECDSA_P256_SHA256
+    }
+}
+
+/// Signs by RFC 6979. Ring would draw a nonce, and make a different certificate every time.
+impl rcgen::SigningKey for TlsKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rcgen::Error> {
+        let signature: p256::ecdsa::DerSignature = self.secret.sign(message);
+        Ok(signature.as_bytes().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_always_makes_the_same_certificate_which_names_it() {
+        let key = Key::random();
+        let certificate = Certificate::new(&key);
+        assert_eq!(holder(&certificate.key.cert[0]), Some(key.address()));
+        assert_eq!(certificate.pem(), Certificate::new(&key).pem());
+    }
+
+    #[test]
+    fn a_stolen_voucher_does_not_vouch_for_another_tls_key() {
+        let (victim, thief) = (Key::random(), Key::random());
+        let vouched = TlsKey::derive(&victim).subject_public_key_info();
+        let voucher = victim.sign(VOUCHER, EVERY_NETWORK, &vouched);
+        let forgery = TlsKey::derive(&thief).certify(victim.address(), voucher);
+        assert_ne!(holder(&forgery.key.cert[0]), Some(victim.address()));
+    }
+}
