@@ -1,6 +1,7 @@
 //! The laboratory: runs a scenario against the network and judges what clients saw.
 
 pub mod adversary;
+pub mod attack;
 pub mod bench;
 pub mod cast;
 mod checker;

@@ -1,5 +1,6 @@
 //! A file for each command. Each has an `Arguments` type and a `run` function.
 
+mod attack;
 mod batch;
 mod bench;
 mod completions;
@@ -55,6 +56,8 @@ pub(crate) enum Command {
     Status(status::Arguments),
     /// Play a scenario in virtual time, over the real market
     Sim(sim::Arguments),
+    /// Play attacks on a scenario in virtual time, and compare each with honest work
+    Attack(attack::Arguments),
     /// Play a scenario on real processes, faults included
     Drill(drill::Arguments),
     /// Find the most jobs a second that five coordinators sustain on this machine
@@ -70,6 +73,7 @@ impl Command {
         match self {
             Self::Dev(arguments) => block_on(dev::run(arguments, output)),
             Self::Sim(arguments) => sim::run(&arguments, output),
+            Self::Attack(arguments) => attack::run(&arguments, output),
             Self::Drill(arguments) => drill::run(&arguments, output),
             Self::Bench(arguments) => bench::run(&arguments, output),
             Self::LabProvers => lab_provers::run(),

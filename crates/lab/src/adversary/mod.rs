@@ -84,6 +84,11 @@ impl Character {
         }
     }
 
+    /// A draw between 0 and 1, for an attack that strikes at random.
+    pub(crate) fn chance(&mut self) -> f64 {
+        self.draws.random()
+    }
+
     /// Draws the proving time and the conduct for one lease.
     pub fn plan(&mut self, job: Opportunity) -> Plan {
         let proving = job.work.mul_f64(self.draws.sample(self.luck) / self.speed);

@@ -20,6 +20,7 @@ pub use expect::Unmet;
 pub use gaps::FaultReport;
 pub use judge::Judge;
 pub use provers::Earnings;
+pub(crate) use text::write_table;
 
 pub use crate::checker::Violation;
 pub use crate::story::Run;

@@ -76,7 +76,7 @@ impl Report {
 }
 
 /// Names on the left and figures on the right, then a blank line.
-fn write_table(
+pub(crate) fn write_table(
     out: &mut Formatter<'_>,
     headings: &[&str],
     rows: impl Iterator<Item = Vec<String>>,

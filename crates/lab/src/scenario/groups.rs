@@ -106,6 +106,14 @@ pub struct ProverGroup {
     pub max_level: u8,
 }
 
+impl ProverGroup {
+    /// One honest prover, with every default of the file.
+    pub(crate) fn named(name: &str) -> Self {
+        let table = toml::Table::from_iter([("name".to_owned(), name.into())]);
+        table.try_into().expect("every other key has a default")
+    }
+}
+
 fn reference_speed() -> [f64; 2] {
     [1.0, 1.0]
 }

@@ -45,6 +45,7 @@ impl World<'_> {
         let mut events = std::mem::take(&mut self.events);
         let answer = self.market.apply(command, &mut events);
         for event in events.drain(..) {
+            self.spy(&event);
             match event {
                 Event::Offered(assignment) => self.tell_of_offer(assignment),
                 Event::Ended(record) => self.tell_of_end(*record),

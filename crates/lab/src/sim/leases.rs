@@ -15,6 +15,9 @@ use super::{Happening, World};
 use crate::adversary::{Conduct, Opportunity, Plan};
 use crate::observation::{Fact, Step};
 
+/// How often a prover that is withholding a proof thinks again.
+const SECOND_THOUGHTS: Duration = Duration::from_millis(100);
+
 /// What a prover sends.
 pub(super) enum Request {
     Announce,
@@ -129,12 +132,13 @@ impl World<'_> {
         let level = id.job.position.level;
         let fetching = self.latency.hop() + self.latency.transfer(self.input_bytes(id.job));
         let time_left = expires_at.map_or(time_allowed, |at| at - self.market.lease_time());
-        let plan = self.provers[prover].character.plan(Opportunity {
-            now: self.now,
-            level,
-            work: Duration::from_millis(work.0),
-            expires_in: Duration::from(time_left).saturating_sub(fetching),
-        });
+        let work = self.true_work(id.job, Duration::from_millis(work.0));
+        let expires_in = Duration::from(time_left).saturating_sub(fetching);
+        let opportunity = Opportunity { now: self.now, level, work, expires_in };
+        let plan = self.provers[prover].character.plan(opportunity);
+        let Some((plan, hesitation)) = self.scheme(prover, id, plan, expires_in) else {
+            return self.note(prover, id, Step::Offered { time_allowed });
+        };
 
         let starts = self.now + fetching;
         // As in a drill, checking both children and its own proof is part of the proving time.
@@ -151,7 +155,7 @@ impl World<'_> {
         if !is_granted {
             self.note(prover, id, Step::Offered { time_allowed });
             self.note(prover, id, Step::Claiming);
-            self.send(prover, Request::Claim(id));
+            self.send_after(hesitation, prover, Request::Claim(id));
         }
     }
 
@@ -161,6 +165,10 @@ impl World<'_> {
         if let Some(&mut Held { plan, .. }) =
             self.held(prover, lease).filter(|it| it.ready == Some(now))
         {
+            if self.withholds(prover, lease, plan.proving) {
+                self.advance(prover, lease, |held| held.ready = Some(now + SECOND_THOUGHTS));
+                return self.after(SECOND_THOUGHTS, Happening::Proved(prover, lease));
+            }
             self.note_work(prover, lease, plan, plan.proving);
             self.advance(prover, lease, |held| (held.is_proved, held.ready) = (true, None));
         }
@@ -192,8 +200,12 @@ impl World<'_> {
     }
 
     pub(super) fn send(&mut self, prover: usize, request: Request) {
+        self.send_after(Duration::ZERO, prover, request);
+    }
+
+    fn send_after(&mut self, wait: Duration, prover: usize, request: Request) {
         if let Some(line) = self.connections.line(Client::Prover(prover)) {
-            let delay = self.latency.hop() + self.ordering(line.gateway);
+            let delay = wait + self.latency.hop() + self.ordering(line.gateway);
             self.after(delay, Happening::Request(line, request));
         }
     }

@@ -19,6 +19,7 @@ mod coordinators;
 mod latency;
 mod leases;
 mod operators;
+mod plot;
 mod probe;
 mod proofs;
 mod provers;
@@ -38,6 +39,7 @@ use self::connections::{Client, Connections, Line};
 use self::latency::Latency;
 use self::leases::{Notice, Request};
 use self::operators::SimulatedRollup;
+pub(crate) use self::plot::Plot;
 use self::provers::SimulatedProver;
 use crate::cast::{Cast, Seed};
 use crate::observation::{Fact, Observation, Timeline};
@@ -71,8 +73,17 @@ pub(crate) fn conditions(scenario: &Scenario, rules: &Rules) -> Run {
 }
 
 /// Plays a run to its end, and hands over its history in order, a parcel at a time.
-pub(crate) fn play(run: &Run, mut history: impl FnMut(Vec<Observation>)) {
-    let mut world = World::new(run, &mut history);
+pub(crate) fn play(run: &Run, history: impl FnMut(Vec<Observation>)) {
+    play_against(run, None, history);
+}
+
+/// The same, with the attacker's provers and rollups following a `plot`.
+pub(crate) fn play_against(
+    run: &Run,
+    plot: Option<Plot>,
+    mut history: impl FnMut(Vec<Observation>),
+) {
+    let mut world = World { plot, ..World::new(run, &mut history) };
     world.open();
     while !world.is_over {
         let (now, happening) = world.agenda.pop().expect("a roll call is always due");
@@ -134,6 +145,7 @@ struct World<'run> {
     prover_numbers: FxHashMap<Address, usize>,
     rollups: Vec<SimulatedRollup>,
     rollup_numbers: FxHashMap<RollupName, usize>,
+    plot: Option<Plot>,
     accounts: Vec<Address>,
     last_progress: Duration,
     is_over: bool,
@@ -180,6 +192,7 @@ impl<'run> World<'run> {
             provers,
             rollups,
             cast,
+            plot: None,
             accounts: genesis.balances.into_keys().collect(),
             last_progress: scenario.last_relief(),
             is_over: false,

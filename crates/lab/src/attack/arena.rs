@@ -1,0 +1,85 @@
+//! A scenario with room made in it for an attacker and for newcomers.
+
+use std::time::Duration;
+
+use crate::scenario::{ProverGroup, RollupGroup, Scenario};
+
+/// The attacker's groups of provers and of rollups have names that begin with this.
+const ATTACKER: &str = "~attacker";
+/// The group of newcomers that are as fast as the fleet.
+pub(super) const NEWCOMERS: &str = "~newcomers";
+/// The group of newcomers that are half as fast.
+pub(super) const SLOW_NEWCOMERS: &str = "~slow newcomers";
+
+pub(crate) fn is_attacker(name: &str) -> bool {
+    name.starts_with(ATTACKER)
+}
+
+#[derive(Clone)]
+pub(crate) struct Arena {
+    pub(super) scenario: Scenario,
+    /// The scenario's largest group of provers, by which the rest are sized.
+    fleet: ProverGroup,
+}
+
+impl Arena {
+    pub(super) fn new(scenario: &Scenario) -> Self {
+        let from_the_start = |group: &&ProverGroup| (group.join.is_zero(), group.count);
+        let fleet = scenario.provers.iter().max_by_key(from_the_start);
+        let fleet = fleet.expect("a valid scenario has provers").clone();
+        let mut arena = Self { scenario: scenario.clone(), fleet };
+        let usual = f64::midpoint(arena.fleet.speed[0], arena.fleet.speed[1]);
+        for (name, speed) in [(NEWCOMERS, usual), (SLOW_NEWCOMERS, usual / 2.0)] {
+            arena.scenario.provers.push(ProverGroup {
+                count: 5,
+                speed: [speed; 2],
+                // The attack is in full swing by then.
+                join: 2 * arena.start(),
+                ..ProverGroup::named(name)
+            });
+        }
+        arena
+    }
+
+    /// When the attack begins. Until then the attacker earns a spotless record.
+    pub(super) fn start(&self) -> Duration {
+        self.scenario.duration / 5
+    }
+
+    /// The usual attacker: a sixth as many provers as the fleet, all faster than any of it, so that
+    /// the market has every reason to trust them.
+    pub(super) fn gang(&self) -> ProverGroup {
+        let ProverGroup { count, speed: [_, fastest], slots, stake, .. } = self.fleet;
+        ProverGroup {
+            count: count.div_ceil(6),
+            speed: [fastest, 1.25 * fastest],
+            slots,
+            stake,
+            from: self.start(),
+            ..ProverGroup::named(ATTACKER)
+        }
+    }
+
+    /// The attacker's rollup: one like the scenario's first, from the start of the attack.
+    pub(super) fn rollup(&self) -> RollupGroup {
+        let model = self.scenario.rollups[0].clone();
+        RollupGroup { name: ATTACKER.to_owned(), count: 1, start: self.start(), ..model }
+    }
+
+    pub(super) fn add_provers(&mut self, group: ProverGroup) {
+        let name = format!("{ATTACKER} {}", self.scenario.provers.len());
+        self.scenario.provers.push(ProverGroup { name, ..group });
+    }
+
+    pub(super) fn add_rollup(&mut self, group: RollupGroup) {
+        self.scenario.rollups.push(group);
+    }
+
+    pub(super) fn change_provers(&mut self, change: impl Fn(&mut ProverGroup)) {
+        self.scenario.provers.iter_mut().filter(|it| is_attacker(&it.name)).for_each(change);
+    }
+
+    pub(super) fn change_rollup(&mut self, change: impl Fn(&mut RollupGroup)) {
+        self.scenario.rollups.iter_mut().filter(|it| is_attacker(&it.name)).for_each(change);
+    }
+}

@@ -1,0 +1,81 @@
+//! What an attack may decide. Whatever it leaves alone is done honestly.
+
+use std::time::Duration;
+
+use coppice_market::LeaseId;
+
+use super::arena::Arena;
+pub(crate) use super::arena::is_attacker;
+use crate::adversary::{Conduct, Plan};
+
+pub(crate) trait Scheme: Sync {
+    /// Adds the attacker, for both runs.
+    fn enter(&self, arena: &mut Arena) {
+        arena.add_provers(arena.gang());
+    }
+
+    /// Changes the attacker's habits or terms, for the hostile run.
+    fn arm(&self, _arena: &mut Arena) {}
+
+    /// What one of its provers does with an offer.
+    fn answer(&self, offer: &Offer) -> Answer {
+        Answer::Take(offer.plan)
+    }
+
+    /// Whether one of its provers sits on a finished proof a moment longer.
+    fn withholds(&self, _race: &Race) -> bool {
+        false
+    }
+
+    /// How many times longer its rollup's jobs take than the market was told.
+    fn understatement(&self) -> f64 {
+        1.0
+    }
+}
+
+/// An offer to one of the attacker's provers.
+pub(crate) struct Offer {
+    pub(crate) lease: LeaseId,
+    /// What the prover would do if left to its habits.
+    pub(crate) plan: Plan,
+    /// How long from now the lease would expire.
+    pub(crate) expires_in: Duration,
+    /// A fresh draw between 0 and 1.
+    pub(crate) chance: f64,
+}
+
+impl Offer {
+    pub(super) fn level(&self) -> u8 {
+        self.lease.job.position.level
+    }
+
+    /// The plan, with its proof sent so long after the work starts.
+    pub(super) fn delivered_after(&self, delay: Duration) -> Plan {
+        Plan { delivers_after: Some(delay.max(self.plan.proving)), ..self.plan }
+    }
+
+    /// Reports progress, and does no work at all.
+    pub(super) fn idle(&self) -> Plan {
+        let proving = Duration::ZERO;
+        Plan { conduct: Conduct::Drag, proving, delivers_after: None, silent_after: None }
+    }
+}
+
+pub(crate) enum Answer {
+    Take(Plan),
+    /// Starts at once, but sends its claim only after this long.
+    TakeLate(Plan, Duration),
+    /// Claims, and from then on pulls out its stake as fast as the market lets it.
+    TakeAndFlee(Plan),
+    /// Lets the offer lapse, and then announces itself again.
+    Decline,
+}
+
+/// A job for which one of the attacker's provers has a proof ready.
+pub(crate) struct Race {
+    pub(crate) lease: LeaseId,
+    /// How long the proof took.
+    pub(crate) proving: Duration,
+    /// How long the oldest copy in honest hands has been running.
+    pub(crate) outsider: Option<Duration>,
+}

@@ -1,0 +1,109 @@
+//! A file for each attack.
+
+mod absconding;
+mod cherry_picking;
+mod declining;
+mod dust;
+mod every_copy;
+mod fake_progress;
+mod false_alarms;
+mod hoarding;
+mod last_instant;
+mod laundering;
+mod loafing;
+mod many_rollups;
+mod self_rescue;
+mod short_window;
+mod sleepers;
+mod slow_claims;
+mod slow_proofs;
+mod throwaways;
+mod understating;
+
+use serde::Serialize;
+use strum::{Display, EnumString, VariantArray, VariantNames};
+
+use super::arena::Arena;
+use super::scheme::{Answer, Offer, Race, Scheme};
+use crate::adversary::Plan;
+use crate::scenario::ProverGroup;
+
+/// An attack, by the name that `coppice attack` knows it by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Display, EnumString, VariantArray, VariantNames)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Attack {
+    /// New names that claim a trial and abandon it.
+    ThrowawaysClaiming,
+    /// New names that let a trial lapse.
+    ThrowawaysDeclining,
+    /// Farms that claim hundreds of leases and prove none.
+    Hoarding,
+    /// Letting every offer lapse.
+    Declining,
+    /// Taking first offers, and declining races.
+    CherryPicking,
+    /// A perfect record, spent near the root.
+    Sleepers,
+    /// Sleepers that try to wash their records.
+    Laundering,
+    /// Heartbeats with no work behind them.
+    FakeProgress,
+    /// Valid proofs just before expiry.
+    LastInstant,
+    /// One owner withholding every copy of a race.
+    EveryCopy,
+    /// Stalling under one name to rescue under another.
+    SelfRescue,
+    /// Going silent, and delivering anyway.
+    FalseAlarms,
+    /// Withdrawing ahead of a slash.
+    Absconding,
+    /// Making the network look slow.
+    SlowClaims,
+    /// Making proving look noisy.
+    SlowProofs,
+    /// Passing for slower, to get steadier work.
+    Loafing,
+    /// A rollup that declares a short window.
+    ShortWindow,
+    /// A rollup whose jobs are harder than it pays for.
+    Understating,
+    /// A rollup that floods the fleet with tiny jobs.
+    Dust,
+    /// A flood under many names.
+    ManyRollups,
+}
+
+impl Attack {
+    /// Every attack.
+    pub const ALL: &[Self] = <Self as VariantArray>::VARIANTS;
+    /// Their names.
+    pub const NAMES: &[&str] = <Self as VariantNames>::VARIANTS;
+
+    pub(super) fn scheme(self) -> &'static dyn Scheme {
+        match self {
+            Self::ThrowawaysClaiming => &throwaways::Throwaways::Claiming,
+            Self::ThrowawaysDeclining => &throwaways::Throwaways::Declining,
+            Self::Hoarding => &hoarding::Hoarding,
+            Self::Declining => &declining::Declining,
+            Self::CherryPicking => &cherry_picking::CherryPicking,
+            Self::Sleepers => &sleepers::Sleepers,
+            Self::Laundering => &laundering::Laundering,
+            Self::FakeProgress => &fake_progress::FakeProgress,
+            Self::LastInstant => &last_instant::LastInstant,
+            Self::EveryCopy => &every_copy::EveryCopy,
+            Self::SelfRescue => &self_rescue::SelfRescue,
+            Self::FalseAlarms => &false_alarms::FalseAlarms,
+            Self::Absconding => &absconding::Absconding,
+            Self::SlowClaims => &slow_claims::SlowClaims,
+            Self::SlowProofs => &slow_proofs::SlowProofs,
+            Self::Loafing => &loafing::Loafing,
+            Self::ShortWindow => &short_window::ShortWindow,
+            Self::Understating => &understating::Understating,
+            Self::Dust => &dust::Dust,
+            Self::ManyRollups => &many_rollups::ManyRollups,
+        }
+    }
+}
