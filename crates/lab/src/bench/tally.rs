@@ -68,3 +68,46 @@ impl Tally {
         Latency { p50: at(0.5), p99: at(0.99) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use coppice_market::Amount;
+    use coppice_proof::Address;
+
+    use super::*;
+
+    const WON: LeaseOutcome = LeaseOutcome::Won { reward: Amount(1) };
+
+    fn delivery(leaf: u16, sent_ms: u64, answered_ms: u64, outcome: LeaseOutcome) -> Vec<Observation> {
+        let lease = format!("bench-0/0/0.{leaf}/0").parse().unwrap();
+        let observe = |(milliseconds, step)| Observation {
+            at: Duration::from_millis(milliseconds),
+            fact: Fact::Lease { prover: Address::from([1; 20]), lease, step },
+        };
+        let sent = (sent_ms, Step::Delivering { valid: true });
+        [sent, (answered_ms, Step::Ended(outcome))].map(observe).into()
+    }
+
+    fn tally() -> Tally {
+        Tally::new(Duration::from_secs(5)..Duration::from_secs(6))
+    }
+
+    #[test]
+    fn only_wins_acknowledged_in_the_measured_time_count() {
+        let mut tally = tally();
+        tally.count(delivery(0, 4_000, 4_999, WON)).unwrap();
+        tally.count(delivery(1, 4_990, 5_010, WON)).unwrap();
+        tally.count(delivery(2, 5_100, 5_500, LeaseOutcome::Cancelled)).unwrap();
+        tally.count(delivery(3, 5_900, 6_000, WON)).unwrap();
+
+        assert_eq!((tally.jobs(), tally.latency()), (1, Latency { p50: 20.0, p99: 20.0 }));
+    }
+
+    #[test]
+    fn one_bad_final_proof_fails_the_benchmark() {
+        let batch = "bench-0/0/0.0/0".parse::<LeaseId>().unwrap().job.batch;
+        let fact = Fact::ProofChecked { batch, result: Err("a seal is false".into()) };
+
+        assert!(tally().count(vec![Observation { at: Duration::ZERO, fact }]).is_err());
+    }
+}

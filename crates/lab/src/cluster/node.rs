@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use coppice_coordinator::Config;
@@ -128,10 +128,12 @@ impl Node {
         let first_pass = SystemTime::now();
         mirror(SystemTime::UNIX_EPOCH).await??;
 
+        let frozen = Instant::now();
         self.pause().await;
         tokio::time::sleep(FREEZING_TIME).await;
         let copied = mirror(first_pass).await;
         self.resume().await;
+        tracing::debug!(frozen = ?frozen.elapsed(), in_all = ?first_pass.elapsed(), "copied a disk");
         Ok(copied??)
     }
 
