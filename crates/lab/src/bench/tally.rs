@@ -78,7 +78,12 @@ mod tests {
 
     const WON: LeaseOutcome = LeaseOutcome::Won { reward: Amount(1) };
 
-    fn delivery(leaf: u16, sent_ms: u64, answered_ms: u64, outcome: LeaseOutcome) -> Vec<Observation> {
+    fn delivery(
+        leaf: u16,
+        sent_ms: u64,
+        answered_ms: u64,
+        outcome: LeaseOutcome,
+    ) -> Vec<Observation> {
         let lease = format!("bench-0/0/0.{leaf}/0").parse().unwrap();
         let observe = |(milliseconds, step)| Observation {
             at: Duration::from_millis(milliseconds),
