@@ -51,13 +51,14 @@ without the variable each search stops early):
 | 3 | 2 | a lost disk | 476,380 |
 | 3 | 1 | two lost disks in turn, a crash | 11,628,066 |
 | 3 | 1 | power cut to all, a lost disk, a second survey | 6,934,677 |
-| 3, one being replaced | 1 | a lost disk | 8,362,035 |
+| 3, one being replaced | 2 | a lost disk | 221,188,566 (5 minutes on 32 threads) |
 | 5 | 1 | a lost disk | 7,075,994 |
 
-The model has no messages in flight, no snapshots, and rolls a disk back only to a prefix of its
-log. The real code meets those in `tests/cluster/chaos.rs`: 60 random faults a seed, on three and
-five nodes, though without membership changes. 2,000 seeds pass (`CHAOS_SEEDS=0..2000`). With the
-gate taken out, 9 of the first 20 fail.
+Two faults during a replacement did not finish in 500 s. The model has no messages in flight, no
+snapshots, and rolls a disk back only to a prefix of its log. The real code meets those in
+`tests/cluster/chaos.rs`: 60 random faults a seed, on three and five nodes, though without
+membership changes. 2,000 seeds pass (`CHAOS_SEEDS=0..2000`). With the gate taken out, 9 of the
+first 20 fail.
 
 **What it does not cover.** A node rolled back to a time when it was the only voter, or whose old
 membership is mostly retired machines that were also rolled back and left running, can believe
