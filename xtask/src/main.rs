@@ -8,15 +8,21 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
-usage: cargo xtask check   tidiness, formatting, clippy and every test
-       cargo xtask tidy    tidiness alone";
+usage: cargo xtask check   tidiness, formatting, clippy, every test and some simulation
+       cargo xtask tidy    tidiness alone
+       cargo xtask simulate --seeds N [--first SEED] [--trace]
+                           whole coordinators under seeded faults (--help says more)";
+
+/// How many seeds of the simulation every check runs.
+const SEEDS_PER_CHECK: u32 = 200;
 
 fn main() -> Result<()> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is in the workspace");
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    match arguments.join(" ").as_str() {
-        "check" => check(root),
-        "tidy" => tidy::check(root),
+    match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
+        ["check"] => check(root),
+        ["tidy"] => tidy::check(root),
+        ["simulate", ref options @ ..] => simulate(root, &options.join(" ")),
         _ => bail!("{USAGE}"),
     }
 }
@@ -29,8 +35,13 @@ fn check(root: &Path) -> Result<()> {
     cargo(root, "clippy --workspace --all-targets --locked -- --deny warnings")?;
     // Naming no target is what makes cargo run the documentation's examples too.
     cargo(root, "test --workspace --locked --no-fail-fast")?;
+    simulate(root, &format!("--seeds {SEEDS_PER_CHECK}"))?;
     eprintln!("==> every check passed");
     Ok(())
+}
+
+fn simulate(root: &Path, options: &str) -> Result<()> {
+    cargo(root, &format!("run --release --locked --package coppice-simulation -- {options}"))
 }
 
 /// A minimal Rust installation comes without the formatter and the linter.
@@ -54,7 +65,7 @@ fn cargo(root: &Path, arguments: &str) -> Result<()> {
             command.env_remove(&name);
         }
     }
-    run(command.current_dir(root).args(arguments.split(' ')))
+    run(command.current_dir(root).args(arguments.split_whitespace()))
         .with_context(|| format!("`cargo {arguments}` failed"))
 }
 

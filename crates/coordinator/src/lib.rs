@@ -36,4 +36,4 @@ pub use gateway::Feed;
 pub use log::accusers;
 pub use machine::Machine;
 pub use node::{Node, Settings};
-pub use server::{found, run};
+pub use server::{client_router, found, run};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use coppice_consensus as consensus;
-use coppice_market::BootId;
+use coppice_consensus::{self as consensus, LogIndex};
+use coppice_market::{BootId, Market};
 use coppice_proof::{Address, Systems};
 use coppice_protocol::{GenesisFile, Key, NetworkId, NodeStatus};
 use tokio::sync::{Mutex, Semaphore, mpsc, watch};
@@ -165,6 +165,12 @@ impl Node {
             version: env!("CARGO_PKG_VERSION").into(),
             repairing: (!health.is_whole()).then(|| health.to_string()),
         }
+    }
+
+    /// Looks at this node's market, however far behind it is, and the last entry that it has seen.
+    pub fn inspect<T>(&self, look: impl FnOnce(&Market, LogIndex) -> T) -> T {
+        let market = self.replica.market();
+        look(&market, LogIndex(self.replica.applied()))
     }
 
     /// Waits until the node cannot go on, and says why.

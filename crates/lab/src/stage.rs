@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use coppice_market::{Amount, Registration, Rules};
-use coppice_proof::{StandInConfig, calibrate};
+use coppice_proof::{Depth, StandInConfig, calibrate};
 use coppice_protocol::{GenesisFile, Key};
 use serde::{Deserialize, Serialize};
 
@@ -40,16 +40,19 @@ pub struct Stage {
     pub cast: Cast,
     /// How fast.
     pub pace: Pace,
-    /// What one core of this machine does.
+    /// How deep every batch's tree is: full, unless runs must be cheap.
+    pub depth: Depth,
+    /// What one core of this machine does, if anything depends on it.
     hashes_per_second: u64,
 }
 
 impl Stage {
-    /// Draws the cast, and spends a moment measuring the machine.
+    /// Draws the cast, and spends a moment measuring the machine if the play calls for that.
     pub fn new(scenario: Scenario, pace: Pace) -> Self {
         let start = Instant::now();
-        let hashes_per_second = calibrate(|| start.elapsed());
-        Self { cast: Cast::draw(&scenario), scenario, pace, hashes_per_second }
+        let is_timed = pace.burn || !scenario.work.check.is_zero();
+        let hashes_per_second = if is_timed { calibrate(|| start.elapsed()) } else { 0 };
+        Self { cast: Cast::draw(&scenario), scenario, pace, depth: Depth::FULL, hashes_per_second }
     }
 
     /// A genesis, still without coordinators, that funds the cast. A prover gets its stake and
@@ -70,7 +73,9 @@ impl Stage {
     }
 
     pub(crate) fn registration(&self, rollup: &Rollup) -> Registration {
-        rollup.registration(self.pace.speedup, self.check_hashes())
+        let mut registration = rollup.registration(self.pace.speedup, self.check_hashes());
+        registration.profile.depth = self.depth;
+        registration
     }
 
     pub(crate) fn operator_key(&self, rollup: &Rollup) -> Key {

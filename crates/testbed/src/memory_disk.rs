@@ -14,11 +14,13 @@ const SYNC_TAKES: Duration = Duration::from_millis(1);
 pub struct MemoryDisk(Arc<Mutex<Platter>>);
 
 /// A disk's contents, faults and counters.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Platter {
     segments: BTreeMap<SegmentId, Segment>,
     rows: BTreeMap<Vec<u8>, Bytes>,
     synced_rows: BTreeMap<Vec<u8>, Bytes>,
+    /// How much longer than usual a sync takes.
+    pub sync_delay: Duration,
     /// Every write fails.
     pub is_full: bool,
     /// Every sync fails.
@@ -33,7 +35,7 @@ pub struct Platter {
     pub bytes_read: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Segment {
     bytes: Vec<u8>,
     synced: usize,
@@ -43,6 +45,13 @@ impl MemoryDisk {
     /// The disk, as a node is given it.
     pub fn open(&self) -> Disk {
         Disk { segments: Arc::new(self.clone()), table: Arc::new(self.clone()) }
+    }
+
+    /// A separate disk with what this one would hold after a power cut.
+    pub fn backup(&self) -> MemoryDisk {
+        let mut copy = self.0.lock().clone();
+        copy.cut_power();
+        MemoryDisk(Arc::new(Mutex::new(copy)))
     }
 
     /// Looks at the disk or tampers with it.
@@ -64,12 +73,18 @@ impl Platter {
         for Segment { bytes, synced } in self.segments.values_mut() {
             let torn_from = synced.midpoint(bytes.len());
             bytes[torn_from..].fill(0);
+            *synced = bytes.len();
         }
     }
 
     /// Flips a bit at this offset of the oldest segment.
     pub fn flip(&mut self, offset: usize) {
         self.segments.values_mut().next().expect("there is a segment").bytes[offset] ^= 1;
+    }
+
+    /// The part of each segment that has been synced.
+    pub fn synced_segments(&self) -> impl Iterator<Item = &[u8]> {
+        self.segments.values().map(|segment| &segment.bytes[..segment.synced])
     }
 
     /// The room that segments take.
@@ -101,12 +116,15 @@ impl Segments for MemoryDisk {
     }
 
     async fn sync(&self, segment: SegmentId) -> io::Result<()> {
-        tokio::time::sleep(SYNC_TAKES).await;
+        let (written, delay) = self.with(|disk| {
+            (disk.segments.get(&segment).map_or(0, |it| it.bytes.len()), disk.sync_delay)
+        });
+        tokio::time::sleep(SYNC_TAKES + delay).await;
         let mut disk = self.0.lock();
         fail_if(disk.fails_to_sync, io::ErrorKind::Other)?;
         disk.segment_syncs += 1;
         let segment = disk.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
-        segment.synced = segment.bytes.len();
+        segment.synced = segment.synced.max(written);
         Ok(())
     }
 
@@ -141,9 +159,11 @@ impl Table for MemoryDisk {
     }
 
     async fn sync(&self) -> io::Result<()> {
+        let (written, delay) = self.with(|disk| (disk.rows.clone(), disk.sync_delay));
+        tokio::time::sleep(delay).await;
         let mut disk = self.0.lock();
         fail_if(disk.fails_to_sync, io::ErrorKind::Other)?;
-        disk.synced_rows = disk.rows.clone();
+        disk.synced_rows = written;
         Ok(())
     }
 

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Change, Disk, LogStore, SavedSnapshot, SnapshotStore, Summary, Synced};
+use crate::LogIndex;
 use crate::raft::Entry;
 
 /// A disk for simulations. It outlives the replicas that run on it, and clones are the same disk.
@@ -53,6 +54,17 @@ impl SimulatedDisk {
     /// A separate disk with what this one holds now. Start on it later to roll a node back.
     pub fn backup(&self) -> Self {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
+    /// The term of the entry at `index`, if one would be there after a power cut.
+    pub fn synced_term(&self, index: LogIndex) -> Option<u64> {
+        self.0.lock().log.entries.get(&index.0).map(|entry| entry.log_id.leader_id.term)
+    }
+
+    /// Whether the saved snapshot stands for the entry at `index`.
+    pub fn has_snapshot_of(&self, index: LogIndex) -> bool {
+        let last = self.0.lock().snapshot.as_ref().and_then(|saved| saved.meta.last_log_id);
+        last.is_some_and(|last| last.index >= index.0)
     }
 
     /// While the disk is full, every sync fails.

@@ -24,7 +24,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(20);
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The server that answers clients.
-pub(super) fn router(node: Arc<Node>) -> Router {
+pub fn router(node: Arc<Node>) -> Router {
     let limit = node.genesis().max_request_bytes();
     Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)

@@ -18,6 +18,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::server::TcpIncoming;
 
+pub use self::clients::router as client_router;
 use self::peers::Dialler;
 use crate::machine::{SystemClock, Workers};
 use crate::peers::node_id;

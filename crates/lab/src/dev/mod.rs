@@ -126,7 +126,10 @@ async fn operate(
     tell: &impl Fn(News),
 ) -> Result<()> {
     let rollups = operations.iter().map(async |operation| {
-        tokio::try_join!(news::follow(operation, client, tell), operation.operate(recorder))
+        tokio::try_join!(
+            news::follow(operation, client, recorder.clock, tell),
+            operation.operate(recorder)
+        )
     });
     try_join_all(rollups).await.map(drop)
 }

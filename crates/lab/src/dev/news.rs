@@ -12,6 +12,7 @@ use futures::TryStreamExt;
 use serde::Serialize;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
+use crate::clock::Clock;
 use crate::operator::Operation;
 
 const PULSE_INTERVAL: Duration = Duration::from_secs(15);
@@ -57,13 +58,14 @@ pub struct Pulse {
 pub(super) async fn follow(
     operation: &Operation,
     client: &Client,
+    clock: Clock,
     tell: &impl Fn(News),
 ) -> Result<()> {
     let mut events = operation.watch();
     while let Some(event) = events.try_next().await? {
         if event.change == BatchChange::Final {
             let admission = event.batch.admission;
-            let checked = operation.check(client, event.sequence(), admission.start).await;
+            let checked = operation.check(client, event.sequence(), admission.start, clock).await;
             checked.with_context(|| format!("the proof of {} fails its check", admission.batch))?;
         }
         tell(News::Batch(Box::new(event)));

@@ -17,7 +17,7 @@ const READING_INTERVAL: Duration = Duration::from_secs(1);
 const READS_AT_ONCE: usize = 128;
 
 /// Takes each page from another node, so that a node whose ledger differs is caught out.
-pub(super) struct Auditor<'a> {
+pub struct Auditor<'a> {
     nodes: &'a [Client],
     recorder: &'a Recorder,
     next_serial: u64,
@@ -25,12 +25,13 @@ pub(super) struct Auditor<'a> {
 }
 
 impl<'a> Auditor<'a> {
-    pub(super) fn new(nodes: &'a [Client], recorder: &'a Recorder) -> Self {
+    /// An auditor with a client that prefers each node.
+    pub fn new(nodes: &'a [Client], recorder: &'a Recorder) -> Self {
         Self { nodes, recorder, next_serial: 0, pages: 0 }
     }
 
     /// Keeps up with the ledger. It is safe to cancel.
-    pub(super) async fn follow(&mut self) -> Result<Infallible> {
+    pub async fn follow(&mut self) -> Result<Infallible> {
         loop {
             if self.read_page().await? < MAX_PAGE {
                 tokio::time::sleep(READING_INTERVAL).await;
@@ -40,7 +41,7 @@ impl<'a> Auditor<'a> {
 
     /// Reads `accounts` between two readings of the ledger to its end. The second starts over, to
     /// show that nothing which was read before a fault has changed since.
-    pub(super) async fn close(&mut self, accounts: impl Iterator<Item = Address>) -> Result<()> {
+    pub async fn close(&mut self, accounts: impl Iterator<Item = Address>) -> Result<()> {
         while self.read_page().await? > 0 {}
         let accounts = accounts.zip(self.nodes.iter().cycle()).map(async |(account, node)| {
             let view = Box::new(node.account(account).await?);

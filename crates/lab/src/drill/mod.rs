@@ -25,7 +25,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use auditor::Auditor;
+pub use auditor::Auditor;
 use faults::Faults;
 use history::History;
 pub use history::Progress;

@@ -40,12 +40,13 @@ impl Actor {
         recorder: Recorder,
     ) -> Self {
         let stand_in = StandIn::new(troupe.stand_in);
+        let honest = HonestWorker::new(Systems::default().with(stand_in));
         Self {
             address,
             speed: prover.speed,
             burn: troupe.burn,
             character: Character::new(prover, &troupe.workload).into(),
-            honest: HonestWorker::new(Systems::default().with(stand_in)),
+            honest: if recorder.clock.is_simulated() { honest.inline() } else { honest },
             stand_in,
             forged: Mutex::default(),
             recorder,
@@ -72,7 +73,7 @@ impl Actor {
         let wanted = Arc::new(());
         let watch = Arc::downgrade(&wanted);
         let forge = move || forgery.commit(&stand_in, &task, &|| watch.strong_count() == 0);
-        spawn_blocking(forge).await.expect("forging does not panic").map_err(GaveUp::because)
+        self.recorder.clock.compute(forge).await.map_err(GaveUp::because)
     }
 
     async fn keep_busy_until(&self, moment: Duration) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use coppice_client::{Dial, Tcp};
 use tokio::task::JoinSet;
 
 use super::channel::{self, Cue};
@@ -35,14 +36,15 @@ async fn serve() -> Result<()> {
     reports.send(&Vec::new()).await?;
     let Some(Cue::Begin(timeline)) = cues.next().await? else { bail!("the run never began") };
 
-    let (troupe, recorder) = (Arc::new(*troupe), Recorder::new(Clock(timeline)));
+    let (troupe, recorder) = (Arc::new(*troupe), Recorder::new(Clock::of(timeline)));
     let (mut lives, mut uplinks) = (JoinSet::new(), Vec::new());
     for prover in &troupe.provers {
         let uplink = |conditions| Uplink::new(&troupe.urls, conditions, prover.draws("uplink"));
         let uplink = troupe.conditions.map(uplink);
         uplinks.extend(uplink.clone());
         let (prover, troupe, recorder) = (prover.clone(), Arc::clone(&troupe), recorder.clone());
-        lives.spawn(Life { prover, troupe, uplink, recorder }.live());
+        let dialer = uplink.clone().map_or(Arc::new(Tcp) as Arc<dyn Dial>, |it| Arc::new(it));
+        lives.spawn(Life { prover, troupe, dialer, uplink, recorder }.live());
     }
 
     let mut ticks = tokio::time::interval(REPORT_INTERVAL);

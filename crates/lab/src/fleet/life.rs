@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use coppice_client::{Client, Signer};
+use coppice_client::{Client, Dial, Signer};
 use coppice_market::{Amount, Instruction};
+use coppice_protocol::GenesisFile;
 use coppice_prover::{Config, Daemon};
 use tokio_util::sync::CancellationToken;
 
@@ -16,7 +17,7 @@ use crate::cast::{Prover, Visit};
 use crate::network::Uplink;
 use crate::observation::Fact;
 use crate::recorder::Recorder;
-use crate::stage::prover_key;
+use crate::stage::{Stage, prover_key};
 
 /// How often one that has left asks again for what is still bonded or unbonding.
 const ASKING_INTERVAL: Duration = Duration::from_secs(15);
@@ -24,8 +25,22 @@ const ASKING_INTERVAL: Duration = Duration::from_secs(15);
 pub(super) struct Life {
     pub(super) prover: Prover,
     pub(super) troupe: Arc<Troupe>,
+    pub(super) dialer: Arc<dyn Dial>,
+    /// What the dialer goes through, if that can fall silent.
     pub(super) uplink: Option<Uplink>,
     pub(super) recorder: Recorder,
+}
+
+/// The whole life of one of the cast's provers, to be lived in this process.
+pub fn life_of(
+    prover: &Prover,
+    stage: &Stage,
+    genesis: &GenesisFile,
+    dialer: Arc<dyn Dial>,
+    recorder: Recorder,
+) -> impl Future<Output = Result<()>> + use<> {
+    let troupe = Arc::new(Troupe::empty(stage, genesis));
+    Life { prover: prover.clone(), troupe, dialer, uplink: None, recorder }.live()
 }
 
 impl Life {
@@ -101,7 +116,7 @@ impl Life {
     fn signer(&self) -> Result<Signer> {
         let client = Client::builder(&self.troupe.urls).network(self.troupe.network);
         let client = client.patience(Duration::MAX).seed(self.prover.number.into());
-        let client = Uplink::attach(self.uplink.as_ref(), client).build()?;
+        let client = client.dialer(self.dialer.clone()).build()?;
         Ok(Signer::new(client, prover_key(self.troupe.seed, self.prover.number)))
     }
 }

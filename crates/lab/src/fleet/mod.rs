@@ -23,6 +23,7 @@ use tokio::task::JoinSet;
 
 use channel::{Cue, Receiver, Sender, Troupe};
 pub use host::host;
+pub use life::life_of;
 
 use crate::observation::Observation;
 use crate::process::{self, Process};

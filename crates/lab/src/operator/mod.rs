@@ -10,9 +10,9 @@ use coppice_client::{Client, Error, Signer};
 use coppice_market::{Instruction, RefusalCode, Registration, RollupEvent};
 use coppice_proof::{BatchId, Digest, ProofSystem, Sequence, State, Transactions};
 use futures::stream::BoxStream;
-use tokio::task::spawn_blocking;
 
 use crate::cast::{Operator, Rollup};
+use crate::clock::Clock;
 use crate::observation::{Fact, Submitted};
 use crate::recorder::Recorder;
 use crate::stage::Stage;
@@ -75,11 +75,12 @@ impl Operation {
         recorder: &Recorder,
     ) -> Result<bool> {
         let (clock, batch, rollup) = (recorder.clock, self.batch(sequence), self.rollup.clone());
-        let (data, transactions) = spawn_blocking(move || {
-            let transactions = transactions(&rollup, sequence)?;
-            anyhow::Ok((transactions.digest(), transactions))
-        })
-        .await??;
+        let (data, transactions) = clock
+            .compute(move || {
+                let transactions = transactions(&rollup, sequence)?;
+                anyhow::Ok((transactions.digest(), transactions))
+            })
+            .await?;
         clock.sleep_until(sealed).await;
 
         let sent = clock.now();
@@ -100,19 +101,21 @@ impl Operation {
         client: &Client,
         sequence: Sequence,
         start: State,
+        clock: Clock,
     ) -> Result<(Digest, State)> {
         let batch = self.batch(sequence);
         let proof = client.final_proof(batch).await?;
         let (system, rollup) = (Arc::clone(&self.system), self.rollup.clone());
         let profile = self.registration.profile.clone();
-        spawn_blocking(move || {
-            let transactions = transactions(&rollup, sequence)?;
-            Ok((
-                Digest::of(&proof),
-                system.check_final(&profile, batch, start, &transactions, &proof)?,
-            ))
-        })
-        .await?
+        clock
+            .compute(move || {
+                let transactions = transactions(&rollup, sequence)?;
+                Ok((
+                    Digest::of(&proof),
+                    system.check_final(&profile, batch, start, &transactions, &proof)?,
+                ))
+            })
+            .await
     }
 
     fn batch(&self, sequence: Sequence) -> BatchId {

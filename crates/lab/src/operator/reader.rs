@@ -30,7 +30,7 @@ impl Operation {
     /// Runs `work`, which returns how many batches it had accepted, with both readers looking on,
     /// until that many proofs have been checked. `nodes` has a client that prefers each node, and
     /// `checked` counts the proofs.
-    pub(crate) async fn read_during(
+    pub async fn read_during(
         &self,
         work: impl Future<Output = Result<u64>>,
         nodes: &[Client],
@@ -93,7 +93,8 @@ impl Operation {
         recorder: &Recorder,
     ) -> State {
         let admission = event.batch.admission;
-        let (result, end) = match self.check(client, event.sequence(), start).await {
+        let (result, end) = match self.check(client, event.sequence(), start, recorder.clock).await
+        {
             Ok((digest, end)) => (Ok(digest), end),
             // Going on from the network's word keeps one bad proof from condemning all the rest.
             Err(error) => (Err(format!("{error:#}")), admission.end),

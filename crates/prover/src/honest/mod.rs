@@ -23,6 +23,7 @@ const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct HonestWorker {
     systems: Systems,
+    is_inline: bool,
 }
 
 /// Why one try at a job gave no proof.
@@ -40,7 +41,13 @@ enum Setback {
 impl HonestWorker {
     /// A worker that runs `systems`.
     pub fn new(systems: Systems) -> Self {
-        Self { systems }
+        Self { systems, is_inline: false }
+    }
+
+    /// Proves on the caller's own thread, so that a simulation stays repeatable.
+    #[must_use]
+    pub fn inline(self) -> Self {
+        Self { is_inline: true, ..self }
     }
 }
 
@@ -56,8 +63,9 @@ impl Worker for HonestWorker {
         for _ in 0..TRIES {
             let inputs = job.inputs().await?;
             let (system, task) = (Arc::clone(system), task.clone());
-            let attempt = blocking(move |cancelled| attempt(&*system, &task, &inputs, cancelled));
-            let setback = match attempt.await? {
+            let work = move |cancelled: Cancelled<'_>| attempt(&*system, &task, &inputs, cancelled);
+            let attempt = if self.is_inline { work(&|| false) } else { blocking(work).await? };
+            let setback = match attempt {
                 Ok(proof) => return Ok(proof),
                 Err(setback) => setback,
             };

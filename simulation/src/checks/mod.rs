@@ -1,0 +1,41 @@
+//! What only a simulation can check, because it sees inside every node and onto every disk.
+//!
+//! These catch a broken promise at the moment that it is made. A client would notice only if the
+//! right crashes happened to follow.
+
+mod agreement;
+mod recovery;
+mod redundancy;
+
+use coppice_lab::report::Violation;
+
+use self::agreement::Agreement;
+pub(crate) use self::recovery::Recovery;
+use self::redundancy::Redundancy;
+use crate::world::World;
+
+#[derive(Default)]
+pub(crate) struct Inspector {
+    agreement: Agreement,
+    redundancy: Redundancy,
+}
+
+impl Inspector {
+    /// Looks at the world between two ticks.
+    pub(crate) fn inspect(&mut self, world: &World) -> Result<(), Violation> {
+        let nodes: Vec<_> =
+            world.hosts().filter_map(|host| Some((host.number, host.node()?))).collect();
+        for (number, node) in nodes {
+            node.inspect(|market, applied| {
+                self.agreement.inspect(number, market, applied).map_err(broke("replicas_agree"))?;
+                self.redundancy.inspect(world, market, applied).map_err(broke("on_a_majority"))
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// Makes evidence into a violation of `promise`.
+pub(crate) fn broke(promise: &'static str) -> impl Fn(anyhow::Error) -> Violation {
+    move |evidence| Violation { promise, evidence: format!("{evidence:#}") }
+}

@@ -1,0 +1,110 @@
+//! The clients: the drill's own operators, readers, provers and auditor, on the real SDK and daemon.
+
+pub(crate) mod transfers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use coppice_client::{Client, Dial};
+use coppice_lab::clock::Clock;
+use coppice_lab::drill::Auditor;
+use coppice_lab::fleet::life_of;
+use coppice_lab::observation::{Fact, Observation};
+use coppice_lab::operator::Operation;
+use coppice_lab::recorder::Recorder;
+use futures::future::try_join_all;
+use tokio::sync::{oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::network::{Dialer, Network, Place, SITES};
+use crate::plot::{Plot, TIMELINE};
+use crate::process::Process;
+
+const SETTLING_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The one process in which every client lives.
+pub(crate) struct Clients {
+    process: Process<Result<()>>,
+    recorder: oneshot::Receiver<Recorder>,
+}
+
+impl Clients {
+    pub(crate) fn start(plot: &Arc<Plot>, network: &Network) -> Self {
+        let (plot, network, seed) = (plot.clone(), network.clone(), plot.seed.0);
+        let (share, recorder) = oneshot::channel();
+        let process = Process::start(Duration::ZERO, seed, async move {
+            let recorder = Recorder::new(Clock::simulated(TIMELINE));
+            let _ = share.send(recorder.clone());
+            Play { plot, network, recorder }.perform().await
+        });
+        Self { process, recorder }
+    }
+
+    /// Runs for one tick, and says how the clients fared if they have finished.
+    pub(crate) fn run(&mut self, now: Duration, tick: Duration) -> Option<Result<()>> {
+        self.process.run(now, tick)
+    }
+
+    pub(crate) fn into_history(mut self) -> Vec<Observation> {
+        self.recorder.try_recv().map(|recorder| recorder.take()).unwrap_or_default()
+    }
+}
+
+struct Play {
+    plot: Arc<Plot>,
+    network: Network,
+    recorder: Recorder,
+}
+
+impl Play {
+    /// Ends when every accepted batch is final, every lease has settled and the books are audited.
+    async fn perform(&self) -> Result<()> {
+        let Self { plot, recorder, .. } = self;
+        let mut provers = JoinSet::new();
+        for prover in &plot.stage.cast.provers {
+            let dialer = self.dialer(prover.number as usize);
+            provers.spawn(life_of(prover, &plot.stage, &plot.genesis, dialer, recorder.clone()));
+        }
+        // A reader shares its node's side of a partition more often if they are spread out.
+        let readers: Vec<_> = (0..plot.size()).map(|node| self.client(node)).collect();
+        let mut auditor = Auditor::new(&readers, recorder);
+        tokio::select! {
+            biased;
+            Some(Ok(Err(error))) = provers.join_next() => return Err(error.context("a prover failed")),
+            Err(error) = auditor.follow() => return Err(error.context("the auditor failed")),
+            traded = self.trade(&readers) => traded?,
+        }
+        provers.shutdown().await;
+        // An order that a prover sent as it was stopped may still be on its way.
+        sleep(SETTLING_INTERVAL).await;
+        auditor.close(plot.genesis.balances.keys().copied()).await.context("the audit failed")
+    }
+
+    async fn trade(&self, readers: &[Client]) -> Result<()> {
+        let Self { plot, recorder, .. } = self;
+        let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
+            let operation = Operation::open(&plot.stage, rollup, self.client(number)).await?;
+            let (work, checked) = (operation.operate(recorder), watch::Sender::new(0));
+            operation.read_during(work, readers, &checked, recorder).await
+        });
+        futures::try_join!(try_join_all(rollups), transfers::pay_around(plot, readers, recorder))?;
+        recorder.record(Fact::ProbeStopped);
+        while readers[0].market().await?.headroom.busy_slots > 0 {
+            sleep(SETTLING_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn client(&self, home: usize) -> Client {
+        let genesis = &self.plot.genesis;
+        let client = Client::builder(genesis.coordinators.iter().map(|member| &member.rpc_url));
+        let client = client.network(genesis.id()).patience(Duration::MAX).seed(home as u64);
+        client.dialer(self.dialer(home)).build().expect("the URLs are well formed")
+    }
+
+    fn dialer(&self, number: usize) -> Arc<dyn Dial> {
+        Arc::new(Dialer { network: self.network.clone(), place: Place::Site(number % SITES) })
+    }
+}

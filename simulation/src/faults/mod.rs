@@ -1,0 +1,90 @@
+//! What goes wrong, a file for each fault.
+//!
+//! A fault is an async function that runs outside every process. Faults overlap freely, and may
+//! stop any number of nodes. The one limit is the design's own: those that have lost data and are
+//! still catching up, or have a wrong clock, stay a minority.
+
+mod crash;
+mod full_disk;
+mod loss;
+mod one_way;
+mod partition;
+mod pause;
+mod restart;
+mod rollback;
+mod skew;
+mod slow_disk;
+mod strike;
+mod wipe;
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use coppice_lab::cast::Draws;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+pub(crate) use self::strike::Record;
+use self::strike::Strike;
+use crate::plot::{CHAOS, pick};
+use crate::world::World;
+
+/// The founders have written their disks by then.
+const FIRST_STRIKE: Duration = Duration::from_millis(500);
+const LONGEST: Duration = Duration::from_secs(12);
+
+type Fault = for<'a> fn(Strike<'a>) -> LocalBoxFuture<'a, ()>;
+
+macro_rules! faults {
+    ($($name:ident),*) => {
+        [$((stringify!($name), |strike| $name::inflict(strike).boxed_local())),*]
+    };
+}
+
+/// Those that are listed twice are drawn twice as often.
+const FAULTS: [(&str, Fault); 15] = faults![
+    crash, crash, full_disk, loss, one_way, partition, partition, pause, restart, rollback,
+    rollback, skew, slow_disk, wipe, wipe
+];
+
+/// The faults of one run that have yet to end.
+pub(crate) struct Faults<'a>(Vec<LocalBoxFuture<'a, ()>>);
+
+impl<'a> Faults<'a> {
+    /// A run draws from only a few kinds, so that it can pile up the same ones. Half the faults
+    /// come hard on the start or the end of the one before, while the cluster is off balance.
+    pub(crate) fn draw(world: &'a World, record: &'a RefCell<Record>) -> Self {
+        let seed = world.plot.seed;
+        let draws = &mut seed.draws("faults", 0);
+        let kinds = draws.random_range(2..=6);
+        let kinds: Vec<_> = FAULTS.choose_multiple(draws, kinds).collect();
+        let mut edges = [FIRST_STRIKE; 2];
+        let faults = (0..draws.random_range(4..=16)).map(|number| {
+            let &&(name, inflict) = kinds.choose(draws).expect("there are kinds");
+            let longest = pick(draws, [LONGEST / 24, LONGEST / 4, LONGEST]);
+            let length = draws.random_range(longest / 20..longest);
+            let start = start_after(pick(draws, edges), number == 0, draws).min(CHAOS - length);
+            edges = [start, start + length];
+            let draws = seed.draws("fault", number as u64);
+            let strike = Strike { world, record, name, number, length, draws };
+            world.sleep(start).then(move |()| inflict(strike)).boxed_local()
+        });
+        Self(faults.collect())
+    }
+
+    /// Starts and ends whatever is due, and says whether all is over.
+    pub(crate) fn run(&mut self) -> bool {
+        self.0.retain_mut(|fault| fault.now_or_never().is_none());
+        self.0.is_empty()
+    }
+}
+
+fn start_after(edge: Duration, is_first: bool, draws: &mut Draws) -> Duration {
+    if is_first || draws.random() {
+        return draws.random_range(FIRST_STRIKE..CHAOS);
+    }
+    let longest = Duration::from_millis(pick(draws, [50, 400, 3_000]));
+    edge + draws.random_range(Duration::ZERO..longest)
+}

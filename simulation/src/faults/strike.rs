@@ -1,0 +1,109 @@
+//! One fault's turn: how it chooses its victims, and how it goes on record.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use coppice_lab::cast::Draws;
+use coppice_lab::observation::{Fact, Observation};
+use coppice_lab::scenario::{Fault, FaultKind};
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use crate::host::Host;
+use crate::network::{Impairment, Link};
+use crate::world::World;
+
+/// The history checker takes this kind to excuse delays, and to guarantee nothing.
+pub(super) const DISTURBANCE: FaultKind = FaultKind::Partition;
+
+/// The faults so far, in the history checker's terms.
+#[derive(Default)]
+pub(crate) struct Record {
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) observations: Vec<Observation>,
+}
+
+pub(super) struct Strike<'a> {
+    pub(super) world: &'a World,
+    pub(super) record: &'a RefCell<Record>,
+    pub(super) name: &'static str,
+    pub(super) number: usize,
+    pub(super) length: Duration,
+    pub(super) draws: Draws,
+}
+
+impl Strike<'_> {
+    /// Every node in a random order, half the time with the leader first.
+    pub(super) fn line_up(&mut self) -> Vec<usize> {
+        let mut nodes: Vec<_> = self.world.hosts().map(|host| host.number).collect();
+        nodes.shuffle(&mut self.draws);
+        let leader = self.world.leader().filter(|_| self.draws.random());
+        nodes.sort_by_key(|node| Some(*node) != leader);
+        nodes
+    }
+
+    /// Mostly one node or a minority, but sometimes any number, and sometimes all.
+    pub(super) fn victims(&mut self) -> Vec<usize> {
+        let mut nodes = self.line_up();
+        nodes.truncate(match self.draws.random_range(0..6) {
+            0..3 => 1,
+            3 => self.world.plot.largest_minority(),
+            4 => self.draws.random_range(1..nodes.len()),
+            _ => nodes.len(),
+        });
+        nodes
+    }
+
+    /// A node that may lose its data now. If the limit has been reached, one that already has.
+    pub(super) fn spare_node(&mut self) -> usize {
+        let spare = self.line_up().into_iter().find(|node| self.world.can_spare(*node));
+        spare.expect("a node that has lost its data can lose it again")
+    }
+
+    pub(super) fn each(&self, nodes: &[usize], mut change: impl FnMut(&mut Host)) {
+        nodes.iter().for_each(|node| change(&mut self.world.host(*node)));
+    }
+
+    /// Waits out the fault's length, on the record.
+    pub(super) async fn last(&self, kind: FaultKind, nodes: &[usize]) {
+        let (at, duration) = (self.world.now(), self.length);
+        tracing::info!(?nodes, ?duration, "fault: {}", self.name);
+        let fault = self.record.borrow().faults.len();
+        let entry = Fault { at, duration, kind, target: None, share: None, offset: None };
+        self.record.borrow_mut().faults.push(entry);
+        self.observe(Fact::FaultStarted { fault, nodes: nodes.to_vec() });
+        self.world.sleep(duration).await;
+        self.observe(Fact::FaultEnded { fault });
+    }
+
+    /// Keeps `nodes`, which have been stopped, from starting again for the fault's length.
+    pub(super) async fn keep_down(&self, kind: FaultKind, nodes: &[usize]) {
+        self.each(nodes, |host| host.ail(|ailments| ailments.outages += 1));
+        self.last(kind, nodes).await;
+        self.each(nodes, |host| host.ail(|ailments| ailments.outages -= 1));
+    }
+
+    /// Impairs the links that are `chosen` for the fault's length.
+    pub(super) async fn impair(
+        &self,
+        nodes: &[usize],
+        chosen: impl FnMut(&Link) -> bool,
+        loss: f64,
+        delay: Duration,
+    ) {
+        let (places, network) = (self.world.places(), &self.world.network);
+        let links = places.clone().flat_map(|from| places.clone().map(move |to| (from, to)));
+        network
+            .impair(self.number, Impairment { links: links.filter(chosen).collect(), loss, delay });
+        self.last(DISTURBANCE, nodes).await;
+        network.mend(self.number);
+    }
+
+    pub(super) async fn cut(&self, nodes: &[usize], chosen: impl FnMut(&Link) -> bool) {
+        self.impair(nodes, chosen, 1.0, Duration::ZERO).await;
+    }
+
+    fn observe(&self, fact: Fact) {
+        self.record.borrow_mut().observations.push(Observation { at: self.world.now(), fact });
+    }
+}

@@ -1,0 +1,239 @@
+//! The machine of one coordinator: its disks, its clock, and a supervisor that restarts it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_consensus::SimulatedDisk;
+use coppice_coordinator::machine::{WallClock, Workers};
+use coppice_coordinator::{Machine, Node, NodeError, client_router};
+use coppice_lab::cast::Draws;
+use coppice_market::{BootId, Span, Timestamp};
+use coppice_testbed::MemoryDisk;
+use futures::StreamExt;
+use rand::Rng;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio_util::sync::CancellationToken;
+
+use crate::network::{Caller, Listener, Network, Place};
+use crate::plot::{Plot, TIMELINE};
+use crate::process::Process;
+
+/// How long the supervisor waits before it restarts a node that has stopped by itself.
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Disks {
+    pub(crate) log: SimulatedDisk,
+    pub(crate) storage: MemoryDisk,
+}
+
+/// How much a node has made up for the loss of its disks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Memory {
+    Lost,
+    /// It is through the boot gate, but still repairing.
+    LogOnly,
+    Whole,
+}
+
+/// Faults overlap, so these count the ones that are in force.
+#[derive(Default)]
+pub(crate) struct Ailments {
+    pub(crate) outages: u32,
+    pub(crate) pauses: u32,
+    pub(crate) full_disks: u32,
+    pub(crate) sync_delay: Duration,
+    /// Added to the wall clock, in milliseconds.
+    pub(crate) skew: i64,
+}
+
+pub(crate) struct Host {
+    pub(crate) number: usize,
+    pub(crate) disks: Disks,
+    pub(crate) memory: Memory,
+    ailments: Ailments,
+    plot: Arc<Plot>,
+    network: Network,
+    draws: Draws,
+    process: Option<Process<Result<(), NodeError>>>,
+    /// Asks the process to stop in good order.
+    stop: CancellationToken,
+    is_founded: bool,
+    restarts_at: Duration,
+}
+
+impl Host {
+    pub(crate) fn new(number: usize, plot: &Arc<Plot>, network: &Network) -> Self {
+        let mut host = Self {
+            number,
+            disks: Disks::default(),
+            memory: Memory::Whole,
+            ailments: Ailments::default(),
+            plot: plot.clone(),
+            network: network.clone(),
+            draws: plot.seed.draws("host", number as u64),
+            process: None,
+            stop: CancellationToken::new(),
+            is_founded: false,
+            restarts_at: Duration::ZERO,
+        };
+        host.ail(|_| {});
+        host
+    }
+
+    pub(crate) fn place(&self) -> Place {
+        Place::Node(self.number)
+    }
+
+    /// The node, if it has started. It may be frozen.
+    pub(crate) fn node(&self) -> Option<Arc<Node>> {
+        self.network.listener(self.place()).map(|listener| listener.node)
+    }
+
+    /// Runs for one tick. It is an error for the node to stop without good reason.
+    pub(crate) fn run(&mut self, now: Duration) -> Result<(), NodeError> {
+        if self.ailments.outages + self.ailments.pauses > 0 || now < self.restarts_at {
+            return Ok(());
+        }
+        let mut process = self.process.take().unwrap_or_else(|| self.boot(now));
+        let exit = process.run(now, self.plot.tick);
+        self.process = Some(process);
+        self.note_recovery();
+        let Some(exit) = exit else { return Ok(()) };
+        self.kill();
+        self.restarts_at = now + RESTART_PAUSE;
+        exit.or_else(|error| is_for_want_of_room(&error).then_some(()).ok_or(error))
+    }
+
+    /// Starts or ends a fault.
+    pub(crate) fn ail(&mut self, change: impl FnOnce(&mut Ailments)) {
+        change(&mut self.ailments);
+        let (is_full, Disks { log, storage }) = (self.ailments.full_disks > 0, &self.disks);
+        let sync_time = self.plot.sync_time + self.ailments.sync_delay;
+        log.set_full(is_full);
+        log.set_sync_time(sync_time);
+        storage.with(|disk| (disk.is_full, disk.sync_delay) = (is_full, sync_time));
+    }
+
+    pub(crate) fn ask_to_stop(&self) {
+        self.stop.cancel();
+    }
+
+    /// Ends the process. What it wrote to storage without a sync is still in the machine's cache.
+    pub(crate) fn kill(&mut self) {
+        self.end_process();
+        self.network.switch_on(self.place());
+    }
+
+    pub(crate) fn cut_power(&mut self) {
+        self.end_process();
+        self.disks.storage.with(|disk| disk.cut_power());
+    }
+
+    /// Cuts the power, and puts in other disks.
+    pub(crate) fn swap_disks(&mut self, disks: Disks) {
+        self.cut_power();
+        (self.disks, self.memory) = (disks, Memory::Lost);
+        self.ail(|_| {});
+    }
+
+    /// Tokio drops tasks in an order that no seed decides, so they get no last words.
+    fn end_process(&mut self) {
+        self.network.switch_off(self.place());
+        self.disks.log.cut_power();
+        self.process = None;
+    }
+
+    fn note_recovery(&mut self) {
+        if self.memory != Memory::Whole
+            && let Some(status) = self.node().map(|node| node.status())
+            && status.ready
+        {
+            self.memory = if status.repairing.is_some() { Memory::LogOnly } else { Memory::Whole };
+        }
+    }
+
+    fn boot(&mut self, now: Duration) -> Process<Result<(), NodeError>> {
+        self.network.switch_on(self.place());
+        self.stop = CancellationToken::new();
+        let (plot, network, place) = (self.plot.clone(), self.network.clone(), self.place());
+        let (key, stop) = (plot.keys[self.number].clone(), self.stop.clone());
+        let (log, storage) = (self.disks.log.clone(), self.disks.storage.clone());
+        let is_founded = std::mem::replace(&mut self.is_founded, true);
+        let time = Timestamp(TIMELINE.timestamp(now).0.saturating_add_signed(self.ailments.skew));
+        let boot = BootId(self.draws.random());
+        Process::start(now, boot.0, async move {
+            let wall_clock = Arc::new(Dial { said: time, at: Instant::now() });
+            if !is_founded {
+                Node::found(&plot.genesis, key.address(), log.open()).await?;
+            }
+            let directory = plot.keys.iter().map(|key| key.address()).collect();
+            let machine = Machine {
+                boot,
+                network: Arc::new(Caller {
+                    network: network.clone(),
+                    place,
+                    address: key.address(),
+                    directory,
+                }),
+                log_disk: log.open(),
+                disk: storage.open(),
+                wall_clock,
+                quick_workers: Workers::inline(),
+                check_workers: Workers::inline(),
+            };
+            let node = Node::start(plot.genesis.clone(), key, plot.settings, machine).await?;
+            serve(node, &network, place, stop).await
+        })
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.end_process();
+    }
+}
+
+async fn serve(
+    node: Arc<Node>,
+    network: &Network,
+    place: Place,
+    stop: CancellationToken,
+) -> Result<(), NodeError> {
+    let (connections, incoming) = mpsc::unbounded_channel();
+    let incoming = UnboundedReceiverStream::new(incoming).map(io::Result::Ok);
+    tokio::spawn(client_router(node.clone()).serve_with_incoming(incoming));
+    network.listen(place, Listener { node: node.clone(), runtime: Handle::current(), connections });
+    tokio::select! {
+        biased;
+        failure = node.failed() => return Err(failure),
+        () = stop.cancelled() => node.leave().await,
+    }
+    node.stop().await;
+    Ok(())
+}
+
+fn is_for_want_of_room(error: &NodeError) -> bool {
+    let no_room = io::Error::from(io::ErrorKind::StorageFull).to_string();
+    let is_so = error.to_string().contains(&no_room);
+    if is_so {
+        tracing::info!("stopped by a full disk");
+    }
+    is_so
+}
+
+/// The face of a machine's clock, which was set as the machine started.
+struct Dial {
+    said: Timestamp,
+    at: Instant,
+}
+
+impl WallClock for Dial {
+    fn now(&self) -> Timestamp {
+        self.said + Span::from(self.at.elapsed())
+    }
+}

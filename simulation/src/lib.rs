@@ -1,0 +1,131 @@
+//! Whole coordinators and their clients under seeded faults, on a simulated network, clock and disk.
+//!
+//! The code under test is the code that ships: Raft, the boot gate, vetting, storage and repair,
+//! the gRPC service, the SDK and the prover daemon, with real signatures. Only what lies below the
+//! coordinator's seams is simulated.
+//!
+//! A run stays on one thread. On each tick the `faults` act, the `network` delivers, every
+//! `process` runs, and the `checks` look inside the nodes. After a minute of that the faults end,
+//! and the network must mend itself and finish its work. The lab's history checker then judges what
+//! the `clients` saw. The seed decides everything, so a run can be replayed exactly.
+
+mod checks;
+mod clients;
+mod faults;
+mod host;
+mod network;
+mod plot;
+mod process;
+mod witness;
+mod world;
+
+use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use coppice_lab::cast::Seed;
+use coppice_lab::observation::{Fact, Observation, Step, merge};
+use coppice_lab::report::{Judge, Run, Violation};
+use coppice_market::BatchChange;
+use coppice_proof::Digest;
+
+use crate::checks::{Inspector, Recovery, broke};
+use crate::clients::Clients;
+use crate::faults::{Faults, Record};
+use crate::plot::{CHAOS, Plot, TIMELINE};
+pub use crate::witness::Paths;
+use crate::world::World;
+
+/// What came of one seed.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The promises that were broken.
+    pub violations: Vec<Violation>,
+    /// How long the run lasted, in simulated time.
+    pub length: Duration,
+    /// How many faults struck.
+    pub faults: usize,
+    /// How often each notable thing happened.
+    pub paths: Paths,
+    /// Covers all that clients saw, and the time and size of each message between coordinators.
+    pub digest: Option<Digest>,
+}
+
+/// Runs one seed. With `trace` it prints all that is logged, and all that clients see.
+pub fn simulate(seed: u64, trace: bool) -> Outcome {
+    witness::begin(trace);
+    let run = AssertUnwindSafe(|| run(Plot::draw(Seed(seed)), trace));
+    let mut outcome = catch_unwind(run).unwrap_or_default();
+    if let Some(evidence) = witness::panic() {
+        outcome.violations = vec![Violation { promise: "no_panic", evidence }];
+    }
+    Outcome { paths: witness::end(), ..outcome }
+}
+
+fn run(plot: Plot, trace: bool) -> Outcome {
+    let (world, record) = (World::new(plot), RefCell::default());
+    let mut clients = Clients::start(&world.plot, &world.network);
+    let played = play(&world, &mut clients, &record);
+    let (length, traffic) = (world.now(), world.network.trace());
+    let Record { faults, observations } = record.into_inner();
+    let history: Vec<_> = merge([observations, clients.into_history()]).collect();
+    let digest = Some(Digest::of_value("run", &(traffic.as_bytes(), &history)));
+    history.iter().for_each(|observation| note(observation, trace));
+
+    let (mut scenario, rules) = (world.plot.stage.scenario.clone(), &world.plot.genesis.rules);
+    let outcome = Outcome { length, faults: faults.len(), digest, ..Outcome::default() };
+    if let Err(violation) = played {
+        // A history that breaks off has more loose ends than it has lessons.
+        let evidence = format!("at {length:.3?}, {}", violation.evidence);
+        return Outcome { violations: vec![Violation { evidence, ..violation }], ..outcome };
+    }
+    scenario.faults = faults;
+    let mut judge =
+        Judge::new(Run { scenario, rules: rules.clone(), timeline: TIMELINE, burn: false });
+    history.into_iter().for_each(|observation| judge.observe(observation));
+    Outcome { violations: judge.finish().violations, ..outcome }
+}
+
+fn play(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Result<(), Violation> {
+    let (mut faults, mut inspector) = (Faults::draw(world, record), Inspector::default());
+    let (mut recovery, mut clients_have_finished) = (None, false);
+    while witness::panic().is_none() {
+        let now = world.now();
+        let is_healed = faults.run() && now >= CHAOS;
+        world.run().map_err(broke("keeps_running"))?;
+        if !clients_have_finished && let Some(result) = clients.run(now, world.plot.tick) {
+            result.map_err(broke("sound_answers"))?;
+            clients_have_finished = true;
+        }
+        inspector.inspect(world)?;
+        if is_healed {
+            let recovery = recovery.get_or_insert(Recovery::starting_at(now));
+            if recovery.inspect(world, clients_have_finished).map_err(broke("progress"))? {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Counts what the market did, as the logs count what the nodes did.
+fn note(Observation { at, fact }: &Observation, trace: bool) {
+    if trace {
+        println!("{:8.3} observed {fact:?}", at.as_secs_f64());
+    }
+    let path = match fact {
+        Fact::Lease { step: Step::Ended(outcome), .. } => {
+            format!("lease {}", format!("{outcome:?}").split(' ').next().unwrap_or_default())
+        }
+        Fact::Submitted(submitted) => match &submitted.answer {
+            Ok(_) => "batch accepted".into(),
+            Err(code) => format!("batch refused: {code}"),
+        },
+        Fact::Event { reader: 0, event } if event.change == BatchChange::Late => {
+            "batch late".into()
+        }
+        Fact::Probed { .. } => "payment made".into(),
+        _ => return,
+    };
+    witness::count(format!("market: {}", path.to_lowercase()));
+}

@@ -1,0 +1,95 @@
+//! Runs many seeds at once, and sums them up. `cargo xtask simulate` builds and calls this.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use coppice_proof::Digest;
+use coppice_simulation::{Outcome, simulate};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+/// Runs whole coordinators and their clients under seeded faults. Exits with 1 if a promise broke.
+///
+/// It uses every core, unless RAYON_NUM_THREADS says otherwise.
+#[derive(Parser)]
+struct Arguments {
+    /// How many consecutive seeds to run
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// Start no more seeds once one has failed
+    #[arg(long)]
+    fail_fast: bool,
+    /// Print one seed's logs and observations. RUST_LOG chooses other logs, such as openraft=debug
+    #[arg(long, conflicts_with = "seeds")]
+    trace: bool,
+}
+
+#[derive(Default)]
+struct Summary {
+    /// What each seed's run came to.
+    digests: BTreeMap<u64, Option<Digest>>,
+    failures: Vec<u64>,
+    lengths: Vec<Duration>,
+    faults: Vec<usize>,
+    /// How often each path was taken, and by how many seeds.
+    paths: BTreeMap<String, (u64, u64)>,
+}
+
+impl Summary {
+    fn add(&mut self, seed: u64, outcome: Outcome) {
+        for violation in &outcome.violations {
+            println!("seed {seed} broke {}: {}", violation.promise, violation.evidence);
+        }
+        self.failures.extend((!outcome.violations.is_empty()).then_some(seed));
+        self.digests.insert(seed, outcome.digest);
+        self.lengths.push(outcome.length);
+        self.faults.push(outcome.faults);
+        for (path, count) in outcome.paths {
+            let (times, seeds) = self.paths.entry(path).or_default();
+            (*times, *seeds) = (*times + count, *seeds + 1);
+        }
+    }
+
+    fn print(&self, took: Duration) {
+        println!("{:>10} {:>7}  what happened", "times", "seeds");
+        for (path, (times, seeds)) in &self.paths {
+            println!("{times:>10} {seeds:>7}  {path}");
+        }
+        println!(
+            "{} seeds in {took:.1?}: {:.0?} simulated (each at least {:.0?}), {} faults (each at least {})",
+            self.digests.len(),
+            self.lengths.iter().sum::<Duration>(),
+            self.lengths.iter().min().copied().unwrap_or_default(),
+            self.faults.iter().sum::<usize>(),
+            self.faults.iter().min().unwrap_or(&0),
+        );
+        println!("digest {}", Digest::of_value("runs", &self.digests));
+        match self.failures.iter().min() {
+            None => println!("no violation"),
+            Some(seed) => println!(
+                "{} seeds failed; replay one with `cargo xtask simulate --first {seed} --trace`",
+                self.failures.len()
+            ),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Arguments { seeds, first, fail_fast, trace } = Arguments::parse();
+    let (started, summary) = (Instant::now(), Mutex::new(Summary::default()));
+    let has_failed = AtomicBool::new(false);
+    let wanted = |_: &u64| !(fail_fast && has_failed.load(Ordering::Relaxed));
+    (first..first.saturating_add(seeds)).take_while(wanted).par_bridge().for_each(|seed| {
+        let outcome = simulate(seed, trace);
+        has_failed.fetch_or(!outcome.violations.is_empty(), Ordering::Relaxed);
+        summary.lock().add(seed, outcome);
+    });
+    summary.lock().print(started.elapsed());
+    if has_failed.into_inner() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+}

@@ -1,0 +1,187 @@
+//! The network: the only way in which one process can affect another.
+//!
+//! A packet is something that happens at its destination, between two ticks. Packets overtake each
+//! other freely. `calls` makes the coordinators' requests and answers out of them, and `streams`
+//! makes the clients' connections.
+
+mod calls;
+mod streams;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_coordinator::Node;
+use coppice_lab::cast::Draws;
+use parking_lot::Mutex;
+use rand::Rng;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+
+pub(crate) use self::calls::Caller;
+pub(crate) use self::streams::{Dialer, Stream};
+
+/// The clients are spread over this many sites, which can be cut off separately.
+pub(crate) const SITES: usize = 3;
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Place {
+    Node(usize),
+    Site(usize),
+}
+
+/// From one place to another.
+pub(crate) type Link = (Place, Place);
+
+/// What a fault does to some links.
+pub(crate) struct Impairment {
+    pub(crate) links: BTreeSet<Link>,
+    /// The chance that a packet is lost. At 1 the links are cut.
+    pub(crate) loss: f64,
+    /// The most that a packet is held up.
+    pub(crate) delay: Duration,
+}
+
+/// How to reach into a running node.
+#[derive(Clone)]
+pub(crate) struct Listener {
+    pub(crate) node: Arc<Node>,
+    pub(crate) runtime: Handle,
+    pub(crate) connections: mpsc::UnboundedSender<Stream>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    /// Part of a stream. It draws no luck, so how HTTP/2 happens to divide its bytes changes nothing.
+    Segment,
+    /// Sent until it arrives, which may be long after it has stopped making sense.
+    Stubborn,
+    /// Sent once.
+    Fleeting,
+}
+
+struct Packet {
+    link: Link,
+    kind: Kind,
+    arrive: Box<dyn FnOnce(&Network) + Send>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Network(Arc<Mutex<Wires>>);
+
+struct Wires {
+    /// When the present tick ends.
+    horizon: Duration,
+    jitter: Duration,
+    draws: Draws,
+    /// By time of arrival, and then in order of sending.
+    in_flight: BTreeMap<(Duration, u64), Packet>,
+    sent: u64,
+    impairments: BTreeMap<usize, Impairment>,
+    listeners: BTreeMap<Place, Listener>,
+    /// Machines that are off. Where only the process has died, callers are refused at once.
+    dark: BTreeSet<Place>,
+    /// Has seen the time, the ends and the length of every message between coordinators.
+    trace: blake3::Hasher,
+}
+
+impl Network {
+    pub(crate) fn new(jitter: Duration, draws: Draws) -> Self {
+        Self(Arc::new(Mutex::new(Wires {
+            horizon: Duration::ZERO,
+            jitter,
+            draws,
+            in_flight: BTreeMap::new(),
+            sent: 0,
+            impairments: BTreeMap::new(),
+            listeners: BTreeMap::new(),
+            dark: BTreeSet::new(),
+            trace: blake3::Hasher::new(),
+        })))
+    }
+
+    /// Lets arrive all that is due by `now`.
+    pub(crate) fn run(&self, now: Duration, tick: Duration) {
+        self.0.lock().horizon = now + tick;
+        while let Some((packet, is_lost)) = self.next_due(now) {
+            match (is_lost, packet.kind) {
+                (false, _) => (packet.arrive)(self),
+                (true, Kind::Fleeting) => {}
+                (true, _) => self.0.lock().launch(packet, RETRANSMISSION),
+            }
+        }
+    }
+
+    fn next_due(&self, now: Duration) -> Option<(Packet, bool)> {
+        let mut wires = self.0.lock();
+        let packet = wires.in_flight.first_entry().filter(|first| first.key().0 <= now)?.remove();
+        let loss = wires.on(packet.link).map(|it| it.loss).fold(0.0, f64::max);
+        let is_lost = wires.dark.contains(&packet.link.1)
+            || loss >= 1.0
+            || (loss > 0.0 && packet.kind != Kind::Segment && wires.draws.random_bool(loss));
+        Some((packet, is_lost))
+    }
+
+    fn send(&self, link: Link, kind: Kind, arrive: impl FnOnce(&Network) + Send + 'static) {
+        let mut wires = self.0.lock();
+        if wires.dark.contains(&link.0) {
+            return;
+        }
+        let longest = wires.jitter + wires.on(link).map(|it| it.delay).sum::<Duration>();
+        let delay = match kind {
+            Kind::Segment => longest / 2,
+            _ => wires.draws.random_range(Duration::ZERO..=longest),
+        };
+        wires.launch(Packet { link, kind, arrive: Box::new(arrive) }, delay);
+    }
+
+    pub(crate) fn impair(&self, fault: usize, impairment: Impairment) {
+        self.0.lock().impairments.insert(fault, impairment);
+    }
+
+    pub(crate) fn mend(&self, fault: usize) {
+        self.0.lock().impairments.remove(&fault);
+    }
+
+    pub(crate) fn listen(&self, place: Place, listener: Listener) {
+        self.0.lock().listeners.insert(place, listener);
+    }
+
+    pub(crate) fn listener(&self, place: Place) -> Option<Listener> {
+        self.0.lock().listeners.get(&place).cloned()
+    }
+
+    /// From now on nothing arrives at `place`, and nothing leaves it.
+    pub(crate) fn switch_off(&self, place: Place) {
+        self.0.lock().dark.insert(place);
+        // A node may send as it is dropped, so that must happen outside the lock.
+        let listener = self.0.lock().listeners.remove(&place);
+        drop(listener);
+    }
+
+    pub(crate) fn switch_on(&self, place: Place) {
+        self.0.lock().dark.remove(&place);
+    }
+
+    pub(crate) fn trace(&self) -> blake3::Hash {
+        self.0.lock().trace.finalize()
+    }
+
+    /// Lets go of the packets in flight, which hold on to the network in turn.
+    pub(crate) fn clear(&self) {
+        let packets = std::mem::take(&mut self.0.lock().in_flight);
+        drop(packets);
+    }
+}
+
+impl Wires {
+    fn on(&self, link: Link) -> impl Iterator<Item = &Impairment> {
+        self.impairments.values().filter(move |impairment| impairment.links.contains(&link))
+    }
+
+    fn launch(&mut self, packet: Packet, delay: Duration) {
+        self.sent += 1;
+        self.in_flight.insert((self.horizon + delay, self.sent), packet);
+    }
+}

@@ -1,0 +1,107 @@
+//! All that a seed decides before its run begins, except for the faults.
+
+use std::time::Duration;
+
+use coppice_coordinator::Settings;
+use coppice_lab::cast::{Draws, Seed};
+use coppice_lab::observation::Timeline;
+use coppice_lab::scenario::{Overrides, Scenario};
+use coppice_lab::stage::{Pace, Stage};
+use coppice_market::{Policy, Rules, Span, Timestamp};
+use coppice_proof::Depth;
+use coppice_protocol::{GenesisFile, Key, Member};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::clients::transfers;
+
+/// How long rollups seal and faults strike.
+pub(crate) const CHAOS: Duration = Duration::from_secs(60);
+pub(crate) const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_800_000_000_000), speedup: 1 };
+
+pub(crate) struct Plot {
+    pub(crate) seed: Seed,
+    pub(crate) stage: Stage,
+    pub(crate) genesis: GenesisFile,
+    /// The coordinators' keys.
+    pub(crate) keys: Vec<Key>,
+    pub(crate) settings: Settings,
+    /// Processes take turns to run for this long, so it is also the least that a packet takes.
+    pub(crate) tick: Duration,
+    pub(crate) jitter: Duration,
+    /// Sometimes shorter than a round trip and sometimes longer, so either may win their race.
+    pub(crate) sync_time: Duration,
+}
+
+impl Plot {
+    pub(crate) fn draw(seed: Seed) -> Self {
+        let draws = &mut seed.draws("plot", 0);
+        let size = pick(draws, [3, 3, 3, 3, 3, 5, 5, 5, 5, 7]);
+        let [tick, jitter, sync_time] = [[4, 5, 10], [0, 5, 30], [1, 10, 40]]
+            .map(|choices| Duration::from_millis(pick(draws, choices)));
+
+        let mut scenario = scenario(size, draws);
+        (scenario.seed, scenario.duration) = (seed.0, CHAOS);
+        (scenario.network.rtt, scenario.network.jitter) = (4 * tick + 2 * sync_time, 2 * jitter);
+        let mut stage = Stage::new(scenario, Pace::REAL);
+        stage.depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
+
+        let key = |number| Key::from_seed(&seed.bytes("coordinator", number));
+        let keys: Vec<_> = (0..size).map(key).collect();
+        let mut genesis = stage.genesis("simulation", rules(draws));
+        genesis.coordinators = keys.iter().enumerate().map(member).collect();
+        genesis.balances.extend(transfers::funds(seed));
+
+        let settings = Settings {
+            retention: Duration::from_secs(pick(draws, [0, 2, 10])),
+            snapshot_after_bytes: pick(draws, [1, 20_000, 100_000]),
+            trust_disk: false,
+        };
+        Self { seed, stage, genesis, keys, settings, tick, jitter, sync_time }
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.genesis.coordinators.len()
+    }
+
+    pub(crate) fn largest_minority(&self) -> usize {
+        (self.size() - 1) / 2
+    }
+}
+
+pub(crate) fn pick<T: Copy, const N: usize>(draws: &mut Draws, choices: [T; N]) -> T {
+    *choices.choose(draws).expect("there is a choice")
+}
+
+fn member((number, key): (usize, &Key)) -> Member {
+    Member {
+        address: key.address(),
+        rpc_url: format!("http://node-{number}:1"),
+        peer: format!("node-{number}:2"),
+    }
+}
+
+/// Short enough that leases, verdicts and unbonding all run out within a run.
+fn rules(draws: &mut Draws) -> Rules {
+    Rules {
+        policy: pick(draws, [Policy::Race, Policy::Race, Policy::Timeout, Policy::Duplicate]),
+        reading_interval: Span(pick(draws, [250, 500])),
+        lease_allowance: Span::seconds(pick(draws, [2, 5])),
+        slash_delay: Span::seconds(pick(draws, [3, 5])),
+        verdict_lifetime: Span::seconds(pick(draws, [6, 15])),
+        unbonding_delay: Span::seconds(10),
+        ..Rules::default()
+    }
+}
+
+fn scenario(coordinators: u64, draws: &mut Draws) -> Scenario {
+    let mut scenario = Scenario::parse(include_str!("cast.toml"), Overrides::default())
+        .expect("the cast is a valid scenario");
+    scenario.coordinators = coordinators as usize;
+    scenario.work.proof_bytes = pick(draws, [0, 0, 10_000]);
+    for rollup in &mut scenario.rollups {
+        rollup.window = Duration::from_secs(draws.random_range(4..=20));
+        rollup.backlog_limit = draws.random_range(1..=4);
+    }
+    scenario
+}

@@ -1,0 +1,16 @@
+//! A seed is a complete account of its run.
+
+use coppice_simulation::simulate;
+
+/// The runs share a process, so task ids, addresses and hash keys all differ between them.
+#[test]
+fn a_seed_replays_exactly_and_another_does_not() {
+    let [first, again, other] = std::thread::scope(|threads| {
+        [0, 0, 1]
+            .map(|seed| threads.spawn(move || simulate(seed, false)))
+            .map(|run| run.join().unwrap())
+    });
+    assert_eq!(first.violations, []);
+    assert_eq!(first, again);
+    assert_ne!(first.digest, other.digest);
+}
