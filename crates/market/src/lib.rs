@@ -33,7 +33,6 @@ mod batch;
 mod clock;
 mod command;
 mod commands;
-mod estimate;
 mod event;
 mod finality;
 mod genesis;

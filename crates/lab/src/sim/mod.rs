@@ -295,4 +295,6 @@ fn address(seed: Seed, role: &str, number: u64) -> Address {
 }
 
 #[cfg(test)]
+mod shared_scenarios;
+#[cfg(test)]
 mod tests;

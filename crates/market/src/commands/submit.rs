@@ -41,7 +41,7 @@ impl Market {
         if rollup.backlog() >= u64::from(limit) {
             let oldest = self.time_to_final(BatchId { sequence: rollup.next_final, ..id });
             let retry_after =
-                oldest.unwrap_or(rollup.registration.window).max(self.rules.reading_interval);
+                oldest.unwrap_or(self.rules.lease_allowance).max(self.rules.reading_interval);
             return Err(Refusal::BacklogFull { limit, retry_after });
         }
         Ok(Preview::Vet(BatchTask {

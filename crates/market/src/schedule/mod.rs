@@ -13,6 +13,7 @@
 
 mod budget;
 mod choose;
+mod estimate;
 mod fleet;
 mod learn;
 mod lots;

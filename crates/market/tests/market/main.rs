@@ -7,5 +7,6 @@ mod clock;
 mod leases;
 mod membership;
 mod money;
+mod sabotage;
 mod verdicts;
 mod world;

@@ -2,7 +2,7 @@
 
 use coppice_proof::{BatchId, Position, Work};
 
-use crate::batch::Batch;
+use crate::batch::{Batch, Contest};
 use crate::{Market, Span};
 
 impl Market {
@@ -16,7 +16,8 @@ impl Market {
 
         let ahead = rollup.batches.range(rollup.next_final..=id.sequence).map(|(_, batch)| batch);
         let work = ahead.clone().map(|batch| batch.work_left.0).fold(0, u64::saturating_add);
-        let by_capacity = self.rules.time_for(Work(work)).scaled(sharers, slots);
+        let by_capacity =
+            rollup.timing.usual.over(self.rules.time_for(Work(work))).scaled(sharers, slots);
         let ends = ahead.clone().take(1).chain(ahead.rev().take(1));
         let by_depth = ends.map(|batch| self.chain_left(batch, batch.depth().root())).max()?;
         Some(by_capacity.max(by_depth))
@@ -26,9 +27,11 @@ impl Market {
         if batch.proof(position).is_some() {
             return Span::ZERO;
         }
-        let time = self.rules.time_for(batch.manifest.work(position));
-        let leases = batch.contest(position).into_iter().flat_map(|contest| contest.active());
-        let started = leases.filter(|lease| !lease.overdue).map(|lease| lease.offered_at).min();
+        let timing = self.timing(batch);
+        let time =
+            timing.expected(timing.usual, self.rules.time_for(batch.manifest.work(position)));
+        let leases = batch.contest(position).into_iter().flat_map(Contest::trusted);
+        let started = leases.map(|lease| lease.offered_at).min();
         if let Some(started) = started {
             return (started + time) - self.clock.lease_time();
         }
