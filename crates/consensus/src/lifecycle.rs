@@ -78,12 +78,14 @@ fn publish(node: &Node, figures: &RaftMetrics<Types>) -> Result<(), Fatal> {
         .nodes()
         .map(|(id, contact)| (*id, contact.clone()))
         .partition(|(id, _)| membership.voter_ids().any(|voter| voter == *id));
+    let is_settled = membership.get_joint_config().len() == 1
+        && *figures.membership_config.log_id() <= figures.last_applied;
     node.status.send_if_modified(|status| {
         if status.leader != leader {
             tracing::info!(node = %node.config.id, ?leader, term = figures.current_term, "leader changed");
         }
         let gate = status.gate.clone();
-        let now = crate::Status { gate, leader, term: figures.current_term, voters, learners };
+        let now = crate::Status { gate, leader, term: figures.current_term, voters, learners, is_settled };
         std::mem::replace(status, now) != *status
     });
     Ok(())

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 /// Names a node for the life of the cluster.
 #[derive(Clone, Copy, Debug, Default, Display, From, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(Serialize, Deserialize)]
+#[display("{_0:#x}")]
 pub struct NodeId(pub u64);
 
 /// Nodes, each with its [contact](Member::contact).

@@ -37,18 +37,26 @@ fn heir(raft: &Raft, id: NodeId) -> Option<NodeId> {
 /// on the roster for as long as it may still be leading.
 ///
 /// Every stage is safe to repeat, so the next leader can finish what this one began.
-pub(crate) async fn change(node: &Node, voters: Members) -> Result<(), Unavailable> {
+pub(crate) async fn change(
+    node: &Node,
+    voters: Members,
+    learners: Members,
+) -> Result<(), Unavailable> {
     let raft = node.raft.get().filter(|raft| raft.is_leader()).ok_or(Unavailable::NotLeader)?;
     let wanted: BTreeSet<NodeId> = voters.keys().copied().collect();
-    let present: BTreeSet<NodeId> = raft.voter_ids().collect();
+    let present: BTreeSet<NodeId> = raft.voter_ids().chain(raft.learner_ids()).collect();
     let newcomers: BTreeSet<NodeId> = &wanted - &present;
 
-    let admitted = commit(raft, ChangeMembers::SetNodes(voters)).await?;
+    let everyone: Members = voters.into_iter().chain(learners).collect();
+    let admitted = commit(raft, ChangeMembers::SetNodes(everyone.clone())).await?;
     let patience = raft.wait(Some(CATCH_UP_PATIENCE));
     let caught_up = patience.metrics(
         |figures| {
             let Some(matched) = &figures.replication else { return true };
-            newcomers.iter().all(|id| matched.get(id).is_some_and(|last| *last >= Some(admitted)))
+            let is_current =
+                |id: &NodeId| matched.get(id).is_some_and(|last| *last >= Some(admitted));
+            let current = wanted.iter().filter(|id| is_current(id)).count();
+            newcomers.iter().all(is_current) && 2 * current > wanted.len()
         },
         "newcomers catch up",
     );
@@ -63,7 +71,8 @@ pub(crate) async fn change(node: &Node, voters: Members) -> Result<(), Unavailab
         hand_over(node).await?;
         return Err(Unavailable::NotLeader);
     }
-    commit(raft, ChangeMembers::RemoveNodes(raft.learner_ids().collect())).await.map(drop)
+    let leavers = raft.learner_ids().filter(|id| !everyone.contains_key(id)).collect();
+    commit(raft, ChangeMembers::RemoveNodes(leavers)).await.map(drop)
 }
 
 async fn commit(

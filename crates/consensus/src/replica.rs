@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::ballot::Truce;
 use crate::error::Alarm;
-use crate::gate::Report;
+use crate::gate::{Report, Roster};
 use crate::member::Boot;
 use crate::node::Node;
 use crate::propose::{Awaited, Proposer};
@@ -54,8 +54,11 @@ impl<R: Send + 'static> Replica<R> {
         if let Some(snapshot) = disk.snapshot {
             machine.restore(snapshot).await?;
         }
+        let found_on_disk = Report::of_disk(Boot(config.seed), &log, snapshots.latest())?;
+        let (voters, learners) =
+            found_on_disk.roster.as_ref().map(Roster::split).unwrap_or_default();
         let node = Arc::new(Node {
-            found_on_disk: Report::of_disk(Boot(config.seed), &log, snapshots.latest())?,
+            found_on_disk,
             peers: Peers(transport),
             raft: OnceLock::new(),
             log_floor: Mutex::default(),
@@ -64,8 +67,9 @@ impl<R: Send + 'static> Replica<R> {
                 gate: Gate::WaitingFor(BTreeSet::new()),
                 leader: None,
                 term: 0,
-                voters: Members::new(),
-                learners: Members::new(),
+                voters,
+                learners,
+                is_settled: false,
             }),
             leader_seen: Mutex::new(Instant::now()),
             applied: machine.applied(),
@@ -128,14 +132,19 @@ impl<R: Send + 'static> Replica<R> {
         membership::hand_over(&self.node).await
     }
 
-    /// Makes `voters` the whole membership. Newcomers must be running, on empty disks.
+    /// Makes `voters` and `learners` the whole membership. A voter that is not yet a member must be
+    /// running, on an empty disk.
     ///
     /// Only the leader can, and no peer can ask it to. So agree on the membership through the state
     /// machine, and have whichever replica leads call this until [`status`](Self::status) shows
-    /// those voters and no learners. A leader that is leaving hands over, and returns `NotLeader`.
-    pub async fn change_members(&self, voters: Members) -> Result<(), Unavailable> {
+    /// them, settled. A leader that is leaving hands over, and returns `NotLeader`.
+    pub async fn change_members(
+        &self,
+        voters: Members,
+        learners: Members,
+    ) -> Result<(), Unavailable> {
         assert!(!voters.is_empty(), "a cluster needs a voter");
-        membership::change(&self.node, voters).await
+        membership::change(&self.node, voters, learners).await
     }
 
     /// Waits until the replica has stopped by itself, and says why. The process should then exit.

@@ -14,13 +14,21 @@ pub struct Status {
     pub leader: Option<NodeId>,
     /// Rises with every election.
     pub term: u64,
-    /// The members that vote. In the middle of a change, both the old and the new.
+    /// The members that vote. In the middle of a change, both the old and the new. Behind the
+    /// boot gate, this and `learners` are as the disk has them.
     pub voters: Members,
     /// The members on their way in or out, which only receive the log.
     pub learners: Members,
+    /// Whether these voters and learners are committed, and no change of voters is half done.
+    pub is_settled: bool,
 }
 
 impl Status {
+    /// Whether a node is a voter or a learner.
+    pub fn includes(&self, id: NodeId) -> bool {
+        self.contact(id).is_some()
+    }
+
     pub(crate) fn contact(&self, id: NodeId) -> Option<&String> {
         self.voters.get(&id).or(self.learners.get(&id))
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     /// Where the log, snapshots, blobs and history are kept.
     pub data_dir: PathBuf,
-    /// The keystore of this coordinator's key, whose address finds it in the genesis file.
+    /// The keystore of this coordinator's key.
     pub key: PathBuf,
     /// The network's genesis file.
     pub genesis: PathBuf,
@@ -38,7 +38,8 @@ pub struct Config {
     /// every time, so a drill can step one node's clock without being root.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_offset_file: Option<PathBuf>,
-    /// The `host:port` at which to dial a peer, where that is not what the genesis file says.
+    /// The `host:port` at which to dial a peer, where that is not what the membership says. On an
+    /// empty disk, a node needs one live member here unless a founder is still one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<Address, String>,
 }

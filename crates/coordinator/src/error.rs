@@ -15,8 +15,10 @@ use crate::storage::DiskFailure;
 pub enum NodeError {
     #[error(transparent)]
     Genesis(#[from] GenesisFileError),
-    #[error("{0} is not a coordinator of this network; check it against the genesis file")]
+    #[error("{0} is not a founder of this network; check the key, or start it as a newcomer")]
     NotCoordinator(Address),
+    #[error("{0} has been removed from the network; its data directory may be deleted")]
+    Removed(Address),
     #[error("cannot dial {peer} at \"{place}\"; write its address as host:port")]
     BadPeerAddress { peer: Address, place: String },
     #[error("cannot listen on {address}: {cause}; free the port, or choose another")]

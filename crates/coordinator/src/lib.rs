@@ -11,7 +11,8 @@
 //! | decide | `replica` | every node recovers every signer, and applies it to its own market |
 //! | tell | `work`, `storage` | provers hear of offers and endings, and history is written |
 //!
-//! Beside these, `clock` commits this node's readings of the time.
+//! Beside these, `clock` commits this node's readings of the time, and `membership` carries out
+//! changes of members.
 
 mod clock;
 mod codec;
@@ -20,6 +21,7 @@ mod error;
 mod gateway;
 mod log;
 pub mod machine;
+mod membership;
 mod node;
 mod peers;
 mod replica;

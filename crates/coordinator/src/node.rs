@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::log::Log;
 use crate::machine::Workers;
-use crate::peers::{self, Peers, founders};
+use crate::peers::{self, Peers, contacts};
 use crate::replica::{Applier, Replica};
 use crate::storage::{self, DiskFailure, Needs, Storage};
 use crate::tasks::Tasks;
@@ -64,8 +64,8 @@ impl Node {
         address: Address,
         log_disk: consensus::Disk,
     ) -> Result<(), NodeError> {
-        peers::node_id(genesis, address)?;
-        Ok(log_disk.found(&founders(genesis)).await?)
+        peers::check_founder(genesis, address)?;
+        Ok(log_disk.found(&contacts(&genesis.coordinators)).await?)
     }
 
     /// Picks up from whatever the machine's disk holds, without waiting for any peer. Pass their
@@ -86,7 +86,7 @@ impl Node {
             check_workers,
         } = machine;
         let (network, systems) = (genesis.id(), genesis.systems());
-        let peers = Arc::new(Peers::new(&genesis, key.address(), links)?);
+        let peers = Arc::new(Peers::new(&genesis, key.address(), links));
 
         let storage_settings = storage::Settings {
             systems: systems.clone(),
@@ -100,7 +100,7 @@ impl Node {
         let config = consensus::Config {
             trust_disk: settings.trust_disk,
             snapshot_after_bytes: settings.snapshot_after_bytes,
-            ..consensus::Config::new(peers.id, founders(&genesis), boot.0)
+            ..consensus::Config::new(peers.id, peers.first_contacts.clone(), boot.0)
         };
         let applier = Applier {
             replica: replica.clone(),
@@ -138,6 +138,7 @@ impl Node {
         node.tasks.spawn(node.clone().expire_holdings());
         node.tasks.spawn(node.clone().follow_membership());
         node.tasks.spawn(node.clone().ask_for_rosters());
+        node.tend_membership();
         Ok(node)
     }
 
@@ -158,7 +159,7 @@ impl Node {
         NodeStatus {
             network: self.network,
             coordinator: self.address(),
-            ready: *self.in_service.borrow(),
+            ready: self.is_in_service(),
             leader: leader.and_then(|leader| self.peers.address(leader)),
             term,
             applied: self.log.applied().0,
@@ -181,6 +182,7 @@ impl Node {
             biased;
             Some(failure) = disk_failure.recv() => failure.into(),
             fatal = self.log.failed() => fatal.into(),
+            () = self.removed() => NodeError::Removed(self.address()),
         }
     }
 
@@ -188,10 +190,8 @@ impl Node {
     pub async fn leave(&self) {
         self.is_leaving.store(true, Ordering::Relaxed);
         self.set_in_service(false);
-        if !self.peers.others.is_empty() {
-            // If this fails, the others hold an election.
-            let _ = timeout(HAND_OVER_PATIENCE, self.log.hand_over()).await;
-        }
+        // If this fails, the others hold an election.
+        let _ = timeout(HAND_OVER_PATIENCE, self.log.hand_over()).await;
     }
 
     /// Stops at once. All that was acknowledged is on disk already.
@@ -216,6 +216,10 @@ impl Node {
         }
     }
 
+    pub(crate) fn is_in_service(&self) -> bool {
+        *self.in_service.borrow()
+    }
+
     /// Waits until the node is in service, or out of it.
     pub(crate) async fn until_in_service_is(&self, wanted: bool) {
         let _ = self.in_service.subscribe().wait_for(|state| *state == wanted).await;
@@ -228,8 +232,7 @@ impl Node {
     ) {
         // A market that is out of date does not know which bytes are needed.
         let needs = move || {
-            let is_current = *self.in_service.borrow();
-            is_current.then(|| {
+            self.is_in_service().then(|| {
                 let market = self.replica.market();
                 Needs {
                     now: market.now(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_consensus::{BoxError, Committed, LogIndex, StateMachine};
-use coppice_market::{Command, Event, Genesis, Market};
+use coppice_market::{Command, Event, Genesis, Market, VERSION};
 use coppice_protocol::NetworkId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -147,6 +147,17 @@ impl Applier {
     }
 }
 
+/// Under rules that it does not know, a node would skip good records as garbage, and diverge.
+fn check_version(market: &Market) -> Result<(), String> {
+    match market.membership().latest().version {
+        ..=VERSION => Ok(()),
+        later => Err(format!(
+            "the coordinators have moved to version {later} of the rules, and this program knows \
+             only version {VERSION}; upgrade it"
+        )),
+    }
+}
+
 #[async_trait]
 impl StateMachine for Applier {
     type Response = Vec<Outcome>;
@@ -154,8 +165,12 @@ impl StateMachine for Applier {
     async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<Vec<Outcome>>, BoxError> {
         self.storage.room().await?;
         let entries = join_all(entries.into_iter().map(|entry| self.recover(entry))).await;
-        let apply = |(index, records)| self.replica.apply(index, records, &self.storage);
-        Ok(entries.into_iter().flat_map(apply).collect())
+        let mut outcomes = Vec::new();
+        for (index, records) in entries {
+            check_version(&self.replica.market())?;
+            outcomes.extend(self.replica.apply(index, records, &self.storage));
+        }
+        Ok(outcomes)
     }
 
     fn capture(&mut self) -> BoxFuture<'static, Result<Bytes, BoxError>> {
@@ -174,6 +189,7 @@ impl StateMachine for Applier {
         let state = self.workers.run(move || codec::decode(SNAPSHOT_FORMAT, &state)).await;
         let (index, market) =
             state.ok_or("the snapshot is from another version; run that version")?;
+        check_version(&market)?;
         tracing::info!(index, "took up a snapshot");
         self.replica.replace(index, market, &self.storage);
         Ok(())

@@ -4,9 +4,11 @@
 
 mod host;
 mod links;
+mod membership;
 mod memory_disk;
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use coppice_client::{Client, Signer};
@@ -44,7 +46,7 @@ pub async fn eventually<T>(wanted: &str, mut probe: impl AsyncFnMut() -> Option<
 pub struct Cluster {
     genesis: GenesisFile,
     seats: Vec<Seat>,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 struct Seat {
@@ -52,6 +54,25 @@ struct Seat {
     config: Config,
     host: Option<Host>,
     _ports: [Port; 2],
+}
+
+impl Seat {
+    fn new(folder: &Path, node: usize) -> Seat {
+        let ports = [Port::reserve(), Port::reserve()];
+        let [clients, peers] = ports.each_ref().map(Port::address);
+        let (data_dir, genesis) =
+            (folder.join(format!("node-{node}")), folder.join("genesis.toml"));
+        let config = Config::new(data_dir, folder.join("key"), genesis, clients, peers);
+        Seat { key: Key::random(), config, host: None, _ports: ports }
+    }
+
+    fn member(&self) -> Member {
+        Member {
+            address: self.key.address(),
+            rpc_url: format!("http://{}", self.config.listen),
+            peer: self.config.peer_listen.to_string(),
+        }
+    }
 }
 
 /// A cluster that has not been founded yet.
@@ -96,23 +117,10 @@ impl Cluster {
         let _ = logs.with_test_writer().try_init();
 
         let folder = tempfile::tempdir().expect("a temporary folder");
-        let seat = |node| {
-            let path = |name: &str| folder.path().join(name);
-            let ports = [Port::reserve(), Port::reserve()];
-            let [clients, peers] = ports.each_ref().map(Port::address);
-            let data_dir = path(&format!("node-{node}"));
-            let config = Config::new(data_dir, path("key"), path("genesis.toml"), clients, peers);
-            Seat { key: Key::random(), config, host: None, _ports: ports }
-        };
-        let seats: Vec<_> = (0..size).map(seat).collect();
-        let member = |Seat { key, config, .. }: &Seat| Member {
-            address: key.address(),
-            rpc_url: format!("http://{}", config.listen),
-            peer: config.peer_listen.to_string(),
-        };
-        let mut genesis = GenesisFile::new("testbed", seats.iter().map(member).collect());
+        let seats: Vec<_> = (0..size).map(|node| Seat::new(folder.path(), node)).collect();
+        let mut genesis = GenesisFile::new("testbed", seats.iter().map(Seat::member).collect());
         genesis.faucet = Some(FUNDS);
-        Builder(Cluster { genesis, seats, _folder: folder })
+        Builder(Cluster { genesis, seats, folder })
     }
 
     /// The network's genesis file.
@@ -132,7 +140,7 @@ impl Cluster {
 
     /// Where clients reach each node.
     pub fn urls(&self) -> Vec<String> {
-        self.genesis.coordinators.iter().map(|member| member.rpc_url.clone()).collect()
+        self.seats.iter().map(|seat| seat.member().rpc_url).collect()
     }
 
     /// A client that knows of every node.

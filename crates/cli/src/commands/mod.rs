@@ -4,6 +4,7 @@ mod attack;
 mod batch;
 mod bench;
 mod completions;
+mod coordinator;
 mod dev;
 mod drill;
 mod genesis;
@@ -52,6 +53,9 @@ pub(crate) enum Command {
     Genesis(genesis::Command),
     /// Run a coordinator
     Node(node::Arguments),
+    /// List, add, remove and replace coordinators
+    #[command(subcommand)]
+    Coordinator(coordinator::Command),
     /// Show the coordinators, the provers' spare capacity and the money supply
     Status(status::Arguments),
     /// Play a scenario in virtual time, over the real market
@@ -85,15 +89,16 @@ impl Command {
             Self::Ledger(command) => block_on(command.run(output)),
             Self::Genesis(command) => block_on(command.run(output)),
             Self::Node(arguments) => block_on(node::run(arguments)),
+            Self::Coordinator(command) => block_on(command.run(output)),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Completions(arguments) => completions::run(&arguments, output),
         }
     }
 
-    /// Daemons tell what they do; other commands speak only of trouble.
+    /// Whatever runs for long tells what it does; other commands speak only of trouble.
     pub(crate) fn log_level(&self) -> Level {
         match self {
-            Self::Node(_) | Self::Prover(_) => Level::INFO,
+            Self::Node(_) | Self::Prover(_) | Self::Coordinator(_) => Level::INFO,
             _ => Level::WARN,
         }
     }

@@ -1,6 +1,6 @@
 //! `coppice node`
 
-use coppice_coordinator::Config;
+use coppice_coordinator::{Config, NodeError};
 
 use crate::failure::Outcome;
 use crate::options::NodeOptions;
@@ -8,7 +8,7 @@ use crate::runtime::StopSignals;
 
 const EXAMPLES: &str = "\
 The node stops cleanly on SIGTERM or Ctrl-C, and carries on when it is started again. For a new
-network, see `coppice genesis --help` first.
+network, see `coppice genesis --help` first, and to join one, `coppice coordinator --help`.
 
 Examples:
   coppice node --genesis genesis.toml --data-dir data --account north
@@ -29,5 +29,10 @@ pub(crate) async fn run(arguments: Arguments) -> Outcome {
     let (config, key) = arguments.node.load()?;
     let config = Config { trust_disk: arguments.trust_disk, ..config };
     let mut signals = StopSignals::listen()?;
-    Ok(coppice_coordinator::run(config, key, signals.next()).await?)
+    match coppice_coordinator::run(config, key, signals.next()).await {
+        // That is no failure, and a supervisor should not start the node again.
+        Err(removed @ NodeError::Removed(_)) => tracing::warn!("{removed}"),
+        ended => ended?,
+    }
+    Ok(())
 }

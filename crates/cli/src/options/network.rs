@@ -24,6 +24,11 @@ pub(crate) struct NetworkOptions {
 }
 
 impl NetworkOptions {
+    /// A client that goes on to other coordinators as the members change.
+    pub(crate) fn lasting_client(&self) -> Outcome<Client> {
+        self.client().inspect(|client| _ = tokio::spawn(client.clone().follow_membership()))
+    }
+
     pub(crate) fn client(&self) -> Outcome<Client> {
         let urls = match self.rpc_url.as_slice() {
             [] => coppice_lab::dev::default_urls(),

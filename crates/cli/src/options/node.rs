@@ -3,11 +3,12 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
-use coppice_coordinator::{Config, NodeError};
+use coppice_coordinator::Config;
+use coppice_proof::Address;
 use coppice_protocol::{GenesisFile, Key};
 
 use super::KeystoreOptions;
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 
 #[derive(clap::Args)]
 pub(crate) struct NodeOptions {
@@ -28,6 +29,10 @@ pub(crate) struct NodeOptions {
     /// Where the other coordinators connect [default: as the genesis file says]
     #[arg(long, env = "COPPICE_PEER_LISTEN", value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
+    /// A coordinator to dial at this place; may be repeated. On an empty disk, a node needs one
+    /// present member unless a founder is still one
+    #[arg(long, value_name = "ADDRESS,HOST:PORT", value_parser = parse_peer)]
+    peer: Vec<(Address, String)>,
     #[command(flatten)]
     keystore: KeystoreOptions,
 }
@@ -47,6 +52,7 @@ impl NodeOptions {
             data_dir: self.data_dir.unwrap_or(base.data_dir),
             listen: self.listen.unwrap_or(base.listen),
             peer_listen: self.peer_listen.unwrap_or(base.peer_listen),
+            peers: base.peers.into_iter().chain(self.peer).collect(),
             ..base
         };
         Ok((config, key))
@@ -57,10 +63,22 @@ impl NodeOptions {
         let path = self.genesis.clone().expect("clap asks for a genesis file or a config file");
         let (genesis, address) = (GenesisFile::load(&path)?, key.address());
         let member = genesis.coordinators.iter().find(|member| member.address == address);
-        let member = member.ok_or(NodeError::NotCoordinator(address))?;
-        let (listen, peer_listen) = (bind_address(&member.rpc_url), bind_address(&member.peer));
+        let listed = member.map(|it| (bind_address(&it.rpc_url), bind_address(&it.peer)));
+        let (listen, peer_listen) =
+            listed.or(self.listen.zip(self.peer_listen)).ok_or_else(|| {
+                let advice = "check the key, or give a newcomer --listen and --peer-listen";
+                Failure::bad_input(
+                    "not_coordinator",
+                    format!("{address} is not a founder; {advice}"),
+                )
+            })?;
         Ok(Config::new(PathBuf::new(), PathBuf::new(), path, listen, peer_listen))
     }
+}
+
+fn parse_peer(text: &str) -> Result<(Address, String), String> {
+    let (address, place) = text.split_once(',').ok_or("give two parts, with a comma between")?;
+    Ok((address.parse().map_err(|error| format!("{error}"))?, place.into()))
 }
 
 /// A loopback endpoint stays private. Any other may be a name or lie behind NAT, so it is served

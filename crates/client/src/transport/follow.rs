@@ -87,9 +87,9 @@ impl<F: Feed> Follower<F> {
             }
             Err(error) if error.retryable => {
                 drop(messages);
-                tracing::debug!(url = %transport.urls[index], %error, "a stream broke");
+                tracing::debug!(url = %transport.url(index), %error, "a stream broke");
                 transport.leave(index);
-                let pause = transport.state.lock().jitter(RECONNECT_PAUSE);
+                let pause = transport.jitter(RECONNECT_PAUSE);
                 sleep(pause).await;
                 Ok(Vec::new())
             }

@@ -28,6 +28,7 @@ use pace::Pace;
 use parking_lot::Mutex;
 pub(crate) use race::Progress;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tonic::transport::{Channel, Uri};
 
@@ -55,14 +56,17 @@ pub(crate) use call;
 type Index = usize;
 
 pub(crate) struct Transport {
-    urls: Vec<Uri>,
-    round: Vec<Index>,
     dialer: Arc<dyn Dial>,
     patience: Duration,
     state: Mutex<State>,
+    /// Rung whenever a coordinator fails this client, which may mean that it has left.
+    pub(crate) trouble: Notify,
 }
 
 struct State {
+    /// Every coordinator that was ever known. It only grows, so an index stays good.
+    urls: Vec<Uri>,
+    round: Vec<Index>,
     channels: Vec<Option<Channel>>,
     preferred: Index,
     /// When to look at home next. Set while away.
@@ -88,14 +92,18 @@ impl Transport {
             look_home_at: None,
             pace: Pace::default(),
             random,
+            urls,
+            round,
         };
-        Self { urls, round, dialer, patience, state: Mutex::new(state) }
+        Self { dialer, patience, state: Mutex::new(state), trouble: Notify::new() }
     }
 
     /// Asks every coordinator about itself, once.
     pub(crate) async fn statuses(&self) -> Vec<(String, Result<NodeStatus, ApiError>)> {
         let ask = |index| async move { (self.url(index), self.status(index).await) };
-        join_all((0..self.urls.len()).map(ask)).await
+        let mut round = self.state.lock().round.clone();
+        round.sort_unstable();
+        join_all(round.into_iter().map(ask)).await
     }
 
     async fn status(&self, index: Index) -> Result<NodeStatus, ApiError> {
@@ -119,23 +127,26 @@ impl Transport {
     }
 
     fn url(&self, index: Index) -> String {
-        self.urls[index].to_string().trim_end_matches('/').into()
+        self.state.lock().urls[index].to_string().trim_end_matches('/').into()
     }
 
     fn stub(&self, index: Index) -> Stub {
-        let connect = || dial::channel(&self.urls[index], Arc::clone(&self.dialer));
+        let url = self.state.lock().urls[index].clone();
+        let connect = || dial::channel(&url, Arc::clone(&self.dialer));
         let channel = self.state.lock().channels[index].get_or_insert_with(connect).clone();
         Stub::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 
     fn home(&self) -> Index {
-        self.round[0]
+        self.state.lock().round[0]
     }
 
-    /// Every other coordinator in the order of the round, and then `index` itself.
-    fn after(&self, index: Index) -> impl Iterator<Item = Index> {
-        let round = self.round.iter().copied().cycle();
-        round.skip_while(move |&other| other != index).skip(1).take(self.round.len())
+    /// The round, turned so that `index` comes last if it is still there.
+    fn after(&self, index: Index) -> Vec<Index> {
+        let mut round = self.state.lock().round.clone();
+        let place = round.iter().position(|other| *other == index);
+        round.rotate_left(place.map_or(0, |place| place + 1));
+        round
     }
 
     /// The coordinator that calls start at.
@@ -155,7 +166,8 @@ impl Transport {
 
     /// Prefers the next coordinator of the round, if `index` is still the preferred one.
     pub(crate) fn leave(&self, index: Index) {
-        self.prefer(index, self.after(index).next().unwrap_or(index));
+        self.trouble.notify_one();
+        self.prefer(index, self.after(index)[0]);
     }
 
     /// Moves the preference, unless another call has already, and hangs up on the rest so that a
@@ -163,14 +175,43 @@ impl Transport {
     fn prefer(&self, from: Index, to: Index) {
         let mut state = self.state.lock();
         if state.preferred == from && from != to {
-            tracing::debug!(from = %self.urls[from], to = %self.urls[to], "changed coordinator");
+            tracing::debug!(from = %state.urls[from], to = %state.urls[to], "changed coordinator");
             state.preferred = to;
             state.look_home_at =
-                (to != self.home()).then(|| Instant::now() + state.jitter(HOMESICKNESS));
+                (to != state.round[0]).then(|| Instant::now() + state.jitter(HOMESICKNESS));
         }
-        for other in self.after(state.preferred).take(self.round.len() - 1) {
-            state.channels[other] = None;
+        let preferred = state.preferred;
+        let others = state.channels.iter_mut().enumerate().filter(|(index, _)| *index != preferred);
+        others.for_each(|(_, channel)| *channel = None);
+    }
+
+    /// Takes the coordinators at `members` into the round, and those at `gone` out of it. Each
+    /// newcomer gets a random place, so it becomes the home of its share of all clients.
+    pub(crate) fn revise(&self, members: &[Uri], gone: &[Uri]) {
+        let state = &mut *self.state.lock();
+        for url in members {
+            if !state.round.iter().any(|index| state.urls[*index] == *url) {
+                let place = state.random.random_range(0..=state.round.len());
+                state.round.insert(place, state.urls.len());
+                state.urls.push(url.clone());
+                state.channels.push(None);
+            }
         }
+        if !members.is_empty() {
+            let stays = |url| members.contains(url) || !gone.contains(url);
+            state.round.retain(|index| stays(&state.urls[*index]));
+        }
+        if !state.round.contains(&state.preferred) {
+            state.preferred = state.round[0];
+        }
+        if state.preferred != state.round[0] && state.look_home_at.is_none() {
+            state.look_home_at = Some(Instant::now() + state.jitter(HOMESICKNESS));
+        }
+    }
+
+    /// Between half of `span` and all of it.
+    pub(crate) fn jitter(&self, span: Duration) -> Duration {
+        self.state.lock().jitter(span)
     }
 }
 

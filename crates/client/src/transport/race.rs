@@ -142,7 +142,7 @@ impl<'a> Race<'a> {
         let idle = |index: &Index| !self.running.contains(index);
         let next = match self.launches {
             0 => Some(self.first),
-            _ => self.transport.after(self.latest).find(idle),
+            _ => self.transport.after(self.latest).into_iter().find(idle),
         };
         self.latest = next.unwrap_or(self.latest);
         self.launched = now;
@@ -177,10 +177,11 @@ impl<'a> Race<'a> {
         self.failures += 1;
         self.last_failure = Some(format!("{}: {error}", self.transport.url(index)));
 
-        let idle = self.transport.urls.len() - self.running.len();
+        self.transport.trouble.notify_one();
+        let idle = self.transport.state.lock().round.len().saturating_sub(self.running.len());
         let rest = self.failures.is_multiple_of(idle) || error.is(ErrorCode::Busy);
         let pause = if rest { pace::pause(self.elapsed()) } else { Duration::ZERO };
-        let pause = self.transport.state.lock().jitter(pause);
+        let pause = self.transport.jitter(pause);
         self.retry_at =
             Some(Instant::now() + pause.max(error.retry_after.unwrap_or_default().into()));
     }

@@ -99,6 +99,11 @@ impl Roster {
         })
     }
 
+    /// The voters, and the learners.
+    pub(crate) fn split(&self) -> (Members, Members) {
+        self.members.clone().into_iter().partition(|(id, _)| self.is_voter(*id))
+    }
+
     fn is_voter(&self, id: NodeId) -> bool {
         self.voters.iter().any(|voters| voters.contains(&id))
     }

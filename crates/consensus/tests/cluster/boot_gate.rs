@@ -37,7 +37,7 @@ fn a_new_cluster_starts_when_its_last_founder_does() {
         cluster.start(1).await;
         cluster.start(2).await;
         sleep(10 * SECOND).await;
-        assert_eq!(cluster.status(1).gate.to_string(), "waiting for a leader, or for node 3");
+        assert_eq!(cluster.status(1).gate.to_string(), "waiting for a leader, or for node 0x3");
         cluster.start(3).await;
         cluster.settle().await;
     });

@@ -22,7 +22,7 @@ async fn change_to(cluster: &mut Cluster, voters: Members) {
     }
     let mut attempts = 0..5;
     while let Err(reason) =
-        cluster.replica(cluster.leader().await).change_members(voters.clone()).await
+        cluster.replica(cluster.leader().await).change_members(voters.clone(), Members::new()).await
     {
         assert!(attempts.next().is_some(), "{reason}");
         sleep(SECOND / 10).await;
@@ -74,7 +74,7 @@ fn a_newcomer_that_never_comes_is_dropped_and_only_the_leader_may_ask() {
     simulate(async {
         let cluster = Cluster::started(3).await;
         let (leader, follower) = (cluster.leader().await, cluster.followers().await[0]);
-        let change = |id| cluster.replica(id).change_members(members(1..=4));
+        let change = |id| cluster.replica(id).change_members(members(1..=4), Members::new());
         assert_eq!(change(follower).await, Err(Unavailable::NotLeader));
         assert_eq!(change(leader).await, Err(Unavailable::TimedOut));
         sleep(SECOND).await;

@@ -5,7 +5,7 @@
 //! request is not properly signed, is garbage, which every replica skips alike.
 
 use bytes::Bytes;
-use coppice_market::{Command, Hint, Reading};
+use coppice_market::{Command, Hint, Readiness, Reading};
 use coppice_protocol::{NetworkId, SignedRequest};
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,8 @@ use crate::codec;
 use crate::machine::Workers;
 use crate::request::Request;
 
-/// The genesis file's version decides which format is in force, and a node does not start on a
-/// version that it does not know. So any other format is garbage, and no reason to stop.
+/// The market's version decides which format is in force. Only a majority can raise it, and a node
+/// stops at a version that it does not know. So any other format is garbage, and no reason to stop.
 const FORMAT: &[u8] = &[1];
 
 /// The most requests that are vetted together.
@@ -23,7 +23,7 @@ pub(crate) const MAX_GROUP: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
-    /// An order, an announcement or a claim.
+    /// An order, an announcement, a claim or a consent.
     Request(SignedRequest),
     /// Submissions or deliveries, with the attestations that vouch for them.
     Vetted {
@@ -32,6 +32,7 @@ pub(crate) enum Record {
     },
     Reading(Sealed<Reading>),
     Hint(Sealed<Hint>),
+    Ready(Sealed<Readiness>),
 }
 
 impl Record {
@@ -53,6 +54,7 @@ impl Record {
                 return recover_vetted(findings, attestations, network, workers).await;
             }
             Record::Reading(sealed) => Command::Reading(sealed.open(network)?),
+            Record::Ready(sealed) => Command::Ready(sealed.open(network)?),
             Record::Hint(sealed) => Command::Hint(sealed.open(network)?),
         };
         Some(vec![command])

@@ -1,7 +1,7 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    BatchFinding, BootId, Hint, LeaseTime, ProofFinding, Reading, Timestamp, Verdict,
+    BatchFinding, BootId, Hint, LeaseTime, ProofFinding, Readiness, Reading, Timestamp, Verdict,
 };
 use coppice_proof::{Address, Digest};
 use coppice_protocol::{Key, NetworkId, Purpose, Signature};
@@ -41,6 +41,14 @@ impl<T: Testimony> Sealed<T> {
 
 impl Testimony for Reading {
     const PURPOSE: Purpose = Purpose("Coppice reading v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+impl Testimony for Readiness {
+    const PURPOSE: Purpose = Purpose("Coppice readiness v1\n");
 
     fn coordinator(&self) -> Address {
         self.coordinator

@@ -1,5 +1,7 @@
 //! How one coordinator reaches another.
 
+use std::collections::BTreeMap;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_proof::Address;
@@ -32,4 +34,9 @@ pub trait Network: Send + Sync {
 
     /// Learns a peer's `host:port`, which a network without sockets has no use for.
     fn locate(&self, _peer: Address, _place: &str) {}
+
+    /// The coordinators that this one was told of besides the founders, who may all have left.
+    fn introductions(&self) -> BTreeMap<Address, String> {
+        BTreeMap::new()
+    }
 }

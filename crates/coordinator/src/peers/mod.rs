@@ -1,16 +1,19 @@
 //! What coordinators say to each other: consensus, vetting, silence and repair over one seam.
 //!
-//! A message is the network's id, a [`Topic`] and a body that only that topic's module reads. It
-//! does not say whom it is from or for: the [`Network`] vouches for both ends.
+//! A message is the network's id, a version, a [`Topic`] and a body that only that topic's module
+//! reads. It does not say whom it is from or for: the [`Network`] vouches for both ends.
 
 mod roster;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_consensus::{self as consensus, Members, NodeId};
+use coppice_market::{Member, Membership};
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFile, NetworkId};
 use parking_lot::RwLock;
@@ -20,6 +23,8 @@ use self::roster::Roster;
 use crate::machine::{Lane, Network, Unreachable};
 use crate::{Node, NodeError, codec, storage};
 
+const VERSION: u8 = 1;
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Topic {
     Consensus,
@@ -27,6 +32,7 @@ pub(crate) enum Topic {
     Hearing,
     Storage,
     Roster,
+    Standing,
 }
 
 /// The coordinators, as one of them sees them.
@@ -35,32 +41,73 @@ pub(crate) struct Peers {
     links: Arc<dyn Network>,
     roster: RwLock<Roster>,
     pub(crate) id: NodeId,
-    pub(crate) others: Vec<Address>,
+    address: Address,
+    /// Whom to ask before the log says who the members are.
+    pub(crate) first_contacts: Members,
+    /// The others whose copies of the data count.
+    holders: RwLock<Vec<Address>>,
+    has_met_other_version: AtomicBool,
 }
 
-/// The place of a coordinator in the genesis file.
-pub(crate) fn node_id(genesis: &GenesisFile, address: Address) -> Result<NodeId, NodeError> {
-    let place = genesis.coordinators.iter().position(|member| member.address == address);
-    place.map(|place| NodeId(place as u64)).ok_or(NodeError::NotCoordinator(address))
+/// What consensus calls a coordinator.
+pub(crate) fn node_id(address: Address) -> NodeId {
+    NodeId(Member::number(address))
 }
 
-/// The membership with which the network starts.
-pub(crate) fn founders(genesis: &GenesisFile) -> Members {
-    let contacts = genesis.coordinators.iter().map(|it| roster::contact(it.address, &it.peer));
-    (0..).map(NodeId).zip(contacts).collect()
+pub(crate) fn check_founder(genesis: &GenesisFile, address: Address) -> Result<(), NodeError> {
+    let is_founder = genesis.coordinators.iter().any(|member| member.address == address);
+    is_founder.then_some(()).ok_or(NodeError::NotCoordinator(address))
+}
+
+/// `members`, as consensus knows them.
+pub(crate) fn contacts<'a>(members: impl IntoIterator<Item = &'a Member>) -> Members {
+    let entry = |it: &Member| (node_id(it.address), roster::contact(it.address, &it.peer));
+    members.into_iter().map(entry).collect()
 }
 
 impl Peers {
-    pub(crate) fn new(
-        genesis: &GenesisFile,
-        own: Address,
-        links: Arc<dyn Network>,
-    ) -> Result<Peers, NodeError> {
-        genesis.coordinators.iter().for_each(|member| links.locate(member.address, &member.peer));
-        let members = genesis.coordinators.iter().map(|member| member.address);
-        let others = members.filter(|member| *member != own).collect();
-        let roster = RwLock::new(Roster::new(founders(genesis)));
-        Ok(Peers { network: genesis.id(), links, roster, id: node_id(genesis, own)?, others })
+    pub(crate) fn new(genesis: &GenesisFile, address: Address, links: Arc<dyn Network>) -> Peers {
+        let mut first_contacts = contacts(&genesis.coordinators);
+        for (peer, place) in links.introductions() {
+            first_contacts.insert(node_id(peer), roster::contact(peer, &place));
+        }
+        let peers = Peers {
+            network: genesis.id(),
+            links,
+            roster: RwLock::new(Roster::new(first_contacts.clone())),
+            id: node_id(address),
+            address,
+            first_contacts,
+            holders: RwLock::default(),
+            has_met_other_version: AtomicBool::new(false),
+        };
+        peers.first_contacts.values().for_each(|contact| _ = peers.locate(contact));
+        peers.note(&Membership::founded_by(genesis.coordinators.clone()));
+        peers
+    }
+
+    /// Takes in what the market says.
+    pub(crate) fn note(&self, membership: &Membership) {
+        let counted = membership.quorum().members().into_iter();
+        *self.holders.write() = counted.filter(|member| *member != self.address).collect();
+        self.roster.write().note(membership);
+    }
+
+    /// Makes sure that the network can dial `member`.
+    pub(crate) fn introduce(&self, member: &Member) {
+        self.links.locate(member.address, &member.peer);
+    }
+
+    /// Everybody else that this node has reason to think a member.
+    pub(crate) fn acquaintances(&self) -> BTreeSet<Address> {
+        let own = self.roster.read().own.clone();
+        let contacts = self.first_contacts.values().chain(own.values());
+        let peers = contacts.filter_map(|contact| Some(roster::read_contact(contact)?.0));
+        peers.filter(|peer| *peer != self.address).collect()
+    }
+
+    pub(crate) fn may_connect(&self, address: Address) -> bool {
+        self.id_of(address).is_some() || self.roster.read().bystanders.contains(&address)
     }
 
     pub(crate) fn address(&self, id: NodeId) -> Option<Address> {
@@ -88,11 +135,21 @@ impl Peers {
     }
 
     fn header(&self, topic: Topic) -> Bytes {
-        codec::encode(self.network.0.as_bytes(), &topic)
+        codec::encode(self.network.0.as_bytes(), &(VERSION, topic))
     }
 
     fn unwrap(&self, message: &Bytes) -> Option<(Topic, Bytes)> {
         let rest = message.strip_prefix(self.network.0.as_bytes())?;
+        let (&version, rest) = rest.split_first()?;
+        if version != VERSION {
+            if !self.has_met_other_version.swap(true, Ordering::Relaxed) {
+                tracing::error!(
+                    "refusing a peer that speaks version {version}, as this program speaks only \
+                     version {VERSION}; upgrade the older of the two"
+                );
+            }
+            return None;
+        }
         let (topic, body) = postcard::take_from_bytes(rest).ok()?;
         Some((topic, message.slice_ref(body)))
     }
@@ -129,7 +186,7 @@ impl consensus::Transport for Peers {
 #[async_trait]
 impl storage::Peers for Peers {
     fn others(&self) -> Vec<Address> {
-        self.others.clone()
+        self.holders.read().clone()
     }
 
     async fn ask(&self, peer: Address, request: Bytes) -> Option<Bytes> {
@@ -145,13 +202,15 @@ impl Node {
     /// checked for each message, because a connection can outlast it.
     pub async fn answer_peer(&self, sender: Address, message: Bytes) -> Result<Bytes, Unreachable> {
         let outsider = || Unreachable(format!("it does not know {sender} as a coordinator"));
-        let from = self.peers.id_of(sender).ok_or_else(outsider)?;
         let stranger = || Unreachable("it belongs to another network or version".into());
         let (topic, body) = self.peers.unwrap(&message).ok_or_else(stranger)?;
         drop(message);
         let answer = match topic {
-            Topic::Consensus => Some(self.log.handle(from, body).await),
+            _ if !self.peers.may_connect(sender) => return Err(outsider()),
             Topic::Roster => Some(self.answer_roster()),
+            Topic::Standing => Some(self.answer_standing(sender)),
+            _ if self.peers.id_of(sender).is_none() => return Err(outsider()),
+            Topic::Consensus => Some(self.log.handle(node_id(sender), body).await),
             Topic::Vet => self.answer_parcel(body).await,
             Topic::Hearing => self.answer_hearing(&body),
             Topic::Storage => Some(self.storage.answer_peer(body).await),

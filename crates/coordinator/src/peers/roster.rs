@@ -1,20 +1,22 @@
 //! Who may speak to this node as a coordinator.
 //!
-//! That is the membership in its own log, or the founders while it has none. A node that is behind
+//! That is the membership in its own log, or its first contacts while it has none. A node that is behind
 //! may not know the member who now leads, and only that leader can bring it up to date. So while it
 //! hears no leader it asks the members that it does know for their rosters, and admits whom they
 //! name until its own is current again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_consensus::{Members, NodeId};
+use coppice_market::Membership;
 use coppice_proof::Address;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::Topic;
+use super::{Topic, node_id};
 use crate::machine::Lane;
 use crate::{Node, codec};
 
@@ -36,10 +38,12 @@ pub(super) fn read_contact(contact: &str) -> Option<(Address, &str)> {
 
 #[derive(Default)]
 pub(super) struct Roster {
-    own: Members,
+    pub(super) own: Members,
     hearsay: Members,
     /// Both of the above. It is read for every message.
     admitted: Vec<(NodeId, Address)>,
+    /// Those on their way in and those who have left, who may only ask where they stand.
+    pub(super) bystanders: BTreeSet<Address>,
 }
 
 impl Roster {
@@ -51,6 +55,11 @@ impl Roster {
 
     pub(super) fn admitted(&self) -> impl Iterator<Item = (NodeId, Address)> {
         self.admitted.iter().copied()
+    }
+
+    pub(super) fn note(&mut self, membership: &Membership) {
+        let named = membership.agreements().flat_map(|agreed| agreed.proposal.addresses());
+        self.bystanders = named.filter(|it| !membership.present().includes(*it)).collect();
     }
 
     /// Hearsay may add a member, but never take the number or the address of one that is known.
@@ -111,15 +120,17 @@ impl Node {
     }
 
     async fn gather_rosters(&self) -> Members {
-        let known = self.peers.roster.read().own.clone();
         let question = self.peers.message(Topic::Roster, &());
-        let ask = async |contact: &String| {
-            let peer = self.peers.locate(contact).filter(|peer| *peer != self.address())?;
+        let ask = async |peer| {
             let call = self.peers.call(peer, Lane::Control, question.clone());
             let answer = timeout(ASKING_INTERVAL, call).await.ok()?.ok()?;
             codec::decode::<Members>(&[], &answer).filter(|members| members.len() <= MAX_MEMBERS)
         };
-        join_all(known.values().map(ask)).await.into_iter().flatten().flatten().collect()
+        let is_sound = |(id, contact): &(NodeId, String)| {
+            read_contact(contact).is_some_and(|(address, _)| node_id(address) == *id)
+        };
+        let rosters = join_all(self.peers.acquaintances().into_iter().map(ask)).await;
+        rosters.into_iter().flatten().flatten().filter(is_sound).collect()
     }
 
     pub(super) fn answer_roster(&self) -> Bytes {

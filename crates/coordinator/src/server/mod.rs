@@ -21,7 +21,7 @@ use tonic::transport::server::TcpIncoming;
 pub use self::clients::router as client_router;
 use self::peers::Dialler;
 use crate::machine::{SystemClock, Workers};
-use crate::peers::node_id;
+use crate::peers::check_founder;
 use crate::{Config, Machine, Node, NodeError, Settings};
 
 /// When a coordinator dies, thousands of its provers knock at once.
@@ -37,12 +37,12 @@ const MAX_CHECK_THREADS: usize = 16;
 /// An empty disk never founds anything, since it may as well be a disk that has been lost.
 pub async fn found(config: &Config, key: &Key) -> Result<(), NodeError> {
     let genesis = GenesisFile::load(&config.genesis)?;
-    node_id(&genesis, key.address())?;
+    check_founder(&genesis, key.address())?;
     let log_disk = data_dir::open_log(&config.data_dir, genesis.id(), key.address()).await?;
     Node::found(&genesis, key.address(), log_disk).await
 }
 
-/// Runs a coordinator until it fails or `shutdown` completes.
+/// Runs a coordinator until it fails, it is removed, or `shutdown` completes.
 pub async fn run(
     config: Config,
     key: Key,
@@ -87,7 +87,6 @@ async fn machine(
     address: Address,
     certificate: Certificate,
 ) -> Result<Machine, NodeError> {
-    node_id(genesis, address)?;
     let network = Arc::new(Dialler::new(certificate, config.peers.clone())?);
     let log_disk = data_dir::open_log(&config.data_dir, genesis.id(), address).await?;
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);

@@ -1,5 +1,6 @@
 //! Takes groups to one peer, and bounds what a slow or dead peer can cost.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,6 @@ const CAPACITY_BYTES: usize = 64 << 20;
 /// What the smallest group counts as, which bounds the number of calls as well.
 const LEAST_BYTES: usize = CAPACITY_BYTES / 512;
 
-#[derive(Clone)]
 pub(super) struct Courier {
     peers: Arc<Peers>,
     peer: Address,
@@ -30,11 +30,31 @@ pub(super) fn patience(lane: Lane) -> Duration {
     Duration::from_secs(if lane == Lane::Bulk { 30 } else { 5 })
 }
 
-impl Courier {
-    pub(super) fn new(peers: Arc<Peers>, peer: Address, lane: Lane) -> Courier {
-        Courier { peers, peer, lane, capacity: Arc::new(Semaphore::new(CAPACITY_BYTES)) }
+/// The couriers of one lane.
+pub(super) struct Couriers {
+    peers: Arc<Peers>,
+    lane: Lane,
+    capacities: BTreeMap<Address, Arc<Semaphore>>,
+}
+
+impl Couriers {
+    pub(super) fn new(peers: Arc<Peers>, lane: Lane) -> Couriers {
+        Couriers { peers, lane, capacities: BTreeMap::new() }
     }
 
+    /// One for each of `colleagues`, who change with the membership.
+    pub(super) fn to(&mut self, colleagues: &[Address]) -> Vec<Courier> {
+        self.capacities.retain(|peer, _| colleagues.contains(peer));
+        let courier = |&peer| {
+            let unused = || Arc::new(Semaphore::new(CAPACITY_BYTES));
+            let capacity = self.capacities.entry(peer).or_insert_with(unused).clone();
+            Courier { peers: self.peers.clone(), peer, lane: self.lane, capacity }
+        };
+        colleagues.iter().map(courier).collect()
+    }
+}
+
+impl Courier {
     /// Delivers a group, and passes the peer's report on to whoever still listens to `reports`.
     ///
     /// A group that has set out is seen through, so that the peer has the bytes too. One that is

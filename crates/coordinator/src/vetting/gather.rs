@@ -8,7 +8,7 @@ use coppice_protocol::ApiError;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::courier::{self, Courier};
+use super::courier::{self, Courier, Couriers};
 use super::tally::{Consensus, Tally};
 use super::{Case, Parcel, Report};
 use crate::Node;
@@ -86,8 +86,7 @@ impl Node {
         lane: Lane,
         most: usize,
     ) {
-        let courier = |peer: &_| Courier::new(self.peers.clone(), *peer, lane);
-        let couriers: Vec<_> = self.peers.others.iter().map(courier).collect();
+        let mut couriers = Couriers::new(self.peers.clone(), lane);
         while let Some(first) = queue.recv().await {
             let mut size = first.case.content.blob().size;
             let mut group = vec![first];
@@ -98,7 +97,7 @@ impl Node {
                 size += next.case.content.blob().size;
                 group.push(next);
             }
-            let reports = self.send_out(&group, &couriers);
+            let reports = self.send_out(&group, couriers.to(&self.colleagues()));
             let (quorate, has_quorum) = oneshot::channel();
             self.tasks.spawn(self.clone().gather(group, lane, reports, quorate));
             let _ = timeout(SPACING, has_quorum).await;
@@ -109,7 +108,7 @@ impl Node {
     fn send_out(
         self: &Arc<Self>,
         group: &[Waiting],
-        couriers: &[Courier],
+        couriers: Vec<Courier>,
     ) -> mpsc::Receiver<(Address, Report)> {
         let (sender, reports) = mpsc::channel(couriers.len() + 1);
         let cases: Vec<_> = group.iter().map(|waiting| waiting.case.clone()).collect();
@@ -117,7 +116,7 @@ impl Node {
         let parcel = Parcel { applied: self.replica.applied(), cases: packed.collect() };
         let message = self.peers.message(Topic::Vet, &parcel);
         for courier in couriers {
-            self.tasks.spawn(courier.clone().deliver(message.clone(), sender.clone()));
+            self.tasks.spawn(courier.deliver(message.clone(), sender.clone()));
         }
         let node = self.clone();
         self.tasks.spawn(async move {

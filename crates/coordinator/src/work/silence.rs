@@ -41,7 +41,7 @@ impl Node {
             let patience = self.heartbeat_interval() / 2 + SLACK;
             codec::decode(&[], &timeout(patience, call).await.ok()?.ok()?)
         };
-        let answers = join_all(self.peers.others.iter().copied().map(ask)).await;
+        let answers = join_all(self.colleagues().into_iter().map(ask)).await;
         let heard: BTreeSet<LeaseId> = answers.into_iter().flatten().flatten().collect();
         leases.retain(|lease| !heard.contains(lease));
         if !leases.is_empty() {

@@ -5,6 +5,7 @@
 mod clocks;
 mod impostors;
 mod isolation;
+mod membership;
 mod repair;
 mod restarts;
 mod sizes;

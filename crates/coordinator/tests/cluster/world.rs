@@ -1,9 +1,10 @@
 //! A rollup and a few honest provers, with which a test gives its cluster something to do.
 
+use std::cell::Cell;
 use std::mem;
 use std::sync::Arc;
 
-use coppice_client::{Client, Operator};
+use coppice_client::{Client, Operator, Signer};
 use coppice_market::{Amount, LeaseId, Pot, Reason, Registration, Span};
 use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, Transactions, Work};
 use coppice_protocol::LedgerQuery;
@@ -34,7 +35,7 @@ impl World {
             window: Span::seconds(600),
             backlog_limit: 100,
         };
-        let operator = Operator::register(cluster.signer().await, registration).await.unwrap();
+        let operator = Operator::register(follower(cluster).await, registration).await.unwrap();
         World {
             operator,
             depth,
@@ -48,7 +49,7 @@ impl World {
         for _ in 0..provers {
             let worker = Arc::new(HonestWorker::new(cluster.genesis().systems()));
             let config = Config { slots: 4, stake_target: Some(Amount(10_000_000)) };
-            let daemon = Daemon::new(cluster.signer().await, worker, config);
+            let daemon = Daemon::new(follower(cluster).await, worker, config);
             let dismissal = self.dismissal.clone();
             self.provers.spawn(async { daemon.run(dismissal).await.unwrap() });
         }
@@ -76,6 +77,21 @@ impl World {
         batch
     }
 
+    /// Proves one batch after another while `events` happen, and one more afterwards.
+    pub(crate) async fn keeps_proving(&mut self, events: impl Future<Output = ()>) {
+        let is_over = Cell::new(false);
+        let load = async {
+            while !is_over.get() {
+                self.prove().await;
+            }
+            self.prove().await;
+        };
+        tokio::join!(load, async {
+            events.await;
+            is_over.set(true);
+        });
+    }
+
     /// Demands of one node a valid proof of every batch, and a ledger that paid for each job once.
     pub(crate) async fn audit(&self, node: &Client) {
         let Registration { name: rollup, profile, .. } = self.operator.registration();
@@ -94,6 +110,13 @@ impl World {
         jobs.sort();
         assert!(jobs.windows(2).all(|pair| pair[0] != pair[1]), "a job was paid for twice");
     }
+}
+
+/// A new account, whose client keeps up with changes of members.
+async fn follower(cluster: &Cluster) -> Signer {
+    let signer = cluster.signer().await;
+    tokio::spawn(signer.client().clone().follow_membership());
+    signer
 }
 
 /// The leases that were rewarded, according to a ledger that must have no gap and no slash.

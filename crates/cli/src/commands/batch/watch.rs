@@ -45,7 +45,7 @@ fn parse_subject(text: &str) -> anyhow::Result<Subject> {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let client = arguments.network.client()?;
+    let client = arguments.network.lasting_client()?;
     match (arguments.subject, arguments.cursor) {
         (Subject::Rollup(rollup), cursor) => watch_rollup(&client, rollup, cursor, output).await,
         (Subject::Batch(batch), None) => {

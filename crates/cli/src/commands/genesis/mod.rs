@@ -4,6 +4,7 @@ mod found;
 mod new;
 mod show;
 
+pub(super) use self::new::parse_member;
 use crate::failure::Outcome;
 use crate::output::Output;
 

@@ -72,7 +72,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     Ok(())
 }
 
-fn parse_member(text: &str) -> Result<Member, String> {
+pub(crate) fn parse_member(text: &str) -> Result<Member, String> {
     let [address, rpc, peer] = text.split(',').collect::<Vec<_>>()[..] else {
         return Err("give three parts, with commas between".into());
     };

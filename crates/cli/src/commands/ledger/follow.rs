@@ -25,7 +25,7 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { who, from, keystore, network } = arguments;
     let account = who.map(|who| keystore.resolve(&who)).transpose()?;
-    let client = network.client()?;
+    let client = network.lasting_client()?;
     let from = from.unwrap_or(client.market().await?.supply.next_serial);
 
     output.note(&json!({ "from": from }), entry::header());

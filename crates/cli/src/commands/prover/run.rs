@@ -38,6 +38,7 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { slots, stake, signing }: Arguments, output: Output) -> Outcome {
     let signer = signing.signer()?;
     let (account, genesis) = (signer.account(), signer.client().genesis().await?);
+    tokio::spawn(signer.client().clone().follow_membership());
     let mut signals = StopSignals::listen()?;
     let text = format!("Proving for {account} on {}. Ctrl-C stops.", genesis.name);
     output.print(&json!({ "account": account, "network": genesis.id(), "slots": slots }), text);

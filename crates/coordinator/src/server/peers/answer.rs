@@ -30,7 +30,7 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// Serves the peer port until it is dropped.
 pub(in crate::server) async fn serve(node: Arc<Node>, listener: TcpListener, own: Certificate) {
     let peers = node.peers.clone();
-    let verifier = Verifier::new(move |holder| peers.id_of(holder).is_some());
+    let verifier = Verifier::new(move |holder| peers.may_connect(holder));
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
     let (tls, mut connections) = (TlsAcceptor::from(Arc::new(tls)), JoinSet::new());
     loop {

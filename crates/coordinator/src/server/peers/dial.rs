@@ -96,6 +96,10 @@ impl Network for Dialler {
         answer.map(Response::into_inner).map_err(|status| Unreachable(status.message().into()))
     }
 
+    fn introductions(&self) -> BTreeMap<Address, String> {
+        self.overrides.clone()
+    }
+
     fn locate(&self, peer: Address, place: &str) {
         let place = self.overrides.get(&peer).map_or(place, String::as_str);
         let mut routes = self.routes.lock();

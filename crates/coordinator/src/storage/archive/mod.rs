@@ -108,6 +108,13 @@ impl Storage {
         Ok(released)
     }
 
+    /// Gets a copy of every pinned keepsake, and says whether that worked.
+    pub(super) async fn hold_all_pinned(&self) -> bool {
+        let pinned: Vec<Keepsake> = self.pins.lock().keys().copied().collect();
+        let holds = stream::iter(pinned).map(|keepsake| self.hold(keepsake));
+        holds.buffer_unordered(OBTAINED_AT_ONCE).all(async |held| held.is_some()).await
+    }
+
     /// Returns the keepsake if this node holds it, or can now.
     async fn hold(&self, keepsake: Keepsake) -> Option<Keepsake> {
         if self.holdings(&[keepsake]).await? == [None] {

@@ -5,6 +5,7 @@
 //! Readers never wait for it: they fetch what they need themselves.
 
 mod fetch;
+mod gather;
 mod health;
 mod reconcile;
 mod scrub;

@@ -10,7 +10,7 @@ use super::{Needs, Stage};
 use crate::storage::{Stopped, Storage, disk::DiskFailure};
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
-const MENDED_AT_ONCE: usize = 64;
+pub(super) const MENDED_AT_ONCE: usize = 64;
 
 impl Storage {
     pub(super) async fn survey(

@@ -1,0 +1,21 @@
+//! `coppice coordinator add`
+
+use coppice_market::Member;
+
+use super::consent::ConsentOptions;
+use crate::commands::genesis::parse_member;
+use crate::failure::Outcome;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Each newcomer: its key's address, where clients reach it, and where its peers do
+    #[arg(required = true, value_name = "ADDRESS,HOST:PORT,HOST:PORT", value_parser = parse_member)]
+    newcomers: Vec<Member>,
+    #[command(flatten)]
+    consent: ConsentOptions,
+}
+
+pub(crate) async fn run(Arguments { newcomers, consent }: Arguments, output: Output) -> Outcome {
+    consent.give(&[], newcomers, output).await
+}

@@ -1,0 +1,88 @@
+//! What every change of members has in common.
+
+use std::time::Duration;
+
+use coppice_client::{Client, Signer};
+use coppice_market::{Member, Membership, Proposal};
+use coppice_proof::Address;
+use tokio::time::sleep;
+
+use super::list::{Listing, progress};
+use crate::failure::{Exit, Failure, Outcome};
+use crate::options::{KeystoreOptions, NetworkOptions};
+use crate::output::Output;
+
+const POLL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub(super) struct ConsentOptions {
+    /// Wait until the others have consented too, and the change is complete
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    keystore: KeystoreOptions,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+impl ConsentOptions {
+    /// Consents to the present members, less `leavers`, and with `newcomers`. Running it again, or
+    /// after the others have made a majority, changes nothing.
+    pub(super) async fn give(
+        self,
+        leavers: &[Address],
+        newcomers: Vec<Member>,
+        output: Output,
+    ) -> Outcome {
+        let client = self.network.lasting_client()?;
+        let signer = Signer::new(client.clone(), self.keystore.unlock()?);
+        let membership = client.membership().await?;
+        let mut proposal = membership.propose(members_after(&membership, leavers, newcomers)?);
+        if membership.propose(membership.latest().members.clone()) == proposal {
+            proposal = membership.latest().clone();
+        } else {
+            signer.consent(proposal.clone()).await?;
+        }
+        if self.wait {
+            completion(&client, &proposal).await?;
+        }
+        let membership = client.membership().await?;
+        output.print(&Listing::of(&membership), Listing::of(&membership));
+        Ok(())
+    }
+}
+
+fn members_after(
+    membership: &Membership,
+    leavers: &[Address],
+    newcomers: Vec<Member>,
+) -> Outcome<Vec<Member>> {
+    let is_stranger =
+        |it: &&Address| !membership.present().includes(**it) && !membership.is_retired(**it);
+    if let Some(stranger) = leavers.iter().find(is_stranger) {
+        let advice = format!("{stranger} is not a coordinator; see `coppice coordinator list`");
+        return Err(Failure::bad_input("not_coordinator", advice));
+    }
+    let mut members = membership.present().members.clone();
+    members.retain(|member| !leavers.contains(&member.address) && !newcomers.contains(member));
+    members.extend(newcomers);
+    Ok(members)
+}
+
+async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
+    let mut said = Vec::new();
+    loop {
+        let membership = client.membership().await?;
+        if membership.eras.iter().any(|era| era.agreement.proposal == *proposal) {
+            return Ok(());
+        }
+        if membership.latest().serial >= proposal.serial && membership.latest() != proposal {
+            let advice = "a majority agreed on another change; see `coppice coordinator list`";
+            return Err(Failure::new(Exit::Failed, "stale_consent", advice));
+        }
+        let news = progress(&membership);
+        news.iter().filter(|line| !said.contains(*line)).for_each(|line| tracing::info!("{line}"));
+        said = news;
+        sleep(POLL).await;
+    }
+}

@@ -1,0 +1,122 @@
+//! `coppice coordinator list`
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use coppice_market::{Member, Membership, Proposal, Stage, Timestamp};
+use coppice_proof::Address;
+use serde::Serialize;
+
+use crate::failure::Outcome;
+use crate::options::NetworkOptions;
+use crate::output::Output;
+use crate::table::{Table, date};
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Take one coordinator's word, which may be out of date but needs no majority
+    #[arg(long)]
+    local: bool,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+pub(crate) async fn run(Arguments { local, network }: Arguments, output: Output) -> Outcome {
+    let client = network.client()?;
+    let membership =
+        if local { client.local_membership().await? } else { client.membership().await? };
+    output.print(&Listing::of(&membership), Listing::of(&membership));
+    Ok(())
+}
+
+/// Everyone who is, was or is about to be a coordinator.
+#[derive(Serialize)]
+pub(super) struct Listing<'a> {
+    coordinators: Vec<Row<'a>>,
+    progress: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Row<'a> {
+    #[serde(flatten)]
+    member: &'a Member,
+    role: &'static str,
+    since: Option<Timestamp>,
+    until: Option<Timestamp>,
+}
+
+impl Listing<'_> {
+    pub(super) fn of(membership: &Membership) -> Listing<'_> {
+        let mut coordinators = Vec::<Row>::new();
+        for member in membership.agreements().flat_map(|agreed| &agreed.proposal.members) {
+            match coordinators.iter_mut().find(|row| row.member.address == member.address) {
+                Some(row) => row.member = member,
+                None => coordinators.push(Row::of(member, membership)),
+            }
+        }
+        Listing { coordinators, progress: progress(membership) }
+    }
+}
+
+impl<'a> Row<'a> {
+    fn of(member: &'a Member, membership: &Membership) -> Row<'a> {
+        let serves = |proposal: &Proposal| proposal.includes(member.address);
+        let role = match (serves(membership.present()), serves(membership.latest())) {
+            (true, true) => "member",
+            (true, false) => "leaving",
+            (false, true) => "joining",
+            (false, false) => "removed",
+        };
+        let mut eras = membership.eras.iter();
+        let since = eras.find(|era| serves(&era.agreement.proposal)).map(|era| era.since);
+        let until = eras.find(|era| !serves(&era.agreement.proposal)).map(|era| era.since);
+        Row { member, role, since, until }
+    }
+}
+
+impl fmt::Display for Listing<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let when = |time| match time {
+            None => "-".into(),
+            Some(Timestamp(0)) => "genesis".into(),
+            Some(time) => date(time).to_string(),
+        };
+        let mut table =
+            Table::with_header(&["coordinator", "role", "since", "until", "peer", "url"]);
+        for Row { member, role, since, until } in &self.coordinators {
+            let Member { address, rpc_url, peer } = member;
+            table.row(&[address, role, &when(*since), &when(*until), peer, rpc_url]);
+        }
+        write!(formatter, "{table}")?;
+        self.progress.iter().try_for_each(|line| write!(formatter, "\n{line}"))
+    }
+}
+
+/// A sentence for the change under way, and one for each that lacks a majority.
+pub(super) fn progress(membership: &Membership) -> Vec<String> {
+    let mut lines = Vec::new();
+    if let Some(change) = &membership.transition {
+        let mut awaited = change.agreement.proposal.addresses();
+        awaited.retain(|member| change.ready.iter().all(|word| word.coordinator != *member));
+        let stage = match change.stage {
+            Stage::Learning => "every newcomer and a majority must have all the data",
+            Stage::Joint => "old and new members decide together",
+        };
+        lines.push(format!("Agreed: {stage}. Not ready yet: {}.", list(awaited)));
+    }
+    let mut proposed = BTreeMap::<_, Vec<_>>::new();
+    for pledge in &membership.pledges {
+        proposed.entry(&pledge.consent.proposal.members).or_default().push(pledge.coordinator);
+    }
+    let needed = membership.present().members.len() / 2 + 1;
+    for (members, backers) in proposed {
+        let members = list(members.iter().map(|member| member.address));
+        let (count, backers) = (backers.len(), list(backers));
+        lines.push(format!("Proposed: {members}. It has {count} of {needed} consents: {backers}."));
+    }
+    lines
+}
+
+fn list(addresses: impl IntoIterator<Item = Address>) -> String {
+    addresses.into_iter().map(|address| address.to_string()).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,51 @@
+//! `coppice coordinator`
+
+mod add;
+mod cancel;
+mod consent;
+mod list;
+mod remove;
+mod replace;
+
+use crate::failure::Outcome;
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+A change needs the consent of a majority of the present coordinators. Each of them runs the same
+command, with the key of its own node, within a day of the others. To replace west with east:
+  1. East makes a key, and starts a node on an empty directory, naming any present member:
+       coppice wallet new east
+       coppice genesis show > genesis.toml
+       coppice node --genesis genesis.toml --data-dir data --account east \\
+         --listen 0.0.0.0:7400 --peer-listen 0.0.0.0:7500 --peer 0x5aAe..,north.example.org:7500
+  2. Each coordinator consents:
+       coppice coordinator replace 0xWest.. 0xEast..,east.example.org:7400,east.example.org:7500 \\
+         --account north --wait
+  3. East catches up, takes over, and west stops by itself.";
+
+#[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
+pub(crate) enum Command {
+    /// Show the coordinators, and any change that is proposed or under way
+    List(list::Arguments),
+    /// Consent to adding coordinators
+    Add(add::Arguments),
+    /// Consent to removing coordinators
+    Remove(remove::Arguments),
+    /// Consent to putting a new coordinator in the place of another
+    Replace(replace::Arguments),
+    /// Consent to giving up a change whose newcomers have yet to catch up
+    Cancel(cancel::Arguments),
+}
+
+impl Command {
+    pub(crate) async fn run(self, output: Output) -> Outcome {
+        match self {
+            Self::List(arguments) => list::run(arguments, output).await,
+            Self::Add(arguments) => add::run(arguments, output).await,
+            Self::Remove(arguments) => remove::run(arguments, output).await,
+            Self::Replace(arguments) => replace::run(arguments, output).await,
+            Self::Cancel(arguments) => cancel::run(arguments, output).await,
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! `coppice coordinator replace`
+
+use coppice_market::Member;
+use coppice_proof::Address;
+
+use super::consent::ConsentOptions;
+use crate::commands::genesis::parse_member;
+use crate::failure::Outcome;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// Who is to leave, dead or alive. Its key can never serve again
+    #[arg(value_name = "ADDRESS")]
+    leaver: Address,
+    /// The newcomer: its key's address, where clients reach it, and where its peers do
+    #[arg(value_name = "ADDRESS,HOST:PORT,HOST:PORT", value_parser = parse_member)]
+    newcomer: Member,
+    #[command(flatten)]
+    consent: ConsentOptions,
+}
+
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    arguments.consent.give(&[arguments.leaver], vec![arguments.newcomer], output).await
+}

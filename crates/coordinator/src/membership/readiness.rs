@@ -1,0 +1,51 @@
+//! A proposed member fetches everything, and then tells the market that the change may go on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::{Proposal, Readiness, Stage};
+use tokio::time::sleep;
+
+use super::GLANCE;
+use crate::Node;
+use crate::log::{Record, Sealed};
+use crate::peers::contacts;
+
+/// The market soon forgets that a node was ready, so it is told again and again.
+const REPEAT: Duration = Duration::from_millis(500);
+
+impl Node {
+    pub(super) async fn report_readiness(self: Arc<Self>) {
+        loop {
+            sleep(GLANCE).await;
+            if let Some(readiness) = self.get_ready().await {
+                let record = Record::Ready(Sealed::new(&self.key, self.network, readiness));
+                let _ = self.commit(&record).await;
+                sleep(REPEAT).await;
+            }
+        }
+    }
+
+    async fn get_ready(&self) -> Option<Readiness> {
+        let (serial, stage, blobs) = {
+            let market = self.replica.market();
+            let (stage, proposal) = (market.membership().stage()?, market.membership().latest());
+            if !proposal.includes(self.address())
+                || (stage == Stage::Joint && !self.votes_as(proposal))
+            {
+                return None;
+            }
+            (proposal.serial, stage, market.open_blobs().map(|(_, blob)| blob).collect::<Vec<_>>())
+        };
+        self.storage.gather_all(&blobs).await.then(|| {
+            let time = self.replica.market().now();
+            Readiness { coordinator: self.address(), serial, stage, time }
+        })
+    }
+
+    /// Whether consensus has committed to the proposed members as its only voters.
+    fn votes_as(&self, proposal: &Proposal) -> bool {
+        let status = self.log.status().borrow().clone();
+        status.is_settled && status.voters == contacts(&proposal.members)
+    }
+}

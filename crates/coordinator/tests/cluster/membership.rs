@@ -1,0 +1,199 @@
+//! Coordinators join and leave while batches are being proved.
+
+use std::time::Duration;
+
+use coppice_market::{Proposal, Stage};
+use coppice_testbed::{Cluster, eventually};
+
+use crate::world::World;
+
+/// A cluster that has a past: its first batch is pruned, and the start of its log is gone.
+async fn established(size: usize) -> (Cluster, World) {
+    let builder = Cluster::builder(size).config(|config| {
+        (config.retention, config.snapshot_after_bytes) = (Duration::ZERO, 50_000);
+    });
+    let cluster = builder.start().await;
+    let mut world = World::new(&cluster, 3).await;
+    world.hire(&cluster, 2).await;
+    world.prove().await;
+    (cluster, world)
+}
+
+fn start_newcomer(cluster: &mut Cluster) -> usize {
+    let newcomer = cluster.recruit();
+    cluster.restart(newcomer);
+    newcomer
+}
+
+async fn reaches(cluster: &Cluster, stage: Stage) {
+    let probe = async || (cluster.membership().await.stage() == Some(stage)).then_some(());
+    eventually(&format!("the change to be {stage:?}"), probe).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_grow_to_five_which_outlive_two_founders() {
+    let (mut cluster, mut world) = established(3).await;
+    world
+        .keeps_proving(async {
+            let newcomers = [start_newcomer(&mut cluster), start_newcomer(&mut cluster)];
+            cluster.change_to(&[0, 1, 2, newcomers[0], newcomers[1]]).await;
+            cluster.wipe(0);
+            cluster.wipe(1);
+        })
+        .await;
+    world.audit(&cluster.client_of(4)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn five_shrink_to_three_and_then_to_one_that_has_everything() {
+    let (mut cluster, mut world) = established(5).await;
+    world
+        .keeps_proving(async {
+            cluster.change_to(&[2, 3, 4]).await;
+            cluster.change_to(&[4]).await;
+        })
+        .await;
+    world.audit(&cluster.client_of(4)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_is_replaced() {
+    let (mut cluster, mut world) = established(3).await;
+    world
+        .keeps_proving(async {
+            let (leader, newcomer) = (cluster.leader().await, start_newcomer(&mut cluster));
+            cluster.change_to(&[(leader + 1) % 3, (leader + 2) % 3, newcomer]).await;
+        })
+        .await;
+    world.audit(&cluster.client_of(3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_node_is_replaced_and_stops_again_if_it_ever_comes_back() {
+    let (mut cluster, mut world) = established(3).await;
+    world
+        .keeps_proving(async {
+            cluster.kill(0);
+            let newcomer = start_newcomer(&mut cluster);
+            cluster.change_to(&[1, 2, newcomer]).await;
+
+            cluster.restart(0);
+            assert!(cluster.ended(0).await.to_string().contains("has been removed"));
+            cluster.kill(1);
+        })
+        .await;
+    world.audit(&cluster.client_of(3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_founder_is_replaced_and_neither_history_nor_the_clients_are_lost() {
+    let (mut cluster, mut world) = established(3).await;
+    world
+        .keeps_proving(async {
+            for founder in 0..3 {
+                start_newcomer(&mut cluster);
+                cluster.change_to(&[founder + 1, founder + 2, founder + 3]).await;
+            }
+        })
+        .await;
+
+    // Each of them starts from a genesis file that names nobody who is left.
+    cluster.kill(3);
+    cluster.kill(4);
+    cluster.wipe(5);
+    (3..6).for_each(|node| cluster.restart(node));
+    world.prove().await;
+    world.audit(&cluster.client_of(5)).await;
+    assert_eq!(cluster.membership().await.eras.len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_waits_until_those_who_stay_have_what_only_the_leavers_held() {
+    let (mut cluster, mut world) = established(3).await;
+    world.dismiss().await;
+    cluster.wipe(2);
+    world.submit().await;
+
+    cluster.agree(cluster.propose(&[2]).await).await;
+    world.submit().await;
+    assert_eq!(cluster.membership().await.stage(), Some(Stage::Learning));
+
+    cluster.restart(2);
+    cluster.changed().await;
+    world.hire(&cluster, 2).await;
+    world.audit(&cluster.client_of(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn newcomers_that_never_come_stop_neither_a_lone_node_nor_its_restart() {
+    let (mut cluster, mut world) = established(1).await;
+    let absent = [cluster.recruit(), cluster.recruit()];
+    cluster.agree(cluster.propose(&[0, absent[0], absent[1]]).await).await;
+    world.prove().await;
+    cluster.kill(0);
+    cluster.restart(0);
+    world.prove().await;
+
+    cluster.change_to(&[0]).await;
+    world.audit(&cluster.client_of(0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_survives_the_crash_of_every_node_at_each_stage() {
+    let (mut cluster, mut world) = established(3).await;
+    let crash = |cluster: &mut Cluster| {
+        (0..5).for_each(|node| cluster.kill(node));
+        (0..5).for_each(|node| cluster.restart(node));
+    };
+    let newcomers = [start_newcomer(&mut cluster), start_newcomer(&mut cluster)];
+    world.submit().await;
+    cluster.agree(cluster.propose(&[2, newcomers[0], newcomers[1]]).await).await;
+    crash(&mut cluster);
+
+    world.submit().await;
+    reaches(&cluster, Stage::Joint).await;
+    crash(&mut cluster);
+
+    world.submit().await;
+    cluster.changed().await;
+    world.audit(&cluster.client_of(4)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_goes_through_though_a_newcomer_dies_for_good_half_way() {
+    let (mut cluster, mut world) = established(3).await;
+    world
+        .keeps_proving(async {
+            let newcomer = start_newcomer(&mut cluster);
+            cluster.agree(cluster.propose(&[1, 2, newcomer]).await).await;
+            reaches(&cluster, Stage::Joint).await;
+            cluster.wipe(newcomer);
+            cluster.changed().await;
+        })
+        .await;
+    world.audit(&cluster.client_of(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_slept_through_a_change_follows_members_it_never_knew() {
+    let (mut cluster, mut world) = established(3).await;
+    cluster.kill(2);
+    let newcomers = [start_newcomer(&mut cluster), start_newcomer(&mut cluster)];
+    cluster.change_to(&[1, 2, newcomers[0], newcomers[1]]).await;
+    cluster.restart(2);
+    cluster.whole(2).await;
+    cluster.kill(1);
+    world.prove().await;
+    world.audit(&cluster.client_of(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_stops_at_rules_that_it_does_not_know_and_stays_stopped() {
+    let mut cluster = Cluster::start(1).await;
+    let upgrade = Proposal { version: 2, ..cluster.propose(&[0]).await };
+    cluster.agree(upgrade).await;
+    assert!(cluster.ended(0).await.to_string().contains("version 2 of the rules"));
+
+    cluster.restart(0);
+    assert!(cluster.ended(0).await.to_string().contains("version 2 of the rules"));
+}
