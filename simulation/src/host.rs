@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use coppice_consensus::SimulatedDisk;
 use coppice_coordinator::machine::{WallClock, Workers};
-use coppice_coordinator::{Machine, Node, NodeError, client_router};
+use coppice_coordinator::{Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
 use coppice_market::{BootId, Span, Timestamp};
 use coppice_testbed::MemoryDisk;
-use futures::StreamExt;
 use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -205,8 +204,7 @@ async fn serve(
     stop: CancellationToken,
 ) -> Result<(), NodeError> {
     let (connections, incoming) = mpsc::unbounded_channel();
-    let incoming = UnboundedReceiverStream::new(incoming).map(io::Result::Ok);
-    tokio::spawn(client_router(node.clone()).serve_with_incoming(incoming));
+    tokio::spawn(serve_connections(node.clone(), UnboundedReceiverStream::new(incoming)));
     network.listen(place, Listener { node: node.clone(), runtime: Handle::current(), connections });
     tokio::select! {
         biased;

@@ -6,8 +6,8 @@ use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus};
 use tokio::sync::OnceCell;
 
 use crate::{
-    Dial, Error, Tcp,
-    transport::{Transport, call, parse_url},
+    Dial, Error, Roots,
+    transport::{Connector, Transport, call, parse_url},
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
@@ -31,12 +31,12 @@ impl Client {
         Self::builder(urls).build()
     }
 
-    /// Starts to set up a client of the coordinators at `urls`, each `http://host:port`.
+    /// Starts to set up a client of the coordinators at `urls`, each a [`coppice_protocol::RpcUrl`].
     pub fn builder(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Builder {
         Builder {
             urls: urls.into_iter().map(|url| url.as_ref().into()).collect(),
             network: None,
-            dialer: Arc::new(Tcp),
+            connector: Connector::default(),
             patience: DEFAULT_PATIENCE,
             seed: None,
         }
@@ -83,7 +83,7 @@ impl fmt::Debug for Client {
 pub struct Builder {
     urls: Vec<String>,
     network: Option<NetworkId>,
-    dialer: Arc<dyn Dial>,
+    connector: Connector,
     patience: Duration,
     seed: Option<u64>,
 }
@@ -97,7 +97,12 @@ impl Builder {
 
     /// Connects through `dialer` instead of plain TCP.
     pub fn dialer(self, dialer: Arc<dyn Dial>) -> Self {
-        Self { dialer, ..self }
+        Self { connector: Connector { dialer, ..self.connector }, ..self }
+    }
+
+    /// Believes these authorities instead of the system's, about URLs that name no address.
+    pub fn roots(self, roots: Roots) -> Self {
+        Self { connector: Connector { roots: Some(roots), ..self.connector }, ..self }
     }
 
     /// How long a call keeps trying: a minute by default, and for ever with [`Duration::MAX`].
@@ -119,7 +124,7 @@ impl Builder {
         }
         let seed = self.seed.unwrap_or_else(rand::random);
         Ok(Client {
-            transport: Arc::new(Transport::new(urls, self.dialer, self.patience, seed)),
+            transport: Arc::new(Transport::new(urls, self.connector, self.patience, seed)),
             known: Arc::new(Known {
                 id: OnceCell::new_with(self.network),
                 genesis: OnceCell::new(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coppice_market::Span;
 use coppice_proof::{BatchId, CheckError};
-use coppice_protocol::{ApiError, ErrorCode};
+use coppice_protocol::{ApiError, ErrorCode, InvalidUrl};
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,7 +24,7 @@ pub enum Error {
         last_failure: String,
     },
     /// A coordinator's URL cannot be used, or none was given.
-    #[error("\"{0}\" is not a coordinator's URL; write it as http://host:port")]
+    #[error("\"{0}\" is not a coordinator's URL; {InvalidUrl}")]
     BadUrl(String),
     /// A final proof did not pass the caller's own check.
     #[error("the proof of {batch} fails: {reason}; check the transactions and the starting state")]

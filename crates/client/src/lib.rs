@@ -13,7 +13,7 @@
 //! # use coppice_market::Registration;
 //! # use coppice_proof::Transactions;
 //! # async fn example(key: coppice_protocol::Key, terms: Registration) -> anyhow::Result<()> {
-//! let client = Client::new(["http://oak.example:7400", "http://ash.example:7400"])?;
+//! let client = Client::new(["https://oak.example:7400", "https://ash.example:7400"])?;
 //! let start = terms.start;
 //! let mut operator = Operator::register(Signer::new(client, key), terms).await?;
 //!
@@ -41,5 +41,5 @@ pub use client::{Builder, Client};
 pub use error::Error;
 pub use operator::{Operator, VerifiedProof};
 pub use signer::Signer;
-pub use transport::{Connection, Dial, Tcp};
+pub use transport::{Connection, Dial, Roots, Tcp};
 pub use work::Work;

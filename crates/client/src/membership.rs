@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use coppice_market::{Consent, Membership, Proposal};
-use coppice_protocol::ApiError;
+use coppice_protocol::{ApiError, RpcUrl};
 use tokio::time::{sleep, timeout};
 
-use crate::{
-    Client, Error, Signer,
-    transport::{call, parse_url},
-};
+use crate::{Client, Error, Signer, transport::call};
 
 /// The longest and the shortest that a client goes between two looks at the membership.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -36,7 +33,7 @@ impl Client {
             {
                 eras_seen = membership.eras.len();
                 let urls = |proposal: &Proposal| -> Vec<_> {
-                    proposal.members.iter().filter_map(|it| parse_url(&it.rpc_url).ok()).collect()
+                    proposal.members.iter().map(RpcUrl::of).collect()
                 };
                 let ever = membership.eras.iter().flat_map(|era| urls(&era.agreement.proposal));
                 self.transport.revise(&urls(membership.present()), &ever.collect::<Vec<_>>());

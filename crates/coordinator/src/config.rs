@@ -9,6 +9,8 @@ use std::{fs, io};
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
+
 /// A coordinator's config file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,6 +44,22 @@ pub struct Config {
     /// empty disk, a node needs one live member here unless a founder is still one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<Address, String>,
+    /// An authority's certificate, for clients that know this coordinator by its host's name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsFiles>,
+    /// The bounds on the port for clients.
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+/// Two PEM files, which are read when the node starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The certificate, followed by any intermediates.
+    pub certificate: PathBuf,
+    /// Its private key.
+    pub key: PathBuf,
 }
 
 fn default_retention() -> Duration {
@@ -82,6 +100,8 @@ impl Config {
             trust_disk: false,
             clock_offset_file: None,
             peers: BTreeMap::new(),
+            tls: None,
+            limits: Limits::default(),
         }
     }
 
@@ -94,7 +114,8 @@ impl Config {
 
         let folder = path.parent().unwrap_or(Path::new(""));
         let required = [&mut config.data_dir, &mut config.key, &mut config.genesis];
-        for path in required.into_iter().chain(&mut config.clock_offset_file) {
+        let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for path in required.into_iter().chain(&mut config.clock_offset_file).chain(tls) {
             *path = folder.join(&path);
         }
         Ok(config)

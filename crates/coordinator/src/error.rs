@@ -7,6 +7,7 @@ use coppice_consensus::Fatal;
 use coppice_proof::Address;
 use coppice_protocol::GenesisFileError;
 
+use crate::TlsFiles;
 use crate::storage::DiskFailure;
 
 /// The end of a node. Each message says what to do.
@@ -29,8 +30,11 @@ pub enum NodeError {
     ForeignData(String),
     #[error("cannot start threads: {0}; raise the limit on processes")]
     Threads(#[from] rayon::ThreadPoolBuildError),
-    #[error("a server failed: {0}; start the node again")]
-    Server(#[from] tonic::transport::Error),
+    #[error("cannot start threads: {0}; raise the limits on processes and files")]
+    Runtime(io::Error),
+    #[error("cannot serve {certificate} with the key {key}: {1}; give two PEM files that match",
+        certificate = .0.certificate.display(), key = .0.key.display())]
+    Certificate(TlsFiles, String),
     #[error(transparent)]
     Consensus(#[from] Fatal),
     #[error(transparent)]
@@ -45,6 +49,7 @@ impl NodeError {
             NodeError::Genesis(_)
                 | NodeError::NotCoordinator(_)
                 | NodeError::BadPeerAddress { .. }
+                | NodeError::Certificate(..)
                 | NodeError::ForeignData(_)
                 | NodeError::Consensus(Fatal::AlreadyFounded)
         )

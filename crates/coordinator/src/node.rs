@@ -20,8 +20,10 @@ use crate::tasks::Tasks;
 use crate::vetting::Queues;
 use crate::{Machine, NodeError};
 
-/// The most bytes of batches and proofs that a gateway holds in memory.
+/// The most bytes of batches and proofs that a gateway holds while they are vetted.
 const UPLOAD_ROOM: usize = 512 << 20;
+/// The most orders and announcements that a gateway has on their way through the log.
+const ORDER_ROOM: usize = 256;
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What each coordinator may choose for itself.
@@ -48,6 +50,7 @@ pub struct Node {
     pub(crate) storage: Arc<Storage>,
     pub(crate) queues: Queues,
     pub(crate) upload_room: Arc<Semaphore>,
+    pub(crate) order_room: Semaphore,
     pub(crate) quick_workers: Workers,
     pub(crate) check_workers: Workers,
     pub(crate) tasks: Tasks,
@@ -124,6 +127,7 @@ impl Node {
             storage,
             queues,
             upload_room: Arc::new(Semaphore::new(UPLOAD_ROOM)),
+            order_room: Semaphore::new(ORDER_ROOM),
             quick_workers,
             check_workers,
             tasks: Tasks::default(),

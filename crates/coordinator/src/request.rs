@@ -43,7 +43,11 @@ macro_rules! on_signed {
 
 impl Request {
     pub(crate) fn open(sealed: &SignedRequest, network: NetworkId) -> Result<Request, ApiError> {
-        let Signed { account, signer, digest, envelope, request } = sealed.open(network)?;
+        Request::new(sealed.open(network)?)
+    }
+
+    pub(crate) fn new(signed: Signed<Action>) -> Result<Request, ApiError> {
+        let Signed { account, signer, digest, envelope, request } = signed;
         macro_rules! signed {
             ($request:expr) => {
                 Signed { account, signer, digest, envelope, request: $request }

@@ -10,7 +10,7 @@ use coppice_market::{Amount, Genesis, Member, Rules};
 use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, Systems};
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId};
+use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl};
 
 const VERSION: u32 = 1;
 
@@ -120,6 +120,11 @@ impl GenesisFile {
             balances: self.balances.clone(),
             faucet: self.faucet,
         }
+    }
+
+    /// Where clients reach the founders, each with its address so that no authority is needed.
+    pub fn urls(&self) -> Vec<String> {
+        self.coordinators.iter().map(|member| RpcUrl::of(member).to_string()).collect()
     }
 
     /// The network's proof systems.

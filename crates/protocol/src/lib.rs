@@ -13,6 +13,7 @@ mod membership;
 mod read;
 mod request;
 pub mod tls;
+mod url;
 mod wire;
 mod work;
 
@@ -24,6 +25,7 @@ pub use genesis::{GenesisFile, GenesisFileError};
 pub use key::{InvalidKey, InvalidSignature, Key, NetworkId, Purpose, Signature};
 pub use read::{LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport, WatchQuery};
 pub use request::{Action, BatchPiece, ProofUpload, SignedRequest};
+pub use url::{InvalidUrl, RpcUrl, Security};
 pub use wire::{Malformed, Wire};
 pub use work::{Heartbeat, Hello, JobInputs, Notice, Welcome, WorkReport};
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use coppice_client::{Client, Signer};
 use coppice_coordinator::Config;
 use coppice_market::{Amount, Instruction};
-use coppice_protocol::{GenesisFile, Key, Member, NodeStatus};
+use coppice_protocol::{GenesisFile, Key, Member, NodeStatus, RpcUrl};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
@@ -69,7 +69,7 @@ impl Seat {
     fn member(&self) -> Member {
         Member {
             address: self.key.address(),
-            rpc_url: format!("http://{}", self.config.listen),
+            rpc_url: format!("https://{}", self.config.listen),
             peer: self.config.peer_listen.to_string(),
         }
     }
@@ -140,7 +140,12 @@ impl Cluster {
 
     /// Where clients reach each node.
     pub fn urls(&self) -> Vec<String> {
-        self.seats.iter().map(|seat| seat.member().rpc_url).collect()
+        self.seats.iter().map(|seat| RpcUrl::of(&seat.member()).to_string()).collect()
+    }
+
+    /// The same without TLS, for tests that speak gRPC themselves or tamper with what is said.
+    pub fn cleartext_urls(&self) -> Vec<String> {
+        self.seats.iter().map(|seat| format!("http://{}", seat.config.listen)).collect()
     }
 
     /// A client that knows of every node.

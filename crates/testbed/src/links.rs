@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use async_trait::async_trait;
 use coppice_client::{Connection, Dial, Tcp};
+use coppice_protocol::RpcUrl;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{Notify, watch},
@@ -40,6 +41,7 @@ impl Links {
     }
 
     /// Makes the coordinator at `url` a liar: `word` comes out changed wherever it says it.
+    /// That takes a link without TLS.
     pub fn garble(&self, url: &str, word: &'static str) {
         self.inflict(url, Way::Answers, Fault::Garbles(word));
     }
@@ -56,7 +58,7 @@ impl Links {
     }
 
     fn inflict(&self, url: &str, way: Way, fault: Fault) {
-        let link = (url.trim_start_matches("http://").into(), way);
+        let link = (url.parse::<RpcUrl>().expect("a sound URL").place, way);
         self.faults.send_modify(|faults| _ = faults.insert(link, fault));
     }
 

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use coppice_client::{Connection, Dial};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tonic::transport::server::Connected;
 
 use super::{Kind, Link, Network, Place};
 
@@ -129,12 +128,6 @@ impl AsyncWrite for Stream {
         self.send(Bytes::new());
         Poll::Ready(Ok(()))
     }
-}
-
-impl Connected for Stream {
-    type ConnectInfo = ();
-
-    fn connect_info(&self) {}
 }
 
 impl Drop for Stream {

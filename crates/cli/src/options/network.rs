@@ -2,18 +2,23 @@
 
 use std::time::Duration;
 
-use coppice_client::Client;
+use coppice_client::{Client, Roots};
 use coppice_protocol::NetworkId;
 
 use crate::failure::Outcome;
 
 #[derive(clap::Args)]
 pub(crate) struct NetworkOptions {
-    /// Coordinators to use, with commas between; any one that is up will do [default: those of
-    /// `coppice dev`]
+    /// Coordinators to use, with commas between; any one that is up will do. Write each as
+    /// https://ADDRESS@host:port, or without the address if it has an authority's certificate
+    /// [default: those of `coppice dev`]
     #[arg(long, env = "COPPICE_RPC_URL", value_name = "URLS", help_heading = "Network")]
     #[arg(value_delimiter = ',')]
     rpc_url: Vec<String>,
+    /// Believe the certificate authorities in this PEM file, instead of the system's
+    #[arg(long, env = "COPPICE_TLS_ROOTS", value_name = "FILE", help_heading = "Network")]
+    #[arg(value_parser = read_roots)]
+    tls_roots: Option<Roots>,
     /// Deal only with the network that has this id
     #[arg(long, env = "COPPICE_NETWORK", value_name = "ID", help_heading = "Network")]
     network: Option<NetworkId>,
@@ -38,6 +43,14 @@ impl NetworkOptions {
         if let Some(network) = self.network {
             builder = builder.network(network);
         }
+        if let Some(roots) = &self.tls_roots {
+            builder = builder.roots(roots.clone());
+        }
         Ok(builder.build()?)
     }
+}
+
+fn read_roots(path: &str) -> Result<Roots, String> {
+    let pem = std::fs::read(path).map_err(|error| error.to_string())?;
+    Roots::from_pem(&pem).ok_or_else(|| "it holds no certificate in PEM".into())
 }

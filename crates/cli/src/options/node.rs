@@ -3,9 +3,9 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
-use coppice_coordinator::Config;
+use coppice_coordinator::{Config, TlsFiles};
 use coppice_proof::Address;
-use coppice_protocol::{GenesisFile, Key};
+use coppice_protocol::{GenesisFile, Key, RpcUrl};
 
 use super::KeystoreOptions;
 use crate::failure::{Failure, Outcome};
@@ -33,6 +33,12 @@ pub(crate) struct NodeOptions {
     /// present member unless a founder is still one
     #[arg(long, value_name = "ADDRESS,HOST:PORT", value_parser = parse_peer)]
     peer: Vec<(Address, String)>,
+    /// An authority's certificate chain, in PEM, to serve besides the coordinator's own
+    #[arg(long, env = "COPPICE_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// That certificate's private key, in PEM
+    #[arg(long, env = "COPPICE_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
     #[command(flatten)]
     keystore: KeystoreOptions,
 }
@@ -46,7 +52,9 @@ impl NodeOptions {
             Some(file) => file,
             None => self.config_from_genesis(&key)?,
         };
+        let tls = self.tls_certificate.zip(self.tls_key);
         let config = Config {
+            tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }).or(base.tls),
             key: keystore,
             genesis: self.genesis.unwrap_or(base.genesis),
             data_dir: self.data_dir.unwrap_or(base.data_dir),
@@ -63,7 +71,7 @@ impl NodeOptions {
         let path = self.genesis.clone().expect("clap asks for a genesis file or a config file");
         let (genesis, address) = (GenesisFile::load(&path)?, key.address());
         let member = genesis.coordinators.iter().find(|member| member.address == address);
-        let listed = member.map(|it| (bind_address(&it.rpc_url), bind_address(&it.peer)));
+        let listed = member.map(|it| (bind_address(&RpcUrl::of(it).place), bind_address(&it.peer)));
         let (listen, peer_listen) =
             listed.or(self.listen.zip(self.peer_listen)).ok_or_else(|| {
                 let advice = "check the key, or give a newcomer --listen and --peer-listen";
@@ -84,7 +92,7 @@ fn parse_peer(text: &str) -> Result<(Address, String), String> {
 /// A loopback endpoint stays private. Any other may be a name or lie behind NAT, so it is served
 /// on every interface.
 fn bind_address(endpoint: &str) -> SocketAddr {
-    let endpoint = endpoint.trim_start_matches("http://").replace("localhost:", "127.0.0.1:");
+    let endpoint = endpoint.replace("localhost:", "127.0.0.1:");
     let port = endpoint.rsplit(':').next().and_then(|port| port.parse().ok());
     let port = port.expect("a valid genesis file gives every port");
     let host = match endpoint.parse::<SocketAddr>() {
@@ -100,8 +108,8 @@ mod tests {
 
     #[test]
     fn only_a_public_endpoint_is_served_on_every_interface() {
-        assert_eq!(bind_address("http://localhost:7400").to_string(), "127.0.0.1:7400");
+        assert_eq!(bind_address("localhost:7400").to_string(), "127.0.0.1:7400");
         assert_eq!(bind_address("127.0.0.2:7500").to_string(), "127.0.0.2:7500");
-        assert_eq!(bind_address("http://one.example.org:7400").to_string(), "0.0.0.0:7400");
+        assert_eq!(bind_address("one.example.org:7400").to_string(), "0.0.0.0:7400");
     }
 }

@@ -45,7 +45,7 @@ fn a_flag_overrides_a_variable_and_a_variable_overrides_the_config_file() {
     founder.export("COPPICE_GENESIS", "genesis.toml");
     founder.export("COPPICE_DATA_DIR", "also-elsewhere");
 
-    let listen = network.urls[0].trim_start_matches("http://");
+    let listen = network.urls[0].trim_start_matches("https://");
     let line = format!("coppice node --config node.toml --data-dir data-0 --listen {listen}");
     let _node = founder.start(&line);
     assert_eq!(user.json("coppice wallet balance")["balance"], 10_000_000);

@@ -28,7 +28,7 @@ impl Network {
             let address = founder.run(&format!("coppice wallet address node-{number}"));
             let (rpc, peer) = (ports.first() + number, ports.first() + size + number);
             line += &format!(" --coordinator {address},127.0.0.1:{rpc},127.0.0.1:{peer}");
-            urls.push(format!("http://127.0.0.1:{rpc}"));
+            urls.push(format!("https://127.0.0.1:{rpc}"));
         }
         founder.run(&line);
         founder.write("genesis.toml", edit(&founder.read("genesis.toml"), rules));

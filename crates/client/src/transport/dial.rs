@@ -3,6 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use coppice_protocol::{RpcUrl, Security};
 use hyper_util::rt::TokioIo;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -10,12 +11,15 @@ use tokio::{
 };
 use tonic::transport::{Channel, Endpoint, Uri};
 
+use super::trust::{self, Roots};
 use crate::Error;
 
 /// Wide enough that a megabyte of inputs crosses a 100 ms link without waiting for credit.
 const STREAM_WINDOW: u32 = 4 << 20;
 const CONNECTION_WINDOW: u32 = 16 << 20;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// For TCP and TLS together. A coordinator that thousands reach at once may take seconds, and
+/// starting again would only add to its queue.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Pings only clear away dead connections; hedging and pulses notice trouble much sooner. They are
 /// slow because a ping can queue behind a whole batch on a thin link.
@@ -27,7 +31,7 @@ pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}
 
-/// Opens connections. Replace it to go through a tunnel, or over a simulated network.
+/// Opens connections, on which the client then puts TLS. Replace it to go through a tunnel, or over a simulated network.
 #[async_trait]
 pub trait Dial: Send + Sync {
     /// Connects to `host:port`.
@@ -47,26 +51,40 @@ impl Dial for Tcp {
     }
 }
 
-/// Reads `http://host:port` or `host:port`.
-pub(crate) fn parse_url(url: &str) -> Result<Uri, Error> {
-    let address = url.trim().trim_end_matches('/');
-    let address = address.strip_prefix("http://").unwrap_or(address);
-    match format!("http://{address}").parse::<Uri>() {
-        Ok(uri) if uri.port().is_some() && uri.path() == "/" => Ok(uri),
-        _ => Err(Error::BadUrl(url.into())),
+/// Reads a coordinator's URL.
+pub(crate) fn parse_url(url: &str) -> Result<RpcUrl, Error> {
+    url.parse().map_err(|_| Error::BadUrl(url.into()))
+}
+
+/// How a client's connections are made and secured.
+#[derive(Clone)]
+pub(crate) struct Connector {
+    pub(crate) dialer: Arc<dyn Dial>,
+    pub(crate) roots: Option<Roots>,
+}
+
+impl Default for Connector {
+    fn default() -> Self {
+        Self { dialer: Arc::new(Tcp), roots: None }
     }
 }
 
 /// A channel that dials when it is first used, and again whenever its connection is lost.
-pub(super) fn channel(url: &Uri, dialer: Arc<dyn Dial>) -> Channel {
-    let connector = tower::service_fn(move |url: Uri| {
-        let dialer = Arc::clone(&dialer);
+pub(super) fn channel(url: &RpcUrl, connector: &Connector) -> Channel {
+    let scheme = if url.security == Security::Cleartext { "http" } else { "https" };
+    let origin: Uri = format!("{scheme}://{}", url.place).parse().expect("the URL was parsed");
+    let route = Arc::new((url.clone(), connector.clone()));
+    let connector = tower::service_fn(move |_| {
+        let route = Arc::clone(&route);
         async move {
-            let address = url.authority().expect("parse_url requires a host and a port");
-            dialer.dial(address.as_str()).await.map(TokioIo::new)
+            let (url, Connector { dialer, roots }) = &*route;
+            let connection = dialer.dial(&url.place).await?;
+            trust::secure(connection, url, roots.as_ref()).await.map(TokioIo::new)
         }
     });
-    Endpoint::from(url.clone())
+    // The connector has the real URL. Told of `https`, tonic might add a TLS of its own.
+    Endpoint::from_static("http://coordinator")
+        .origin(origin)
         .connect_timeout(CONNECT_TIMEOUT)
         .initial_stream_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)

@@ -14,14 +14,16 @@ mod pace;
 mod race;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use std::{sync::Arc, time::Duration};
 
 use coppice_protocol::{
-    ApiError, MAX_RESPONSE_BYTES, NodeStatus, Wire, proto::coordinator_client::CoordinatorClient,
+    ApiError, MAX_RESPONSE_BYTES, NodeStatus, RpcUrl, Wire,
+    proto::coordinator_client::CoordinatorClient,
 };
-pub(crate) use dial::parse_url;
 pub use dial::{Connection, Dial, Tcp};
+pub(crate) use dial::{Connector, parse_url};
 pub(crate) use follow::{Feed, Messages};
 use futures::future::join_all;
 use pace::Pace;
@@ -30,7 +32,8 @@ pub(crate) use race::Progress;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
-use tonic::transport::{Channel, Uri};
+use tonic::transport::Channel;
+pub use trust::Roots;
 
 /// The longest between two looks at home, while away.
 const HOMESICKNESS: Duration = Duration::from_secs(30);
@@ -56,7 +59,7 @@ pub(crate) use call;
 type Index = usize;
 
 pub(crate) struct Transport {
-    dialer: Arc<dyn Dial>,
+    connector: Connector,
     patience: Duration,
     state: Mutex<State>,
     /// Rung whenever a coordinator fails this client, which may mean that it has left.
@@ -65,7 +68,7 @@ pub(crate) struct Transport {
 
 struct State {
     /// Every coordinator that was ever known. It only grows, so an index stays good.
-    urls: Vec<Uri>,
+    urls: Vec<RpcUrl>,
     round: Vec<Index>,
     channels: Vec<Option<Channel>>,
     preferred: Index,
@@ -77,8 +80,8 @@ struct State {
 
 impl Transport {
     pub(crate) fn new(
-        urls: Vec<Uri>,
-        dialer: Arc<dyn Dial>,
+        urls: Vec<RpcUrl>,
+        connector: Connector,
         patience: Duration,
         seed: u64,
     ) -> Self {
@@ -95,7 +98,7 @@ impl Transport {
             urls,
             round,
         };
-        Self { dialer, patience, state: Mutex::new(state), trouble: Notify::new() }
+        Self { connector, patience, state: Mutex::new(state), trouble: Notify::new() }
     }
 
     /// Asks every coordinator about itself, once.
@@ -127,12 +130,12 @@ impl Transport {
     }
 
     fn url(&self, index: Index) -> String {
-        self.state.lock().urls[index].to_string().trim_end_matches('/').into()
+        self.state.lock().urls[index].to_string()
     }
 
     fn stub(&self, index: Index) -> Stub {
         let url = self.state.lock().urls[index].clone();
-        let connect = || dial::channel(&url, Arc::clone(&self.dialer));
+        let connect = || dial::channel(&url, &self.connector);
         let channel = self.state.lock().channels[index].get_or_insert_with(connect).clone();
         Stub::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
@@ -187,10 +190,10 @@ impl Transport {
 
     /// Takes the coordinators at `members` into the round, and those at `gone` out of it. Each
     /// newcomer gets a random place, so it becomes the home of its share of all clients.
-    pub(crate) fn revise(&self, members: &[Uri], gone: &[Uri]) {
+    pub(crate) fn revise(&self, members: &[RpcUrl], gone: &[RpcUrl]) {
         let state = &mut *self.state.lock();
         for url in members {
-            if !state.round.iter().any(|index| state.urls[*index] == *url) {
+            if !state.round.iter().any(|index| state.urls[*index].reaches(url)) {
                 let place = state.random.random_range(0..=state.round.len());
                 state.round.insert(place, state.urls.len());
                 state.urls.push(url.clone());
@@ -198,7 +201,8 @@ impl Transport {
             }
         }
         if !members.is_empty() {
-            let stays = |url| members.contains(url) || !gone.contains(url);
+            let is_among = |list: &[RpcUrl], url: &RpcUrl| list.iter().any(|it| url.reaches(it));
+            let stays = |url| is_among(members, url) || !is_among(gone, url);
             state.round.retain(|index| stays(&state.urls[*index]));
         }
         if !state.round.contains(&state.preferred) {

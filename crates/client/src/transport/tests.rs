@@ -14,7 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 fn transport(seed: u64) -> Arc<Transport> {
     let urls = (0..5).map(|node| parse_url(&format!("node{node}.invalid:7400")).unwrap());
-    Arc::new(Transport::new(urls.collect(), Arc::new(Tcp), PATIENCE, seed))
+    Arc::new(Transport::new(urls.collect(), Connector::default(), PATIENCE, seed))
 }
 
 /// What a coordinator does with an attempt.

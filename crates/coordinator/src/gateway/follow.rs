@@ -14,9 +14,12 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Feed;
 use crate::Node;
+use crate::replica::Replica;
 
 /// A reader that finds nothing for itself looks again no sooner than this.
 const REST: Duration = Duration::from_millis(2);
+/// Many readers rest longer, so that all of them together look only 5,000 times a second.
+const REST_PER_READER: Duration = Duration::from_micros(200);
 
 /// A reader's place in some part of history.
 trait Cursor: Send + 'static {
@@ -102,7 +105,10 @@ impl Node {
             if C::is_news(&page) || Instant::now() >= deadline {
                 return Ok(page);
             }
-            let _ = futures::join!(timeout_at(deadline, news.changed()), sleep(REST));
+            let Replica { next_serial, rollup_news, .. } = &*self.replica;
+            let readers = next_serial.receiver_count() + rollup_news.receiver_count();
+            let rest = REST.max(REST_PER_READER * readers as u32);
+            let _ = timeout_at(deadline, futures::future::join(news.changed(), sleep(rest))).await;
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod follow;
 mod reads;
+mod standing;
 mod writes;
 
 use coppice_protocol::ApiError;

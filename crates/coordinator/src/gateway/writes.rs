@@ -10,7 +10,7 @@ use coppice_market::{Blob, Instruction, Preview, Receipt, Refusal};
 use coppice_proof::CheckError;
 use coppice_protocol::{ApiError, Malformed, ProofUpload, SignedRequest};
 use futures::{Stream, StreamExt};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::Node;
@@ -34,6 +34,11 @@ impl Node {
                 return Ok(receipt);
             }
             self.validate_profile(&request)?;
+            let _turn = self.turn_for(&request).await;
+            // A copy that was sent to another coordinator may have gone in meanwhile.
+            if let Some(receipt) = self.screen(&request).await? {
+                return Ok(receipt);
+            }
             let outcome = self.commit_one(&Record::Request(sealed)).await?;
             self.conclude(&request, outcome).await
         })
@@ -60,9 +65,18 @@ impl Node {
         self.serve(self.upload(upload.request, request, proof, async { Ok(upload.proof) })).await
     }
 
+    /// Orders and announcements cost nothing to make, so they get only so much of the log at once.
+    /// Claims are as many as the market's offers, and never wait behind them.
+    async fn turn_for(&self, request: &Request) -> Option<SemaphorePermit<'_>> {
+        match request {
+            Request::Claim(_) | Request::Consent(_) => None,
+            _ => self.order_room.acquire().await.ok(),
+        }
+    }
+
     /// Keeps what cannot succeed out of the log and off the disks. Gives the receipt of a request
     /// that has been applied before, and nothing if the request should go ahead.
-    async fn screen(&self, request: &Request) -> Result<Option<Receipt>, ApiError> {
+    pub(super) async fn screen(&self, request: &Request) -> Result<Option<Receipt>, ApiError> {
         let preview = || request.preview(&self.replica.market());
         let preview = match preview() {
             Err(_) => self.barrier().await.map(|()| preview())?,
@@ -102,8 +116,9 @@ impl Node {
         if let Some(receipt) = self.screen(&request).await? {
             return Ok(receipt);
         }
-        let room = Arc::new(self.make_room(&request, named)?);
+        self.charge_account(&request, named)?;
         let bytes = bytes.await?;
+        let room = Arc::new(self.make_room(bytes.len())?);
         let content = self.quick_workers.run(|| Content::new(bytes)).await;
         if content.blob() != named {
             return Err(ApiError::digest_mismatch(named));
@@ -135,8 +150,8 @@ impl Node {
         self.screen(&case.request).await?.ok_or_else(unvouched)
     }
 
-    /// Charges an upload to its account and to this node's memory, before it is read.
-    fn make_room(&self, request: &Request, blob: Blob) -> Result<OwnedSemaphorePermit, ApiError> {
+    /// Charges an upload to its account before it is read.
+    fn charge_account(&self, request: &Request, blob: Blob) -> Result<(), ApiError> {
         let market = self.replica.market();
         // A request that has been applied meanwhile would never be released from the charge.
         if matches!(request.preview(&market), Ok(Preview::Vet(_)))
@@ -144,7 +159,12 @@ impl Node {
         {
             return Err(ApiError::busy("too much that this account sent is still uncommitted"));
         }
-        let size = u32::try_from(blob.size).unwrap_or(u32::MAX);
+        Ok(())
+    }
+
+    /// Room is given to bytes that have come. Promises of bytes could take all of it for nothing.
+    fn make_room(&self, size: usize) -> Result<OwnedSemaphorePermit, ApiError> {
+        let size = u32::try_from(size).unwrap_or(u32::MAX);
         let room = self.upload_room.clone().try_acquire_many_owned(size);
         room.map_err(|_| ApiError::busy("this coordinator has too many uploads in hand"))
     }

@@ -1,4 +1,4 @@
-//! The data directory: `log/`, `blobs/`, `history/`, and a note of whose they are.
+//! The data directory: `log/`, `blobs/`, `history/`, a note of whose they are, and a certificate.
 
 use std::fs;
 use std::io::{self, Write};
@@ -6,6 +6,7 @@ use std::path::Path;
 
 use coppice_proof::Address;
 use coppice_protocol::NetworkId;
+use coppice_protocol::tls::Certificate;
 
 use crate::{NodeError, storage};
 
@@ -26,6 +27,11 @@ pub(super) async fn open_storage(data_dir: &Path) -> Result<storage::Disk, NodeE
     let data_dir = data_dir.to_owned();
     let opening = tokio::task::spawn_blocking(move || storage::Disk::open(&data_dir));
     Ok(opening.await.map_err(|panic| NodeError::DataDirectory(panic.into()))??)
+}
+
+/// Leaves a copy of the coordinator's certificate, to be handed to users of stock gRPC clients.
+pub(super) fn publish(data_dir: &Path, certificate: &Certificate) -> Result<(), NodeError> {
+    fs::write(data_dir.join("certificate.pem"), certificate.pem()).map_err(NodeError::DataDirectory)
 }
 
 /// Says whose the directory is, and makes it `owner`'s if it is nobody's.

@@ -1,24 +1,24 @@
 //! A [`Node`] on a real machine: files, sockets and threads.
 
+mod apart;
 mod clients;
 mod data_dir;
+mod door;
 mod peers;
 
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use coppice_market::BootId;
 use coppice_proof::Address;
 use coppice_protocol::tls::Certificate;
 use coppice_protocol::{GenesisFile, Key};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio_util::sync::CancellationToken;
-use tonic::transport::server::TcpIncoming;
+use tokio::runtime::Handle;
 
-pub use self::clients::router as client_router;
+use self::apart::Apart;
+pub use self::clients::serve_connections;
 use self::peers::Dialler;
 use crate::machine::{SystemClock, Workers};
 use crate::peers::check_founder;
@@ -26,8 +26,7 @@ use crate::{Config, Machine, Node, NodeError, Settings};
 
 /// When a coordinator dies, thousands of its provers knock at once.
 const LISTEN_BACKLOG: u32 = 8_192;
-/// How long connections are given to close once the node has stopped.
-const FAREWELL: Duration = Duration::from_secs(1);
+const MAX_CLIENT_THREADS: usize = 8;
 /// Enough to recover 200,000 signatures a second.
 const MAX_QUICK_THREADS: usize = 8;
 const MAX_CHECK_THREADS: usize = 16;
@@ -51,17 +50,19 @@ pub async fn run(
     let genesis = GenesisFile::load(&config.genesis)?;
     let certificate = Certificate::new(&key);
     let machine = machine(&config, &genesis, key.address(), certificate.clone()).await?;
-    let (clients, peers) = (listen(config.listen)?, listen(config.peer_listen)?);
+    data_dir::publish(&config.data_dir, &certificate)?;
+    let tls = clients::acceptor(&certificate, config.tls.as_ref())?;
+    let limits = config.limits.fit_open_files();
+    let apart =
+        Apart::new(cores().div_ceil(2).min(MAX_CLIENT_THREADS)).map_err(NodeError::Runtime)?;
+    let clients = listen(config.listen, apart.runtime().handle())?;
+    let peers = listen(config.peer_listen, &Handle::current())?;
     let Config { retention, snapshot_after_bytes, trust_disk, .. } = config;
     let settings = Settings { retention, snapshot_after_bytes, trust_disk };
     let node = Node::start(genesis, key, settings, machine).await?;
-    tracing::info!(clients = %config.listen, peers = %config.peer_listen, "listening");
+    tracing::info!(clients = %config.listen, peers = %config.peer_listen, limits.connections, "listening");
 
-    let closing = CancellationToken::new();
-    let clients = TcpIncoming::from(clients).with_nodelay(Some(true));
-    let mut servers = pin!(
-        clients::router(node.clone()).serve_with_incoming_shutdown(clients, closing.cancelled())
-    );
+    apart.runtime().spawn(clients::serve(node.clone(), clients, tls, limits));
     let leave = async {
         shutdown.await;
         node.leave().await;
@@ -69,15 +70,9 @@ pub async fn run(
     let result = tokio::select! {
         () = leave => Ok(()),
         failure = node.failed() => Err(failure),
-        () = peers::serve(node.clone(), peers, certificate) => unreachable!("it serves for ever"),
-        Err(failure) = &mut servers => {
-            node.stop().await;
-            return Err(failure.into());
-        }
+        never = peers::serve(node.clone(), peers, certificate) => match never {},
     };
     node.stop().await;
-    closing.cancel();
-    let _ = tokio::time::timeout(FAREWELL, servers).await;
     result
 }
 
@@ -89,19 +84,23 @@ async fn machine(
 ) -> Result<Machine, NodeError> {
     let network = Arc::new(Dialler::new(certificate, config.peers.clone())?);
     let log_disk = data_dir::open_log(&config.data_dir, genesis.id(), address).await?;
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     Ok(Machine {
         boot: BootId(rand::random()),
         network,
         log_disk,
         disk: data_dir::open_storage(&config.data_dir).await?,
         wall_clock: Arc::new(SystemClock { offset_file: config.clock_offset_file.clone() }),
-        quick_workers: Workers::pool("quick", cores.clamp(2, MAX_QUICK_THREADS))?,
-        check_workers: Workers::pool("check", cores.clamp(2, MAX_CHECK_THREADS))?,
+        quick_workers: Workers::pool("quick", cores().clamp(2, MAX_QUICK_THREADS))?,
+        check_workers: Workers::pool("check", cores().clamp(2, MAX_CHECK_THREADS))?,
     })
 }
 
-fn listen(address: SocketAddr) -> Result<TcpListener, NodeError> {
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+fn listen(address: SocketAddr, runtime: &Handle) -> Result<TcpListener, NodeError> {
+    let _inside = runtime.enter();
     let bind = || -> std::io::Result<TcpListener> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;

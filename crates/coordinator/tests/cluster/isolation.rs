@@ -8,7 +8,8 @@ use coppice_testbed::{Cluster, eventually};
 async fn a_node_left_alone_fails_its_reads_and_ends_its_streams() {
     let mut cluster = Cluster::start(3).await;
     let survivor = cluster.leader().await;
-    let mut node = CoordinatorClient::connect(cluster.urls()[survivor].clone()).await.unwrap();
+    let mut node =
+        CoordinatorClient::connect(cluster.cleartext_urls()[survivor].clone()).await.unwrap();
     let query: proto::LedgerQuery = LedgerQuery::default().to_wire();
     let mut ledger = node.follow_ledger(query).await.unwrap().into_inner();
 

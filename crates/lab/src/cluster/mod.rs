@@ -66,7 +66,7 @@ impl Cluster {
         genesis.coordinators = (keys.iter().enumerate())
             .map(|(number, key)| Member {
                 address: key.address(),
-                rpc_url: format!("http://{}", listen(number)),
+                rpc_url: format!("https://{}", listen(number)),
                 peer: listen(size + number).to_string(),
             })
             .collect();
@@ -132,7 +132,7 @@ impl Cluster {
 
     /// Where clients reach each node.
     pub fn urls(&self) -> Vec<String> {
-        self.genesis.coordinators.iter().map(|member| member.rpc_url.clone()).collect()
+        self.genesis.urls()
     }
 
     pub(crate) fn first_port(&self) -> u16 {

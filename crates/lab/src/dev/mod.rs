@@ -41,7 +41,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Where a dev network that was started without flags serves its clients.
 pub fn default_urls() -> Vec<String> {
-    (DEFAULT_PORT..).take(5).map(|port| format!("http://127.0.0.1:{port}")).collect()
+    (DEFAULT_PORT..).take(5).map(|port| format!("https://127.0.0.1:{port}")).collect()
 }
 
 /// What the user may choose. A network that is resumed keeps its port and scenario.

@@ -57,7 +57,7 @@ impl Troupe {
             burn: stage.pace.burn,
             conditions: stage.network(),
             network: genesis.id(),
-            urls: genesis.coordinators.iter().map(|member| member.rpc_url.clone()).collect(),
+            urls: genesis.urls(),
             rules: genesis.rules.clone(),
             stand_in: genesis.stand_in,
         }

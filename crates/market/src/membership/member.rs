@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct Member {
     /// The address of its key.
     pub address: Address,
-    /// Where clients reach it: `http://host:port`.
+    /// Where clients reach it: `https://host:port`.
     pub rpc_url: String,
     /// Where the other coordinators reach it: `host:port`.
     pub peer: String,
@@ -34,8 +34,9 @@ impl Member {
             if !seen.insert(Member::number(*address)) {
                 return Err(format!("{address} is listed twice; give each its own key"));
             }
-            if !rpc_url.strip_prefix("http://").is_some_and(is_host_and_port) {
-                return Err(format!("write rpc_url \"{rpc_url}\" as http://host:port"));
+            let place = rpc_url.strip_prefix("https://").or(rpc_url.strip_prefix("http://"));
+            if !place.is_some_and(is_host_and_port) {
+                return Err(format!("write rpc_url \"{rpc_url}\" as https://host:port"));
             }
             if !is_host_and_port(peer) {
                 return Err(format!("write peer \"{peer}\" as host:port"));
@@ -46,6 +47,12 @@ impl Member {
 }
 
 fn is_host_and_port(text: &str) -> bool {
-    text.rsplit_once(':')
-        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+    let is_host = |host: &str| match host.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
+        Some(address) => address.parse::<std::net::Ipv6Addr>().is_ok(),
+        None => {
+            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c))
+        }
+    };
+    let is_port = |port: &str| port.parse().is_ok_and(|number: u16| number.to_string() == port);
+    text.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_port(port))
 }

@@ -64,8 +64,10 @@ impl Stage {
         let operator = Operator::register(cluster.signer().await, kestrel()?).await?;
         let key = Key::random();
         Signer::new(client.clone(), key.clone()).order(Instruction::Faucet).await?;
-        let line =
-            Client::builder(cluster.urls()).dialer(Arc::new(links.clone())).seed(0).build()?;
+        let line = Client::builder(cluster.cleartext_urls())
+            .dialer(Arc::new(links.clone()))
+            .seed(0)
+            .build()?;
         Ok(Self { cluster, client, links, prover: Signer::new(line, key), operator })
     }
 

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use coppice_market::{Amount, Policy};
 use coppice_proof::{Address, calibrate};
-use coppice_protocol::{GenesisFile, Member};
+use coppice_protocol::{GenesisFile, Member, RpcUrl};
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
@@ -67,8 +67,10 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
 
     let (id, file) = (genesis.id(), path.display());
     let next = "Give every coordinator a copy, to run `coppice genesis found` with.";
-    let text = format!("Wrote {file}, for network {id}.\n{next}");
-    output.print(&json!({ "network": id, "file": file.to_string() }), text);
+    let urls = genesis.urls();
+    let clients = format!("Clients will use:\n  export COPPICE_RPC_URL={}", urls.join(","));
+    let text = format!("Wrote {file}, for network {id}.\n{next}\n{clients}");
+    output.print(&json!({ "network": id, "file": file.to_string(), "rpc_urls": urls }), text);
     Ok(())
 }
 
@@ -78,7 +80,7 @@ pub(crate) fn parse_member(text: &str) -> Result<Member, String> {
     };
     Ok(Member {
         address: address.parse().map_err(|error| format!("{error}"))?,
-        rpc_url: format!("http://{}", rpc.trim_start_matches("http://")),
+        rpc_url: rpc.parse::<RpcUrl>().map_err(|error| error.to_string())?.to_string(),
         peer: peer.into(),
     })
 }

@@ -19,7 +19,7 @@ it at once. Once it has started, it waits out any outage of the network.
 
 Examples:
   coppice prover run --stake 5000000 --slots 4
-  coppice prover run --account hot --owner 0x5aAe.. --rpc-url http://oak:7400,http://ash:7400";
+  coppice prover run --account hot --owner 0x5aAe.. --rpc-url https://oak:7400,https://ash:7400";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

@@ -1,5 +1,6 @@
 //! Answering the other coordinators. A stranger gets no further than the handshake.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,40 +13,50 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::sign::SingleCertAndKey;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::{Request, Response, Status};
 
 use super::generated::peer_server::{Peer, PeerServer};
 use super::{MAX_MESSAGE_BYTES, WINDOW_BYTES};
-use crate::Node;
 use crate::machine::Unreachable;
+use crate::server::door::{self, Visitor};
+use crate::{Limits, Node};
 
 const FRAME_BYTES: u32 = 1 << 20;
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(30);
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
+/// Strangers get no further than a handshake, so they need few seats and hold no memory.
+const LIMITS: Limits =
+    Limits { connections: 768, strangers: 512, stranger_memory: 0, regular_memory: u64::MAX };
 
 /// Serves the peer port until it is dropped.
-pub(in crate::server) async fn serve(node: Arc<Node>, listener: TcpListener, own: Certificate) {
+pub(in crate::server) async fn serve(
+    node: Arc<Node>,
+    listener: TcpListener,
+    own: Certificate,
+) -> Infallible {
     let peers = node.peers.clone();
     let verifier = Verifier::new(move |holder| peers.may_connect(holder));
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
-    let (tls, mut connections) = (TlsAcceptor::from(Arc::new(tls)), JoinSet::new());
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => _ = connections.spawn(attend(node.clone(), tls.clone(), socket)),
-            Err(_) => sleep(Duration::from_millis(50)).await,
-        }
-        while connections.try_join_next().is_some() {}
-    }
+    let tls = TlsAcceptor::from(Arc::new(tls));
+    door::keep(door::arrivals(listener), LIMITS, |visitor, socket| {
+        attend(node.clone(), tls.clone(), visitor, socket)
+    })
+    .await
 }
 
-async fn attend(node: Arc<Node>, tls: TlsAcceptor, socket: TcpStream) -> Option<()> {
-    socket.set_nodelay(true).ok()?;
-    let stream = timeout(HANDSHAKE_PATIENCE, tls.accept(socket)).await.ok()?.ok()?;
+async fn attend(
+    node: Arc<Node>,
+    tls: TlsAcceptor,
+    visitor: Arc<Visitor>,
+    socket: TcpStream,
+) -> Option<()> {
+    socket.peek(&mut [0]).await.ok().filter(|count| *count > 0 && visitor.may_shake_hands())?;
+    let stream = tls.accept(socket).await.ok()?;
     let sender = tls::holder(stream.get_ref().1.peer_certificates()?.first()?)?;
+    visitor.promote(sender);
+    // A lane may be silent for hours. Pings tell whether it is alive.
+    let _never_idle = visitor.hold(1);
     let service = PeerServer::new(Line { node, sender });
     let service = TowerToHyperService::new(service.max_decoding_message_size(MAX_MESSAGE_BYTES));
     http2::Builder::new(TokioExecutor::new())

@@ -5,37 +5,43 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coppice_protocol::proto::coordinator_server::{Coordinator, CoordinatorServer};
-use coppice_protocol::{ApiError, BatchPiece, Malformed, Wire, WorkReport, proto};
-use futures::stream::BoxStream;
+use coppice_market::Receipt;
+use coppice_protocol::proto::coordinator_server::Coordinator;
+use coppice_protocol::{
+    ApiError, BatchPiece, Malformed, Notice, SignedRequest, Wire, WorkReport, proto,
+};
+use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
-use tonic::transport::Server;
-use tonic::transport::server::Router;
 use tonic::{Request, Response, Status, Streaming};
 
+use crate::server::door::{CALL, Class, Visitor};
 use crate::{Feed, Node};
 
-const STREAM_WINDOW_BYTES: u32 = 4 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// Many provers may share one connection, and each holds a stream open.
-const MAX_CALLS_PER_CONNECTION: u32 = 16_384;
-const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// How long a stream may take to say who it is from.
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
-/// The server that answers clients.
-pub fn router(node: Arc<Node>) -> Router {
-    let limit = node.genesis().max_request_bytes();
-    Server::builder()
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
-        .http2_max_pending_accept_reset_streams(Some(1_024))
-        .http2_keepalive_interval(Some(PING_INTERVAL))
-        .add_service(CoordinatorServer::new(Service(node)).max_decoding_message_size(limit))
+/// What an offer pays for in advance: its claim, its inputs and its delivery. So a prover that works
+/// is never slowed, however much it does.
+const OFFER_CREDIT: u64 = 32 * CALL;
+/// What an order or an announcement costs on top of its call, for the work of every coordinator.
+const LOG_COST: u64 = 4 * CALL;
+
+/// The service, as one connection has it.
+pub(super) struct Service {
+    pub(super) node: Arc<Node>,
+    pub(super) visitor: Arc<Visitor>,
 }
 
-struct Service(Arc<Node>);
+impl Service {
+    /// Makes a stranger a regular, if the market is waiting for its `request`.
+    fn recognize(&self, request: &SignedRequest) {
+        if self.visitor.class() == Class::Stranger
+            && let Some(account) = self.node.worker_behind(request)
+        {
+            self.visitor.promote(account);
+        }
+    }
+}
 
 type Answer<W> = Result<Response<W>, Status>;
 type Answers<W> = BoxStream<'static, Result<W, Status>>;
@@ -75,15 +81,15 @@ impl Coordinator for Service {
     type WorkStream = Answers<proto::WorkUpdate>;
 
     async fn get_network(&self, _: Request<()>) -> Answer<proto::Network> {
-        give(self.0.genesis().clone())
+        give(self.node.genesis().clone())
     }
 
     async fn get_node_status(&self, _: Request<()>) -> Answer<proto::NodeStatus> {
-        give(self.0.status())
+        give(self.node.status())
     }
 
     async fn get_market(&self, _: Request<()>) -> Answer<proto::MarketStatus> {
-        give(self.0.market().await?)
+        give(self.node.market().await?)
     }
 
     async fn get_membership(
@@ -91,38 +97,44 @@ impl Coordinator for Service {
         query: Request<proto::MembershipQuery>,
     ) -> Answer<proto::Membership> {
         let is_local: bool = take(query)?;
-        give(if is_local { self.0.local_membership() } else { self.0.membership().await? })
+        give(if is_local { self.node.local_membership() } else { self.node.membership().await? })
     }
 
     async fn send(&self, request: Request<proto::SignedRequest>) -> Answer<proto::Receipt> {
-        give(self.0.send(take(request)?).await?)
+        let request = take(request)?;
+        self.recognize(&request);
+        let receipt = self.node.send(request).await?;
+        if receipt == Receipt::Applied {
+            self.visitor.charge(LOG_COST).await;
+        }
+        give(receipt)
     }
 
     async fn get_account(&self, query: Request<proto::AccountQuery>) -> Answer<proto::Account> {
-        give(self.0.account(take(query)?).await?)
+        give(self.node.account(take(query)?).await?)
     }
 
     async fn get_ledger(&self, query: Request<proto::LedgerQuery>) -> Answer<proto::LedgerPage> {
-        give(self.0.ledger(take(query)?).await?)
+        give(self.visitor.long_read(self.node.ledger(take(query)?)).await?)
     }
 
     async fn follow_ledger(
         &self,
         query: Request<proto::LedgerQuery>,
     ) -> Answer<Self::FollowLedgerStream> {
-        give_each(self.0.follow_ledger(take(query)?).await?)
+        give_each(self.node.follow_ledger(take(query)?).await?)
     }
 
     async fn get_slash(&self, lease: Request<proto::LeaseId>) -> Answer<proto::SlashReport> {
-        give(self.0.slash(take(lease)?).await?)
+        give(self.visitor.long_read(self.node.slash(take(lease)?)).await?)
     }
 
     async fn get_rollup(&self, query: Request<proto::RollupQuery>) -> Answer<proto::Rollup> {
-        give(self.0.rollup(take(query)?).await?)
+        give(self.node.rollup(take(query)?).await?)
     }
 
     async fn list_rollups(&self, query: Request<proto::RollupsQuery>) -> Answer<proto::RollupPage> {
-        give(self.0.rollups(take(query)?).await?)
+        give(self.visitor.long_read(self.node.rollups(take(query)?)).await?)
     }
 
     async fn submit_batch(
@@ -134,30 +146,40 @@ impl Coordinator for Service {
         let BatchPiece::Request(request) = greeting(&mut pieces).await? else {
             return Err(disorder().into());
         };
-        let chunks = pieces.map(|piece| match piece? {
+        // Chunks are asked for only once the market has a place for the batch.
+        let (sealed, mut size) = (request.clone(), 0);
+        let chunks = stream::once(async {
+            self.recognize(&sealed);
+            pieces
+        })
+        .flatten();
+        let chunks = chunks.map(|piece| match piece? {
             BatchPiece::Chunk(chunk) => Ok(chunk),
             BatchPiece::Request(_) => Err(disorder().into()),
         });
-        give(self.0.submit_batch(request, chunks).await?)
+        let chunks = chunks.inspect_ok(|chunk| size += chunk.len() as u64);
+        let receipt = self.node.submit_batch(request, chunks).await?;
+        self.visitor.credit(size);
+        give(receipt)
     }
 
     async fn get_batch(&self, batch: Request<proto::BatchId>) -> Answer<proto::BatchStatus> {
-        give(self.0.batch(take(batch)?).await?)
+        give(self.node.batch(take(batch)?).await?)
     }
 
     async fn watch_rollup(
         &self,
         query: Request<proto::WatchQuery>,
     ) -> Answer<Self::WatchRollupStream> {
-        give_each(self.0.watch_rollup(take(query)?).await?)
+        give_each(self.node.watch_rollup(take(query)?).await?)
     }
 
     async fn get_final_proof(&self, batch: Request<proto::BatchId>) -> Answer<proto::FinalProof> {
-        give(self.0.final_proof(take(batch)?).await?)
+        give(self.visitor.long_read(self.node.final_proof(take(batch)?)).await?)
     }
 
     async fn get_prover(&self, query: Request<proto::AccountQuery>) -> Answer<proto::Prover> {
-        give(self.0.prover(take(query)?).await?)
+        give(self.visitor.long_read(self.node.prover(take(query)?)).await?)
     }
 
     async fn work(
@@ -172,14 +194,25 @@ impl Coordinator for Service {
             Ok(WorkReport::Heartbeat(heartbeat)) => ready(Some(heartbeat)),
             Ok(WorkReport::Hello(_)) | Err(_) => ready(None),
         });
-        give_each(self.0.work(hello, heartbeats).await?)
+        let notices = self.node.work(hello.clone(), heartbeats).await?;
+        self.recognize(&hello);
+        let visitor = self.visitor.clone();
+        let notices = notices.inspect_ok(move |notices| {
+            for notice in notices {
+                if let Notice::Offered(offer) = notice {
+                    visitor.promote(offer.prover());
+                    visitor.credit(OFFER_CREDIT);
+                }
+            }
+        });
+        give_each(notices.boxed())
     }
 
     async fn get_inputs(&self, job: Request<proto::JobId>) -> Answer<proto::JobInputs> {
-        give(self.0.inputs(take(job)?).await?)
+        give(self.visitor.long_read(self.node.inputs(take(job)?)).await?)
     }
 
     async fn deliver(&self, upload: Request<proto::ProofUpload>) -> Answer<proto::Receipt> {
-        give(self.0.deliver(take(upload)?).await?)
+        give(self.node.deliver(take(upload)?).await?)
     }
 }

@@ -1,0 +1,42 @@
+//! Whether a request shows that its sender has something at stake.
+//!
+//! A request that has been answered shows nothing, since anybody may have a copy: a slash's
+//! evidence is public.
+
+use coppice_market::{Amount, Preview};
+use coppice_proof::Address;
+use coppice_protocol::{Action, ApiError, SignedRequest};
+
+use crate::Node;
+use crate::request::Request;
+
+impl Node {
+    /// The account behind a staked prover's hello, or behind a claim, a delivery or a batch that
+    /// the market is waiting for.
+    pub(crate) fn worker_behind(&self, sealed: &SignedRequest) -> Option<Address> {
+        let signed = sealed.open::<Action>(self.network).ok()?;
+        let (account, market) = (signed.account, self.replica.market());
+        let is_working = match signed.request {
+            Action::Order(_) | Action::Announce(_) | Action::Consent(_) => false,
+            Action::Hello(_) => {
+                let money = market.account(account);
+                market.may_work(account, signed.signer).is_ok()
+                    && (money.stake >= market.rules().working_stake() || money.bonded > Amount(0))
+            }
+            Action::Claim(_) | Action::Submit(_) | Action::Deliver(_) => {
+                matches!(Request::new(signed).ok()?.preview(&market), Ok(Preview::Vet(_)))
+            }
+        };
+        is_working.then_some(account)
+    }
+
+    /// The account behind a delivery whose proof is wanted, or nothing if it has its answer.
+    pub(crate) async fn screen_delivery(
+        &self,
+        sealed: &SignedRequest,
+    ) -> Result<Option<Address>, ApiError> {
+        let request = Request::open(sealed, self.network)?;
+        let Request::Deliver(_) = request else { return Ok(None) };
+        Ok(self.serve(self.screen(&request)).await?.is_none().then(|| request.account()))
+    }
+}

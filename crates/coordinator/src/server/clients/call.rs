@@ -1,0 +1,95 @@
+//! What surrounds every call: its price, and how much it may send.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use coppice_protocol::proto::coordinator_server::CoordinatorServer;
+use coppice_protocol::{ApiError, SignedRequest};
+use hyper::body::Incoming;
+use hyper::{Request, Response};
+use prost::encoding::decode_varint;
+use tonic::Status;
+use tonic::body::Body;
+use tower::ServiceExt;
+
+use super::intake::{Intake, SMALL_MESSAGE_BYTES};
+use super::outflow::Outflow;
+use super::service::Service;
+use crate::server::door::{CALL, Class};
+
+/// About what a call in progress keeps in memory, apart from its messages.
+const CALL_MEMORY: u64 = 12 << 10;
+/// The most that a heartbeat needs to name a lease.
+const LEASE_BYTES: usize = 64;
+/// gRPC puts a flag and a length before each message.
+const PREFIX_BYTES: usize = 5;
+/// Protobuf's key for `ProofUpload.request`.
+const REQUEST_KEY: u64 = 0x0a;
+
+/// The call is charged before anything is awaited, so resetting it saves the caller nothing.
+pub(super) fn answer(
+    service: Arc<Service>,
+    request: Request<Incoming>,
+) -> impl Future<Output = Result<Response<Outflow>, Infallible>> {
+    let visitor = service.visitor.clone();
+    let (debt, hold) = (visitor.charge(CALL), visitor.hold(CALL_MEMORY));
+    async move {
+        debt.await;
+        let response = route(service, request).await;
+        let response = response.unwrap_or_else(|error| Status::from(error).into_http());
+        Ok(response.map(|body| Outflow::new(body, visitor, hold)))
+    }
+}
+
+async fn route(
+    service: Arc<Service>,
+    request: Request<Incoming>,
+) -> Result<Response<Body>, ApiError> {
+    let (head, body) = request.into_parts();
+    let (genesis, visitor) = (service.node.genesis(), service.visitor.clone());
+    let (limit, intake) = match head.uri.path().rsplit('/').next() {
+        Some("Work") => {
+            let leases = genesis.rules.max_slots as usize * LEASE_BYTES;
+            (SMALL_MESSAGE_BYTES + leases, Intake::endless(body, visitor))
+        }
+        Some("Deliver") if visitor.class() == Class::Stranger => {
+            let intake = screen_delivery(&service, Intake::timed(body, visitor)).await?;
+            (genesis.max_request_bytes(), intake)
+        }
+        Some("Deliver" | "SubmitBatch") => {
+            (genesis.max_request_bytes(), Intake::timed(body, visitor))
+        }
+        _ => (SMALL_MESSAGE_BYTES, Intake::timed(body, visitor)),
+    };
+    let server = CoordinatorServer::from_arc(service).max_decoding_message_size(limit);
+    let Ok(response) = server.oneshot(Request::from_parts(head, intake)).await;
+    Ok(response)
+}
+
+/// Judges a stranger's delivery by the signed request at its start, before any proof is read. If it
+/// has its answer already, the request goes on alone to be given that again.
+async fn screen_delivery(service: &Service, mut intake: Intake) -> Result<Intake, ApiError> {
+    let start = intake.peek(SMALL_MESSAGE_BYTES).await?;
+    let Some((field, sealed)) = first_field(start) else { return Ok(intake) };
+    match service.node.screen_delivery(&sealed).await? {
+        Some(account) => service.visitor.promote(account),
+        None => {
+            let mut message = BytesMut::zeroed(1);
+            message.put_u32(field.len() as u32);
+            message.put(field);
+            intake.replace(message.freeze());
+        }
+    }
+    Ok(intake)
+}
+
+/// The first field of a `ProofUpload`, as it came and as it reads, if that is its request.
+fn first_field(mut start: Bytes) -> Option<(Bytes, SignedRequest)> {
+    let message = (start.len() > PREFIX_BYTES).then(|| start.split_off(PREFIX_BYTES))?;
+    let mut rest = message.clone();
+    decode_varint(&mut rest).ok().filter(|key| *key == REQUEST_KEY)?;
+    let length = decode_varint(&mut rest).ok().filter(|length| *length <= rest.len() as u64)?;
+    let sealed = SignedRequest::decode(rest.copy_to_bytes(length as usize)).ok()?;
+    Some((message.slice(..message.len() - rest.len()), sealed))
+}

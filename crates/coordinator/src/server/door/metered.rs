@@ -1,0 +1,81 @@
+//! A socket that is not read while its connection is in debt.
+//!
+//! It lies under TLS and HTTP/2, so it also slows the junk that never becomes a call: pings,
+//! settings, resets and empty records. TCP passes the delay on to the sender.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::{Debt, Visitor};
+
+/// Waking up for a few bytes costs more than the bytes.
+const LEAST_READ_COST: u64 = 1 << 10;
+
+pub(in crate::server) struct Metered<Socket> {
+    socket: Socket,
+    visitor: Arc<Visitor>,
+    debt: Option<Debt>,
+}
+
+impl<Socket: Unpin> Metered<Socket> {
+    pub(in crate::server) fn new(socket: Socket, visitor: Arc<Visitor>) -> Self {
+        Metered { socket, visitor, debt: None }
+    }
+
+    fn socket(self: Pin<&mut Self>) -> Pin<&mut Socket> {
+        Pin::new(&mut self.get_mut().socket)
+    }
+}
+
+impl<Socket: AsyncRead + Unpin> AsyncRead for Metered<Socket> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if let Some(debt) = &mut self.debt {
+            ready!(Pin::new(debt).poll(context));
+            self.debt = None;
+        }
+        let before = buffer.filled().len();
+        ready!(self.as_mut().socket().poll_read(context, buffer))?;
+        let bytes = (buffer.filled().len() - before) as u64;
+        self.visitor.hear(bytes);
+        self.debt = Some(self.visitor.charge(bytes.max(LEAST_READ_COST)));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<Socket: AsyncWrite + Unpin> AsyncWrite for Metered<Socket> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.socket().poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.socket().poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.socket().poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.socket().poll_shutdown(context)
+    }
+}

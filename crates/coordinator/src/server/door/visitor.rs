@@ -1,0 +1,175 @@
+//! One connection, as those who serve it see it.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use coppice_proof::Address;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, Sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use super::lobby::Number;
+use super::tab::Tab;
+use super::{Allowance, Class, Door};
+
+/// How long a connection may take over its handshakes and the start of its first call.
+const FIRST_CALL_PATIENCE: Duration = Duration::from_secs(10);
+const IDLE_PATIENCE: Duration = Duration::from_secs(120);
+const MAX_LONG_READS: usize = 64;
+/// What one long read by a stranger counts as, of those.
+const STRANGER_READ_WEIGHT: u32 = 16;
+
+pub(in crate::server) struct Visitor {
+    number: Number,
+    door: Arc<Door>,
+    source: Arc<Allowance>,
+    pub(super) dismissal: CancellationToken,
+    tab: Mutex<Tab>,
+    footprint: Mutex<Footprint>,
+    long_reads: Semaphore,
+}
+
+struct Footprint {
+    held: u64,
+    /// All that has been read from the socket. Any of it may still lie in HTTP/2's buffers.
+    heard: u64,
+    idle_at: Instant,
+}
+
+impl Visitor {
+    pub(super) fn new(number: Number, door: Arc<Door>, source: Arc<Allowance>) -> Visitor {
+        let idle_at = Instant::now() + FIRST_CALL_PATIENCE;
+        Visitor {
+            number,
+            door,
+            source,
+            dismissal: CancellationToken::new(),
+            tab: Mutex::new(Tab::new()),
+            footprint: Mutex::new(Footprint { held: 0, heard: 0, idle_at }),
+            long_reads: Semaphore::new(MAX_LONG_READS),
+        }
+    }
+
+    /// Runs `visit` unless it is dismissed, and gives up its seat however it ends.
+    pub(super) fn stay(self: Arc<Self>, visit: impl Future) -> impl Future<Output = ()> {
+        struct Seated(Arc<Visitor>);
+        impl Drop for Seated {
+            fn drop(&mut self) {
+                self.0.door.lobby.lock().dismiss(self.0.number);
+            }
+        }
+        // The visit is boxed, or each layer of future around it would keep a copy of its size.
+        let (seated, visit) = (Seated(self), Box::pin(visit));
+        async move {
+            let seated = seated;
+            seated.0.dismissal.run_until_cancelled(visit).await;
+        }
+    }
+
+    /// Takes one of the handshakes that its source and the port allow each second.
+    pub(in crate::server) fn may_shake_hands(&self) -> bool {
+        let allowances = [&*self.source, &self.door.commons];
+        allowances.iter().all(|allowance| allowance.handshakes.lock().take_one(Instant::now()))
+    }
+
+    pub(in crate::server) fn class(&self) -> Class {
+        self.tab.lock().class()
+    }
+
+    /// Makes it a regular, for acting for `account`.
+    pub(in crate::server) fn promote(&self, account: Address) {
+        if self.class() == Class::Stranger {
+            self.door.lobby.lock().promote(self.number, account);
+        }
+    }
+
+    pub(super) fn move_to(&self, class: Class) {
+        self.tab.lock().move_to(class);
+    }
+
+    /// Adds `cost` to its tab, whether or not anybody waits for the debt.
+    pub(in crate::server) fn charge(self: &Arc<Self>, cost: u64) -> Debt {
+        Debt { total: self.tab.lock().charge(cost), visitor: self.clone(), alarm: None }
+    }
+
+    /// Pays in advance for what useful work will cost.
+    pub(in crate::server) fn credit(&self, amount: u64) {
+        self.tab.lock().credit(amount);
+    }
+
+    /// Counts `bytes` of memory against it. While anything is held, it is not idle.
+    pub(in crate::server) fn hold(self: &Arc<Self>, bytes: u64) -> Hold {
+        let mut hold = Hold { visitor: self.clone(), bytes: 0 };
+        hold.grow(bytes);
+        hold
+    }
+
+    pub(super) fn hear(&self, bytes: u64) {
+        self.footprint.lock().heard += bytes;
+    }
+
+    /// The most memory that it may be using, unless it has been idle for too long.
+    pub(super) fn burden(&self, now: Instant) -> Option<u64> {
+        let Footprint { held, heard, idle_at } = *self.footprint.lock();
+        let buffered = if self.class() == Class::Stranger { heard } else { 0 };
+        (held > 0 || now < idle_at).then_some(held + buffered)
+    }
+
+    /// Does a `read` whose answer may be long. It can only be charged afterwards, so few run at once.
+    pub(in crate::server) async fn long_read<T>(
+        self: &Arc<Self>,
+        read: impl Future<Output = T>,
+    ) -> T {
+        let is_stranger = self.class() == Class::Stranger;
+        let weight = if is_stranger { STRANGER_READ_WEIGHT } else { 1 };
+        let _own_turn = self.long_reads.acquire_many(weight).await;
+        self.charge(0).await;
+        let _turn = if is_stranger { Some(self.door.long_reads.acquire().await) } else { None };
+        read.await
+    }
+}
+
+/// Completes when a connection has paid for all that it had been charged.
+pub(in crate::server) struct Debt {
+    visitor: Arc<Visitor>,
+    total: u64,
+    alarm: Option<Pin<Box<Sleep>>>,
+}
+
+impl Future for Debt {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        let Debt { visitor, total, alarm } = self.get_mut();
+        let (source, port) = (&visitor.source.purses, &visitor.door.commons.purses);
+        loop {
+            let later = visitor.tab.lock().wait(*total, Instant::now(), source, port);
+            let Some(later) = later else { return Poll::Ready(()) };
+            ready!(alarm.insert(Box::pin(sleep_until(later))).as_mut().poll(context));
+        }
+    }
+}
+
+/// Memory that is in use for a connection, until this is dropped.
+pub(in crate::server) struct Hold {
+    visitor: Arc<Visitor>,
+    bytes: u64,
+}
+
+impl Hold {
+    pub(in crate::server) fn grow(&mut self, bytes: u64) {
+        self.bytes += bytes;
+        self.visitor.footprint.lock().held += bytes;
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let mut footprint = self.visitor.footprint.lock();
+        footprint.held -= self.bytes;
+        footprint.idle_at = Instant::now() + IDLE_PATIENCE;
+    }
+}
