@@ -125,7 +125,7 @@ impl Market {
     }
 
     /// Whether the queue is so long that a second copy of one job would be another's only copy.
-    fn is_overloaded(&self, system: SystemName) -> bool {
+    pub(super) fn is_overloaded(&self, system: SystemName) -> bool {
         2 * self.queue.jobs_waiting_for(system) > self.fleet.totals_for(system).slots
     }
 }

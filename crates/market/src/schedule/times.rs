@@ -25,7 +25,10 @@ impl Market {
         let expiries = u64::from(batch.contest(job.position).map_or(0, |contest| contest.expiries));
         let tight =
             |tenths| due.scaled(tenths + 5 * expiries, 10) + rules.lease_allowance.scaled(1, 10);
+        let is_choked = timing.misses_are_common() && self.is_overloaded(batch.profile.system);
         let allowed = match rules.policy {
+            // A stalled lease keeps its slot until expiry, and now slots are what is short.
+            Policy::Race if is_choked && !record.is_new() => tight(15),
             // Nothing waits for expiry, so it can be generous: most of all to a newcomer, which
             // may be honest and ten times slower than the rest.
             Policy::Race => {

@@ -91,6 +91,10 @@ impl Timing {
             .unwrap_or(MAX_SAFE_COPIES)
     }
 
+    pub(super) fn misses_are_common(&self) -> bool {
+        self.miss_rate > MILLION / 10
+    }
+
     pub(super) fn claimed_after(&mut self, delay: Span) {
         self.claim_delay = average(self.claim_delay, delay.0.saturating_mul(1_000), 256);
     }
