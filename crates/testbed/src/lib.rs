@@ -2,6 +2,7 @@
 //!
 //! Anything that goes wrong here panics, and fails the test. Set `RUST_LOG` to see the nodes' logs.
 
+mod flood;
 mod host;
 mod links;
 mod membership;
@@ -19,6 +20,7 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 
+pub use self::flood::{Attack, Flood, JUNK};
 use self::host::{Host, Port};
 pub use self::links::{Links, Way};
 pub use self::memory_disk::{MemoryDisk, Platter};

@@ -2,7 +2,9 @@
 
 #![cfg(test)]
 
+mod certificates;
 mod clocks;
+mod floods;
 mod impostors;
 mod isolation;
 mod membership;
