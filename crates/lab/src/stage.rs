@@ -43,7 +43,7 @@ pub struct Stage {
     /// How deep every batch's tree is: full, unless runs must be cheap.
     pub depth: Depth,
     /// What one core of this machine does, if anything depends on it.
-    hashes_per_second: u64,
+    pub(crate) hashes_per_second: u64,
 }
 
 impl Stage {
@@ -52,6 +52,11 @@ impl Stage {
         let start = Instant::now();
         let is_timed = pace.burn || !scenario.work.check.is_zero();
         let hashes_per_second = if is_timed { calibrate(|| start.elapsed()) } else { 0 };
+        Self::calibrated(scenario, pace, hashes_per_second)
+    }
+
+    /// The same stage as on the machine that measured `hashes_per_second`.
+    pub(crate) fn calibrated(scenario: Scenario, pace: Pace, hashes_per_second: u64) -> Self {
         Self { cast: Cast::draw(&scenario), scenario, pace, depth: Depth::FULL, hashes_per_second }
     }
 

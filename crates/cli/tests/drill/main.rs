@@ -3,6 +3,8 @@
 //! They assert only what holds however slow the machine is: a lease may expire or a batch be late,
 //! but no promise may break.
 
+mod shares;
+
 use std::fs;
 use std::io::Read;
 use std::path::{Path, PathBuf};

@@ -7,10 +7,10 @@
 //! ```
 
 mod disk;
+mod founding;
 mod node;
 mod ports;
 
-use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -18,19 +18,21 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use coppice_client::{Builder, Client};
 use coppice_coordinator::Config;
-use coppice_protocol::{GenesisFile, Key, Member, NodeStatus, keystore};
+use coppice_protocol::{GenesisFile, NodeStatus};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use founding::Site;
+pub(crate) use founding::found_at;
 pub(crate) use node::Node;
 pub use ports::PortBlock;
 
 use crate::network::Mesh;
 use crate::process;
 
-const GENESIS: &str = "genesis.toml";
-/// These keys guard nothing but play money on loopback.
-const PASSWORD: &str = "coppice";
+pub(crate) const GENESIS: &str = "genesis.toml";
+/// The password of every node's keystore, which guards nothing but play money.
+pub const PASSWORD: &str = "coppice";
 const START_TIMEOUT: Duration = Duration::from_mins(2);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
@@ -52,7 +54,7 @@ impl Cluster {
     /// those. Without a `first_port`, free ones are found.
     pub async fn found(
         directory: &Path,
-        mut genesis: GenesisFile,
+        genesis: GenesisFile,
         size: usize,
         first_port: Option<u16>,
     ) -> Result<Self> {
@@ -61,31 +63,14 @@ impl Cluster {
             None => PortBlock::reserve(2 * size).map(|block| (block.first(), Some(block)))?,
         };
         ensure!(usize::from(first_port) + 2 * size <= 1 << 16, "port {first_port} is too high");
-        let listen = |index| SocketAddr::from((Ipv4Addr::LOCALHOST, first_port + index as u16));
-        let keys: Vec<Key> = (0..size).map(|_| Key::random()).collect();
-        genesis.coordinators = (keys.iter().enumerate())
-            .map(|(number, key)| Member {
-                address: key.address(),
-                rpc_url: format!("https://{}", listen(number)),
-                peer: listen(size + number).to_string(),
-            })
-            .collect();
-        genesis.validate()?;
-
+        let port = |index| first_port + index as u16;
+        let site = |number| Site {
+            host: Ipv4Addr::LOCALHOST.to_string(),
+            rpc_port: port(number),
+            peer_port: port(size + number),
+        };
         let directory = std::path::absolute(directory)?;
-        fs::create_dir_all(&directory)?;
-        fs::write(directory.join(GENESIS), genesis.to_toml())?;
-        for (number, key) in keys.iter().enumerate() {
-            // Paths are relative to the config file, so that the directory can be moved or copied.
-            let (rpc, peer) = (listen(number), listen(size + number));
-            let shared = Path::new("..").join(GENESIS);
-            let mut config = Config::new("data".into(), "key.json".into(), shared, rpc, peer);
-            config.clock_offset_file = Some("clock-offset".into());
-            let home = home(&directory, number);
-            keystore::save(&home.join(&config.key), key, PASSWORD)?;
-            Node::new(home.clone(), config).save_config()?;
-            coppice_coordinator::found(&Config::load(&home.join(Node::CONFIG))?, key).await?;
-        }
+        found_at(&directory, genesis, &(0..size).map(site).collect::<Vec<_>>()).await?;
         Ok(Self { _ports: block, ..Self::open(&directory)? })
     }
 

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use coppice_client::Client;
 use coppice_market::{Entry, Reason, Slash};
 use coppice_proof::Address;
@@ -33,7 +33,7 @@ impl<'a> Auditor<'a> {
     /// Keeps up with the ledger. It is safe to cancel.
     pub async fn follow(&mut self) -> Result<Infallible> {
         loop {
-            if self.read_page().await? < MAX_PAGE {
+            if self.read_page().await.context("the ledger could not be followed")? < MAX_PAGE {
                 tokio::time::sleep(READING_INTERVAL).await;
             }
         }

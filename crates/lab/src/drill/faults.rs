@@ -111,7 +111,8 @@ impl<'a> Faults<'a> {
         if !cuts.set(index, cut) {
             return Ok(());
         }
-        let (mesh, operators) = self.drill.network.as_ref().expect("faults call for links");
+        let links = self.drill.mesh.as_ref().zip(self.drill.clients.uplink.as_ref());
+        let (mesh, operators) = links.expect("faults call for links");
         mesh.reach(|from, to| cuts.reaches(Party::Node(from), Party::Node(to)));
         operators.reach(|node| cuts.reaches(Party::Operators, Party::Node(node)));
         self.drill

@@ -28,7 +28,12 @@ pub struct Progress {
 }
 
 impl Progress {
-    fn note(&mut self, observation: &Observation) {
+    pub(super) fn note(&mut self, news: &[Observation], now: Duration) {
+        news.iter().for_each(|observation| self.count(observation));
+        self.now = now;
+    }
+
+    fn count(&mut self, observation: &Observation) {
         let count = match &observation.fact {
             Fact::Submitted(submitted) if submitted.answer.is_ok() => &mut self.accepted,
             Fact::ProofChecked { .. } => &mut self.checked,
@@ -70,9 +75,8 @@ impl History {
     /// Takes in what has been recorded since the last call.
     pub(super) fn gather(&mut self) -> &Progress {
         let news = self.recorder.take();
-        news.iter().for_each(|observation| self.progress.note(observation));
+        self.progress.note(&news, self.recorder.clock.now());
         self.observations.extend(news);
-        self.progress.now = self.recorder.clock.now();
         &self.progress
     }
 

@@ -7,25 +7,27 @@
 //!
 //! A run that cannot finish, because a process has crashed or nothing moves any more, still ends
 //! with a report, in which that is a violation.
+//!
+//! [`shares`] spreads the same clients over several machines, against a cluster that is already up.
 
 mod auditor;
+mod clients;
 mod faults;
 mod history;
 mod probe;
+pub mod shares;
 mod watchdog;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use coppice_client::Client;
 use coppice_market::Rules;
-use futures::future::try_join_all;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 pub use auditor::Auditor;
+use clients::Clients;
 use faults::Faults;
 use history::History;
 pub use history::Progress;
@@ -34,19 +36,16 @@ use probe::Probe;
 use crate::clock::Clock;
 use crate::cluster::Cluster;
 use crate::fleet::Fleet;
-use crate::network::{Mesh, Uplink};
-use crate::operator::Operation;
+use crate::network::Mesh;
 use crate::recorder::Recorder;
-use crate::report::{Report, Run, Violation};
+use crate::report::{Report, Run};
 use crate::run_directory::RunDirectory;
 use crate::scenario::Scenario;
 use crate::stage::{Pace, Stage};
 
-const SETUP_TIMEOUT: Duration = Duration::from_mins(2);
 const CLOSING_TIMEOUT: Duration = Duration::from_mins(15);
 /// A run that has broken down may have no cluster left to audit.
 const CLOSING_TIMEOUT_AFTER_BREAKDOWN: Duration = Duration::from_secs(30);
-const SETTLING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How to run a drill.
 #[derive(Clone, Debug)]
@@ -83,17 +82,18 @@ pub async fn run(
     Ok(Outcome { logs: (!report.passed()).then(|| directory.keep()), report })
 }
 
+fn closing_timeout(played: &Result<()>) -> Duration {
+    if played.is_ok() { CLOSING_TIMEOUT } else { CLOSING_TIMEOUT_AFTER_BREAKDOWN }
+}
+
 /// Everything that is running while a scenario plays.
 struct Drill {
     stage: Stage,
     cluster: Cluster,
     fleet: Fleet,
-    /// The links between coordinators, and from the operators' side, if the scenario needs any.
-    network: Option<(Mesh, Uplink)>,
-    operations: Vec<Operation>,
-    /// A client on the operators' side for each node, which it prefers.
-    readers: Vec<Client>,
-    probe: Probe,
+    /// The links between coordinators, if the scenario needs any.
+    mesh: Option<Mesh>,
+    clients: Clients,
     recorder: Recorder,
 }
 
@@ -104,34 +104,20 @@ impl Drill {
         genesis.balances.extend(Probe::funds(seed));
         let mut cluster = Cluster::found(directory, genesis, size, None).await?;
 
-        let mut network = None;
+        let mut mesh = None;
         if let Some(conditions) = stage.network() {
-            let mesh = Mesh::start(&cluster.peer_addresses(), conditions, seed).await?;
-            cluster.route_through(&mesh)?;
-            let uplink =
-                Uplink::new(&cluster.urls(), conditions, seed.draws("operators' uplink", 0));
-            network = Some((mesh, uplink));
+            let links = Mesh::start(&cluster.peer_addresses(), conditions, seed).await?;
+            cluster.route_through(mesh.insert(links))?;
         }
         cluster.start(&options.program).await?;
-
-        let client = |number: usize| {
-            let client = cluster.client().patience(Duration::MAX).seed(number as u64);
-            Uplink::attach(network.as_ref().map(|(_, uplink)| uplink), client).build()
-        };
-        let openings = stage.cast.rollups.iter().enumerate();
-        let openings =
-            openings.map(async |(at, it)| Operation::open(&stage, it, client(at)?).await);
-        let operations = timeout(SETUP_TIMEOUT, try_join_all(openings)).await;
-        let operations = operations.context("the rollups' registrations were never answered")??;
-        let readers = (0..size).map(client).collect::<Result<_, _>>()?;
-        let probe = Probe::new(seed, client(0)?);
+        let clients = Clients::open(&stage, cluster.genesis()).await?;
 
         let (program, packing) = (&options.program, options.provers_per_process);
         let mut fleet =
             Fleet::launch(program, directory, &stage, cluster.genesis(), packing).await?;
         let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), stage.pace.speedup));
         fleet.begin(&recorder).await?;
-        Ok(Self { stage, cluster, fleet, network, operations, readers, probe, recorder })
+        Ok(Self { stage, cluster, fleet, mesh, clients, recorder })
     }
 
     async fn run(
@@ -141,13 +127,13 @@ impl Drill {
         mut progress: impl FnMut(&Progress),
     ) -> Result<Report> {
         let mut history = History::new(&self.recorder);
-        let mut auditor = Auditor::new(&self.readers, &self.recorder);
+        let mut auditor = Auditor::new(&self.clients.readers, &self.recorder);
         let played = tokio::select! {
             played = self.play(&options.program) => played,
-            Err(error) = auditor.follow() => Err(error.context("the ledger could not be followed")),
+            Err(error) = auditor.follow() => Err(error),
             Err(error) = watchdog::watch(&self, &mut history, &mut progress) => Err(error),
         };
-        let limit = if played.is_ok() { CLOSING_TIMEOUT } else { CLOSING_TIMEOUT_AFTER_BREAKDOWN };
+        let limit = closing_timeout(&played);
         let closing = async {
             let stopped = self.fleet.stop().await;
             auditor.close(self.cluster.genesis().balances.keys().copied()).await.and(stopped)
@@ -161,8 +147,7 @@ impl Drill {
             burn: self.stage.pace.burn,
         });
         if let Err(breakdown) = played.and(closed.flatten()) {
-            let evidence = format!("{breakdown:#}");
-            report.violations.insert(0, Violation { promise: "progress", evidence });
+            report.broke_down(format!("{breakdown:#}"));
         }
         if report.violations.is_empty() {
             self.cluster.discard_data().await?;
@@ -176,12 +161,7 @@ impl Drill {
     async fn play(&self, program: &Path) -> Result<()> {
         let drained = CancellationToken::new();
         let rollups = async {
-            try_join_all(self.operations.iter().map(async |operation| {
-                let (work, checked) = (operation.operate(&self.recorder), watch::Sender::new(0));
-                operation.read_during(work, &self.readers, &checked, &self.recorder).await
-            }))
-            .await?;
-            self.recorder.clock.sleep_until(self.stage.scenario.duration).await;
+            self.clients.operate(&self.stage, &self.recorder).await?;
             drained.cancel();
             Ok(())
         };
@@ -190,14 +170,9 @@ impl Drill {
             if self.stage.scenario.faults.is_empty() {
                 return Ok(());
             }
-            self.probe.write_during(faults.inflict_until(&drained), &self.recorder).await
+            self.clients.probe.write_during(faults.inflict_until(&drained), &self.recorder).await
         };
         tokio::try_join!(rollups, faults)?;
-
-        // An overdue lease stays binding past finality, and its slash belongs in the report.
-        while self.readers[0].market().await?.headroom.busy_slots > 0 {
-            sleep(SETTLING_INTERVAL).await;
-        }
-        Ok(())
+        self.clients.wait_for_last_lease().await
     }
 }

@@ -39,11 +39,11 @@ impl Probe {
 
     pub(super) async fn write_during(
         &self,
-        faults: impl Future<Output = Result<()>>,
+        work: impl Future<Output = Result<()>>,
         recorder: &Recorder,
     ) -> Result<()> {
         let outcome = tokio::select! {
-            outcome = faults => outcome,
+            outcome = work => outcome,
             Err(error) = self.write(recorder) => Err(error),
         };
         recorder.record(Fact::ProbeStopped);

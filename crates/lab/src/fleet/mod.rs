@@ -9,7 +9,6 @@ mod channel;
 mod host;
 mod life;
 
-use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -48,7 +47,7 @@ pub struct Fleet {
 
 #[derive(Debug)]
 struct Host {
-    provers: Range<usize>,
+    provers: Vec<usize>,
     cues: Mutex<Sender<Cue>>,
     process: Process,
 }
@@ -83,8 +82,7 @@ impl Fleet {
             let troupe = Troupe { provers: provers.to_vec(), ..template.clone() };
             cues.send(&Cue::Enlist(Box::new(troupe))).await?;
 
-            let first = provers[0].number as usize;
-            let provers = first..first + provers.len();
+            let provers = provers.iter().map(|prover| prover.number as usize).collect();
             hosts.push(Host { provers, cues: cues.into(), process });
             unheard.push(observations);
         }
@@ -97,8 +95,7 @@ impl Fleet {
 
     /// How long before time zero to [`Self::begin`], so that those who join then are ready for it.
     pub fn lead_time(&self) -> Duration {
-        let provers = self.hosts.last().map_or(0, |host| host.provers.end);
-        Duration::from_secs(2) + Duration::from_micros(500) * provers as u32
+        lead_time(self.hosts.iter().map(|host| host.provers.len()).sum())
     }
 
     /// Sets the provers going on the recorder's clock. They run until they are stopped.
@@ -127,7 +124,7 @@ impl Fleet {
     /// Opens the link from a prover to a coordinator if it `reaches` it, and cuts it if not.
     pub(crate) async fn reach(&self, reaches: impl Fn(usize, usize) -> bool) -> Result<()> {
         let row = |prover| (0..self.coordinators).map(|node| reaches(prover, node)).collect();
-        self.cue(|host| Cue::Reach(host.provers.clone().map(row).collect())).await
+        self.cue(|host| Cue::Reach(host.provers.iter().copied().map(row).collect())).await
     }
 
     /// Stops every prover where it stands, and waits for the last of their observations.
@@ -145,6 +142,11 @@ impl Fleet {
         let sends = sends.map(|(host, cue)| async move { host.cues.lock().await.send(&cue).await });
         try_join_all(sends).await.map(drop).map_err(|_| ended(&self.log))
     }
+}
+
+/// How long so many `provers` need to stake and connect.
+pub(crate) fn lead_time(provers: usize) -> Duration {
+    Duration::from_secs(2) + Duration::from_micros(500) * provers as u32
 }
 
 fn ended(log: &Path) -> anyhow::Error {

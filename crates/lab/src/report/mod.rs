@@ -66,6 +66,11 @@ impl Report {
     pub fn passed(&self) -> bool {
         self.violations.is_empty() && self.unmet.is_empty()
     }
+
+    /// Says, ahead of any other violation, why the run could not finish.
+    pub(crate) fn broke_down(&mut self, evidence: String) {
+        self.violations.insert(0, Violation { promise: "progress", evidence });
+    }
 }
 
 #[cfg(test)]

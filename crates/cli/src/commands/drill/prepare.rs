@@ -1,0 +1,66 @@
+//! `coppice drill prepare`
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use coppice_lab::cluster::{PASSWORD, Site};
+use coppice_lab::drill::shares::Plan;
+use coppice_lab::stage::Stage;
+use serde_json::json;
+
+use super::options::PaceOptions;
+use crate::commands::scenario_options::ScenarioOptions;
+use crate::failure::{Failure, Outcome};
+use crate::output::Output;
+use crate::runtime::block_on;
+
+const EXAMPLE: &str = "\
+Example:
+  coppice drill prepare scenarios/scale.toml --hosts ash,elm,fir,oak,yew --shares 8 --out plan";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub(super) struct Arguments {
+    #[command(flatten)]
+    scenario: ScenarioOptions,
+    #[command(flatten)]
+    pace: PaceOptions,
+    /// Where each coordinator serves clients; peers use the next port [default port: 7400]
+    #[arg(long, value_name = "HOST[:PORT],...", value_delimiter = ',', required = true)]
+    hosts: Vec<Site>,
+    /// Into how many shares the provers and rollups are dealt
+    #[arg(long, value_name = "N", default_value = "1")]
+    shares: NonZeroUsize,
+    /// The directory to create
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
+    let Arguments { hosts, shares, out, .. } = arguments;
+    let scenario = arguments.scenario.scenario()?;
+    let (directory, wanted, faults) = (out.display(), scenario.coordinators, scenario.faults.len());
+    if hosts.len() != wanted {
+        let advice = format!("the scenario has {wanted} coordinators; give --hosts one for each");
+        return Err(Failure::bad_input("bad_hosts", advice));
+    }
+    if out.exists() {
+        let advice = format!("{directory} exists; choose another --out");
+        return Err(Failure::bad_input("plan_exists", advice));
+    }
+
+    let stage = Stage::new(scenario, arguments.pace.pace());
+    let rules = arguments.scenario.rules();
+    block_on(async { Ok(Plan::prepare(out, &stage, rules, hosts, shares.get()).await?) })?;
+
+    let (last_node, last_share) = (wanted - 1, shares.get() - 1);
+    let text = format!(
+        "Copy {directory} to every machine. Start each coordinator, N from 0 to {last_node}:\n  \
+         COPPICE_PASSWORD={PASSWORD} coppice node --config {directory}/node-N/node.toml\n\
+         Then each share, N from 0 to {last_share}:\n  \
+         coppice drill share {directory} N --out N.history\n\
+         Faults in the scenario, which are yours to inflict: {faults}"
+    );
+    output.print(&json!({ "directory": out, "shares": shares, "faults": faults }), text);
+    Ok(())
+}

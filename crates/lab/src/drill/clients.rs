@@ -1,0 +1,69 @@
+//! The clients on the operators' side of the network.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use coppice_client::Client;
+use coppice_protocol::GenesisFile;
+use futures::future::try_join_all;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::Probe;
+use crate::network::Uplink;
+use crate::operator::Operation;
+use crate::recorder::Recorder;
+use crate::stage::Stage;
+
+const SETUP_TIMEOUT: Duration = Duration::from_mins(2);
+const SETTLING_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(super) struct Clients {
+    /// Their links to the coordinators, if the scenario needs any.
+    pub(super) uplink: Option<Uplink>,
+    /// A client for each node, which it prefers.
+    pub(super) readers: Vec<Client>,
+    pub(super) probe: Probe,
+    operations: Vec<Operation>,
+}
+
+impl Clients {
+    /// Connects, and registers the cast's rollups.
+    pub(super) async fn open(stage: &Stage, genesis: &GenesisFile) -> Result<Self> {
+        let (seed, urls) = (stage.cast.seed, genesis.urls());
+        let uplink =
+            |conditions| Uplink::new(&urls, conditions, seed.draws("operators' uplink", 0));
+        let uplink = stage.network().map(uplink);
+        let client = |number: usize| {
+            let client = Client::builder(&urls).network(genesis.id());
+            let client = client.patience(Duration::MAX).seed(number as u64);
+            Uplink::attach(uplink.as_ref(), client).build()
+        };
+        let openings = stage.cast.rollups.iter().enumerate();
+        let openings = openings.map(async |(at, it)| Operation::open(stage, it, client(at)?).await);
+        let operations = timeout(SETUP_TIMEOUT, try_join_all(openings)).await;
+        let operations = operations.context("the rollups' registrations were never answered")??;
+        let readers = (0..urls.len()).map(client).collect::<Result<_, _>>()?;
+        let probe = Probe::new(seed, client(0)?);
+        Ok(Self { uplink, readers, probe, operations })
+    }
+
+    /// Plays the rollups until the scenario's `duration` is over and every proof has been checked.
+    pub(super) async fn operate(&self, stage: &Stage, recorder: &Recorder) -> Result<()> {
+        try_join_all(self.operations.iter().map(async |operation| {
+            let (work, checked) = (operation.operate(recorder), watch::Sender::new(0));
+            operation.read_during(work, &self.readers, &checked, recorder).await
+        }))
+        .await?;
+        recorder.clock.sleep_until(stage.scenario.duration).await;
+        Ok(())
+    }
+
+    /// An overdue lease stays binding past finality, and its slash belongs in the report.
+    pub(super) async fn wait_for_last_lease(&self) -> Result<()> {
+        while self.readers[0].market().await?.headroom.busy_slots > 0 {
+            sleep(SETTLING_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
