@@ -35,8 +35,6 @@ pub(crate) struct Contest {
     /// Those that have not ended, oldest first.
     pub leases: Vec<Lease>,
     pub next_attempt: u32,
-    /// How many have been claimed.
-    pub claims: u32,
     pub expiries: u32,
     /// The latest few provers that forged it or let it expire.
     failed: Vec<Address>,

@@ -22,6 +22,7 @@ pub(crate) struct Prover {
     pub busy_slots: u32,
     /// The busy slots whose leases are overdue.
     pub overdue_slots: u32,
+    pub joined_at: LeaseTime,
     pub last_offer_at: Option<LeaseTime>,
     /// Whether its free stake covers any bond that it could be asked for.
     pub solvent: bool,

@@ -70,7 +70,7 @@ impl Market {
     /// An offer or lease that its prover should be working on: not lapsed, expired or ended.
     pub fn assignment(&self, id: LeaseId) -> Option<Assignment> {
         let (batch, lease) = self.find_lease(id).ok()?;
-        lease.phase.takes_a_slot().then(|| lease.assignment(id, batch, &self.rules))
+        lease.phase.takes_a_slot().then(|| lease.assignment(id, batch))
     }
 
     /// One rollup.

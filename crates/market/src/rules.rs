@@ -87,9 +87,10 @@ impl Default for Rules {
     }
 }
 
-/// The share of a batch's rewards that is escrowed on top of them for contested jobs, and the
-/// premium that one such job earns: a racer often loses, so winning must pay more.
+/// The share of a job's reward that is escrowed on top of it, in case it earns the premium.
 const PREMIUM_DIVISOR: u64 = 4;
+/// The least work that a job is billed as. However small, it holds a slot for a few round trips.
+const LEAST_BILLED: Work = Work(200);
 
 impl Rules {
     /// The same rules with every duration divided by `factor`.
@@ -120,10 +121,10 @@ impl Rules {
 
     /// The reward for a job of `work`, which is never nothing.
     pub fn reward(&self, work: Work) -> Amount {
-        self.price.scaled(work.0, 1_000).max(Amount(1))
+        self.price.scaled(work.max(LEAST_BILLED).0, 1_000).max(Amount(1))
     }
 
-    /// What a contested job earns on top of its reward.
+    /// What a job pays on top of its reward, if it goes to a prover that was kept in reserve.
     pub fn premium(&self, work: Work) -> Amount {
         self.reward(work).scaled(1, PREMIUM_DIVISOR)
     }

@@ -40,7 +40,11 @@ impl Market {
         let Announcement { serial, slots, mut systems } = signed.request;
         systems.sort_unstable();
         systems.dedup();
+        let now = self.clock.lease_time();
         self.update_prover(signed.account, |prover| {
+            if prover.announced.is_none() {
+                prover.joined_at = now;
+            }
             prover.announced = Some((serial, signed.digest));
             prover.slots = slots;
             prover.systems = systems;

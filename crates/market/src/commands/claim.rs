@@ -47,9 +47,7 @@ impl Market {
 
         self.learn_from_claim(id);
         let claimed_at = self.clock.lease_time();
-        let contest = self.rollups.contest_mut(id.job);
-        contest.claims += 1;
-        let lease = contest.lease_mut(id.attempt);
+        let lease = self.lease_mut(id);
         let expires_at = claimed_at + lease.time_allowed;
         lease.claim = signed.envelope;
         self.enter_phase(id, Phase::Held(Term { claimed_at, expires_at }));

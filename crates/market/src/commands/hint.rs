@@ -10,9 +10,10 @@ impl Market {
         self.check_enrolled(hint.coordinator)?;
         for id in hint.leases {
             // A lease may well have ended while the hint was on its way.
-            if self
-                .find_lease(id)
-                .is_ok_and(|(_, lease)| lease.phase.takes_a_slot() && !lease.silent)
+            if let Ok((_, lease)) = self.find_lease(id)
+                && lease.phase.takes_a_slot()
+                && !lease.silent
+                && self.fleet.get(lease.prover).record.silence_counts()
             {
                 self.lease_mut(id).silent = true;
                 self.review(id.job);

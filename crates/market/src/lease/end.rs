@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use coppice_proof::{Address, JobId, ProofId, Task};
 
-use super::Phase;
+use super::{Lease, Phase};
 use crate::{
     AcceptedProof, Amount, Blob, Event, Evidence, LeaseId, LeaseOutcome, LeaseRecord, Market, Pot,
     Reason, Slash, Term,
@@ -13,16 +13,11 @@ impl Market {
     /// Pays the job's one reward, pins its proof, and lets the other provers go.
     pub(crate) fn win(&mut self, id: LeaseId, proof_id: ProofId, blob: Blob) -> LeaseOutcome {
         let JobId { batch: batch_id, position } = id.job;
-        let prover = self.lease_mut(id).prover;
+        let &mut Lease { prover, reward, .. } = self.lease_mut(id);
         self.fleet.lots.stir(proof_id);
         let batch = self.rollups.batch_mut(batch_id);
         batch.accept(position, AcceptedProof { prover, id: proof_id, blob });
 
-        let work = batch.manifest.work(position);
-        let mut reward = self.rules.reward(work);
-        if batch.contest_mut(position).claims > 1 {
-            reward += self.rules.premium(work);
-        }
         self.pay(Pot::Escrow(batch_id), Pot::Balance(prover), reward, Reason::Reward(id));
         self.end_lease(id, LeaseOutcome::Won { reward }, Some(blob));
         self.release_losers(id.job);

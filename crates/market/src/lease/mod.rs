@@ -20,6 +20,7 @@ use crate::{Amount, Assignment, LeaseId, LeaseTime, Market, Refusal, Rules, Span
 pub(crate) struct Lease {
     pub attempt: u32,
     pub prover: Address,
+    pub reward: Amount,
     pub bond: Amount,
     pub offered_at: LeaseTime,
     pub lapses_at: LeaseTime,
@@ -81,13 +82,12 @@ impl Lease {
         (self.phase.takes_a_slot() && !self.overdue).then_some(self.due_at)
     }
 
-    pub(crate) fn assignment(&self, id: LeaseId, batch: &Batch, rules: &Rules) -> Assignment {
-        let work = batch.manifest.work(id.job.position);
+    pub(crate) fn assignment(&self, id: LeaseId, batch: &Batch) -> Assignment {
         Assignment {
             lease: id,
             task: batch.task(id.job.position, self.prover),
-            work,
-            reward: rules.reward(work),
+            work: batch.manifest.work(id.job.position),
+            reward: self.reward,
             bond: self.bond,
             offered_at: self.offered_at,
             time_allowed: self.time_allowed,

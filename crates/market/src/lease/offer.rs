@@ -5,19 +5,20 @@ use coppice_proof::{Address, JobId};
 
 use super::{Lease, Phase};
 use crate::schedule::Times;
-use crate::{Event, LeaseId, LeaseOutcome, Market};
+use crate::{Amount, Event, LeaseId, LeaseOutcome, Market};
 
 /// How many of a job's lapsed offers are kept for a late claim.
 const MAX_LAPSED: usize = 4;
 
 impl Market {
-    pub(crate) fn offer(&mut self, job: JobId, prover: Address, times: Times) {
+    pub(crate) fn offer(&mut self, job: JobId, prover: Address, times: Times, reward: Amount) {
         let now = self.clock.lease_time();
         let batch = self.rollups.batch_mut(job.batch);
         let id = LeaseId { job, attempt: batch.contest_mut(job.position).next_attempt };
         let lease = Lease {
             attempt: id.attempt,
             prover,
+            reward,
             bond: self.rules.bond(&batch.manifest, job.position),
             offered_at: now,
             lapses_at: now + times.to_claim,
@@ -29,7 +30,7 @@ impl Market {
             silent: false,
             claim: Bytes::new(),
         };
-        self.events.push(Event::Offered(Box::new(lease.assignment(id, batch, &self.rules))));
+        self.events.push(Event::Offered(Box::new(lease.assignment(id, batch))));
         batch.open_leases += 1;
         let contest = batch.contest_mut(job.position);
         contest.next_attempt += 1;

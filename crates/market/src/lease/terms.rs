@@ -59,7 +59,7 @@ pub struct Assignment {
     pub task: Task,
     /// How long the reference prover would take.
     pub work: Work,
-    /// What winning pays at least.
+    /// What winning pays.
     pub reward: Amount,
     /// What expiry costs.
     pub bond: Amount,

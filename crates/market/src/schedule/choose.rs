@@ -5,6 +5,7 @@
 //! | the job | its prover |
 //! |---|---|
 //! | one leaf in eight | a newcomer, or whoever has been passed over for longest: a *trial* |
+//! | another leaf in eight | one of the reserve, which would earn too little from races alone |
 //! | any other leaf | the best outside the reserve |
 //! | a merge with time to spare | the slowest that is not much worse than usual |
 //! | a merge in a hurry, or a job's second offer | the best of all |
@@ -69,6 +70,9 @@ impl Candidates<'_> {
         }
         let thrifty = || self.pool.nearest_the_reserve().find(is_good);
         let chosen = match attempt {
+            0 if position.is_leaf() && timing.leaves_offered % LEAVES_PER_TRIAL == 1 => {
+                self.pool.idle_in_reserve(lots.draw()).filter(is_good).or_else(thrifty)
+            }
             0 if position.is_leaf() => thrifty(),
             0 if self.has_time_for(position, 20) => {
                 self.pool.slowest_within(timing.usual.scaled(5, 4)).or_else(thrifty)

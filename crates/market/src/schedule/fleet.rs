@@ -6,7 +6,7 @@ use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::lots::Lots;
-use super::pool::{Listing, Pool};
+use super::pool::{Listing, Pool, Trial};
 use crate::prover::Prover;
 use crate::{Rules, Span, Standing};
 
@@ -107,6 +107,9 @@ fn listing(prover: &Prover, rules: &Rules, ticket: u64) -> Listing {
     let score = prover.record.score();
     let (pace, patience) = (score.unwrap_or_default(), PATIENCE.scaled(1, rules.speedup.into()));
     let wait = pace.over(pace.over(patience)).clamp(patience, patience.scaled(40, 1));
-    let trial_at = prover.last_offer_at.map_or_else(Default::default, |at| at + wait);
-    Listing { score, ticket, trial_at }
+    let trial = match prover.last_offer_at {
+        None => Trial::First { joined_at: prover.joined_at },
+        Some(at) => Trial::Later { owed_at: at + wait },
+    };
+    Listing { score, ticket, trial }
 }

@@ -33,7 +33,8 @@ impl Market {
 
     pub(crate) fn learn_from_claim(&mut self, id: LeaseId) {
         let delay = self.clock.lease_time() - self.lease_mut(id).offered_at;
-        self.timing_mut(id.job).claimed_after(delay);
+        let tick = self.rules.reading_interval;
+        self.timing_mut(id.job).claimed_after(delay, tick);
     }
 
     pub(crate) fn learn_from_lapse(&mut self, prover: Address) {
@@ -52,6 +53,11 @@ impl Market {
 
     pub(crate) fn learn_from_end(&mut self, id: LeaseId, lease: &Lease, outcome: LeaseOutcome) {
         self.count_work(id.job, lease, outcome);
+        if let Some(term) = lease.phase.term() {
+            let held = self.clock.lease_time().min(term.expires_at) - lease.offered_at;
+            let reference = self.reference_time(id.job);
+            self.timing_mut(id.job).slot_freed(held, reference);
+        }
         match outcome {
             LeaseOutcome::Won { .. } | LeaseOutcome::Discharged => {
                 self.learn_from_proof(id.job, lease)
@@ -74,6 +80,7 @@ impl Market {
         let overhead = self.timing_mut(job).overhead();
         self.update_prover(lease.prover, |prover| {
             prover.record.timed(taken, reference, overhead);
+            prover.record.delivered(lease.silent);
             if !lease.overdue {
                 prover.record.was_on_time(level);
             } else if before.is_new() || !held_back {
@@ -115,7 +122,7 @@ impl Market {
         self.clock.lease_time() > lease.due_at + (lease.due_at - lease.offered_at)
     }
 
-    fn reference_time(&self, job: JobId) -> Span {
+    pub(super) fn reference_time(&self, job: JobId) -> Span {
         self.rules.time_for(self.rollups.batch(job.batch).manifest.work(job.position))
     }
 

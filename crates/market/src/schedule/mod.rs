@@ -25,7 +25,7 @@ mod record;
 mod times;
 mod timing;
 
-use coppice_proof::{JobId, SystemName};
+use coppice_proof::{Address, JobId, SystemName};
 
 use self::choose::Choice;
 pub(crate) use self::fleet::Fleet;
@@ -35,7 +35,7 @@ pub(crate) use self::record::Record;
 pub(crate) use self::times::Times;
 pub(crate) use self::timing::Timing;
 use crate::batch::Batch;
-use crate::{LeaseTime, Market, Policy};
+use crate::{Amount, LeaseTime, Market, Policy};
 
 /// What a job wants, as things stand.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,14 +106,26 @@ impl Market {
         let contest = batch.contest(job.position);
         let is_first_leaf = job.position.is_leaf() && contest.is_none_or(|it| it.next_attempt == 0);
         let is_alone = contest.is_none_or(|contest| contest.trusted().next().is_none());
-        self.queue.charge(job.batch.rollup, batch.manifest.work(job.position));
+        let slot_time = self.timing(batch).slot_time(self.reference_time(job));
+        self.queue.charge(job.batch.rollup, slot_time);
+        let reward = self.reward_for(job, prover);
         self.learn_from_offer(job, is_first_leaf, on_merit.then_some(prover));
         if is_alone {
             self.take_aim(job, is_first_leaf);
         }
-        self.offer(job, prover, self.times(job, prover));
+        self.offer(job, prover, self.times(job, prover), reward);
         self.review(job);
         true
+    }
+
+    /// The reserve waits for races and often loses them, so its jobs pay a premium, or it would pay
+    /// to be slower. The premium is fixed with the offer: nothing done to a job can raise it.
+    fn reward_for(&self, job: JobId, prover: Address) -> Amount {
+        let batch = self.rollups.batch(job.batch);
+        let work = batch.manifest.work(job.position);
+        let is_in_reserve = self.fleet.pool(batch.profile.system).is_in_reserve(prover);
+        self.rules.reward(work)
+            + if is_in_reserve { self.rules.premium(work) } else { Amount::ZERO }
     }
 
     fn timing(&self, batch: &Batch) -> &Timing {

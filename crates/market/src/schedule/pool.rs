@@ -15,8 +15,19 @@ pub(super) struct Listing {
     pub score: Option<Pace>,
     /// Drawn anew at each listing, so that no choice of address buys a better chance.
     pub ticket: u64,
-    /// When it is owed a leaf, whatever its score.
-    pub trial_at: LeaseTime,
+    pub trial: Trial,
+}
+
+/// A prover's turn for a leaf, whatever its score.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Trial {
+    /// First trials go first, in order of joining, so that no stream of new names can overtake one.
+    First {
+        joined_at: LeaseTime,
+    },
+    Later {
+        owed_at: LeaseTime,
+    },
 }
 
 /// Orders provers best first, and equals by chance.
@@ -30,7 +41,7 @@ pub(super) struct Pool {
     rest: BTreeSet<Rank>,
     untried: BTreeSet<(u64, Address)>,
     by_ticket: BTreeSet<(u64, Address)>,
-    by_trial: BTreeSet<(LeaseTime, u64, Address)>,
+    by_trial: BTreeSet<(Trial, u64, Address)>,
 }
 
 impl Pool {
@@ -39,19 +50,19 @@ impl Pool {
     }
 
     pub(super) fn insert(&mut self, address: Address, listing: Listing) {
-        let Listing { score, ticket, trial_at } = listing;
+        let Listing { score, ticket, trial } = listing;
         match score.map(|score| (score, ticket, address)) {
             Some(rank) if self.reserve.last() > Some(&rank) => self.reserve.insert(rank),
             Some(rank) => self.rest.insert(rank),
             None => self.untried.insert((ticket, address)),
         };
         self.by_ticket.insert((ticket, address));
-        self.by_trial.insert((trial_at, ticket, address));
+        self.by_trial.insert((trial, ticket, address));
         self.listings.insert(address, listing);
     }
 
     pub(super) fn remove(&mut self, address: Address) {
-        let Some(Listing { score, ticket, trial_at }) = self.listings.remove(&address) else {
+        let Some(Listing { score, ticket, trial }) = self.listings.remove(&address) else {
             return;
         };
         match score.map(|score| (score, ticket, address)) {
@@ -59,7 +70,7 @@ impl Pool {
             None => self.untried.remove(&(ticket, address)),
         };
         self.by_ticket.remove(&(ticket, address));
-        self.by_trial.remove(&(trial_at, ticket, address));
+        self.by_trial.remove(&(trial, ticket, address));
     }
 
     /// Moves the line between the reserve and the rest.
@@ -70,6 +81,17 @@ impl Pool {
         while (self.reserve.len() as u64) < count && !self.rest.is_empty() {
             self.reserve.extend(self.rest.pop_first());
         }
+    }
+
+    pub(super) fn is_in_reserve(&self, address: Address) -> bool {
+        let Listing { score, ticket, .. } = self.listings[&address];
+        score.is_some_and(|score| self.reserve.contains(&(score, ticket, address)))
+    }
+
+    /// One of the reserve, but not of its best quarter, which races keep busy.
+    pub(super) fn idle_in_reserve(&self, draw: u64) -> Option<Address> {
+        let idle = self.reserve.len() as u64 * 3 / 4;
+        self.reserve.iter().nth_back(draw.checked_rem(idle)? as usize).map(|rank| rank.2)
     }
 
     pub(super) fn best_first(&self) -> impl Iterator<Item = Address> {
@@ -90,7 +112,10 @@ impl Pool {
     }
 
     pub(super) fn owed_a_trial(&self, now: LeaseTime) -> Option<Address> {
-        self.by_trial.first().filter(|entry| entry.0 <= now).map(|entry| entry.2)
+        self.by_trial
+            .first()
+            .filter(|entry| entry.0 <= Trial::Later { owed_at: now })
+            .map(|entry| entry.2)
     }
 
     /// The prover whose ticket is the next from `draw`.

@@ -1,14 +1,16 @@
 //! The jobs that want a prover, in the order in which they get one.
 //!
-//! When provers are short, rollups take turns by the work that each has been served, whatever
+//! When provers are short, rollups take turns by the slot time that each has been served, whatever
 //! windows they declare. A rollup that was quiet rejoins level with the rest instead of cashing in
 //! its absence. Within a rollup the oldest batch and the highest level go first.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use coppice_proof::{BatchId, JobId, Position, RollupName, Sequence, SystemName, Work};
+use coppice_proof::{BatchId, JobId, Position, RollupName, Sequence, SystemName};
 use serde::{Deserialize, Serialize};
+
+use crate::Span;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Queue {
@@ -91,11 +93,11 @@ impl Queue {
     }
 
     /// Counts an offer against the turn of a rollup that is waiting.
-    pub(super) fn charge(&mut self, name: RollupName, work: Work) {
+    pub(super) fn charge(&mut self, name: RollupName, slot_time: Span) {
         let (lane, turns) = self.lane(name);
         turns.waiting.remove(&(lane.served, name));
         turns.level = lane.served;
-        lane.served += u128::from(work.0.max(1));
+        lane.served += u128::from(slot_time.0.max(1));
         turns.waiting.insert((lane.served, name));
     }
 

@@ -56,6 +56,7 @@ impl Market {
         }
         let (now, timing) = (self.clock.lease_time(), self.timing(batch));
         let last_call = self.last_call(batch, position, timing.budget.ease());
+        let last_call = self.trial_call(batch, contest).map_or(last_call, |at| at.min(last_call));
         if now < last_call {
             return Want::Review(last_call);
         }
@@ -71,6 +72,14 @@ impl Market {
         } else {
             Want::Nothing
         }
+    }
+
+    /// While throwaway identities flood the trials, a trial's last call comes partway through it:
+    /// late enough that an honest newcomer still finishes first.
+    fn trial_call(&self, batch: &Batch, contest: &Contest) -> Option<LeaseTime> {
+        let [lease] = &contest.leases[..] else { return None };
+        (self.timing(batch).doubts_newcomers() && self.fleet.get(lease.prover).record.is_new())
+            .then(|| lease.offered_at + (lease.due_at - lease.offered_at).scaled(3, 5))
     }
 
     /// Moves the batch's aim for a job that is starting with no other lease to count on.

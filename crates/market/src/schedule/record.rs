@@ -14,6 +14,8 @@ const PACE_MEMORY: u64 = 24;
 const CERTAIN: u64 = 1_000;
 /// Doubt up to here costs nothing. It covers one miss, which happens to everyone.
 const FORGIVEN: u64 = 350;
+/// For how many proofs a prover's silence is ignored, once it has proved a false alarm.
+const HUSH: u8 = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -24,6 +26,8 @@ pub(crate) struct Record {
     doubt: u64,
     /// The level of its latest miss.
     missed_level: u8,
+    /// For how many more proofs its silence counts for nothing.
+    hushed: u8,
 }
 
 /// A way of letting a job down.
@@ -64,12 +68,25 @@ impl Record {
     }
 
     /// Learns from a valid proof. A job so small that its time is mostly the network's `overhead`
-    /// says little about the prover, and counts for little.
+    /// says little about the prover, and counts for so little that a flood of them moves nothing.
     pub(super) fn timed(&mut self, taken: Span, reference: Span, overhead: Span) {
         self.samples = (self.samples + 1).min(PACE_MEMORY);
-        let weight = scale(CERTAIN, reference.0, (reference + overhead).0);
+        let proving = scale(CERTAIN, reference.0, (reference + overhead).0);
+        let weight = proving * proving / CERTAIN;
         let sample = Pace::measured(taken - overhead, reference);
         self.pace.approach(sample, weight, CERTAIN * self.samples);
+    }
+
+    /// Notes a valid proof. One from a lease that had gone silent means that its job was raced for
+    /// nothing, which a prover could otherwise arrange every time. Its score does not suffer, since
+    /// the silence may have been a coordinator's invention.
+    pub(super) fn delivered(&mut self, was_silent: bool) {
+        self.hushed = if was_silent { HUSH } else { self.hushed.saturating_sub(1) };
+    }
+
+    /// Whether its silence about a lease is a reason to race the job.
+    pub(crate) fn silence_counts(&self) -> bool {
+        self.hushed == 0
     }
 
     /// A saboteur earns trust on many cheap jobs to spend it on a few dear ones, so cheap jobs do

@@ -29,6 +29,8 @@ pub(crate) struct Timing {
     inertia: u64,
     /// The mean time from an offer to its claim, in microseconds.
     claim_delay: u64,
+    /// The mean time for which a lease holds its slot beyond its work, in microseconds.
+    overrun: u64,
     /// The share of leases that let their job down, in millionths.
     miss_rate: u64,
     /// The mean pace of the provers that take its leaves, and their mean score.
@@ -49,6 +51,7 @@ impl Default for Timing {
             margins: [1_200_000; 2],
             inertia: 5_000,
             claim_delay: 0,
+            overrun: 0,
             miss_rate: 30_000,
             usual: Pace::REFERENCE,
             usual_score: Pace::REFERENCE,
@@ -69,6 +72,21 @@ impl Timing {
 
     pub(super) fn expected(&self, pace: Pace, reference: Span) -> Span {
         pace.over(reference) + self.overhead()
+    }
+
+    /// What one of its jobs takes from the fleet. Counting the work alone would let a flood of tiny
+    /// jobs, which are all round trips and stalls, have the whole fleet as its fair share.
+    pub(super) fn slot_time(&self, reference: Span) -> Span {
+        reference + Span(self.overrun / 1_000)
+    }
+
+    pub(super) fn slot_freed(&mut self, held: Span, reference: Span) {
+        self.overrun = average(self.overrun, (held - reference).0.saturating_mul(1_000), 256);
+    }
+
+    /// Whether most newcomers have been failing their trials, as throwaway identities do.
+    pub(super) fn doubts_newcomers(&self) -> bool {
+        self.newcomers > self.usual.scaled(2, 1)
     }
 
     pub(super) fn with_margin(&self, expected: Span, position: Position) -> Span {
@@ -95,8 +113,12 @@ impl Timing {
         self.miss_rate > MILLION / 10
     }
 
-    pub(super) fn claimed_after(&mut self, delay: Span) {
-        self.claim_delay = average(self.claim_delay, delay.0.saturating_mul(1_000), 256);
+    /// A prover can claim late at no cost to itself, so a claim counts as no more than a quarter,
+    /// or one `tick` of the clock, above the mean. It takes most of the fleet to move that far.
+    pub(super) fn claimed_after(&mut self, delay: Span, tick: Span) {
+        let [delay, tick] = [delay, tick].map(|span| span.0.saturating_mul(1_000));
+        let credible = self.claim_delay.saturating_add(tick.max(self.claim_delay / 4));
+        self.claim_delay = average(self.claim_delay, delay.min(credible), 256);
     }
 
     /// Steps the margin towards [`ON_TIME_ODDS`], or longer odds while the budget is in debt. A
