@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{
-    Admission, Announcement, Blob, Claim, Delivery, Instruction, LeaseId, LeaseOutcome, LeaseTime,
-    Order, Receipt, RefusalCode, Submission, Timestamp,
+    Admission, Announcement, Blob, Claim, Instruction, LeaseOutcome, LeaseTime, Order, Receipt,
+    RefusalCode, Submission, Timestamp,
 };
 use coppice_proof::{Address, BatchId, SystemName, Transactions};
 use coppice_protocol::{Action, ApiError, Key, Malformed, SignedRequest};
@@ -104,8 +104,11 @@ impl Signer {
     }
 
     /// Claims an offer, and returns the lease's expiry, or nothing if the job needs no prover.
-    pub async fn claim(&self, lease: LeaseId) -> Result<Option<LeaseTime>, Error> {
-        match self.send(Claim { lease }).await? {
+    ///
+    /// Pass the [`coppice_market::Assignment`] here and to [`Signer::deliver`]. Its id alone will do,
+    /// but that trusts the coordinator which told of it.
+    pub async fn claim(&self, offer: impl Into<Claim>) -> Result<Option<LeaseTime>, Error> {
+        match self.send(offer.into()).await? {
             Receipt::Leased { expires_at } => Ok(Some(expires_at)),
             Receipt::NotNeeded => Ok(None),
             other => Err(unexpected(other)),
@@ -113,8 +116,12 @@ impl Signer {
     }
 
     /// Delivers a proof, which ends its lease.
-    pub async fn deliver(&self, lease: LeaseId, proof: Bytes) -> Result<LeaseOutcome, Error> {
-        let request = self.sign(Delivery { lease, proof: Blob::of(&proof) }).await?;
+    pub async fn deliver(
+        &self,
+        lease: impl Into<Claim>,
+        proof: Bytes,
+    ) -> Result<LeaseOutcome, Error> {
+        let request = self.sign(lease.into().deliver(Blob::of(&proof))).await?;
         match self.client.deliver(&request, proof).await? {
             Receipt::Delivered(outcome) => Ok(outcome),
             other => Err(unexpected(other)),

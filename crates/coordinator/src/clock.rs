@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::{Reading, Span, Timestamp};
+use coppice_market::{Reading, Span, Timestamp, Workload};
 use tokio::time::{self, Instant, MissedTickBehavior};
 
 use crate::Node;
@@ -72,7 +72,11 @@ impl Node {
     fn read(&self, clock: &mut Clock) -> Reading {
         let (coordinator, market) = (self.address(), self.replica.market());
         let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
-        Reading { coordinator, boot: self.boot, serial, time: clock.read(market.now()) }
+        let workload = Workload {
+            cleared_until: self.replica.holdings.lock().cleared_until(&market),
+            checks_per_second: self.checker.checks_per_second(market.rules()),
+        };
+        Reading { coordinator, boot: self.boot, serial, time: clock.read(market.now()), workload }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::peers::{self, Peers, contacts};
 use crate::replica::{Applier, Replica};
 use crate::storage::{self, DiskFailure, Needs, Storage};
 use crate::tasks::Tasks;
-use crate::vetting::Queues;
+use crate::vetting::{Checker, Queues};
 use crate::{Machine, NodeError};
 
 /// The most bytes of batches and proofs that a gateway holds while they are vetted.
@@ -52,7 +52,7 @@ pub struct Node {
     pub(crate) upload_room: Arc<Semaphore>,
     pub(crate) order_room: Semaphore,
     pub(crate) quick_workers: Workers,
-    pub(crate) check_workers: Workers,
+    pub(crate) checker: Checker,
     pub(crate) tasks: Tasks,
     in_service: watch::Sender<bool>,
     is_leaving: AtomicBool,
@@ -129,7 +129,7 @@ impl Node {
             upload_room: Arc::new(Semaphore::new(UPLOAD_ROOM)),
             order_room: Semaphore::new(ORDER_ROOM),
             quick_workers,
-            check_workers,
+            checker: Checker::new(check_workers),
             tasks: Tasks::default(),
             in_service: watch::Sender::new(false),
             is_leaving: AtomicBool::new(false),

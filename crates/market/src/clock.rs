@@ -49,13 +49,21 @@ impl Clock {
 
     /// Takes a member's next reading, and moves both clocks as far as the majority now allows.
     pub(crate) fn advance(&mut self, reading: Reading, longest_step: Span) {
-        let Reading { coordinator, boot, serial, time } = reading;
-        let view = CoordinatorView { boot: Some(boot), next_serial: serial + 1, time };
+        let Reading { coordinator, boot, serial, time, workload } = reading;
+        let view = CoordinatorView { boot: Some(boot), next_serial: serial + 1, time, workload };
         self.coordinators.insert(coordinator, view);
 
-        let reached = self.quorum.reached(|member| self.coordinator(member).time);
+        let reached = self.reached_by_majority(|view| view.time);
         self.lease_time = self.lease_time + (reached - self.now).min(longest_step);
         self.now = self.now.max(reached);
+    }
+
+    /// The highest value of `measure` that a majority's latest readings have reached.
+    pub(crate) fn reached_by_majority<T: Ord + Copy>(
+        &self,
+        measure: impl Fn(CoordinatorView) -> T,
+    ) -> T {
+        self.quorum.reached(|member| measure(self.coordinator(member)))
     }
 
     /// Whether a majority stands behind `verdicts`. A verdict vouches for stored bytes, so it counts

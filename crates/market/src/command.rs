@@ -8,7 +8,7 @@ use coppice_proof::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, LeaseId, LeaseTime, Proposal, Span, Stage, Timestamp};
+use crate::{Amount, Assignment, LeaseId, LeaseTime, Proposal, Span, Stage, Timestamp, Workload};
 
 /// One input to the market.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -112,6 +112,30 @@ pub struct Announcement {
 pub struct Claim {
     /// The offer.
     pub lease: LeaseId,
+    /// The [terms](Assignment::terms) as the prover was told them. If they are stated, a gateway
+    /// that lied about them gets the request refused instead of the prover slashed.
+    pub terms: Option<Digest>,
+}
+
+impl Claim {
+    /// The delivery of `proof` under the same lease and terms.
+    pub fn deliver(self, proof: Blob) -> Delivery {
+        Delivery { lease: self.lease, terms: self.terms, proof }
+    }
+}
+
+/// Binds the prover to these terms and no others.
+impl From<&Assignment> for Claim {
+    fn from(assignment: &Assignment) -> Claim {
+        Claim { lease: assignment.lease, terms: Some(assignment.terms()) }
+    }
+}
+
+/// Binds the prover to whatever terms the market has.
+impl From<LeaseId> for Claim {
+    fn from(lease: LeaseId) -> Claim {
+        Claim { lease, terms: None }
+    }
 }
 
 /// A sealed batch. Its identity is `batch` and `data`: a resend may carry another seal time.
@@ -130,6 +154,8 @@ pub struct Submission {
 pub struct Delivery {
     /// The lease under which it was made.
     pub lease: LeaseId,
+    /// As in the [`Claim`].
+    pub terms: Option<Digest>,
     /// The proof's bytes.
     pub proof: Blob,
 }
@@ -208,6 +234,8 @@ pub struct Reading {
     pub serial: u64,
     /// What its clock said.
     pub time: Timestamp,
+    /// How its vetting stood.
+    pub workload: Workload,
 }
 
 /// A coordinator's signed note that heartbeats have stopped. It can only bring a race forward.

@@ -25,6 +25,7 @@
 //! - `commands/` has a file for each [`Command`]: first what refuses it, then what it does.
 //! - `lease/` takes a lease from its offer to its end, and `finality` a batch.
 //! - `schedule/` decides which job goes to which prover, and when a job is raced.
+//! - `workload` keeps offers and slashes in step with the coordinators' checks.
 //! - `ledger/` holds the money, `clock` the time, and `membership/` the coordinators.
 
 mod account;
@@ -50,6 +51,7 @@ mod schedule;
 mod settled;
 mod time;
 mod view;
+mod workload;
 
 pub use amount::Amount;
 pub use command::*;
@@ -65,3 +67,4 @@ pub use rules::{Policy, Rules};
 pub use settled::*;
 pub use time::{LeaseTime, Span, Timestamp};
 pub use view::*;
+pub use workload::Workload;

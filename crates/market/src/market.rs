@@ -10,6 +10,7 @@ use crate::clock::Clock;
 use crate::ledger::Ledger;
 use crate::rollup::Rollups;
 use crate::schedule::{Fleet, Queue};
+use crate::workload::Pacer;
 use crate::{
     Amount, Command, Event, Genesis, LeaseTime, Membership, Pot, Reason, Receipt, Refusal, Rules,
     Timestamp,
@@ -28,6 +29,7 @@ pub struct Market {
     pub(crate) rollups: Rollups,
     pub(crate) fleet: Fleet,
     pub(crate) queue: Queue,
+    pub(crate) pacer: Pacer,
     /// When each job with open leases next needs a look.
     pub(crate) alarms: BTreeSet<(LeaseTime, JobId)>,
     /// The batches that are neither final nor late yet.
@@ -57,6 +59,7 @@ impl Market {
             rollups: Rollups::default(),
             fleet: Fleet::new(genesis.systems.iter().copied()),
             queue: Queue::default(),
+            pacer: Pacer::default(),
             alarms: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             events: Vec::new(),

@@ -3,6 +3,7 @@
 use coppice_proof::{Address, BatchId, JobId, RollupName};
 
 use crate::batch::Batch;
+use crate::lease::Phase;
 use crate::rollup::Rollup;
 use crate::{
     AccountView, Assignment, BatchView, Blob, CoordinatorView, Headroom, Inputs, LeaseId,
@@ -71,6 +72,11 @@ impl Market {
     pub fn assignment(&self, id: LeaseId) -> Option<Assignment> {
         let (batch, lease) = self.find_lease(id).ok()?;
         lease.phase.takes_a_slot().then(|| lease.assignment(id, batch))
+    }
+
+    /// Whether a lease has expired, and has neither been slashed nor saved yet.
+    pub fn awaits_slash(&self, id: LeaseId) -> bool {
+        self.find_lease(id).is_ok_and(|(_, lease)| matches!(lease.phase, Phase::Expired(_)))
     }
 
     /// One rollup.

@@ -65,6 +65,8 @@ pub enum Refusal {
     UnknownLease(LeaseId),
     #[error("{0} was offered to another prover; work only on your own offers")]
     NotYourLease(LeaseId),
+    #[error("{0} is on other terms than those signed for; get it from another coordinator")]
+    WrongTerms(LeaseId),
     #[error("{0} has not been claimed; claim it, then deliver")]
     NotClaimed(LeaseId),
     #[error("{lease} has ended ({outcome}); drop the job")]

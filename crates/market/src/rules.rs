@@ -55,7 +55,7 @@ pub struct Rules {
     pub offer_lifetime: Span,
     /// What every lease is allowed for the network, on top of its time for proving.
     pub lease_allowance: Span,
-    /// How long after expiry a slash settles, which gives a proof received in time room to commit.
+    /// How soon after expiry a slash may settle. It waits longer while proofs wait to be checked.
     pub slash_delay: Span,
     /// The longest that a verdict may vouch for stored bytes.
     pub verdict_lifetime: Span,
@@ -112,6 +112,21 @@ impl Rules {
             unbonding_delay: divide(self.unbonding_delay, 1),
             ..self
         }
+    }
+
+    /// How long after expiry a slash settles, whatever the coordinators still have in hand.
+    pub fn longest_slash_delay(&self) -> Span {
+        self.slash_delay.scaled(60, 1)
+    }
+
+    /// How much of the coordinators' time for checks may be offered at once.
+    pub fn check_burst(&self) -> Span {
+        self.slash_delay.scaled(1, 5)
+    }
+
+    /// How long a check may wait for its turn before its coordinator asks for no more work.
+    pub fn check_backlog_limit(&self) -> Span {
+        self.check_burst().scaled(2, 1)
     }
 
     /// How long the reference prover takes over `work`.

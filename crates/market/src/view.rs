@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, Assignment, BatchFinding, BatchRecord, Blob, BootId, Receipt, Registration, Timestamp,
+    Workload,
 };
 
 /// An account's money. An account that was never used has none.
@@ -155,6 +156,8 @@ pub struct CoordinatorView {
     pub next_serial: u64,
     /// Its latest reading.
     pub time: Timestamp,
+    /// How its vetting stood then.
+    pub workload: Workload,
 }
 
 /// Where a job's inputs are stored.

@@ -66,8 +66,8 @@ fn a_padded_payload_is_too_large() {
 
 #[test]
 fn a_malformed_field_is_named() {
-    let lease = "kestrel/0/0.0/0".parse().unwrap();
-    let mut action: proto::Action = Action::Claim(Claim { lease }).to_wire();
+    let lease: coppice_market::LeaseId = "kestrel/0/0.0/0".parse().unwrap();
+    let mut action: proto::Action = Action::Claim(Claim::from(lease)).to_wire();
     let Some(proto::action::Kind::Claim(claim)) = &mut action.kind else { panic!("not a claim") };
     claim.lease.as_mut().unwrap().job.as_mut().unwrap().position.as_mut().unwrap().level = 256;
     let request = proto::Request { account: vec![0; 20].into(), action: Some(action) };

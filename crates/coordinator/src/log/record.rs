@@ -90,7 +90,7 @@ async fn recover_vetted(
 #[cfg(test)]
 mod tests {
     use coppice_market::{
-        Blob, BootId, Claim, Delivery, LeaseId, LeaseTime, ProofFinding, Timestamp,
+        Blob, BootId, Claim, Delivery, LeaseId, LeaseTime, ProofFinding, Timestamp, Workload,
     };
     use coppice_proof::{Address, Digest, ProofId};
     use coppice_protocol::{Action, Key};
@@ -114,7 +114,7 @@ mod tests {
     }
 
     fn delivery(proof: &[u8]) -> SignedRequest {
-        request(Delivery { lease: lease(), proof: Blob::of(proof) })
+        request(Delivery { lease: lease(), terms: None, proof: Blob::of(proof) })
     }
 
     fn finding(is_valid: bool) -> Finding {
@@ -158,9 +158,14 @@ mod tests {
     #[test]
     fn any_damage_to_a_signed_record_makes_it_garbage() {
         let key = Key::from_seed(b"oak");
-        let reading =
-            Reading { coordinator: key.address(), boot: BootId(1), serial: 2, time: Timestamp(3) };
-        let claim = Record::Request(request(Claim { lease: lease() }));
+        let reading = Reading {
+            coordinator: key.address(),
+            boot: BootId(1),
+            serial: 2,
+            time: Timestamp(3),
+            workload: Workload::default(),
+        };
+        let claim = Record::Request(request(Claim::from(lease())));
         for record in [claim, Record::Reading(Sealed::new(&key, NETWORK, reading))] {
             let encoded = record.encode();
             assert!(recover(&encoded).is_some());

@@ -23,6 +23,11 @@ impl Workers {
         Ok(Workers(Some(Arc::new(pool))))
     }
 
+    /// How many things it does at once.
+    pub fn threads(&self) -> usize {
+        self.0.as_ref().map_or(1, |pool| pool.current_num_threads())
+    }
+
     /// Does `work`.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let Some(pool) = &self.0 else { return work() };

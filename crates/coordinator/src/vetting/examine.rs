@@ -13,7 +13,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::holdings::Docket;
-use super::{Case, Opinion, Parcel, Report};
+use super::{Case, Checker, Opinion, Parcel, Report};
 use crate::log::{Attestation, Finding, MAX_GROUP, Sealed};
 use crate::request::{Request, Terms};
 use crate::storage::Content;
@@ -74,7 +74,7 @@ impl Node {
         let mut holdings = self.replica.holdings.lock();
         let standing = |case: &Arc<Case>| match case.request.preview(&market) {
             Ok(Preview::Vet(terms)) => holdings
-                .hold(&case.request, case.content.blob(), &market)
+                .admit(case, &market)
                 .map_or(Standing::Unwanted, |docket| Standing::Open(terms, docket)),
             Ok(Preview::Answered(_)) | Err(Refusal::Forgotten) => Standing::Settled,
             Err(_) => Standing::Unwanted,
@@ -109,8 +109,9 @@ impl Node {
         if let Some(opinion) = docket.opinion() {
             return Some(opinion);
         }
-        let systems = self.systems.clone();
-        self.check_workers.run(move || docket.form_opinion(|| check(&systems, terms, bytes))).await
+        let (systems, checker) = (self.systems.clone(), self.checker.clone());
+        let check = move || check(&systems, &checker, terms, bytes);
+        self.checker.run(move || docket.form_opinion(check)).await
     }
 }
 
@@ -122,10 +123,10 @@ fn open(sealed: SignedRequest, bytes: Bytes, network: NetworkId) -> Option<Arc<C
 }
 
 /// Gives nothing if the proof system cannot tell just now.
-fn check(systems: &Systems, terms: Terms, bytes: Bytes) -> Option<Opinion> {
+fn check(systems: &Systems, checker: &Checker, terms: Terms, bytes: Bytes) -> Option<Opinion> {
     let finding = match terms {
         Terms::Batch(task) => describe(systems, task, bytes),
-        Terms::Proof(task) => check_proof(systems, &task, &bytes),
+        Terms::Proof(task) => checker.time(|| check_proof(systems, &task, &bytes)),
         Terms::NoBytes => return None,
     };
     match finding {

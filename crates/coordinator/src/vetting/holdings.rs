@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use coppice_market::{Blob, LeaseTime, Market, Rules, Timestamp};
+use coppice_market::{Assignment, Blob, LeaseId, LeaseTime, Market, Rules, Timestamp};
 use coppice_proof::{Address, Digest};
 use parking_lot::Mutex;
 
-use super::Opinion;
+use super::{Case, Opinion};
+use crate::log::Finding;
 use crate::request::Request;
 
 /// What the smallest blob is charged, which bounds the number of holdings as well as their size.
@@ -31,6 +32,8 @@ struct Account {
 struct Holding {
     charge: u64,
     expires_at: Timestamp,
+    /// The lease and its expiry, if this is a proof whose bytes were here before then.
+    punctual_for: Option<(LeaseId, LeaseTime)>,
     docket: Arc<Docket>,
 }
 
@@ -50,6 +53,10 @@ impl Docket {
         self.opinion.try_lock()?.clone()
     }
 
+    fn is_forgery(&self) -> bool {
+        matches!(self.opinion(), Some(Opinion::Found(Finding::Proof(found))) if found.valid.is_none())
+    }
+
     /// Runs `check`, unless an earlier one came to an opinion.
     pub(super) fn form_opinion(&self, check: impl FnOnce() -> Option<Opinion>) -> Option<Opinion> {
         let mut opinion = self.opinion.lock();
@@ -61,7 +68,7 @@ impl Docket {
 impl Holding {
     fn new(charge: u64, received_at: LeaseTime, expires_at: Timestamp) -> Holding {
         let docket = Arc::new(Docket { received_at, opinion: Mutex::default() });
-        Holding { charge, expires_at, docket }
+        Holding { charge, expires_at, punctual_for: None, docket }
     }
 }
 
@@ -84,6 +91,33 @@ impl Holdings {
         let holding = Holding::new(blob.size.max(LEAST_CHARGE), market.lease_time(), expires_at);
         let account = self.accounts.entry(request.account()).or_default();
         account.add(request.digest(), holding, self.limit)
+    }
+
+    /// Holds a case whose bytes have arrived and match their name.
+    pub(super) fn admit(&mut self, case: &Case, market: &Market) -> Option<Arc<Docket>> {
+        let docket = self.hold(&case.request, case.content.blob(), market)?;
+        if let Request::Deliver(signed) = &case.request
+            && let Some(Assignment { lease, expires_at: Some(expiry), .. }) =
+                market.assignment(signed.request.lease)
+        {
+            let holding =
+                self.accounts.get_mut(&signed.account)?.holdings.get_mut(&signed.digest)?;
+            holding.punctual_for = Some((lease, expiry));
+        }
+        Some(docket)
+    }
+
+    /// See [`coppice_market::Workload::cleared_until`]. A proof counts until the log has it, and not
+    /// just until it is checked: by then its gateway may have given up, and the resend takes time.
+    pub(crate) fn cleared_until(&self, market: &Market) -> LeaseTime {
+        let now = market.lease_time();
+        let holdings = self.accounts.values().flat_map(|account| account.holdings.values());
+        let expiries = holdings.filter_map(|holding| {
+            let (lease, expiry) = holding.punctual_for?;
+            (expiry < now && market.awaits_slash(lease) && !holding.docket.is_forgery())
+                .then_some(expiry)
+        });
+        expiries.fold(now, LeaseTime::min)
     }
 
     /// The log has accepted the request, so the market answers for its bytes from now on.

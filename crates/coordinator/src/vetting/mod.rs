@@ -9,7 +9,9 @@
 //!    attestations go into the log. Nobody waits for the rest.
 //!
 //! A coordinator that is behind, overloaded or unable to check says nothing. It never says "bad".
+//! Its readings tell the market how much it can check ([`checker`]), and which slashes must wait.
 
+mod checker;
 mod courier;
 mod examine;
 mod gather;
@@ -20,6 +22,7 @@ use bytes::Bytes;
 use coppice_protocol::SignedRequest;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::checker::Checker;
 pub(crate) use self::gather::{Queues, Ruling};
 pub(crate) use self::holdings::Holdings;
 use crate::log::{Attestation, Finding, Sealed};

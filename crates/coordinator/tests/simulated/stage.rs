@@ -144,7 +144,7 @@ impl Stage {
         let transactions = Transactions::new(["alice pays bob"]).unwrap();
         self.submit(&self.operator, transactions.bytes().clone()).await.unwrap();
         let offers = self.assignments(&prover).await;
-        join_all(offers.iter().map(|offer| self.send(&prover, Claim { lease: offer.lease }))).await;
+        join_all(offers.iter().map(|offer| self.send(&prover, Claim::from(offer.lease)))).await;
         let leases = self.assignments(&prover).await;
         (prover, leases)
     }
@@ -160,7 +160,7 @@ impl Stage {
         lease: LeaseId,
         proof: Bytes,
     ) -> Result<Receipt, ApiError> {
-        let request = self.sign(prover, Delivery { lease, proof: Blob::of(&proof) });
+        let request = self.sign(prover, Delivery { lease, terms: None, proof: Blob::of(&proof) });
         self.nodes[node].deliver(ProofUpload { request, proof }).await
     }
 

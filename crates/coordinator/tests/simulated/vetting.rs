@@ -145,3 +145,23 @@ async fn an_account_cannot_pile_up_bytes_that_never_commit() {
     assert_eq!(stage.stored(), [0; 3]);
     assert_eq!(junk(5).await, ErrorCode::Unprovable);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slash_waits_for_a_punctual_proof_but_not_for_one_that_is_abandoned() {
+    let stage = Stage::new(5, 1, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let rules = &stage.nodes[0].genesis().rules;
+    let deliver =
+        |leaf: usize| stage.deliver(0, &prover, leases[leaf].lease, proof_for(&leases[leaf]));
+
+    // Three nodes have both proofs in time, but nothing can reach the log.
+    [3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
+    stage.behave(2, Manner::QuickAndFalse);
+    assert!(join_all([0, 1].map(deliver)).await.iter().all(Result::is_err));
+    sleep((leases[0].time_allowed + rules.slash_delay.scaled(2, 1)).into()).await;
+
+    [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
+    assert!(has_won(&deliver(0).await));
+    sleep(rules.verdict_lifetime.into()).await;
+    assert!(stage.nodes[0].slash(leases[1].lease).await.is_ok());
+}

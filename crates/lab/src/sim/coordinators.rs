@@ -129,13 +129,14 @@ impl World<'_> {
     }
 
     fn apply_reading(&mut self, node: usize, signed: Duration) {
-        let node = &self.cluster.nodes[node];
+        let (workload, node) = (self.workload(), &self.cluster.nodes[node]);
         let known = self.market.coordinator(node.address).expect("every node is in the genesis");
         let reading = coppice_market::Reading {
             coordinator: node.address,
             boot: BootId(node.boot),
             serial: known.next_serial,
             time: Timestamp(TIMELINE.timestamp(signed).0.saturating_add_signed(node.clock_error)),
+            workload,
         };
         self.apply(Command::Reading(reading)).expect("the reading has the next serial");
     }

@@ -86,6 +86,17 @@ impl Latency {
         wait + self.check
     }
 
+    /// What a coordinator reports. It knows no limit until it has timed a check.
+    pub(super) fn checks_per_second(&self, now: Duration, backlog_limit: Duration) -> u32 {
+        if self.checks_done.is_zero() {
+            u32::MAX
+        } else if self.checks_done > now + backlog_limit {
+            0
+        } else {
+            (f64::from(CORES) / self.check.as_secs_f64()).max(1.0) as u32
+        }
+    }
+
     /// From losing a leader until another has been elected and has committed.
     pub(super) fn election(&mut self) -> Duration {
         self.within(LEADER_SILENCE) + self.round_trip() + self.round_trip() + self.round_trip()

@@ -11,6 +11,7 @@ use coppice_proof::{Digest, ProofId};
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
+use super::vetting::Docket;
 use super::{Happening, World};
 use crate::adversary::{Conduct, Opportunity, Plan};
 use crate::observation::{Fact, Step};
@@ -63,6 +64,7 @@ impl World<'_> {
     }
 
     pub(super) fn tell_of_end(&mut self, record: LeaseRecord) {
+        self.dockets.remove(&record.lease);
         let prover = self.prover_numbers[&record.prover];
         match record.outcome {
             LeaseOutcome::Won { .. } => self.last_progress = self.last_progress.max(self.now),
@@ -193,10 +195,11 @@ impl World<'_> {
         };
         let (bytes, serving) = (self.proof_bytes(), self.cluster.serving.len());
         let storing = self.latency.transfer(bytes) + self.latency.store(bytes, serving);
-        let deciding = self.latency.check(self.now) + self.ordering(line.gateway);
+        let Docket { received, checked, .. } = self.vet(lease, storing);
+        let delay = storing.max(checked.saturating_sub(self.now)) + self.ordering(line.gateway);
         let valid = !matches!(plan.conduct, Conduct::Forge(_));
-        let request = Request::Deliver { lease, task, valid, received: self.now + storing };
-        self.after(storing + deciding, Happening::Request(line, request));
+        let request = Request::Deliver { lease, task, valid, received };
+        self.after(delay, Happening::Request(line, request));
     }
 
     pub(super) fn send(&mut self, prover: usize, request: Request) {
@@ -229,7 +232,7 @@ impl World<'_> {
     }
 
     fn commit_claim(&mut self, prover: usize, lease: LeaseId) -> Notice {
-        let claim = signed(self.provers[prover].account, 0, Claim { lease });
+        let claim = signed(self.provers[prover].account, 0, Claim::from(lease));
         let answer = match (self.apply(Command::Claim(claim.clone())), self.record(prover, lease)) {
             (Err(Refusal::Forgotten), Some(record)) => record.answer_claim(&claim),
             (answer, _) => answer,
@@ -249,7 +252,8 @@ impl World<'_> {
         received: Duration,
     ) -> Option<Notice> {
         let proof = Blob { digest: finding.task, size: self.proof_bytes() };
-        let signed = signed(self.provers[prover].account, 0, Delivery { lease, proof });
+        let signed =
+            signed(self.provers[prover].account, 0, Delivery { lease, terms: None, proof });
         let vetted = Vetted { signed: signed.clone(), finding, verdicts: self.verdicts(received) };
         self.apply(Command::Deliver(vetted)).err()?;
         Some(match self.record(prover, lease).map(|record| record.answer_delivery(&signed)) {

@@ -23,6 +23,7 @@ mod plot;
 mod probe;
 mod proofs;
 mod provers;
+mod vetting;
 
 use std::panic::resume_unwind;
 use std::sync::mpsc;
@@ -141,6 +142,7 @@ struct World<'run> {
     unordered: Vec<Happening>,
     connections: Connections,
     latency: Latency,
+    dockets: vetting::Dockets,
     provers: Vec<SimulatedProver>,
     prover_numbers: FxHashMap<Address, usize>,
     rollups: Vec<SimulatedRollup>,
@@ -187,6 +189,7 @@ impl<'run> World<'run> {
             unordered: Vec::new(),
             connections: Connections::new(provers.len(), rollups.len()),
             latency: Latency::new(scenario),
+            dockets: vetting::Dockets::new(),
             prover_numbers: provers.iter().map(|prover| prover.account).zip(0..).collect(),
             rollup_numbers: cast.rollups.iter().map(|rollup| rollup.name).zip(0..).collect(),
             provers,

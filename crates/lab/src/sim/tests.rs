@@ -99,3 +99,13 @@ fn a_run_that_nobody_can_finish_ends_and_says_so() {
     assert!(report.violations.iter().all(|violation| violation.promise == "never_dropped"));
     assert!(report.service.finalized < 6 && !report.passed());
 }
+
+#[test]
+fn proofs_that_come_faster_than_they_can_be_checked_cost_nobody_a_bond() {
+    let mut scenario = scenario("slots = 8");
+    scenario.work.check = Duration::from_secs(1);
+    scenario.work.leaf = Duration::from_secs(4);
+    scenario.work.merge = Duration::from_secs(4);
+    scenario.rollups[0].window = Duration::from_secs(3_600);
+    assert_eq!(finishes(&scenario).provers["fleet"].slashed, Amount::ZERO);
+}

@@ -17,7 +17,7 @@ impl Market {
         let id = signed.request.lease;
         let pauses =
             || self.fleet.find(signed.account).is_some_and(|prover| prover.paused_by == Some(id));
-        match self.find_own_lease(id, signed.account) {
+        match self.find_own_lease(signed.request, signed.account) {
             Ok((_, lease)) => Ok(match lease.phase.term() {
                 Some(term) => Preview::Answered(Receipt::Leased { expires_at: term.expires_at }),
                 None => Preview::Vet(()),

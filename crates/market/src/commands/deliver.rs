@@ -4,7 +4,7 @@ use coppice_proof::Task;
 
 use crate::lease::Phase;
 use crate::{
-    Delivery, LeaseOutcome, Market, Preview, ProofFinding, Receipt, Refusal, Signed, Vetted,
+    Claim, Delivery, LeaseOutcome, Market, Preview, ProofFinding, Receipt, Refusal, Signed, Vetted,
 };
 
 impl Market {
@@ -16,8 +16,8 @@ impl Market {
 
     fn deliverable(&self, signed: &Signed<Delivery>) -> Result<(Task, Phase), Refusal> {
         self.may_work(signed.account, signed.signer)?;
-        let Delivery { lease: id, proof } = signed.request;
-        let (batch, lease) = self.find_own_lease(id, signed.account)?;
+        let Delivery { lease: id, terms, proof } = signed.request;
+        let (batch, lease) = self.find_own_lease(Claim { lease: id, terms }, signed.account)?;
         if lease.phase.term().is_none() {
             return Err(Refusal::NotClaimed(id));
         }
@@ -32,7 +32,7 @@ impl Market {
         vetted: Vetted<Delivery, ProofFinding>,
     ) -> Result<Receipt, Refusal> {
         let Vetted { signed, finding, verdicts } = vetted;
-        let Delivery { lease: id, proof } = signed.request;
+        let Delivery { lease: id, proof, .. } = signed.request;
         let (task, phase) = self.deliverable(&signed)?;
         // A verdict on some other task says nothing against this prover.
         if finding.task != task.digest() {

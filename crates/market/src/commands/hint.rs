@@ -3,22 +3,31 @@
 //! One coordinator's word is enough only because so little follows from it: the job may be raced
 //! sooner. The lease keeps its times, and its prover keeps its record and its chance to win.
 
-use crate::{Hint, Market, Receipt, Refusal};
+use coppice_proof::Address;
+
+use crate::{Hint, LeaseId, Market, Receipt, Refusal};
 
 impl Market {
     pub(crate) fn hint(&mut self, hint: Hint) -> Result<Receipt, Refusal> {
         self.check_enrolled(hint.coordinator)?;
         for id in hint.leases {
-            // A lease may well have ended while the hint was on its way.
-            if let Ok((_, lease)) = self.find_lease(id)
-                && lease.phase.takes_a_slot()
-                && !lease.silent
-                && self.fleet.get(lease.prover).record.silence_counts()
-            {
-                self.lease_mut(id).silent = true;
+            if self.heeds(hint.coordinator, id) {
+                self.lease_mut(id).hinted_by = Some(hint.coordinator);
                 self.review(id.job);
             }
         }
         Ok(Receipt::Applied)
+    }
+
+    /// A coordinator may cast doubt on one lease of a job at a time. Otherwise it could hint at
+    /// each rescuer in turn, until the whole fleet was working on that job.
+    fn heeds(&self, coordinator: Address, id: LeaseId) -> bool {
+        // A lease may well have ended while the hint was on its way.
+        let Ok((batch, lease)) = self.find_lease(id) else { return false };
+        let mut rivals = batch.contest(id.job.position).into_iter().flat_map(|it| it.active());
+        lease.phase.takes_a_slot()
+            && lease.hinted_by.is_none()
+            && self.fleet.get(lease.prover).record.silence_counts()
+            && !rivals.any(|rival| rival.hinted_by == Some(coordinator) && !rival.overdue)
     }
 }

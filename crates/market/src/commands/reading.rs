@@ -9,6 +9,7 @@ impl Market {
             return Err(Refusal::StaleReading { expected });
         }
         self.clock.advance(reading, self.rules.lease_clock_step);
+        self.note_workloads();
         self.mark_late();
         self.ring_alarms();
         Ok(Receipt::Applied)

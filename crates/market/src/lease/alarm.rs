@@ -50,6 +50,9 @@ impl Market {
                 self.rollups.contest_mut(id.job).expiries += 1;
                 self.enter_phase(id, Phase::Expired(term));
             }
+            Phase::Expired(term) if phase_ends && self.may_yet_be_saved(term) => {
+                self.lease_mut(id).reprieved_until = now + self.rules.lease_clock_step;
+            }
             Phase::Expired(term) if phase_ends => self.settle_expiry(id, term),
             _ => {}
         }

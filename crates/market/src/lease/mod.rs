@@ -14,7 +14,7 @@ use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
-use crate::{Amount, Assignment, LeaseId, LeaseTime, Market, Refusal, Rules, Span, Term};
+use crate::{Amount, Assignment, Claim, LeaseId, LeaseTime, Market, Refusal, Rules, Span, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lease {
@@ -29,8 +29,10 @@ pub(crate) struct Lease {
     pub phase: Phase,
     /// Whether the lease clock has passed `due_at` with the lease still open.
     pub overdue: bool,
-    /// Whether a coordinator has stopped hearing about it.
-    pub silent: bool,
+    /// The coordinator that has stopped hearing about it, if one has.
+    pub hinted_by: Option<Address>,
+    /// Its slash waits at least until this, because coordinators were still vetting.
+    pub reprieved_until: LeaseTime,
     /// The prover's signed claim, kept as evidence in case it expires.
     pub claim: Bytes,
 }
@@ -64,7 +66,7 @@ impl Phase {
 
 impl Lease {
     pub(crate) fn is_doubtful(&self) -> bool {
-        self.overdue || self.silent
+        self.overdue || self.hinted_by.is_some()
     }
 
     /// When its present phase runs out.
@@ -73,7 +75,9 @@ impl Lease {
             Phase::Offered => Some(self.lapses_at),
             Phase::Lapsed => None,
             Phase::Held(term) => Some(term.expires_at),
-            Phase::Expired(term) => Some(term.expires_at + rules.slash_delay),
+            Phase::Expired(term) => {
+                Some(self.reprieved_until.max(term.expires_at + rules.slash_delay))
+            }
         }
     }
 
@@ -113,13 +117,20 @@ impl Market {
         }
     }
 
+    /// Looks up the lease that `account` means, on the terms that it states.
     pub(crate) fn find_own_lease(
         &self,
-        id: LeaseId,
+        Claim { lease: id, terms }: Claim,
         account: Address,
     ) -> Result<(&Batch, &Lease), Refusal> {
         let (batch, lease) = self.find_lease(id)?;
-        if lease.prover == account { Ok((batch, lease)) } else { Err(Refusal::NotYourLease(id)) }
+        if lease.prover != account {
+            return Err(Refusal::NotYourLease(id));
+        }
+        if terms.is_some_and(|terms| terms != lease.assignment(id, batch).terms()) {
+            return Err(Refusal::WrongTerms(id));
+        }
+        Ok((batch, lease))
     }
 
     pub(crate) fn lease_mut(&mut self, id: LeaseId) -> &mut Lease {

@@ -5,13 +5,14 @@ use coppice_proof::{Address, JobId};
 
 use super::{Lease, Phase};
 use crate::schedule::Times;
-use crate::{Amount, Event, LeaseId, LeaseOutcome, Market};
+use crate::{Amount, Event, LeaseId, LeaseOutcome, LeaseTime, Market};
 
 /// How many of a job's lapsed offers are kept for a late claim.
 const MAX_LAPSED: usize = 4;
 
 impl Market {
     pub(crate) fn offer(&mut self, job: JobId, prover: Address, times: Times, reward: Amount) {
+        self.book_check();
         let now = self.clock.lease_time();
         let batch = self.rollups.batch_mut(job.batch);
         let id = LeaseId { job, attempt: batch.contest_mut(job.position).next_attempt };
@@ -27,7 +28,8 @@ impl Market {
             // It holds nothing until it enters its first phase, below.
             phase: Phase::Lapsed,
             overdue: false,
-            silent: false,
+            hinted_by: None,
+            reprieved_until: LeaseTime::default(),
             claim: Bytes::new(),
         };
         self.events.push(Event::Offered(Box::new(lease.assignment(id, batch))));

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use coppice_proof::{Address, BatchId, JobId, Position, Sequence, Task, Work};
+use coppice_proof::{Address, BatchId, Digest, JobId, Position, Sequence, Task, Work};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,11 @@ impl Assignment {
     /// Whom it was offered to.
     pub fn prover(&self) -> Address {
         self.task.prover
+    }
+
+    /// Commits to everything but the expiry, which the claim sets.
+    pub fn terms(&self) -> Digest {
+        Digest::of_value("terms", &Assignment { expires_at: None, ..self.clone() })
     }
 }
 

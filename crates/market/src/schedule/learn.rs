@@ -80,7 +80,7 @@ impl Market {
         let overhead = self.timing_mut(job).overhead();
         self.update_prover(lease.prover, |prover| {
             prover.record.timed(taken, reference, overhead);
-            prover.record.delivered(lease.silent);
+            prover.record.delivered(lease.hinted_by.is_some());
             if !lease.overdue {
                 prover.record.was_on_time(level);
             } else if before.is_new() || !held_back {
@@ -105,7 +105,9 @@ impl Market {
         let wasted = match outcome {
             LeaseOutcome::Won { .. } => return self.timing_mut(job).budget.won(work, whole),
             LeaseOutcome::Discharged if !self.was_held_back(lease) => work,
-            LeaseOutcome::Cancelled if lease.phase.term().is_some() && !lease.silent => {
+            LeaseOutcome::Cancelled
+                if lease.phase.term().is_some() && lease.hinted_by.is_none() =>
+            {
                 let needed =
                     self.fleet.get(lease.prover).record.pace.over(self.reference_time(job));
                 let started = lease.offered_at + self.timing(batch).overhead().scaled(1, 2);

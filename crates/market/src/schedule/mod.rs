@@ -78,7 +78,10 @@ impl Market {
 
     pub(crate) fn make_offers(&mut self) {
         for system in self.queue.systems_waiting() {
-            while !self.fleet.pool(system).is_empty() && self.make_offer(system) {}
+            while !self.fleet.pool(system).is_empty()
+                && self.has_time_to_check()
+                && self.make_offer(system)
+            {}
         }
     }
 

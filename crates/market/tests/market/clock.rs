@@ -28,8 +28,13 @@ fn time_never_goes_back() {
 #[test]
 fn a_reading_counts_once_and_only_from_a_member() {
     let mut world = World::new(Policy::Timeout, 0);
-    let replay =
-        Reading { coordinator: COORDINATORS[0], boot: BootId(1), serial: 0, time: Timestamp(7) };
+    let replay = Reading {
+        coordinator: COORDINATORS[0],
+        boot: BootId(1),
+        serial: 0,
+        time: Timestamp(7),
+        workload: Workload::default(),
+    };
     let outsider = Reading { coordinator: STRANGER, ..replay };
 
     assert_eq!(refused(world.apply(Command::Reading(replay))), RefusalCode::StaleReading);

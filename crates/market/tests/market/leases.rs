@@ -151,8 +151,42 @@ fn history_gives_a_repeat_the_first_answer() {
 
     assert_eq!(world.deliver(&lease), Err(Refusal::Forgotten));
     let record = world.ended(&lease).unwrap();
-    assert_eq!(record.answer_claim(&signed(ADA, Claim { lease: lease.lease })), claimed);
+    assert_eq!(record.answer_claim(&signed(ADA, Claim::from(lease.lease))), claimed);
     assert_eq!(record.answer_delivery(&world.delivery(&lease, true).signed), delivered);
     let other = record.answer_delivery(&world.delivery(&lease, false).signed);
     assert_eq!(refused(other), RefusalCode::DeliveryConflict);
+}
+
+#[test]
+fn a_prover_that_was_told_false_terms_is_refused_and_not_slashed() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let mut misreported = world.offer_to(ADA);
+    misreported.task.statement.transactions = coppice_proof::Digest::ZERO;
+    assert_eq!(refused(world.claim(&misreported)), RefusalCode::WrongTerms);
+
+    let lease = world.take(ADA);
+    let mut delivery = world.delivery(&misreported, false);
+    delivery.finding.task = lease.task.digest();
+    assert_eq!(refused(world.apply(Command::Deliver(delivery))), RefusalCode::WrongTerms);
+    assert_eq!(world.market.account(ADA).stake, STAKE);
+}
+
+#[test]
+fn a_coordinator_that_hints_at_everyone_adds_one_lease_to_a_job() {
+    let mut world = World::new(Policy::Race, 0);
+    let provers = (10..20).map(address);
+    provers.clone().for_each(|prover| world.join(prover, 1));
+    world.submit(kestrel(0)).unwrap();
+    let job = kestrel(0).job(coppice_proof::Position::leaf(0));
+    let leases = (0..10).map(|attempt| LeaseId { job, attempt }).collect();
+    world.apply(Command::Hint(Hint { coordinator: COORDINATORS[0], leases })).unwrap();
+    world
+        .apply(Command::Hint(Hint {
+            coordinator: COORDINATORS[0],
+            leases: vec![LeaseId { job, attempt: 1 }],
+        }))
+        .unwrap();
+    assert_eq!(provers.flat_map(|prover| world.assignments(prover)).count(), 2);
 }

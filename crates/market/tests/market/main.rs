@@ -9,4 +9,5 @@ mod membership;
 mod money;
 mod sabotage;
 mod verdicts;
+mod workload;
 mod world;

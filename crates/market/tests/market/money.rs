@@ -79,8 +79,7 @@ fn a_hot_key_can_work_and_cannot_touch_money() {
     world.order(ADA, Authorize(Some(STRANGER))).unwrap();
     world.submit(kestrel(0)).unwrap();
 
-    let claim =
-        Signed { signer: STRANGER, ..signed(ADA, Claim { lease: world.offer_to(ADA).lease }) };
+    let claim = Signed { signer: STRANGER, ..signed(ADA, Claim::from(world.offer_to(ADA).lease)) };
     world.apply(Command::Claim(claim.clone())).unwrap();
     let order = signed(ADA, Order { nonce: 2, instruction: Withdraw(STAKE) });
     let theft = Command::Order(Signed { signer: STRANGER, ..order });

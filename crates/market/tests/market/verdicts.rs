@@ -41,7 +41,13 @@ fn a_verdict_dies_with_its_signers_boot() {
         let CoordinatorView { next_serial: serial, time, .. } =
             world.market.coordinator(coordinator).unwrap();
         world
-            .apply(Command::Reading(Reading { coordinator, boot: BootId(2), serial, time }))
+            .apply(Command::Reading(Reading {
+                coordinator,
+                boot: BootId(2),
+                serial,
+                time,
+                workload: Workload::default(),
+            }))
             .unwrap();
     });
     assert_eq!(code, RefusalCode::TooFewVerdicts);

@@ -1,5 +1,7 @@
 //! A market with five coordinators, and plain words for what its clients do.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
@@ -52,6 +54,8 @@ pub(crate) fn registration(name: RollupName, levels: u8) -> Registration {
 pub(crate) struct World {
     pub market: Market,
     pub events: Vec<Event>,
+    /// What the coordinators that are not idle say in their readings.
+    pub workloads: BTreeMap<Address, Workload>,
 }
 
 impl World {
@@ -65,7 +69,11 @@ impl World {
             faucet: Some(STAKE),
         };
         let mut events = Vec::new();
-        let mut world = World { market: Market::new(&genesis, &mut events), events };
+        let mut world = World {
+            market: Market::new(&genesis, &mut events),
+            events,
+            workloads: BTreeMap::new(),
+        };
         world.clocks_read(Timestamp(1_000_000));
         let terms = registration(kestrel(0).rollup, levels);
         world.order(OPERATOR, Instruction::Register(terms)).expect("the name is free");
@@ -86,7 +94,9 @@ impl World {
 
     pub(crate) fn clock_reads(&mut self, coordinator: Address, time: Timestamp) {
         let serial = self.market.coordinator(coordinator).expect("a member").next_serial;
-        let reading = Reading { coordinator, boot: BootId(1), serial, time };
+        let idle = Workload::idle(self.market.lease_time());
+        let workload = self.workloads.get(&coordinator).copied().unwrap_or(idle);
+        let reading = Reading { coordinator, boot: BootId(1), serial, time, workload };
         self.apply(Command::Reading(reading)).expect("the reading is the next one");
     }
 
@@ -171,7 +181,7 @@ impl World {
     }
 
     pub(crate) fn claim(&mut self, offer: &Assignment) -> Answer {
-        self.apply(Command::Claim(signed(offer.prover(), Claim { lease: offer.lease })))
+        self.apply(Command::Claim(signed(offer.prover(), Claim::from(offer))))
     }
 
     /// Claims the one offer that `prover` has.
@@ -188,7 +198,7 @@ impl World {
     ) -> Vetted<Delivery, ProofFinding> {
         let proof = Blob::of(format!("{} {valid}", lease.lease).as_bytes());
         Vetted {
-            signed: signed(lease.prover(), Delivery { lease: lease.lease, proof }),
+            signed: signed(lease.prover(), Claim::from(lease).deliver(proof)),
             finding: ProofFinding {
                 task: lease.task.digest(),
                 valid: valid.then_some(ProofId(proof.digest)),

@@ -52,8 +52,8 @@ structs! {
     // lease.proto
     LeaseId { job, attempt }
     Assignment { lease, task, work, reward, bond, offered_at, time_allowed, expires_at }
-    Claim { lease }
-    Delivery { lease, proof }
+    Claim { lease, terms }
+    Delivery { lease, terms, proof }
     Term { claimed_at, expires_at }
     LeaseRecord { lease, prover, offered_at, term, ended_at, outcome, proof }
 

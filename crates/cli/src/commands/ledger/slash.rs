@@ -60,7 +60,8 @@ async fn check(
         Evidence::Forgery { delivery, task, .. } => {
             let proof = proof.as_ref().context("the bad proof is missing")?;
             let signed = SignedRequest::decode(delivery.clone())?.open::<Delivery>(genesis.id())?;
-            let expected = Delivery { lease: slash.lease, proof: Blob::of(proof) };
+            let expected =
+                Delivery { lease: slash.lease, proof: Blob::of(proof), ..signed.request };
             let delivered = (signed.account, signed.request);
             ensure!(delivered == (slash.prover, expected), "the delivery is of another proof");
             let flaw = flaw(task, proof, genesis)?;

@@ -1,0 +1,73 @@
+//! Keeping in step with the coordinators, who have to check every proof.
+//!
+//! Each reading carries its signer's [`Workload`], and the market acts on what a majority reports,
+//! so no one coordinator can hold back an offer or a slash, or hurry one.
+//!
+//! - Offers go out no faster than a majority can check the proofs that will come of them.
+//! - A slash for expiry waits while a majority still holds a proof that came in time.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LeaseTime, Market, Term};
+
+const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
+
+/// How one coordinator's vetting stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Workload {
+    /// It holds no punctual proof, still waiting for the log, of a lease that expired before this.
+    pub cleared_until: LeaseTime,
+    /// How many proofs it can check in a second, or zero while it works off a backlog.
+    pub checks_per_second: u32,
+}
+
+impl Workload {
+    /// That of a coordinator with nothing in hand at `now`, and no limit in sight.
+    pub fn idle(now: LeaseTime) -> Workload {
+        Workload { cleared_until: now, checks_per_second: u32::MAX }
+    }
+}
+
+/// Books the coordinators' time for each offer, as if its proof were to come at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pacer {
+    /// What a majority reports.
+    majority: Workload,
+    /// In microseconds of lease time.
+    booked_until: u64,
+}
+
+fn microseconds(time: LeaseTime) -> u64 {
+    time.0.saturating_mul(1_000)
+}
+
+impl Market {
+    pub(crate) fn note_workloads(&mut self) {
+        self.pacer.majority = Workload {
+            cleared_until: self.clock.reached_by_majority(|view| view.workload.cleared_until),
+            checks_per_second: self
+                .clock
+                .reached_by_majority(|view| view.workload.checks_per_second),
+        };
+    }
+
+    /// Whether the coordinators could check one more proof.
+    pub(crate) fn has_time_to_check(&self) -> bool {
+        let horizon = self.clock.lease_time() + self.rules.check_burst();
+        self.pacer.majority.checks_per_second > 0
+            && self.pacer.booked_until <= microseconds(horizon)
+    }
+
+    pub(crate) fn book_check(&mut self) {
+        let Pacer { majority, booked_until } = &mut self.pacer;
+        let cost = MICROSECONDS_PER_SECOND / u64::from(majority.checks_per_second.max(1));
+        *booked_until =
+            microseconds(self.clock.lease_time()).max(*booked_until).saturating_add(cost);
+    }
+
+    /// Whether a lease that is past its slash delay may yet be saved by a proof that came in time.
+    pub(crate) fn may_yet_be_saved(&self, term: Term) -> bool {
+        self.pacer.majority.cleared_until <= term.expires_at
+            && self.clock.lease_time() < term.expires_at + self.rules.longest_slash_delay()
+    }
+}

@@ -1,0 +1,72 @@
+//! The market waits for coordinators that are behind with their checks, if a majority is.
+
+use coppice_market::*;
+
+use crate::world::*;
+
+/// Ada holds the only job, and `busy` coordinators hold a proof that came before its expiry.
+fn expire_while_vetting(busy: usize) -> (World, Assignment) {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    world.announce(ADA, 0).unwrap();
+    let holding = Workload::idle(world.market.lease_time() + lease.time_allowed);
+    world.workloads.extend(COORDINATORS[..busy].iter().map(|&busy| (busy, holding)));
+    world.wait(lease.time_allowed + world.market.rules().slash_delay + Span::seconds(2));
+    (world, lease)
+}
+
+fn is_slashed(world: &World) -> bool {
+    world.market.account(ADA).stake < STAKE
+}
+
+#[test]
+fn a_punctual_proof_wins_however_long_its_check_had_to_wait() {
+    let (mut world, lease) = expire_while_vetting(3);
+    world.wait(Span::seconds(120));
+    let mut delivery = world.delivery(&lease, true);
+    delivery.verdicts.iter_mut().for_each(|verdict| verdict.received_at = lease.offered_at);
+    let answer = world.apply(Command::Deliver(delivery));
+    assert!(matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))), "{answer:?}");
+    assert!(!is_slashed(&world));
+}
+
+#[test]
+fn a_slash_settles_once_a_majority_has_nothing_that_could_void_it() {
+    assert!(is_slashed(&expire_while_vetting(2).0), "a minority cannot put it off");
+
+    let (mut world, _) = expire_while_vetting(3);
+    assert!(!is_slashed(&world));
+    world.workloads.remove(&COORDINATORS[0]);
+    world.wait(Span::seconds(2));
+    assert!(is_slashed(&world));
+}
+
+#[test]
+fn nobody_can_put_off_a_slash_for_ever() {
+    let (mut world, _) = expire_while_vetting(5);
+    world.wait(world.market.rules().longest_slash_delay());
+    assert!(is_slashed(&world));
+}
+
+/// How many of 256 leaves are offered at once, and a second later, if `slow` coordinators can
+/// check only `checks_per_second`.
+fn offers(slow: usize, checks_per_second: u32) -> [usize; 2] {
+    let mut world = World::new(Policy::Timeout, 8);
+    let workload = Workload { checks_per_second, ..Workload::default() };
+    world.workloads.extend(COORDINATORS[..slow].iter().map(|&slow| (slow, workload)));
+    world.wait(Span::seconds(1));
+    world.join(ADA, 256);
+    world.submit(kestrel(0)).unwrap();
+    let at_once = world.assignments(ADA).len();
+    world.wait(Span::seconds(1));
+    [at_once, world.assignments(ADA).len()]
+}
+
+#[test]
+fn work_goes_out_no_faster_than_a_majority_can_check_it() {
+    assert_eq!(offers(3, 10), [21, 31]);
+    assert_eq!(offers(3, 0), [0, 0]);
+    assert_eq!(offers(2, 0), [256, 256]);
+}
