@@ -7,12 +7,14 @@
 //! | `archive` | final proofs and forgeries | for good |
 //!
 //! `repair` restores what any of them lacks from the other coordinators, and `disk` is the seam
-//! beneath them all. Three rules hold throughout. Nothing is confirmed before it has been synced.
+//! beneath them all. Four rules hold throughout. Nothing is confirmed before it has been synced.
 //! Nothing is served that fails its checksum. A node that lacks something asks its peers, or says
-//! that it cannot tell, but never answers as if the thing did not exist.
+//! that it cannot tell, but never answers as if the thing did not exist. What has no digest to
+//! check it by is not taken on one peer's word (`corroborate`).
 
 mod archive;
 mod blobs;
+mod corroborate;
 pub mod disk;
 mod history;
 mod peers;

@@ -48,6 +48,10 @@ pub(super) enum Request {
     Search(Search, Range<u64>),
     /// An excerpt from these chapters.
     Chapters(Range<u64>),
+    /// The digest of that excerpt.
+    ChaptersDigest(Range<u64>),
+    /// One keepsake's digest.
+    KeepsakeDigest(Keepsake),
     /// Nothing, if the peer has all the chapters before this one, and their keepsakes, intact.
     WholeBefore(u64),
 }
@@ -67,11 +71,19 @@ impl Storage {
             Request::Search(search, range) => {
                 let view = self.history.view().await.ok()?;
                 view.coverage.covers(&range).then_some(())?;
-                encode(&view.search(search).await)
+                let mut hits = view.search(search).await?;
+                // Peers must be able to agree, however far beyond the range each has come.
+                hits.retain(|number, _| range.contains(number));
+                encode(&Some(hits))
             }
             Request::Chapters(range) => {
                 encode(&self.history.view().await.ok()?.excerpt(&range).await)
             }
+            Request::ChaptersDigest(range) => {
+                let excerpt = self.history.view().await.ok()?.excerpt(&range).await;
+                encode(&excerpt.map(|excerpt| excerpt.digest()))
+            }
+            Request::KeepsakeDigest(keepsake) => encode(&self.holdings(&[keepsake]).await?.pop()?),
             Request::WholeBefore(end) => {
                 let covers = self.history.coverage().await.ok()?.covers(&(0..end));
                 encode(&(covers && self.health().is_whole()).then_some(()))
@@ -109,7 +121,13 @@ impl Neighbours {
         decode(&self.peers.ask(peer, encode(request)).await?)?
     }
 
-    /// The first answer that any peer has.
+    /// What a peer says, where `Some(None)` means that it was reached and has no answer.
+    pub(super) async fn hear(&self, peer: Address, request: &Request) -> Option<Option<Bytes>> {
+        let answer = self.peers.ask(peer, encode(request)).await?;
+        Some((answer != encode(&None::<()>)).then_some(answer))
+    }
+
+    /// The first answer that any peer has. It is only as good as that peer.
     pub(super) async fn ask_any<T: DeserializeOwned>(&self, request: &Request) -> Option<T> {
         self.hedge(self.all(), 0, |peer| self.ask(peer, request)).await
     }
@@ -118,9 +136,8 @@ impl Neighbours {
     pub(super) fn ask_all<T: DeserializeOwned>(
         &self,
         request: &Request,
-    ) -> impl Stream<Item = (Address, Option<T>)> + Unpin {
-        let asks =
-            self.all().into_iter().map(|peer| async move { (peer, self.ask(peer, request).await) });
+    ) -> impl Stream<Item = Option<T>> + Unpin {
+        let asks = self.all().into_iter().map(|peer| self.ask(peer, request));
         asks.collect::<FuturesUnordered<_>>()
     }
 

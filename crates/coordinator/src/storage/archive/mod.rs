@@ -11,11 +11,11 @@
 mod obtain;
 mod shelf;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::Blob;
-use coppice_proof::{Address, BatchId, Digest};
+use coppice_proof::{BatchId, Digest};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -39,9 +39,6 @@ pub(super) struct Pin {
     /// This node has its copy, and waits only for a majority.
     pub(super) is_held: bool,
 }
-
-/// The peers that hold one keepsake, by the digest of their copy.
-type Holders = BTreeMap<Digest, Vec<Address>>;
 
 impl Storage {
     /// A batch's final proof, if the batch is final. It is assembled now if it has not been yet.
@@ -93,10 +90,9 @@ impl Storage {
         let held: Vec<Keepsake> = held.into_iter().flatten().collect();
 
         let enough = self.peers.short_of_majority();
-        let is_safe = |holders: &Holders| holders.values().flatten().count() >= enough;
         let mut released = 0;
-        for (keepsake, holders) in held.iter().zip(self.poll(&held, is_safe).await) {
-            if is_safe(&holders) && self.settle(*keepsake).await? {
+        for (keepsake, holders) in held.iter().zip(self.poll(&held, enough).await) {
+            if holders >= enough && self.settle(*keepsake).await? {
                 // Under the lock, or a sweep in between would find no reason to keep the blobs.
                 let mut pins = self.pins.lock();
                 if let Some(pin) = pins.remove(keepsake) {
@@ -127,23 +123,17 @@ impl Storage {
         Some(keepsake)
     }
 
-    /// Asks every peer which keepsakes it holds, until all have answered or enough is known.
-    async fn poll(
-        &self,
-        keepsakes: &[Keepsake],
-        is_enough: impl Fn(&Holders) -> bool,
-    ) -> Vec<Holders> {
-        let mut tally = vec![Holders::new(); keepsakes.len()];
+    /// Counts the peers that hold each keepsake, until all have answered or each has `enough`.
+    async fn poll(&self, keepsakes: &[Keepsake], enough: usize) -> Vec<usize> {
+        let mut tally = vec![0; keepsakes.len()];
         let request = Request::Holdings(keepsakes.to_vec());
         let mut answers = self.peers.ask_all::<Vec<Option<Digest>>>(&request);
         let give_up_at = Instant::now() + POLL_PATIENCE;
-        while !tally.iter().all(&is_enough)
-            && let Ok(Some((peer, digests))) = timeout_at(give_up_at, answers.next()).await
+        while tally.iter().any(|holders| *holders < enough)
+            && let Ok(Some(digests)) = timeout_at(give_up_at, answers.next()).await
         {
             for (holders, digest) in tally.iter_mut().zip(digests.unwrap_or_default()) {
-                if let Some(digest) = digest {
-                    holders.entry(digest).or_default().push(peer);
-                }
+                *holders += usize::from(digest.is_some());
             }
         }
         tally

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use coppice_market::{BatchRecord, Blob, ProvedBatch};
-use coppice_proof::{BatchId, CheckError, Transactions};
+use coppice_proof::{BatchId, CheckError, Digest, Transactions};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Holders, Keepsake};
-use crate::storage::{Content, Storage, Unavailable, history::blobs_of, peers::Request};
+use super::Keepsake;
+use crate::storage::{
+    Content, Storage, Unavailable, corroborate::Word, history::blobs_of, peers::Request,
+};
 
 const PARTS_READ_AT_ONCE: usize = 32;
 /// How long a final proof is taken to be when judging whether a peer is slow to send it.
@@ -43,24 +45,29 @@ impl Storage {
         // A few missing blobs are still on their way. If most are missing, they have been pruned.
         let blobs = blobs_of(&proved);
         let lacks_most = self.blobs.doubtful(&blobs).len() > blobs.len() / 2;
-        if lacks_most && let Some(copy) = self.copy_final_proof(batch).await {
+        let keepsake = Keepsake::FinalProof(batch);
+        let request = Request::KeepsakeDigest(keepsake);
+        // The first peer to hold a fresh proof may have made it up, so assembly beats a sole copy.
+        if lacks_most
+            && let Some(Word::Seconded(digest)) = self.peers.corroborate(&request).await
+            && let Some(copy) = self.copy(keepsake, digest).await
+        {
             return Ok(Some(copy));
         }
-        match self.assemble(proved, record).await {
-            Ok(proof) => Ok(Some(proof)),
-            Err(failure) => self.copy_final_proof(batch).await.ok_or(failure).map(Some),
-        }
+        let failure = match self.assemble(proved, record).await {
+            Ok(proof) => return Ok(Some(proof)),
+            Err(failure) => failure,
+        };
+        let Some(word) = self.peers.corroborate(&request).await else { return Err(failure) };
+        self.copy(keepsake, word.into_inner()).await.ok_or(failure).map(Some)
     }
 
     /// The batch's data may be gone, and with it the means to check a proof. Assembly is a pure
-    /// function though, so this takes the bytes on which most peers agree.
-    async fn copy_final_proof(&self, batch: BatchId) -> Option<Bytes> {
-        let keepsake = Keepsake::FinalProof(batch);
-        let two_agree = |holders: &Holders| holders.values().any(|peers| peers.len() >= 2);
-        let holders = self.poll(&[keepsake], two_agree).await.pop()?;
-        let (digest, peers) = holders.into_iter().max_by_key(|(_, peers)| peers.len())?;
-        let expected = Blob { digest, size: TYPICAL_BYTES };
-        self.download(peers, &Request::Keepsake(keepsake), expected).await.map(Content::into_bytes)
+    /// function though, so the peers can vouch for its `digest`.
+    async fn copy(&self, keepsake: Keepsake, digest: Digest) -> Option<Bytes> {
+        let (request, expected) =
+            (Request::Keepsake(keepsake), Blob { digest, size: TYPICAL_BYTES });
+        self.download(self.peers.all(), &request, expected).await.map(Content::into_bytes)
     }
 
     /// Builds a final proof, and checks it as its reader will.

@@ -27,6 +27,7 @@ use std::{
     },
 };
 
+use coppice_proof::Digest;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 
@@ -66,6 +67,12 @@ pub(super) struct View<'a> {
 pub(super) struct Excerpt {
     pub(super) range: Range<u64>,
     chapters: Vec<(u64, Chapter)>,
+}
+
+impl Excerpt {
+    pub(super) fn digest(&self) -> Digest {
+        Digest::of_value("excerpt", self)
+    }
 }
 
 impl History {

@@ -50,8 +50,8 @@ impl Storage {
         let next = view.coverage.next;
         drop(view);
         for gap in gaps {
-            let found: Option<Hits> = self.peers.ask_any(&Request::Search(search, gap)).await;
-            hits.extend(found.ok_or(Unavailable::History)?);
+            let found = self.peers.corroborate::<Hits>(&Request::Search(search, gap)).await;
+            hits.extend(found.ok_or(Unavailable::History)?.into_inner());
         }
         // Beyond the view, a peer or this node itself may have a gap that was not asked about.
         let hits = hits.into_iter().take_while(|(number, _)| *number < next).take(search.limit());

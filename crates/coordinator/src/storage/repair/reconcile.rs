@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use coppice_proof::Digest;
 use tokio::time::sleep;
 
 use super::Stage;
@@ -40,9 +41,13 @@ impl Storage {
             self.repair.lock().missing_chapters = coverage.missing();
             let mut has_progressed = false;
             for gap in &coverage.gaps {
-                if let Some(excerpt) = self.fetch_excerpt(gap).await {
-                    self.history.fill(excerpt).await?;
-                    has_progressed = true;
+                // Each try starts with another peer.
+                for _ in self.peers.all() {
+                    if let Some(excerpt) = self.fetch_excerpt(gap).await {
+                        self.history.fill(excerpt).await?;
+                        has_progressed = true;
+                        break;
+                    }
                 }
             }
             // A damaged table may be dropping what it is given.
@@ -55,7 +60,10 @@ impl Storage {
     async fn fetch_excerpt(&self, gap: &Range<u64>) -> Option<Excerpt> {
         let excerpt: Excerpt = self.peers.ask_any(&Request::Chapters(gap.clone())).await?;
         let Range { start, end } = excerpt.range;
-        (gap.start <= start && start < end && end <= gap.end).then_some(excerpt)
+        (gap.start <= start && start < end && end <= gap.end).then_some(())?;
+        let vouched =
+            self.peers.corroborate::<Digest>(&Request::ChaptersDigest(start..end)).await?;
+        (vouched.into_inner() == excerpt.digest()).then_some(excerpt)
     }
 
     /// Most of a damaged table can still be read, so it is given up only if a peer has it all.
