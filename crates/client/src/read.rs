@@ -5,9 +5,13 @@ use coppice_market::{AccountView, BatchView, LeaseId, ProverView, RollupView};
 use coppice_proof::{Address, BatchId, JobId, RollupName};
 use coppice_protocol::{
     ApiError, ErrorCode, JobInputs, LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport,
+    Wire,
 };
 
-use crate::{Client, Error, transport::call};
+use crate::{
+    Client, Error,
+    transport::{Stub, call, decode},
+};
 
 /// How much a proof or a job's inputs are expected to weigh, before they have arrived.
 const DOWNLOAD_BYTES: usize = 1 << 20;
@@ -34,6 +38,19 @@ impl Client {
             Err(error) if error.is(ErrorCode::NotFound) => Ok(None),
             answer => answer.map(Some),
         }
+    }
+
+    /// A prover as each of `count` different coordinators sees it, or all of them if there are
+    /// fewer. It gives nothing if too few answer at the first try.
+    pub async fn prover_according_to(
+        &self,
+        count: usize,
+        address: Address,
+    ) -> Option<Vec<ProverView>> {
+        let ask = |mut stub: Stub| async move {
+            decode(stub.get_prover(tonic::Request::new(address.to_wire())).await?.into_inner())
+        };
+        self.transport.canvass(count, ask).await
     }
 
     /// A registered rollup.

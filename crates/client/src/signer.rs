@@ -70,7 +70,12 @@ impl Signer {
                 _ => self.client.account(self.account).await?.next_nonce,
             };
             let order = in_doubt.insert(Order { nonce, instruction: instruction.clone() });
-            let answer = self.send(order.clone()).await;
+            let mut answer = self.send(order.clone()).await;
+            // A gateway that applied the order and denied it would get it signed and paid again.
+            if answer.as_ref().is_err_and(|error| error.is(RefusalCode::NonceConflict)) {
+                self.client.move_on();
+                answer = self.send(order.clone()).await;
+            }
             if !matches!(answer, Err(Error::Unreachable { .. })) {
                 *in_doubt = None;
             }

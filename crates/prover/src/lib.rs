@@ -23,6 +23,7 @@ mod daemon;
 mod honest;
 mod observer;
 mod persist;
+mod promises;
 mod session;
 mod upkeep;
 mod worker;

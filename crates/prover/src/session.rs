@@ -6,15 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_client::{Error, Signer};
-use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime, Tally};
+use coppice_client::{Error, Signer, Work};
+use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Tally};
 use coppice_protocol::{Notice, Welcome};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::book::{Action, Book};
 use crate::persist::persist;
+use crate::promises::{Finding, Promises};
 use crate::upkeep::Upkeep;
 use crate::{GaveUp, Job, Observer, Step, Worker};
 
@@ -30,7 +31,12 @@ pub(crate) struct Session<'a> {
     worker: Arc<dyn Worker>,
     observer: Option<Arc<dyn Observer>>,
     upkeep: &'a Upkeep,
+    work: Work,
+    /// Whether the work stream has been refused since the last welcome.
+    was_refused: bool,
     book: Book,
+    promises: Promises,
+    looks: JoinSet<Finding>,
     /// Only proving is ever aborted. A request runs until it is answered, even if a notice has
     /// ended its lease, because cutting it off would save the coordinator nothing.
     tasks: JoinSet<(LeaseId, Done)>,
@@ -47,14 +53,26 @@ impl<'a> Session<'a> {
         upkeep: &'a Upkeep,
         slots: u32,
     ) -> Self {
-        let (book, tasks, proving) = (Book::new(slots), JoinSet::new(), BTreeMap::new());
-        Self { signer, worker, observer, upkeep, book, tasks, proving, tally: None }
+        Self {
+            work: signer.work(),
+            signer,
+            worker,
+            observer,
+            upkeep,
+            was_refused: false,
+            book: Book::new(slots),
+            promises: Promises::default(),
+            looks: JoinSet::new(),
+            tasks: JoinSet::new(),
+            proving: BTreeMap::new(),
+            tally: None,
+        }
     }
 
     /// Works until `draining` is cancelled and nothing is left in progress.
     pub(crate) async fn run(mut self, draining: &CancellationToken) -> Result<(), Error> {
-        let mut work = self.signer.work();
-        while !self.book.is_drained() {
+        while !(self.book.is_drained() && self.promises.are_settled()) {
+            let look_at = self.promises.next_look(self.book.is_drained());
             tokio::select! {
                 biased;
                 () = draining.cancelled(), if !self.book.is_draining() => self.book.drain(),
@@ -63,18 +81,51 @@ impl<'a> Session<'a> {
                     Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
                     Err(_aborted) => {}
                 },
-                notice = work.next() => match notice {
+                Some(Ok(finding)) = self.looks.join_next() => self.take_up_again(finding),
+                () = async { sleep_until(look_at.unwrap_or_else(Instant::now)).await }, if look_at.is_some() => {
+                    self.looks.spawn(self.promises.look(self.signer.clone()));
+                }
+                notice = self.work.next() => match notice {
                     Ok(notice) => self.hear(notice),
                     Err(error @ Error::Unreachable { .. }) => tracing::warn!(%error, "still trying"),
-                    Err(refusal) => return Err(refusal),
+                    // Stopping would forfeit every bond, so it takes two coordinators to say so.
+                    Err(refusal) if self.was_refused => return Err(refusal),
+                    Err(_) => {
+                        self.was_refused = true;
+                        self.change_gateway();
+                    }
                 },
             }
             while let Some(action) = self.book.next_action() {
                 self.carry_out(action);
             }
-            work.working_on(self.book.in_progress().collect());
+            self.work.working_on(self.book.in_progress().collect());
         }
         Ok(())
+    }
+
+    fn change_gateway(&mut self) {
+        self.signer.client().move_on();
+        self.work = self.signer.work();
+    }
+
+    fn take_up_again(&mut self, finding: Finding) {
+        let binding = self.promises.learn(finding, self.book.is_drained());
+        if !binding.is_empty() {
+            tracing::warn!("a coordinator said that leases had ended, and they have not");
+            self.change_gateway();
+        }
+        binding.into_iter().for_each(|assignment| self.book.reopened(assignment));
+    }
+
+    /// Drops a lease on which a request was turned down.
+    fn release(&mut self, lease: LeaseId, refusal: Option<Error>) {
+        self.book.release(lease);
+        self.promises.doubt(lease);
+        if refusal.is_some_and(|refusal| refusal.is(RefusalCode::WrongTerms)) {
+            tracing::warn!(%lease, "a coordinator misreported an offer");
+            self.change_gateway();
+        }
     }
 
     fn hear(&mut self, notice: Notice) {
@@ -96,7 +147,7 @@ impl<'a> Session<'a> {
         if !self.upkeep.is_announced(prover.as_ref()) || slashed(tally) != slashed(self.tally) {
             self.upkeep.review();
         }
-        self.tally = tally;
+        (self.tally, self.was_refused) = (tally, false);
         self.book.welcomed(now, prover.map(|prover| prover.assignments).unwrap_or_default());
     }
 
@@ -107,9 +158,9 @@ impl<'a> Session<'a> {
                 self.book.granted(lease, expires_at);
             }
             Done::Claim(answer) => {
-                tracing::debug!(%lease, refusal = ?answer.err(), "the claim was declined");
+                tracing::debug!(%lease, ?answer, "the claim was declined");
                 self.report(lease, Step::Declined);
-                self.book.release(lease);
+                self.release(lease, answer.err());
                 self.upkeep.review();
             }
             Done::Proof(proof) => {
@@ -129,7 +180,7 @@ impl<'a> Session<'a> {
             Done::Delivery(Err(refusal), _) => {
                 tracing::debug!(%lease, %refusal, "the delivery was refused");
                 self.report(lease, Step::DeliveryRefused);
-                self.book.release(lease);
+                self.release(lease, Some(refusal));
             }
         }
     }
@@ -150,6 +201,7 @@ impl<'a> Session<'a> {
         let lease = assignment.lease;
         let step = if assignment.expires_at.is_some() { Step::Resumed } else { Step::Offered };
         self.report(lease, step(&assignment));
+        self.promises.make(&assignment);
         let job = Job::new(assignment, self.signer.client().clone());
         let worker = Arc::clone(&self.worker);
         let task = self.tasks.spawn(async move { (lease, Done::Proof(worker.prove(&job).await)) });
@@ -158,21 +210,23 @@ impl<'a> Session<'a> {
 
     fn claim(&mut self, lease: LeaseId) {
         self.report(lease, Step::Claiming);
-        let signer = self.signer.clone();
+        let (signer, terms) = (self.signer.clone(), self.promises.terms(lease));
         self.tasks
-            .spawn(async move { (lease, Done::Claim(persist(|| signer.claim(lease)).await)) });
+            .spawn(async move { (lease, Done::Claim(persist(|| signer.claim(terms)).await)) });
     }
 
     fn deliver(&mut self, lease: LeaseId, proof: Bytes) {
         self.report(lease, Step::Delivering);
         let (signer, sent) = (self.signer.clone(), Instant::now());
+        let terms = self.promises.terms(lease);
         self.tasks.spawn(async move {
-            let answer = persist(|| signer.deliver(lease, proof.clone())).await;
+            let answer = persist(|| signer.deliver(terms, proof.clone())).await;
             (lease, Done::Delivery(answer, sent.elapsed()))
         });
     }
 
-    fn conclude(&self, lease: LeaseId, outcome: Option<LeaseOutcome>) {
+    fn conclude(&mut self, lease: LeaseId, outcome: Option<LeaseOutcome>) {
+        self.promises.doubt(lease);
         self.report(lease, outcome.map_or(Step::Gone, Step::Ended));
         match outcome {
             Some(LeaseOutcome::Won { .. }) => self.upkeep.earned(),

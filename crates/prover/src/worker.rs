@@ -57,7 +57,13 @@ impl Job {
         if let Some(fetched) = &*inputs {
             return Ok(fetched.clone());
         }
-        let fetched = persist(|| self.client.inputs(self.assignment.lease.job)).await;
+        let fetch = || persist(|| self.client.inputs(self.assignment.lease.job));
+        let mut fetched = fetch().await;
+        // Giving up costs the bond, so one coordinator's "no" is not enough.
+        if fetched.is_err() {
+            self.client.move_on();
+            fetched = fetch().await;
+        }
         Ok(inputs.insert(fetched.map_err(GaveUp::because)?).clone())
     }
 

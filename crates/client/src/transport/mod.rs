@@ -8,6 +8,7 @@
 //! `race` is one call, and `follow` is one stream. All time is tokio's, and all randomness comes
 //! from the seed, so a client can run in a simulation.
 
+mod canvass;
 mod dial;
 mod follow;
 mod pace;

@@ -88,6 +88,12 @@ impl Book {
         }
     }
 
+    /// A lease that was said to have ended has not.
+    pub(crate) fn reopened(&mut self, assignment: Assignment) {
+        self.ended.remove(assignment.lease);
+        self.assigned(Box::new(assignment));
+    }
+
     pub(crate) fn granted(&mut self, id: LeaseId, expires_at: LeaseTime) {
         self.advance(id, |lease| lease.expires_at = Some(expires_at));
     }
@@ -163,6 +169,11 @@ impl Recent {
             self.older = mem::take(&mut self.newer);
         }
         self.newer.insert(id);
+    }
+
+    fn remove(&mut self, id: LeaseId) {
+        self.newer.remove(&id);
+        self.older.remove(&id);
     }
 
     fn contains(&self, id: LeaseId) -> bool {
