@@ -7,7 +7,7 @@ use coppice_consensus::Fatal;
 use coppice_proof::Address;
 use coppice_protocol::GenesisFileError;
 
-use crate::TlsFiles;
+use crate::{Divergence, TlsFiles};
 use crate::storage::DiskFailure;
 
 /// The end of a node. Each message says what to do.
@@ -35,6 +35,11 @@ pub enum NodeError {
     #[error("cannot serve {certificate} with the key {key}: {1}; give two PEM files that match",
         certificate = .0.certificate.display(), key = .0.key.display())]
     Certificate(TlsFiles, String),
+    #[error(
+        "this coordinator's market differs from the majority's: {0}. Keep its data directory for \
+         diagnosis, check its version and memory, and start it again on an empty one"
+    )]
+    Diverged(Divergence),
     #[error(transparent)]
     Consensus(#[from] Fatal),
     #[error(transparent)]

@@ -11,12 +11,13 @@
 //! | decide | `replica` | every node recovers every signer, and applies it to its own market |
 //! | tell | `work`, `storage` | provers hear of offers and endings, and history is written |
 //!
-//! Beside these, `clock` commits this node's readings of the time, and `membership` carries out
-//! changes of members.
+//! Beside these, `clock` commits this node's readings of the time, `membership` carries out changes
+//! of members, and `divergence` stops a node whose market differs from the majority's.
 
 mod clock;
 mod codec;
 mod config;
+mod divergence;
 mod error;
 mod gateway;
 mod limits;
@@ -34,6 +35,7 @@ mod vetting;
 mod work;
 
 pub use config::{Config, ConfigError, TlsFiles};
+pub use divergence::Divergence;
 pub use error::NodeError;
 pub use gateway::Feed;
 pub use limits::Limits;

@@ -8,7 +8,7 @@ use coppice_consensus::{self as consensus, LogIndex};
 use coppice_market::{BootId, Market};
 use coppice_proof::{Address, Systems};
 use coppice_protocol::{GenesisFile, Key, NetworkId, NodeStatus};
-use tokio::sync::{Mutex, Semaphore, mpsc, watch};
+use tokio::sync::{Mutex, Semaphore, SetOnce, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::log::Log;
@@ -18,7 +18,7 @@ use crate::replica::{Applier, Replica};
 use crate::storage::{self, DiskFailure, Needs, Storage};
 use crate::tasks::Tasks;
 use crate::vetting::{Checker, Queues};
-use crate::{Machine, NodeError};
+use crate::{Divergence, Machine, NodeError};
 
 /// The most bytes of batches and proofs that a gateway holds while they are vetted.
 const UPLOAD_ROOM: usize = 512 << 20;
@@ -56,6 +56,7 @@ pub struct Node {
     pub(crate) tasks: Tasks,
     in_service: watch::Sender<bool>,
     is_leaving: AtomicBool,
+    divergence: SetOnce<Divergence>,
     disk_failure: Mutex<mpsc::Receiver<DiskFailure>>,
 }
 
@@ -133,6 +134,7 @@ impl Node {
             tasks: Tasks::default(),
             in_service: watch::Sender::new(false),
             is_leaving: AtomicBool::new(false),
+            divergence: SetOnce::new(),
             disk_failure: Mutex::new(disk_failure),
         });
         start_vetting(&node);
@@ -140,6 +142,7 @@ impl Node {
         node.tasks.spawn(node.clone().keep_time(wall_clock.now()));
         node.tasks.spawn(node.clone().listen_for_silence());
         node.tasks.spawn(node.clone().expire_holdings());
+        node.tasks.spawn(node.clone().watch_for_divergence());
         node.tasks.spawn(node.clone().follow_membership());
         node.tasks.spawn(node.clone().ask_for_rosters());
         node.tend_membership();
@@ -185,6 +188,7 @@ impl Node {
         tokio::select! {
             biased;
             Some(failure) = disk_failure.recv() => failure.into(),
+            divergence = self.divergence.wait() => NodeError::Diverged(divergence.clone()),
             fatal = self.log.failed() => fatal.into(),
             () = self.removed() => NodeError::Removed(self.address()),
         }
@@ -204,6 +208,13 @@ impl Node {
         self.set_in_service(false);
         self.log.shutdown().await;
         self.tasks.stop().await;
+    }
+
+    /// Stops serving for good, and has [`Node::failed`] say why.
+    pub(crate) fn halt(&self, divergence: Divergence) {
+        self.is_leaving.store(true, Ordering::Relaxed);
+        self.set_in_service(false);
+        self.divergence.set(divergence).expect("a node diverges only once");
     }
 
     pub(crate) fn set_in_service(&self, in_service: bool) {

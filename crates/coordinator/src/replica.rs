@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_consensus::{BoxError, Committed, LogIndex, StateMachine};
 use coppice_market::{Command, Event, Genesis, Market, VERSION};
+use coppice_proof::Digest;
 use coppice_protocol::NetworkId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -13,6 +14,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
 use crate::codec;
+use crate::divergence::Trail;
 use crate::log::{Outcome, Record};
 use crate::machine::Workers;
 use crate::storage::{Chapter, Storage};
@@ -26,6 +28,7 @@ pub(crate) struct Replica {
     market: RwLock<Market>,
     pub(crate) switchboard: Mutex<Switchboard>,
     pub(crate) holdings: Mutex<Holdings>,
+    pub(crate) trail: Mutex<Trail>,
     /// The index of the last entry that the market has seen.
     applied: watch::Sender<u64>,
     /// The serial that the next ledger entry will carry.
@@ -44,6 +47,7 @@ impl Replica {
         Replica {
             switchboard: Mutex::new(Switchboard::new(&genesis.rules)),
             holdings: Mutex::new(Holdings::new(&genesis.rules)),
+            trail: Mutex::default(),
             applied: watch::Sender::new(0),
             next_serial: watch::Sender::new(market.supply().next_serial),
             rollup_news: watch::Sender::new(0),
@@ -68,6 +72,7 @@ impl Replica {
     /// Applies one entry. To a reader it happens all at once, history and notices included.
     fn apply(&self, index: u64, records: Vec<Recovered>, storage: &Storage) -> Vec<Vec<Outcome>> {
         let mut market = self.market.write();
+        let before = market.now();
         let (mut chapter, mut events) = (Chapter::default(), Vec::new());
         let mut outcomes = Vec::with_capacity(records.len());
         for Recovered { encoded, commands } in records {
@@ -77,6 +82,7 @@ impl Replica {
             events[first..].iter().for_each(|event| chapter.note(event, &encoded));
         }
         storage.record(index, chapter);
+        self.trail.lock().extend(index, before, &market, &events);
         self.tell(index, &events);
         outcomes
     }
@@ -108,10 +114,11 @@ impl Replica {
     }
 
     /// Takes on a market that has seen entries which this node never will.
-    fn replace(&self, index: u64, later: Market, storage: &Storage) {
+    fn replace(&self, index: u64, running: Digest, later: Market, storage: &Storage) {
         let mut market = self.market.write();
         storage.skip_to(index);
         *market = later;
+        *self.trail.lock() = Trail::resume(index, running);
         self.switchboard.lock().hang_up();
         self.next_serial.send_replace(market.supply().next_serial);
         self.rollup_news.send_replace(index);
@@ -174,7 +181,8 @@ impl StateMachine for Applier {
     }
 
     fn capture(&mut self) -> BoxFuture<'static, Result<Bytes, BoxError>> {
-        let state = (self.replica.applied(), self.replica.market().clone());
+        let running = self.replica.trail.lock().running();
+        let state = (self.replica.applied(), running, self.replica.market().clone());
         let (storage, workers) = (self.storage.clone(), self.workers.clone());
         let snapshot = async move {
             storage.flush().await?;
@@ -187,11 +195,11 @@ impl StateMachine for Applier {
     /// need reach that far, so the state carries the index of the last entry that the market saw.
     async fn install(&mut self, _: LogIndex, state: Bytes) -> Result<(), BoxError> {
         let state = self.workers.run(move || codec::decode(SNAPSHOT_FORMAT, &state)).await;
-        let (index, market) =
+        let (index, running, market) =
             state.ok_or("the snapshot is from another version; run that version")?;
         check_version(&market)?;
         tracing::info!(index, "took up a snapshot");
-        self.replica.replace(index, market, &self.storage);
+        self.replica.replace(index, running, market, &self.storage);
         Ok(())
     }
 }

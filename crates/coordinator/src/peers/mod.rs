@@ -31,6 +31,7 @@ pub(crate) enum Topic {
     Vet,
     Hearing,
     Storage,
+    Digest,
     Roster,
     Standing,
 }
@@ -213,6 +214,7 @@ impl Node {
             Topic::Consensus => Some(self.log.handle(node_id(sender), body).await),
             Topic::Vet => self.answer_parcel(body).await,
             Topic::Hearing => self.answer_hearing(&body),
+            Topic::Digest => self.answer_digest(&body),
             Topic::Storage => Some(self.storage.answer_peer(body).await),
         };
         answer.ok_or_else(|| Unreachable("it is behind, or could not read the message".into()))

@@ -1,0 +1,99 @@
+//! The digests that a replica leaves behind it.
+//!
+//! Every log entry extends a running digest with the events that it caused, which costs little and
+//! shows any difference that a client could have seen. A state can also differ in silence, as after
+//! a bad snapshot, so every few seconds of market time the whole of it is digested too.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use coppice_market::{Event, Market, Span, Timestamp};
+use coppice_proof::Digest;
+use serde::{Deserialize, Serialize};
+
+const CHECKPOINT_INTERVAL: Span = Span::seconds(5);
+/// Several seconds' worth at the highest rate of entries.
+const ENTRIES_KEPT: usize = 8_192;
+const CHECKPOINTS_KEPT: usize = 16;
+
+/// A place in the trail, by the index of a log entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Mark {
+    Events(u64),
+    State(u64),
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Mark::Events(index) => write!(formatter, "the events up to log entry {index}"),
+            Mark::State(index) => write!(formatter, "the state after log entry {index}"),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Trail {
+    events: BTreeMap<u64, Digest>,
+    states: BTreeMap<u64, Digest>,
+    /// A copy of the market, waiting to be digested where that holds up nobody.
+    checkpoint: Option<(u64, Market)>,
+}
+
+impl Trail {
+    /// The trail of a replica that starts from a snapshot.
+    pub(crate) fn resume(index: u64, running: Digest) -> Trail {
+        Trail { events: [(index, running)].into(), ..Trail::default() }
+    }
+
+    /// Commits to every event since genesis.
+    pub(crate) fn running(&self) -> Digest {
+        self.events.values().next_back().copied().unwrap_or(Digest::ZERO)
+    }
+
+    /// Notes the entry at `index`, which caused `events` and moved the time on from `before`.
+    pub(crate) fn extend(
+        &mut self,
+        index: u64,
+        before: Timestamp,
+        market: &Market,
+        events: &[Event],
+    ) {
+        // With the time in it, replicas that agree here also agree where the checkpoints fall.
+        let step = (self.running(), index, market.now(), events);
+        keep(&mut self.events, ENTRIES_KEPT, index, Digest::of_value("events", &step));
+        let period = |time: Timestamp| time.0 / CHECKPOINT_INTERVAL.0;
+        if period(before) != period(market.now()) {
+            self.checkpoint = Some((index, market.clone()));
+        }
+    }
+
+    pub(super) fn take_checkpoint(&mut self) -> Option<(u64, Market)> {
+        self.checkpoint.take()
+    }
+
+    pub(super) fn note_state(&mut self, index: u64, digest: Digest) {
+        keep(&mut self.states, CHECKPOINTS_KEPT, index, digest);
+    }
+
+    /// The newest digest of each kind.
+    pub(super) fn latest(&self) -> Vec<(Mark, Digest)> {
+        let events = self.events.last_key_value().map(|(&at, &digest)| (Mark::Events(at), digest));
+        let state = self.states.last_key_value().map(|(&at, &digest)| (Mark::State(at), digest));
+        events.into_iter().chain(state).collect()
+    }
+
+    pub(super) fn at(&self, mark: Mark) -> Option<Digest> {
+        match mark {
+            Mark::Events(index) => self.events.get(&index).copied(),
+            Mark::State(index) => self.states.get(&index).copied(),
+        }
+    }
+}
+
+fn keep(digests: &mut BTreeMap<u64, Digest>, most: usize, index: u64, digest: Digest) {
+    digests.insert(index, digest);
+    if digests.len() > most {
+        digests.pop_first();
+    }
+}
