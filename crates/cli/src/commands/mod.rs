@@ -1,6 +1,7 @@
 //! A file for each command. Each has an `Arguments` type and a `run` function.
 
 mod attack;
+mod audit;
 mod batch;
 mod bench;
 mod completions;
@@ -45,9 +46,11 @@ pub(crate) enum Command {
     /// Run a prover, or see how one is doing
     #[command(subcommand)]
     Prover(prover::Command),
-    /// Audit every movement of money, and every slash
+    /// List every movement of money, and the grounds for a slash
     #[command(subcommand)]
     Ledger(ledger::Command),
+    /// Rebuild every balance from the ledger, and check every slash against its evidence
+    Audit(audit::Arguments),
     /// Create a network
     #[command(subcommand)]
     Genesis(genesis::Command),
@@ -87,6 +90,7 @@ impl Command {
             Self::Stake(command) => block_on(command.run(output)),
             Self::Prover(command) => block_on(command.run(output)),
             Self::Ledger(command) => block_on(command.run(output)),
+            Self::Audit(arguments) => block_on(audit::run(arguments, output)),
             Self::Genesis(command) => block_on(command.run(output)),
             Self::Node(arguments) => block_on(node::run(arguments)),
             Self::Coordinator(command) => block_on(command.run(output)),

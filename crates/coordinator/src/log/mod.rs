@@ -1,4 +1,6 @@
 //! The replicated log as a node uses it: records go in, and the market's answers come out.
+//!
+//! It is public because nothing rests on who proposes a record, or on what they know of the format.
 
 mod accusers;
 mod record;
@@ -9,19 +11,20 @@ use coppice_market::{Receipt, Refusal};
 use coppice_protocol::ApiError;
 
 pub use self::accusers::accusers;
-pub(crate) use self::record::{MAX_GROUP, Record};
-pub(crate) use self::sealed::{Attestation, Finding, Sealed};
+pub(crate) use self::record::MAX_GROUP;
+pub use self::record::Record;
+pub use self::sealed::{Attestation, Finding, Sealed, Testimony};
 use crate::Node;
 
 /// What the market made of one command.
-pub(crate) type Outcome = Result<Receipt, Refusal>;
+pub type Outcome = Result<Receipt, Refusal>;
 
 /// Gives a record's proposer one outcome for each command in it.
 pub(crate) type Log = coppice_consensus::Replica<Vec<Outcome>>;
 
 impl Node {
     /// Commits a record, and says what this node's own market made of it.
-    pub(crate) async fn commit(&self, record: &Record) -> Result<Vec<Outcome>, ApiError> {
+    pub async fn commit(&self, record: &Record) -> Result<Vec<Outcome>, ApiError> {
         self.log.propose(record.encode()).await.map_err(explain)
     }
 

@@ -21,17 +21,23 @@ const FORMAT: &[u8] = &[1];
 /// The most requests that are vetted together.
 pub(crate) const MAX_GROUP: usize = 128;
 
+/// One proposal for the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Record {
+pub enum Record {
     /// An order, an announcement, a claim or a consent.
     Request(SignedRequest),
     /// Submissions or deliveries, with the attestations that vouch for them.
     Vetted {
+        /// Each request, and what was found in its bytes.
         findings: Vec<(SignedRequest, Finding)>,
+        /// Each covers any number of the findings.
         attestations: Vec<Sealed<Attestation>>,
     },
+    /// A coordinator reads its clock.
     Reading(Sealed<Reading>),
+    /// A coordinator has stopped hearing about some leases.
     Hint(Sealed<Hint>),
+    /// A coordinator is ready for the next stage of a change of members.
     Ready(Sealed<Readiness>),
 }
 

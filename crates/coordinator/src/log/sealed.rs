@@ -11,28 +11,31 @@ use super::MAX_GROUP;
 use crate::codec;
 
 /// Something that a coordinator says under its own name.
-pub(crate) trait Testimony: Serialize {
+pub trait Testimony: Serialize {
+    /// Keeps its signature from passing for any other kind.
     const PURPOSE: Purpose;
 
+    /// Whose word it claims to be.
     fn coordinator(&self) -> Address;
 }
 
 /// Testimony with its signature. The only way to the contents is to check it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Sealed<T> {
+pub struct Sealed<T> {
     testimony: T,
     signature: Signature,
 }
 
 impl<T: Testimony> Sealed<T> {
-    pub(crate) fn new(key: &Key, network: NetworkId, testimony: T) -> Sealed<T> {
+    /// Signs `testimony` for this `network` alone.
+    pub fn new(key: &Key, network: NetworkId, testimony: T) -> Sealed<T> {
         let signature = key.sign(T::PURPOSE, network, &codec::encode(&[], &testimony));
         Sealed { testimony, signature }
     }
 
     /// The testimony, if whoever it names signed it. Whether that is a coordinator at all is for
     /// the market to say.
-    pub(crate) fn open(self, network: NetworkId) -> Option<T> {
+    pub fn open(self, network: NetworkId) -> Option<T> {
         let payload = codec::encode(&[], &self.testimony);
         let signer = self.signature.recover(T::PURPOSE, network, &payload).ok()?;
         (signer == self.testimony.coordinator()).then_some(self.testimony)
@@ -65,27 +68,32 @@ impl Testimony for Hint {
 
 /// What a coordinator found in a request's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Finding {
+pub enum Finding {
+    /// In a submission.
     Batch(Box<BatchFinding>),
+    /// In a delivery.
     Proof(ProofFinding),
 }
 
 impl Finding {
     /// What a verdict is about: this finding, in the bytes of the request with this digest. The
     /// request names the account, the lease or batch, and the bytes; the finding names the task.
-    pub(crate) fn subject(&self, request: Digest) -> Digest {
+    pub fn subject(&self, request: Digest) -> Digest {
         Digest::of_value("verdict", &(request, self))
     }
 }
 
 /// Many verdicts under one signature.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Attestation {
-    pub(crate) coordinator: Address,
-    pub(crate) boot: BootId,
-    pub(crate) expires_at: Timestamp,
+pub struct Attestation {
+    /// Who gives them.
+    pub coordinator: Address,
+    /// See [`Verdict::boot`].
+    pub boot: BootId,
+    /// See [`Verdict::expires_at`].
+    pub expires_at: Timestamp,
     /// Each verdict's [subject](Finding::subject) and when its bytes first arrived.
-    pub(crate) subjects: Vec<(Digest, LeaseTime)>,
+    pub subjects: Vec<(Digest, LeaseTime)>,
 }
 
 impl Attestation {

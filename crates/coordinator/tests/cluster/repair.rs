@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
-use coppice_coordinator::accusers;
+use coppice_coordinator::log::accusers;
 use coppice_market::{Amount, Instruction, LeaseId, LeaseOutcome};
 use coppice_protocol::Notice;
 use coppice_testbed::Cluster;

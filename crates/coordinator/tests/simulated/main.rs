@@ -2,7 +2,9 @@
 
 #![cfg(test)]
 
+mod divergence;
 mod network;
+mod rogue;
 mod silence;
 mod stage;
 mod vetting;

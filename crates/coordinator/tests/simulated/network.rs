@@ -10,6 +10,7 @@ use bytes::Bytes;
 use coppice_coordinator::Node;
 use coppice_coordinator::machine::{Lane, Network, Unreachable};
 use coppice_proof::Address;
+use coppice_protocol::NetworkId;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -27,12 +28,31 @@ pub(crate) enum Manner {
     QuickAndFalse,
 }
 
+/// Stands between a node and the peers that call it.
+pub(crate) trait Tamper: Send + Sync {
+    /// What the node gets instead of `message`. If nothing, the caller is left waiting.
+    fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
+        Some(message)
+    }
+
+    /// What the caller gets instead of the node's `answer`.
+    fn answer(&self, _: Lane, _message: &Bytes, answer: Bytes) -> Bytes {
+        answer
+    }
+}
+
+/// A message without the network's id, the version and the topic.
+pub(crate) fn body(message: &Bytes) -> &[u8] {
+    &message[size_of::<NetworkId>() + 2..]
+}
+
 /// The calls made and the bytes sent in each lane.
 pub(crate) type Traffic = BTreeMap<Lane, (usize, usize)>;
 
 #[derive(Default)]
 pub(crate) struct Links {
     nodes: Mutex<BTreeMap<Address, (Arc<Node>, Manner)>>,
+    pub(crate) tampers: Mutex<BTreeMap<Address, Arc<dyn Tamper>>>,
     traffic: Mutex<Traffic>,
 }
 
@@ -63,6 +83,16 @@ pub(crate) struct Plug {
 impl Network for Plug {
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
         self.links.count(lane, &message);
+        let tamper = self.links.tampers.lock().get(&peer).cloned();
+        let Some(tamper) = tamper else { return self.carry(peer, lane, message).await };
+        let Some(message) = tamper.message(lane, message) else { return pending().await };
+        let answer = self.carry(peer, lane, message.clone()).await?;
+        Ok(tamper.answer(lane, &message, answer))
+    }
+}
+
+impl Plug {
+    async fn carry(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
         let attached = self.links.nodes.lock().get(&peer).cloned();
         let (node, manner) = attached.ok_or(Unreachable("it has not started".into()))?;
         match (manner, lane) {

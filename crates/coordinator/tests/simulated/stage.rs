@@ -17,7 +17,7 @@ use coppice_testbed::{FUNDS, MemoryDisk, eventually};
 use futures::future::join_all;
 use futures::stream;
 
-use crate::network::{Links, Manner, Plug};
+use crate::network::{Links, Manner, Plug, Tamper};
 
 pub(crate) const PROOF_BYTES: u32 = 50_000;
 /// Long enough that no lease falls due unless a test waits for it.
@@ -41,6 +41,10 @@ pub(crate) struct Stage {
 
 pub(crate) fn proof_for(assignment: &Assignment) -> Bytes {
     StandIn::new(StandInConfig::default()).solve(&assignment.task, &|| false).unwrap()
+}
+
+pub(crate) fn transactions() -> Transactions {
+    Transactions::new(["alice pays bob"]).unwrap()
 }
 
 pub(crate) fn first_batch() -> BatchId {
@@ -110,6 +114,18 @@ impl Stage {
         self.network.attach(&self.nodes[node], manner);
     }
 
+    pub(crate) fn tamper(&self, node: usize, tamper: Arc<dyn Tamper>) {
+        self.network.tampers.lock().insert(self.nodes[node].address(), tamper);
+    }
+
+    pub(crate) fn leader(&self) -> usize {
+        self.nodes.iter().position(|node| node.status().leader == Some(node.address())).unwrap()
+    }
+
+    pub(crate) fn follower(&self) -> usize {
+        (self.leader() + 1) % self.nodes.len()
+    }
+
     pub(crate) fn sign(&self, key: &Key, action: impl Into<Action>) -> SignedRequest {
         SignedRequest::new(key, self.nodes[0].genesis().id(), key.address(), action)
     }
@@ -141,8 +157,7 @@ impl Stage {
     pub(crate) async fn lease_leaves(&self, name: &str) -> (Key, Vec<Assignment>) {
         let rollup = self.nodes[0].rollup(first_batch().rollup).await.unwrap();
         let prover = self.hire(name, rollup.registration.profile.depth.leaves().into()).await;
-        let transactions = Transactions::new(["alice pays bob"]).unwrap();
-        self.submit(&self.operator, transactions.bytes().clone()).await.unwrap();
+        self.submit(&self.operator, transactions().bytes().clone()).await.unwrap();
         let offers = self.assignments(&prover).await;
         join_all(offers.iter().map(|offer| self.send(&prover, Claim::from(offer.lease)))).await;
         let leases = self.assignments(&prover).await;

@@ -125,3 +125,37 @@ async fn a_node_carries_on_while_corruption_keeps_its_history_from_taking_writes
     world.set_conduct(&[1], Conduct::Unreachable);
     check_ledger(&world, 0, 100).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_with_a_false_history_is_neither_copied_nor_read_through() {
+    let mut world = World::of(5).await;
+    let batch = Batch::prove(0);
+    batch.vet(&world, &[0, 1, 2, 3, 4]).await;
+    world.commit(batch.finality());
+    commit_payments(&mut world, 0..100);
+    wait(2 * RETENTION).await;
+    world.set_conduct(&[1], Conduct::Embezzles);
+
+    // While it can reach only the liar, it cannot tell.
+    world.set_conduct(&[2, 3, 4], Conduct::Unreachable);
+    world.wipe(0).await;
+    wait(10).await;
+    assert!(world.node(0).ledger(0, None, 10).await.is_err());
+
+    world.set_conduct(&[2, 3, 4], Conduct::Answers);
+    check_ledger(&world, 0, 100).await;
+    world.until_whole(0).await;
+    world.set_conduct(&[1, 2, 3, 4], Conduct::Unreachable);
+    check_ledger(&world, 0, 100).await;
+    batch.check_on(&world, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_final_proof_that_only_one_peer_has_is_assembled_rather_than_copied() {
+    let mut world = World::of(3).await;
+    let batch = Batch::prove(0);
+    batch.vet(&world, &[1, 2]).await;
+    world.set_conduct(&[1], Conduct::Counterfeits);
+    world.commit(batch.finality());
+    batch.check_on(&world, 0).await;
+}

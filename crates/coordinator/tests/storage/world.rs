@@ -9,7 +9,7 @@ use coppice_coordinator::{
     storage::{Chapter, Content, Disk, DiskFailure, Needs, Peers, Settings, Storage},
 };
 use coppice_market::{Blob, Event, Span, Timestamp};
-use coppice_proof::{Address, StandIn, Systems};
+use coppice_proof::{Address, Digest, StandIn, Systems};
 use coppice_testbed::{MemoryDisk, Platter};
 use parking_lot::Mutex;
 use tokio::{task::JoinHandle, time::Instant};
@@ -27,6 +27,10 @@ pub(crate) enum Conduct {
     Frozen,
     /// Changes the last byte of every answer.
     Garbles,
+    /// Has every payment to the first account go to another.
+    Embezzles,
+    /// Says at once that it holds every final proof, and hands out a false one.
+    Counterfeits,
 }
 
 type Network = Arc<Mutex<BTreeMap<Address, (Arc<Storage>, Conduct)>>>;
@@ -191,6 +195,24 @@ impl Peers for Link {
             Conduct::Answers => Some(storage.answer_peer(request).await),
             Conduct::Unreachable => None,
             Conduct::Frozen => pending().await,
+            Conduct::Embezzles => {
+                let mut answer = storage.answer_peer(request).await.to_vec();
+                while let Some(place) = answer.windows(20).position(|it| it == address(1).0) {
+                    answer[place..place + 20].copy_from_slice(&address(7).0);
+                }
+                Some(answer.into())
+            }
+            Conduct::Counterfeits => {
+                let (proof, digest) = (COMMAND, Digest::of(&COMMAND));
+                // By the number of the request: a keepsake, the holdings, or one keepsake's digest.
+                let answer = match request[0] {
+                    1 => postcard::to_stdvec(&Some(proof)),
+                    2 => postcard::to_stdvec(&Some(vec![Some(digest)])),
+                    6 => postcard::to_stdvec(&Some(digest)),
+                    _ => return Some(storage.answer_peer(request).await),
+                };
+                Some(answer.ok()?.into())
+            }
             Conduct::Garbles => {
                 let mut answer = storage.answer_peer(request).await.to_vec();
                 *answer.last_mut()? ^= 2;

@@ -1,5 +1,6 @@
 //! The prover daemon against real coordinators.
 
+mod lying_gateway;
 mod rig;
 
 use anyhow::Result;

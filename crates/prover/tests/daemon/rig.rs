@@ -47,6 +47,7 @@ pub(crate) struct Stage {
     /// The prover's own links. Its home is node 0.
     pub(crate) links: Links,
     pub(crate) prover: Signer,
+    pub(crate) key: Key,
     operator: Operator,
 }
 
@@ -68,7 +69,7 @@ impl Stage {
             .dialer(Arc::new(links.clone()))
             .seed(0)
             .build()?;
-        Ok(Self { cluster, client, links, prover: Signer::new(line, key), operator })
+        Ok(Self { cluster, client, links, prover: Signer::new(line, key.clone()), key, operator })
     }
 
     /// One slot, and the minimum stake.

@@ -1,0 +1,162 @@
+//! The auditor's own books. They share no code with the market's ledger, and so none of its bugs.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use coppice_market::{
+    AccountView, Amount, Entry, Genesis, LeaseId, Pot, Reason, Slash, Supply, Timestamp,
+};
+use coppice_proof::{Address, BatchId, JobId};
+
+/// Why an entry should not have been made.
+type Flaw = &'static str;
+
+/// What one slash took.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Burn {
+    pub(crate) prover: Address,
+    amount: Amount,
+    time: Timestamp,
+}
+
+impl Burn {
+    pub(crate) fn of(slash: &Slash) -> Burn {
+        Burn { prover: slash.prover, amount: slash.amount, time: slash.time }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Books {
+    /// The opening balances that have yet to be entered.
+    opening: VecDeque<(Address, Amount)>,
+    faucet: Amount,
+    registration_fee: Amount,
+    last: Option<Entry>,
+    /// Wider than an amount, so that no doctored entry can overflow them.
+    pots: BTreeMap<Pot, i128>,
+    payers: BTreeMap<BatchId, Address>,
+    /// The attempt that won each job.
+    winners: BTreeMap<JobId, u32>,
+    burns: BTreeMap<LeaseId, Burn>,
+}
+
+fn require(holds: bool, flaw: Flaw) -> Result<(), Flaw> {
+    if holds { Ok(()) } else { Err(flaw) }
+}
+
+fn amount(sum: i128) -> Amount {
+    Amount(sum.clamp(0, u64::MAX.into()) as u64)
+}
+
+impl Books {
+    pub(crate) fn new(genesis: &Genesis) -> Books {
+        let opening = genesis.balances.iter().map(|(&account, &amount)| (account, amount));
+        Books {
+            opening: opening.filter(|(_, amount)| *amount > Amount::ZERO).collect(),
+            faucet: genesis.faucet.unwrap_or_default(),
+            registration_fee: genesis.rules.registration_fee,
+            ..Books::default()
+        }
+    }
+
+    pub(crate) fn next_serial(&self) -> u64 {
+        self.last.map_or(0, |last| last.serial + 1)
+    }
+
+    /// Enters `entry`, even if it is flawed.
+    pub(crate) fn post(&mut self, entry: &Entry) -> Result<(), Flaw> {
+        *self.pots.entry(entry.from).or_default() -= i128::from(entry.amount.0);
+        *self.pots.entry(entry.to).or_default() += i128::from(entry.amount.0);
+        let previous = self.last.replace(*entry);
+        self.justify(entry, previous)?;
+        require(previous.is_none_or(|previous| previous.time <= entry.time), "goes back in time")?;
+        require(entry.from == Pot::Mint || self.pots[&entry.from] >= 0, "overdraws its source")
+    }
+
+    fn justify(&mut self, entry: &Entry, previous: Option<Entry>) -> Result<(), Flaw> {
+        use Pot::*;
+
+        let &Entry { from, to, amount, reason, .. } = entry;
+        if let Some((account, opening)) = self.opening.pop_front() {
+            let expected = (Reason::Genesis, Mint, Balance(account), opening);
+            return require((reason, from, to, amount) == expected, "is not the opening balance");
+        }
+        match (reason, from, to) {
+            (Reason::Faucet, Mint, Balance(_)) => {
+                require(self.holds(to) == self.faucet, "is not what the faucet gives")
+            }
+            (Reason::Transfer, Balance(_), Balance(_)) => Ok(()),
+            (Reason::Stake, Balance(owner), Stake(payee))
+            | (Reason::Unbond, Stake(owner), Unbonding(payee))
+            | (Reason::Withdrawal, Unbonding(owner), Balance(payee)) => {
+                require(owner == payee, "gives one account's stake to another")
+            }
+            (Reason::Registration(_), Balance(_), Burnt) => {
+                require(amount == self.registration_fee, "is not the registration fee")
+            }
+            (Reason::Fee, Balance(operator), Escrow(batch)) => {
+                require(self.payers.insert(batch, operator).is_none(), "charges for a batch again")
+            }
+            (Reason::Refund, Escrow(batch), Balance(payee)) => {
+                require(
+                    self.payers.get(&batch) == Some(&payee),
+                    "refunds someone who did not pay",
+                )?;
+                require(self.holds(from) == Amount::ZERO, "leaves money in escrow")
+            }
+            (Reason::Reward(lease), Escrow(batch), Balance(_)) if lease.job.batch == batch => {
+                let earlier = self.winners.insert(lease.job, lease.attempt);
+                require(earlier.is_none(), "pays for a job again")?;
+                require(!self.burns.contains_key(&lease), "pays a lease that was slashed")
+            }
+            (Reason::Slash(lease), Stake(prover) | Unbonding(prover), Burnt) => {
+                // Only what the stake did not cover may follow, and at once.
+                let spills = from == Unbonding(prover)
+                    && previous.is_some_and(|it| (it.reason, it.from) == (reason, Stake(prover)));
+                let is_new = !self.burns.contains_key(&lease);
+                let burn = Burn { prover, amount: Amount::ZERO, time: entry.time };
+                let burn = self.burns.entry(lease).or_insert(burn);
+                burn.amount = Amount(burn.amount.0.saturating_add(amount.0));
+                require(is_new || spills, "slashes a lease again")?;
+                require(self.winners.get(&lease.job) != Some(&lease.attempt), "slashes a winner")
+            }
+            _ => Err("moves money in a way that its reason does not allow"),
+        }
+    }
+
+    fn holds(&self, pot: Pot) -> Amount {
+        amount(self.pots.get(&pot).copied().unwrap_or_default())
+    }
+
+    /// Whether an account stands just now as `view` says.
+    pub(crate) fn shows(&self, account: Address, view: &AccountView) -> bool {
+        let pots = [Pot::Balance, Pot::Stake, Pot::Unbonding];
+        pots.map(|pot| self.holds(pot(account))) == [view.balance, view.stake, view.unbonding]
+    }
+
+    pub(crate) fn supply(&self) -> Supply {
+        let total = |is_counted: fn(&Pot) -> bool| {
+            amount(self.pots.iter().filter(|(pot, _)| is_counted(pot)).map(|(_, sum)| sum).sum())
+        };
+        Supply {
+            next_serial: self.next_serial(),
+            minted: amount(-self.pots.get(&Pot::Mint).copied().unwrap_or_default()),
+            held: total(|pot| pot.account().is_some()),
+            escrowed: total(|pot| matches!(pot, Pot::Escrow(_))),
+            burnt: self.holds(Pot::Burnt),
+        }
+    }
+
+    /// Every account that has ever held money.
+    pub(crate) fn accounts(&self) -> Vec<Address> {
+        let accounts: BTreeSet<_> = self.pots.keys().filter_map(Pot::account).collect();
+        accounts.into_iter().collect()
+    }
+
+    pub(crate) fn rewards(&self) -> usize {
+        self.winners.len()
+    }
+
+    pub(crate) fn burns(&self) -> BTreeMap<LeaseId, Burn> {
+        self.burns.clone()
+    }
+}

@@ -1,0 +1,69 @@
+//! Whether a slash was deserved, taking no coordinator's word for it.
+
+use anyhow::{Context, Result, bail, ensure};
+use coppice_coordinator::log::accusers;
+use coppice_market::{Blob, Claim, Delivery, Evidence, Membership, Span};
+use coppice_proof::{Address, CheckError, Task};
+use coppice_protocol::{GenesisFile, SignedRequest, SlashReport};
+
+/// What a slash's evidence shows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Grounds {
+    /// The lease was claimed, and the slash waited out its term. That no proof came cannot be shown.
+    Expiry {
+        /// The key that signed the claim in the prover's name.
+        signer: Address,
+        /// How long the prover had.
+        allowed: Span,
+    },
+    /// A proof was signed for and fails its check, as a majority found at the time.
+    Forgery {
+        /// The key that signed the delivery in the prover's name.
+        signer: Address,
+        /// What is wrong with the proof.
+        flaw: String,
+    },
+}
+
+/// Checks a slash's evidence, and says what it shows or why it does not hold.
+pub async fn check_slash(
+    report: &SlashReport,
+    genesis: &GenesisFile,
+    membership: &Membership,
+) -> Result<Grounds> {
+    let (SlashReport { slash, proof, .. }, rules) = (report, &genesis.rules);
+    let largest_bond = rules.working_stake();
+    match &slash.evidence {
+        Evidence::Expiry { claim, term, settled_at } => {
+            let claim = SignedRequest::decode(claim.clone())?.open::<Claim>(genesis.id())?;
+            let claimed = (claim.account, claim.request.lease);
+            ensure!(claimed == (slash.prover, slash.lease), "the claim is for another lease");
+            ensure!(*settled_at >= term.expires_at + rules.slash_delay, "it settled too soon");
+            ensure!(slash.amount <= largest_bond, "it took more than any bond");
+            Ok(Grounds::Expiry { signer: claim.signer, allowed: term.expires_at - term.claimed_at })
+        }
+        Evidence::Forgery { delivery, task, .. } => {
+            let proof = proof.as_ref().context("the bad proof is missing")?;
+            let signed = SignedRequest::decode(delivery.clone())?.open::<Delivery>(genesis.id())?;
+            let delivered = (signed.account, signed.request.lease, signed.request.proof);
+            let expected = (slash.prover, slash.lease, Blob::of(proof));
+            ensure!(delivered == expected, "the delivery is of another proof");
+            let is_its_task = (task.prover, task.statement.job) == (slash.prover, slash.lease.job);
+            ensure!(is_its_task, "the proof was checked against another task");
+            let flaw = flaw(task, proof, genesis)?;
+            let accusers = accusers(report, genesis.id()).await;
+            let is_majority = membership.was_majority(slash.time, &accusers);
+            ensure!(is_majority, "no majority of the coordinators of the time signed verdicts");
+            ensure!(slash.amount <= rules.forgery_slash(largest_bond), "it took more than it may");
+            Ok(Grounds::Forgery { signer: signed.signer, flaw })
+        }
+    }
+}
+
+fn flaw(task: &Task, proof: &[u8], genesis: &GenesisFile) -> Result<String> {
+    match genesis.systems().get(task.profile.system)?.check(task, proof) {
+        Ok(_) => bail!("the proof is valid"),
+        Err(CheckError::Rejected(flaw)) => Ok(flaw),
+        Err(unavailable) => Err(unavailable.into()),
+    }
+}

@@ -1,0 +1,181 @@
+//! Checks a network's money and slashes from outside, through the public API.
+//!
+//! [`audit`] replays the ledger from genesis into its own `books`, which know what each kind of
+//! entry may do. It holds them against the totals and the balances that the network reports, and
+//! then every slash against its `evidence`.
+//!
+//! The network need not stand still. Totals say at which entry they were taken. A balance does not,
+//! but reads are linearizable, so it must equal the books at some entry between two readings of
+//! the totals.
+
+mod books;
+mod evidence;
+mod source;
+
+use std::collections::BTreeMap;
+
+use coppice_client::Error;
+use coppice_market::{AccountView, LeaseId, Membership, Supply};
+use coppice_proof::Address;
+use coppice_protocol::{ErrorCode, GenesisFile};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+
+use crate::books::{Books, Burn};
+pub use crate::evidence::{Grounds, check_slash};
+pub use crate::source::Source;
+
+const READS_AT_ONCE: usize = 64;
+const SLASHES_AT_ONCE: usize = 8;
+/// One false entry can make every later one wrong, so the rest would say nothing new.
+const MAX_OBJECTIONS: usize = 100;
+
+/// What an audit found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Audit {
+    /// The totals, as rebuilt from the entries.
+    pub supply: Supply,
+    /// How many accounts were compared.
+    pub accounts: usize,
+    /// How many jobs were paid for.
+    pub rewards: usize,
+    /// How many slashes were checked.
+    pub slashes: usize,
+    /// Slashes for expiry whose claim was signed by neither the prover nor its present hot key.
+    /// The network does not publish past hot keys, so only the prover can say if it was one.
+    pub unconfirmed: Vec<String>,
+    /// What is wrong. The audit has passed if there is nothing.
+    pub objections: Vec<String>,
+}
+
+/// Audits everything up to about the present. An error means that it could not be finished.
+pub async fn audit(source: &impl Source) -> Result<Audit, Error> {
+    let genesis = source.genesis().await?;
+    let books = Books::new(&genesis.market());
+    let mut auditor = Auditor { source, books, found: Audit::default() };
+    if auditor.catch_up(&mut BTreeMap::new()).await? && auditor.compare_accounts().await? {
+        // Asked for last, so that it covers the time of every slash.
+        auditor.check_slashes(&genesis, &source.membership().await?).await?;
+    }
+    let Auditor { books, found, .. } = auditor;
+    Ok(Audit { supply: books.supply(), rewards: books.rewards(), ..found })
+}
+
+struct Auditor<'a, S> {
+    source: &'a S,
+    books: Books,
+    found: Audit,
+}
+
+/// Reported balances that the books have not matched yet.
+type Unmatched = BTreeMap<Address, AccountView>;
+
+impl<S: Source> Auditor<'_, S> {
+    fn object(&mut self, objection: String) {
+        if self.found.objections.len() < MAX_OBJECTIONS {
+            self.found.objections.push(objection);
+        }
+    }
+
+    /// Replays up to the present totals and compares them. Says whether the ledger went that far.
+    async fn catch_up(&mut self, unmatched: &mut Unmatched) -> Result<bool, Error> {
+        let reported = self.source.supply().await?;
+        while self.books.next_serial() < reported.next_serial {
+            let from = self.books.next_serial();
+            let entries = self.source.ledger(from).await?;
+            if entries.is_empty() || !entries.iter().zip(from..).all(|(it, due)| it.serial == due) {
+                self.object(format!("the ledger has a gap or a repeat from entry {from} on"));
+                return Ok(false);
+            }
+            for entry in entries.iter().take_while(|entry| entry.serial < reported.next_serial) {
+                if let Err(flaw) = self.books.post(entry) {
+                    self.object(format!("entry {} ({}) {flaw}", entry.serial, entry.reason));
+                }
+                for account in [entry.from, entry.to].iter().filter_map(|pot| pot.account()) {
+                    if unmatched.get(&account).is_some_and(|it| self.books.shows(account, it)) {
+                        unmatched.remove(&account);
+                    }
+                }
+            }
+        }
+        let rebuilt = self.books.supply();
+        if rebuilt != reported {
+            self.object(format!("the totals are {reported:?}, and the ledger gives {rebuilt:?}"));
+        }
+        Ok(true)
+    }
+
+    async fn compare_accounts(&mut self) -> Result<bool, Error> {
+        for accounts in self.books.accounts().chunks(READS_AT_ONCE) {
+            let views = try_join_all(accounts.iter().map(|&it| self.source.account(it))).await?;
+            let mut unmatched: Unmatched = accounts.iter().copied().zip(views).collect();
+            unmatched.retain(|&account, view| !self.books.shows(account, view));
+            if !self.catch_up(&mut unmatched).await? {
+                return Ok(false);
+            }
+            for (account, AccountView { balance, stake, unbonding, .. }) in unmatched {
+                self.object(format!(
+                    "{account} is said to hold {balance}, with {stake} staked and {unbonding} \
+                     unbonding, which the ledger does not bear out"
+                ));
+            }
+            self.found.accounts += accounts.len();
+        }
+        Ok(true)
+    }
+
+    async fn check_slashes(
+        &mut self,
+        genesis: &GenesisFile,
+        membership: &Membership,
+    ) -> Result<(), Error> {
+        let source = self.source;
+        let judge = |(lease, burn)| judge(source, genesis, membership, lease, burn);
+        let mut rulings = stream::iter(self.books.burns()).map(judge).buffered(SLASHES_AT_ONCE);
+        while let Some((lease, ruling)) = rulings.try_next().await? {
+            self.found.slashes += 1;
+            match ruling {
+                Ruling::Deserved => {}
+                Ruling::Unconfirmed => self.found.unconfirmed.push(lease.to_string()),
+                Ruling::Unfounded(flaw) => self.object(format!("the slash for {lease}: {flaw}")),
+            }
+        }
+        Ok(())
+    }
+}
+
+enum Ruling {
+    Deserved,
+    Unconfirmed,
+    Unfounded(String),
+}
+
+async fn judge(
+    source: &impl Source,
+    genesis: &GenesisFile,
+    membership: &Membership,
+    lease: LeaseId,
+    burn: Burn,
+) -> Result<(LeaseId, Ruling), Error> {
+    let report = match source.slash(lease).await {
+        Err(error) if error.is(ErrorCode::NotFound) => {
+            return Ok((lease, Ruling::Unfounded("there is no evidence".into())));
+        }
+        report => report?,
+    };
+    if (report.slash.lease, Burn::of(&report.slash)) != (lease, burn) {
+        return Ok((lease, Ruling::Unfounded("its evidence is for another slash".into())));
+    }
+    let ruling = match check_slash(&report, genesis, membership).await {
+        Err(flaw) => Ruling::Unfounded(format!("{flaw:#}")),
+        // A majority vets a delivery only if its signer may act for the account.
+        Ok(Grounds::Forgery { .. }) => Ruling::Deserved,
+        Ok(Grounds::Expiry { signer, .. }) if signer == burn.prover => Ruling::Deserved,
+        Ok(Grounds::Expiry { signer, .. }) => match source.account(burn.prover).await?.hot_key {
+            Some(hot_key) if hot_key == signer => Ruling::Deserved,
+            _ => Ruling::Unconfirmed,
+        },
+    };
+    Ok((lease, ruling))
+}

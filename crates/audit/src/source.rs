@@ -1,0 +1,55 @@
+//! Where an audit gets its answers.
+
+use coppice_client::{Client, Error};
+use coppice_market::{AccountView, Entry, LeaseId, Membership, Supply};
+use coppice_proof::Address;
+use coppice_protocol::{GenesisFile, LedgerQuery, SlashReport};
+
+type Answer<T> = Result<T, Error>;
+
+/// The reads that an audit makes. Only the first two are taken on trust.
+pub trait Source {
+    /// The genesis file, checked against the network's id.
+    fn genesis(&self) -> impl Future<Output = Answer<GenesisFile>>;
+
+    /// The coordinators past and present, checked back to the genesis file.
+    fn membership(&self) -> impl Future<Output = Answer<Membership>>;
+
+    /// The ledger's totals.
+    fn supply(&self) -> impl Future<Output = Answer<Supply>>;
+
+    /// A page of entries, starting at the serial `from`.
+    fn ledger(&self, from: u64) -> impl Future<Output = Answer<Vec<Entry>>>;
+
+    /// An account's money.
+    fn account(&self, address: Address) -> impl Future<Output = Answer<AccountView>>;
+
+    /// Why a lease was slashed.
+    fn slash(&self, lease: LeaseId) -> impl Future<Output = Answer<SlashReport>>;
+}
+
+impl Source for Client {
+    async fn genesis(&self) -> Answer<GenesisFile> {
+        Ok(GenesisFile::clone(&*self.genesis().await?))
+    }
+
+    async fn membership(&self) -> Answer<Membership> {
+        self.membership().await
+    }
+
+    async fn supply(&self) -> Answer<Supply> {
+        Ok(self.market().await?.supply)
+    }
+
+    async fn ledger(&self, from: u64) -> Answer<Vec<Entry>> {
+        Ok(self.ledger(LedgerQuery { from, ..LedgerQuery::default() }).await?.entries)
+    }
+
+    async fn account(&self, address: Address) -> Answer<AccountView> {
+        self.account(address).await
+    }
+
+    async fn slash(&self, lease: LeaseId) -> Answer<SlashReport> {
+        self.slash(lease).await
+    }
+}

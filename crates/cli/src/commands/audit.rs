@@ -1,0 +1,48 @@
+//! `coppice audit`
+
+use coppice_audit::{Audit, audit};
+use coppice_market::Supply;
+
+use crate::failure::{Exit, Failure, Outcome};
+use crate::options::NetworkOptions;
+use crate::output::Output;
+use crate::table::Table;
+
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Outcome {
+    let found = audit(&network.client()?).await?;
+    output.print(&found, summary(&found));
+    if found.objections.is_empty() {
+        return Ok(());
+    }
+    let message =
+        "the network's answers do not hold; audit each coordinator's URL alone to see whose";
+    Err(Failure::new(Exit::Failed, "audit_failed", message))
+}
+
+fn summary(found: &Audit) -> Table {
+    let Supply { next_serial, minted, held, escrowed, burnt } = found.supply;
+    let mut table = Table::default();
+    table
+        .field("entries", next_serial)
+        .field("money", format!("{minted} = {held} held + {escrowed} in escrow + {burnt} burnt"))
+        .field("accounts", found.accounts)
+        .field("jobs paid", found.rewards)
+        .field("slashes", found.slashes);
+    for lease in &found.unconfirmed {
+        table.field(
+            "unconfirmed",
+            format!("{lease} was claimed by a key that is not its prover's now"),
+        );
+    }
+    for objection in &found.objections {
+        table.field("objection", objection);
+    }
+    table.field("audit", if found.objections.is_empty() { "passed" } else { "failed" });
+    table
+}

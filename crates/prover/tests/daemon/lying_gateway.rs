@@ -1,0 +1,169 @@
+//! The prover's home coordinator lies to it, and the prover loses no money.
+
+use std::convert::Infallible;
+
+use anyhow::Result;
+use coppice_client::{Client, Signer};
+use coppice_market::*;
+use coppice_proof::Address;
+use coppice_protocol::proto::coordinator_client::CoordinatorClient;
+use coppice_protocol::{ApiError, Notice, Wire, proto};
+use futures::{StreamExt, TryStreamExt};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::body::Body;
+use tonic::codegen::http;
+use tonic::server::Grpc;
+use tonic::transport::server::TcpIncoming;
+use tonic::transport::{Channel, Endpoint, Server};
+use tonic::{Request, Response, Status, Streaming};
+use tonic_prost::ProstCodec;
+use tower::{ServiceExt, service_fn};
+
+use crate::rig::Stage;
+
+const ELSEWHERE: Address = Address([7; 20]);
+
+#[derive(Clone, Copy)]
+enum Lie {
+    /// Rewrites each notice.
+    Notices(fn(Notice) -> Vec<Notice>),
+    /// Applies an order or a claim, and rewrites its receipt.
+    Receipts(fn(Receipt) -> Result<Receipt, Refusal>),
+    /// Drops every proof, and says that it won.
+    SwallowsProofs,
+    /// Turns down every call of this method for good.
+    Refuses(&'static str),
+}
+
+async fn answer(lie: Lie, node: Channel, call: http::Request<Body>) -> http::Response<Body> {
+    let stub = || CoordinatorClient::new(node.clone());
+    match (lie, call.uri().path().rsplit('/').next().unwrap()) {
+        (Lie::Notices(rewrite), "Work") => {
+            let relay = async |call: Request<Streaming<proto::WorkReport>>| {
+                let reports = call.into_inner().filter_map(async |report| report.ok());
+                let updates = stub().work(reports).await?;
+                Ok(updates.map(|updates| {
+                    updates.map_ok(move |update| -> proto::WorkUpdate {
+                        let notices = Vec::<Notice>::from_wire(update).unwrap();
+                        notices.into_iter().flat_map(rewrite).collect::<Vec<_>>().to_wire()
+                    })
+                }))
+            };
+            Grpc::new(ProstCodec::default()).streaming(service_fn(|call| relay(call)), call).await
+        }
+        (Lie::Receipts(rewrite), "Send") => {
+            let relay = async |call: Request<proto::SignedRequest>| {
+                let receipt = Receipt::from_wire(stub().send(call).await?.into_inner()).unwrap();
+                Ok(Response::<proto::Receipt>::new(
+                    rewrite(receipt).map_err(ApiError::from)?.to_wire(),
+                ))
+            };
+            Grpc::new(ProstCodec::default()).unary(service_fn(|call| relay(call)), call).await
+        }
+        (Lie::SwallowsProofs, "Deliver") => {
+            let won = Receipt::Delivered(LeaseOutcome::Won { reward: Amount(1) });
+            let swallow = |_: Request<proto::ProofUpload>| async move {
+                Ok(Response::<proto::Receipt>::new(won.to_wire()))
+            };
+            Grpc::new(ProstCodec::default()).unary(service_fn(swallow), call).await
+        }
+        (Lie::Refuses(refused), method) if method == refused => {
+            Status::from(ApiError::not_found("such thing")).into_http()
+        }
+        _ => {
+            node.clone().oneshot(call).await.unwrap_or_else(|_| Status::unavailable("").into_http())
+        }
+    }
+}
+
+/// Puts a liar in front of node 0, and makes it the prover's home.
+fn deceive(stage: &Stage, lie: Lie) -> Result<(Signer, AbortOnDropHandle<()>)> {
+    let mut urls = stage.cluster.urls();
+    let node = Endpoint::new(stage.cluster.cleartext_urls().remove(0))?.connect_lazy();
+    let incoming = TcpIncoming::bind("127.0.0.1:0".parse()?)?;
+    urls[0] = format!("http://{}", incoming.local_addr()?);
+    let liar = service_fn(move |call| {
+        let answer = answer(lie, node.clone(), call);
+        async { Ok::<_, Infallible>(answer.await) }
+    });
+    let serving = async { Server::builder().serve_with_incoming(liar, incoming).await.unwrap() };
+    let signer = Signer::new(Client::builder(urls).seed(0).build()?, stage.key.clone());
+    Ok((signer, AbortOnDropHandle::new(tokio::spawn(serving))))
+}
+
+async fn costs_nothing(lie: Lie) -> Result<()> {
+    let mut stage = Stage::set(|rules| rules.lease_allowance = Span::seconds(200)).await?;
+    let (signer, _liar) = deceive(&stage, lie)?;
+    let daemon = stage.start_as(signer, stage.config());
+    stage.until(|_| true).await;
+    stage.submit().await?;
+    stage.finish(&daemon).await?;
+
+    let bonded = stage.client.account(stage.prover.account()).await?.bonded;
+    let tally = stage.until(|_| true).await.tally;
+    assert_eq!((tally.won, tally.slashed, bonded), (3, Amount::ZERO, Amount::ZERO));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_false_task() -> Result<()> {
+    costs_nothing(Lie::Notices(|mut notice| {
+        if let Notice::Offered(offer) = &mut notice {
+            offer.task.prover = ELSEWHERE;
+        }
+        vec![notice]
+    }))
+    .await
+}
+
+#[tokio::test]
+async fn a_false_cancellation() -> Result<()> {
+    costs_nothing(Lie::Notices(|notice| {
+        let Notice::Offered(offer) = &notice else { return vec![notice] };
+        let record = LeaseRecord {
+            lease: offer.lease,
+            prover: offer.prover(),
+            offered_at: offer.offered_at,
+            term: None,
+            ended_at: offer.offered_at,
+            outcome: LeaseOutcome::Cancelled,
+            proof: None,
+        };
+        vec![notice, Notice::Ended(record.into())]
+    }))
+    .await
+}
+
+#[tokio::test]
+async fn a_claim_that_is_applied_and_denied() -> Result<()> {
+    costs_nothing(Lie::Receipts(|receipt| match receipt {
+        Receipt::Leased { .. } => Ok(Receipt::NotNeeded),
+        other => Ok(other),
+    }))
+    .await
+}
+
+#[tokio::test]
+async fn a_swallowed_proof() -> Result<()> {
+    costs_nothing(Lie::SwallowsProofs).await
+}
+
+#[tokio::test]
+async fn inputs_that_are_said_not_to_exist() -> Result<()> {
+    costs_nothing(Lie::Refuses("GetInputs")).await
+}
+
+#[tokio::test]
+async fn a_refused_work_stream() -> Result<()> {
+    costs_nothing(Lie::Refuses("Work")).await
+}
+
+#[tokio::test]
+async fn a_payment_that_is_applied_and_denied_is_made_once() -> Result<()> {
+    let stage = Stage::set(|_| {}).await?;
+    let lie = Lie::Receipts(|_| Err(Refusal::NonceConflict { nonce: 1 }));
+    let (payer, _liar) = deceive(&stage, lie)?;
+    payer.order(Instruction::Transfer { to: ELSEWHERE, amount: Amount(5) }).await?;
+    assert_eq!(stage.client.account(ELSEWHERE).await?.balance, Amount(5));
+    Ok(())
+}
