@@ -49,7 +49,7 @@ async fn answer(lie: Lie, node: Channel, call: http::Request<Body>) -> http::Res
                     })
                 }))
             };
-            Grpc::new(ProstCodec::default()).streaming(service_fn(|call| relay(call)), call).await
+            Grpc::new(ProstCodec::default()).streaming(service_fn(relay), call).await
         }
         (Lie::Receipts(rewrite), "Send") => {
             let relay = async |call: Request<proto::SignedRequest>| {
@@ -58,7 +58,7 @@ async fn answer(lie: Lie, node: Channel, call: http::Request<Body>) -> http::Res
                     rewrite(receipt).map_err(ApiError::from)?.to_wire(),
                 ))
             };
-            Grpc::new(ProstCodec::default()).unary(service_fn(|call| relay(call)), call).await
+            Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
         }
         (Lie::SwallowsProofs, "Deliver") => {
             let won = Receipt::Delivered(LeaseOutcome::Won { reward: Amount(1) });

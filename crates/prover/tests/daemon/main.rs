@@ -1,5 +1,7 @@
 //! The prover daemon against real coordinators.
 
+#![cfg(test)]
+
 mod lying_gateway;
 mod rig;
 
