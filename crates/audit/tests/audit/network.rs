@@ -36,7 +36,7 @@ async fn lease(cluster: &Cluster) -> (Signer, Assignment) {
 }
 
 impl Network {
-    /// One batch is final, after a forgery and an expiry.
+    /// Two batches are final: one after a forgery and an expiry, and one with a refund.
     pub(crate) async fn with_a_past() -> Network {
         let cluster = Cluster::builder(3).genesis(|genesis| {
             let rules = &mut genesis.rules;
@@ -65,6 +65,8 @@ impl Network {
             (Daemon::new(cluster.signer().await, worker, config), JoinSet::new());
         clients.spawn(async { daemon.run(CancellationToken::new()).await.unwrap() });
         operator.wait_final(Sequence(0)).await.unwrap();
+        operator.submit(&payments()).await.unwrap();
+        operator.wait_final(Sequence(1)).await.unwrap();
         Network { clients, cluster, operator: Some(operator) }
     }
 
