@@ -7,8 +7,8 @@ use coppice_consensus::Fatal;
 use coppice_proof::Address;
 use coppice_protocol::GenesisFileError;
 
-use crate::{Divergence, TlsFiles};
 use crate::storage::DiskFailure;
+use crate::{Divergence, TlsFiles};
 
 /// The end of a node. Each message says what to do.
 #[derive(Debug, thiserror::Error)]

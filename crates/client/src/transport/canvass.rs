@@ -19,7 +19,7 @@ impl Transport {
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
         let first = self.preferred();
-        let others = self.after(first).take_while(|&other| other != first);
+        let others = self.after(first).into_iter().take_while(|&other| other != first);
         let round: Vec<_> = iter::once(first).chain(others).collect();
         let (wanted, mut answers) = (count.min(round.len()), Vec::new());
         for index in round {
