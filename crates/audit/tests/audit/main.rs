@@ -54,7 +54,7 @@ const EVIDENCE: &[(&str, Doctor)] = &[
             *settled_at = term.claimed_at;
         }
     }),
-    ("signature", |it| {
+    ("did not sign this", |it| {
         if let Evidence::Expiry { claim, .. } = &mut it.expiry().slash.evidence {
             let mut signed = SignedRequest::decode(claim.clone()).unwrap();
             signed.signer = THIEF;
