@@ -78,8 +78,11 @@ pub(super) async fn replay(plot: &Plot, victim: &Member) -> Result<()> {
 pub(super) async fn send_huge_messages(plot: &Plot, victim: &Member) -> Result<()> {
     let batch = BatchId { rollup: plot.rollup, sequence: Sequence(0) };
     let lease = LeaseId { job: JobId { batch, position: Position::leaf(0) }, attempt: 0 };
-    let delivery =
-        Delivery { lease, proof: Blob { digest: Digest::ZERO, size: PROOF_BYTES as u64 } };
+    let delivery = Delivery {
+        lease,
+        terms: None,
+        proof: Blob { digest: Digest::ZERO, size: PROOF_BYTES as u64 },
+    };
     let request = sign(plot, &Key::random(), delivery);
     let upload = ProofUpload { request, proof: vec![JUNK; PROOF_BYTES].into() };
     let signed = frame(&Wire::<proto::ProofUpload>::to_wire(upload));
