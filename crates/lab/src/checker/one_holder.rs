@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use coppice_market::Policy;
 use itertools::Itertools;
 
 use super::fair_slashes::earliest_expiry;
@@ -19,14 +18,8 @@ impl Promise for OneHolder {
             }
         }
         let policy = story.run.rules.policy;
-        let allowed = match policy {
-            Policy::Timeout => 1,
-            Policy::Duplicate => 2,
-            // A race widens for as long as the job keeps failing.
-            Policy::Race => return,
-        };
         let live = most_live_leases(job, story);
-        if live > allowed {
+        if live > policy.most_live_leases() {
             found.add(format!("{} had {live} live leases under the {policy} policy", job.id));
         }
     }

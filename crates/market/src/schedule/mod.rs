@@ -47,6 +47,17 @@ enum Want {
     Nothing,
 }
 
+impl Policy {
+    /// The most offers and unexpired leases that one job ever has at once.
+    pub fn most_live_leases(self) -> usize {
+        match self {
+            Policy::Race => race::MAX_LIVE_LEASES,
+            Policy::Timeout => 1,
+            Policy::Duplicate => 2,
+        }
+    }
+}
+
 impl Market {
     /// Queues jobs that have never been offered, without giving each a contest yet.
     pub(crate) fn enqueue_new(&mut self, jobs: impl Iterator<Item = JobId>) {
@@ -60,10 +71,11 @@ impl Market {
         let want = match (batch.contest(job.position), self.rules.policy) {
             _ if is_proved => Want::Nothing,
             (None, _) => Want::Prover,
+            (Some(contest), policy) if contest.active().count() >= policy.most_live_leases() => {
+                Want::Nothing
+            }
             (Some(contest), Policy::Race) => self.race(batch, job.position, contest),
-            (Some(contest), Policy::Timeout) if contest.active().count() < 1 => Want::Prover,
-            (Some(contest), Policy::Duplicate) if contest.active().count() < 2 => Want::Prover,
-            (Some(_), Policy::Timeout | Policy::Duplicate) => Want::Nothing,
+            (Some(_), Policy::Timeout | Policy::Duplicate) => Want::Prover,
         };
         self.grant(job, want);
         if is_proved {

@@ -18,6 +18,7 @@ use coppice_proof::{JobId, Position, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::Want;
+use super::timing::MAX_SAFE_COPIES;
 use crate::batch::{Batch, Contest};
 use crate::{LeaseTime, Market, Span};
 
@@ -39,6 +40,9 @@ const REACH: u64 = 40;
 
 /// The most leases that repeated failure adds.
 const MAX_WIDENING: usize = 3;
+/// The most live leases of one job. A doubted lease stays live until it expires, so there is room
+/// for the widest race and for two such that have failed. Beyond that, the job waits for an expiry.
+pub(super) const MAX_LIVE_LEASES: usize = 3 * (MAX_SAFE_COPIES + MAX_WIDENING);
 
 /// How far behind a batch is, and how far behind it is content to be. Both are told as the moment
 /// at which a leaf would have to start to finish with it, and both only ever move back.

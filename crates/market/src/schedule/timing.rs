@@ -18,7 +18,7 @@ const MILLION: u64 = 1_000_000;
 const ON_TIME_ODDS: u64 = 9;
 /// The chance, in millionths, that all of a job's leases miss, which is too small to pay to avoid.
 const NEGLIGIBLE: u64 = 2_000;
-const MAX_SAFE_COPIES: usize = 3;
+pub(super) const MAX_SAFE_COPIES: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Timing {

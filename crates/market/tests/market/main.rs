@@ -8,6 +8,7 @@ mod leases;
 mod membership;
 mod money;
 mod sabotage;
+mod storms;
 mod verdicts;
 mod workload;
 mod world;

@@ -7,7 +7,11 @@ use super::*;
 impl History {
     /// Adds another lease of the same job, claimed at `at` and granted.
     fn grant_again(&mut self, at: Duration, lease: LeaseId) {
-        let holding = (LeaseId { attempt: 99, ..lease }, STRANGER);
+        self.grant(at, LeaseId { attempt: 99, ..lease });
+    }
+
+    fn grant(&mut self, at: Duration, lease: LeaseId) {
+        let holding = (lease, STRANGER);
         self.add_step(at, holding, Step::Offered { time_allowed: Span::seconds(20) });
         self.add_step(at, holding, Step::Claiming);
         self.add_step(at, holding, Step::Leased { expires_at: LeaseTime(0) });
@@ -42,6 +46,23 @@ fn more_live_leases_than_the_policy_allows() {
     let claimed = history.claimed(staller);
     history.grant_again(claimed + seconds(1), staller.0);
     history.breaks("one_holder", "2 live leases under the timeout policy");
+}
+
+#[test]
+fn a_race_as_wide_as_it_may_be_and_one_wider() {
+    let with_rivals = |rivals: usize| {
+        let mut history = truth();
+        history.run.rules.policy = Policy::Race;
+        let (_, (lease, prover)) = history.expired_lease();
+        let claimed = history.claimed((lease, prover));
+        for attempt in (99..).take(rivals) {
+            history.grant(claimed + seconds(1), LeaseId { attempt, ..lease });
+        }
+        history
+    };
+    let most = Policy::Race.most_live_leases();
+    with_rivals(most - 1).holds();
+    with_rivals(most).breaks("one_holder", "live leases under the race policy");
 }
 
 #[test]
