@@ -54,8 +54,8 @@ pub(crate) async fn learn_floor(node: &Node) -> Floor {
         if let Some(floor) = barrier(node, &latest, &contacts).await {
             return floor;
         }
-        // Those who answered just now need only answer again, which is no news.
-        if latest.keys().eq(earlier.keys()) {
+        // One that has begun to answer need only answer again, which is no news and no reason to wait.
+        if latest.keys().all(|id| earlier.contains_key(id)) {
             node.set_gate(waiting);
             sleep(ROUND_PAUSE).await;
         }

@@ -1,11 +1,16 @@
 //! Nodes that come back with old and empty disks.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use coppice_consensus::{Fatal, Gate, NodeId, Unavailable};
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_consensus::{Config, Lane, Member, Replica, Transport, Fatal, Gate, NodeId, Unavailable};
 use tokio::time::sleep;
 
-use crate::harness::journal::command;
+use crate::harness::journal::{Journal, command};
 use crate::harness::{Cluster, LAN, SECOND, members, simulate};
 
 fn nodes(ids: impl IntoIterator<Item = u64>) -> BTreeSet<NodeId> {
@@ -178,5 +183,42 @@ fn a_majority_of_empty_disks_is_left_to_the_operator() {
             cluster.start(id).await;
         }
         cluster.settle().await;
+    });
+}
+
+/// Answers every other request at once, as the node that it stands for would.
+struct Flapping {
+    replica: Arc<Replica<usize>>,
+    calls: AtomicUsize,
+}
+
+#[async_trait]
+impl Transport for Flapping {
+    async fn call(&self, to: &Member, _: Lane, request: Bytes) -> io::Result<Bytes> {
+        if to.id == NodeId(1) {
+            let calls = self.calls.fetch_add(1, Ordering::Relaxed);
+            assert!(calls < 100, "the gate is spinning");
+            if calls.is_multiple_of(2) {
+                return Ok(self.replica.handle(NodeId(3), request).await);
+            }
+        }
+        Err(io::ErrorKind::ConnectionRefused.into())
+    }
+}
+
+#[test]
+fn a_peer_that_comes_and_goes_does_not_make_the_gate_spin() {
+    simulate(async {
+        let mut cluster = Cluster::new(3, LAN, 0);
+        cluster.found(1).await;
+        cluster.start(1).await;
+        let replica = cluster.running[&1].replica.clone();
+        let peer = Arc::new(Flapping { replica, calls: AtomicUsize::new(0) });
+
+        let (config, disk) = (Config::new(NodeId(3), members(1..=3), 0), cluster.disk(3).open());
+        let gated = Replica::start(config, disk, peer.clone(), Journal::with_ballast(0)).await;
+        sleep(SECOND).await;
+        assert!((2..50).contains(&peer.calls.load(Ordering::Relaxed)));
+        drop(gated);
     });
 }
