@@ -141,7 +141,9 @@ async fn an_account_cannot_pile_up_bytes_that_never_commit() {
     assert_eq!(junk(5).await, ErrorCode::Busy);
 
     let lifetime = stage.nodes[0].genesis().rules.verdict_lifetime;
-    sleep(lifetime.scaled(3, 1).into()).await;
+    sleep((lifetime - Span::seconds(1)).into()).await;
+    assert!(stage.stored().iter().all(|bytes| *bytes as u64 > 4 * MEBIBYTE));
+    sleep(Duration::from_secs(10)).await;
     assert_eq!(stage.stored(), [0; 3]);
     assert_eq!(junk(5).await, ErrorCode::Unprovable);
 }

@@ -14,7 +14,8 @@ async fn a_thousand_proofs_share_a_few_syncs_and_survive_a_power_cut() {
     let mut world = World::of(1).await;
     let proofs: Vec<_> = (0..1000).map(|seed| noise(seed, seed as usize)).collect();
     let blobs = join_all(proofs.iter().map(|proof| world.vet(&[0], proof))).await;
-    assert!(world.disks[0].with(|disk| disk.segment_syncs) <= 10);
+    // Whatever misses the first sync arrives during it.
+    assert!(world.disks[0].with(|disk| disk.segment_syncs) <= 2);
 
     world.restart(0).await;
     for (blob, proof) in blobs.into_iter().zip(proofs) {

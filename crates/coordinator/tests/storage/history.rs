@@ -104,6 +104,12 @@ async fn peers_answer_for_the_gaps_until_they_are_filled() {
     assert_eq!(world.node(2).order(address(1), 0).await, Ok(None));
     assert_eq!(world.node(2).health().missing_chapters, 80);
 
+    // The answers are the same at every moment of the repair.
+    for _ in 0..100 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        check_ledger(&world, 2, 200).await;
+    }
+    assert_eq!(world.node(2).health().missing_chapters, 0);
     world.until_whole(2).await;
     world.set_conduct(&[0], Conduct::Unreachable);
     check_ledger(&world, 2, 200).await;
