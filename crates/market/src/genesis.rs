@@ -28,6 +28,9 @@ pub enum GenesisError {
     /// A list is empty, or a rule is zero.
     #[error("`{0}` must not be empty or zero")]
     Missing(&'static str),
+    /// A share of the minimum stake caps every bond, and here it rounds down to nothing.
+    #[error("`minimum_stake` is too small for a lease to have a bond; raise it")]
+    NothingAtStake,
     /// The supply does not fit in an [`Amount`].
     #[error("the opening balances add up to more than {}; lower them", u64::MAX)]
     TooMuchMoney,
@@ -41,7 +44,6 @@ impl Genesis {
             ("coordinators", !self.coordinators.is_empty()),
             ("systems", !self.systems.is_empty()),
             ("speedup", rules.speedup > 0),
-            ("minimum_stake", rules.minimum_stake > Amount::ZERO),
             ("reading_interval", rules.reading_interval > Span::ZERO),
             ("heartbeat_interval", rules.heartbeat_interval > Span::ZERO),
             ("lease_clock_step", rules.lease_clock_step > Span::ZERO),
@@ -50,6 +52,9 @@ impl Genesis {
         ];
         if let Some((name, _)) = required.into_iter().find(|(_, present)| !present) {
             return Err(GenesisError::Missing(name));
+        }
+        if rules.largest_leaf_bond() == Amount::ZERO {
+            return Err(GenesisError::NothingAtStake);
         }
         let supply = self.balances.values().try_fold(0u64, |sum, amount| sum.checked_add(amount.0));
         supply.map(drop).ok_or(GenesisError::TooMuchMoney)

@@ -34,6 +34,7 @@ mod batch;
 mod clock;
 mod command;
 mod commands;
+mod consistency;
 mod event;
 mod finality;
 mod genesis;

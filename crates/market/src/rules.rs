@@ -162,8 +162,12 @@ impl Rules {
     /// never more than the working stake covers.
     pub fn bond(&self, manifest: &Manifest, position: Position) -> Amount {
         let dearest = self.reward(manifest.leaf_work.max(manifest.merge_work));
-        let base = dearest.min(self.working_stake().scaled(1, 5));
+        let base = dearest.min(self.largest_leaf_bond());
         base.scaled(u64::from(position.level) + 2, 2)
+    }
+
+    pub(crate) fn largest_leaf_bond(&self) -> Amount {
+        self.working_stake().scaled(1, 5)
     }
 
     /// What a forgery costs, where an expiry would have cost `bond`.

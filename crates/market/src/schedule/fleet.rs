@@ -72,6 +72,24 @@ impl Fleet {
         &self.systems[&system].0
     }
 
+    /// Panics unless every prover passes `check`, and the pools and totals agree with the provers.
+    pub(crate) fn assert_consistent(&self, mut check: impl FnMut(Address, &Prover)) {
+        let mut all = Totals::default();
+        for (&address, prover) in &self.provers {
+            check(address, prover);
+            all.count(prover, u64::strict_add);
+        }
+        assert_eq!(self.totals, all);
+        for (system, (pool, totals)) in &self.systems {
+            let provers = self.provers.iter().filter(|(_, it)| it.systems.contains(system));
+            let mut sum = Totals::default();
+            provers.clone().for_each(|(_, prover)| sum.count(prover, u64::strict_add));
+            assert_eq!(*totals, sum);
+            let idle = provers.filter(|(_, prover)| prover.standing() == Standing::Ready);
+            pool.assert_lists(idle.map(|(&address, prover)| (address, prover.record.score())));
+        }
+    }
+
     /// Takes the prover out of the pools and the totals, changes it, and puts it back.
     pub(crate) fn update(
         &mut self,

@@ -73,6 +73,15 @@ impl Pool {
         self.by_trial.remove(&(trial, ticket, address));
     }
 
+    /// Panics unless every index holds exactly these provers, with these scores.
+    pub(super) fn assert_lists(&self, idle: impl Iterator<Item = (Address, Option<Pace>)>) {
+        assert!(idle.eq(self.listings.iter().map(|(&address, listing)| (address, listing.score))));
+        let mut afresh = Pool::default();
+        self.listings.iter().for_each(|(&address, &listing)| afresh.insert(address, listing));
+        afresh.keep_in_reserve(self.reserve.len() as u64);
+        assert_eq!(*self, afresh);
+    }
+
     /// Moves the line between the reserve and the rest.
     pub(super) fn keep_in_reserve(&mut self, count: u64) {
         while self.reserve.len() as u64 > count {

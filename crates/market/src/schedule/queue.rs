@@ -101,6 +101,17 @@ impl Queue {
         turns.waiting.insert((lane.served, name));
     }
 
+    /// Panics unless the turns agree with the lanes, and these hold `jobs` in all.
+    pub(crate) fn assert_consistent(&self, jobs: u64) {
+        assert_eq!(self.jobs_waiting(), jobs);
+        for (system, turns) in &self.turns {
+            let lanes = self.lanes.iter().filter(|(_, lane)| lane.system == *system);
+            let lanes = lanes.filter(|(_, lane)| !lane.jobs.is_empty());
+            assert_eq!(turns.jobs, lanes.clone().map(|(_, lane)| lane.jobs.len() as u64).sum());
+            assert_eq!(turns.waiting, lanes.map(|(&name, lane)| (lane.served, name)).collect());
+        }
+    }
+
     fn lane(&mut self, name: RollupName) -> (&mut Lane, &mut Turns) {
         let lane = self.lanes.get_mut(&name).expect("a rollup gets its lane when it registers");
         let turns = self.turns.get_mut(&lane.system).expect("a lane's system has its turns");

@@ -6,6 +6,7 @@ mod batches;
 mod clock;
 mod leases;
 mod membership;
+mod ledger;
 mod money;
 mod sabotage;
 mod storms;

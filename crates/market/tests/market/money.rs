@@ -88,3 +88,12 @@ fn a_hot_key_can_work_and_cannot_touch_money() {
     world.order(ADA, Authorize(None)).unwrap();
     assert_eq!(refused(world.apply(Command::Claim(claim))), RefusalCode::NotAuthorized);
 }
+
+#[test]
+fn a_genesis_in_which_no_lease_would_have_a_bond_is_refused() {
+    let mut genesis = genesis(Policy::Race);
+    genesis.rules.minimum_stake = Amount(9);
+    assert_eq!(genesis.validate(), Err(GenesisError::NothingAtStake));
+    genesis.rules.minimum_stake = Amount(10);
+    assert_eq!(genesis.validate(), Ok(()));
+}

@@ -51,6 +51,16 @@ pub(crate) fn registration(name: RollupName, levels: u8) -> Registration {
     Registration { name, profile, start: State(Digest::ZERO), window: WINDOW, backlog_limit: 3 }
 }
 
+pub(crate) fn genesis(policy: Policy) -> Genesis {
+        Genesis {
+            rules: Rules { policy, ..Rules::default() },
+            coordinators: COORDINATORS.map(member).into(),
+            systems: [system()].into(),
+            balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
+            faucet: Some(STAKE),
+        }
+}
+
 pub(crate) struct World {
     pub market: Market,
     pub events: Vec<Event>,
@@ -61,13 +71,7 @@ pub(crate) struct World {
 impl World {
     /// Kestrel is registered with a tree of `levels`, and nobody proves yet.
     pub(crate) fn new(policy: Policy, levels: u8) -> World {
-        let genesis = Genesis {
-            rules: Rules { policy, ..Rules::default() },
-            coordinators: COORDINATORS.map(member).into(),
-            systems: [system()].into(),
-            balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
-            faucet: Some(STAKE),
-        };
+        let genesis = genesis(policy);
         let mut events = Vec::new();
         let mut world = World {
             market: Market::new(&genesis, &mut events),

@@ -1,0 +1,71 @@
+//! The leases and the ledger are the truth. Everything else is an index, kept up step by step for
+//! speed, and here worked out afresh to see that no step was missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_proof::{Address, JobId};
+
+use crate::batch::Batch;
+use crate::lease::{Lease, Phase};
+use crate::prover::Prover;
+use crate::{Amount, LeaseId, Market, Pot};
+
+impl Market {
+    /// Panics unless every index agrees with the leases. It reads the whole state, so it is for
+    /// fuzzers and tests.
+    pub fn assert_consistent(&self) {
+        let batches = || self.rollups.iter().flat_map(|rollup| rollup.batches.values());
+        let mut held: BTreeMap<Address, Vec<_>> = BTreeMap::new();
+        let (mut alarms, mut waiting) = (BTreeSet::new(), 0);
+        for batch in batches() {
+            let mut open_leases = 0;
+            for job in batch.depth().positions().map(|position| batch.id().job(position)) {
+                self.assert_not_forgotten(batch, job);
+                waiting += u64::from(self.queue.contains(job));
+                let Some(contest) = batch.contest(job.position) else { continue };
+                alarms.extend(contest.alarm.map(|at| (at, job)));
+                open_leases += contest.leases.len();
+                for lease in contest.leases.iter().filter(|lease| lease.phase != Phase::Lapsed) {
+                    assert!(contest.alarm.is_some(), "nothing will ever end a lease on {job}");
+                    let id = LeaseId { job, attempt: lease.attempt };
+                    held.entry(lease.prover).or_default().push((id, lease));
+                }
+            }
+            assert_eq!(batch.open_leases as usize, open_leases);
+            assert!(batch.record.finality.is_none() || open_leases > 0, "it should have closed");
+        }
+        assert_eq!(self.alarms, alarms);
+        self.queue.assert_consistent(waiting);
+
+        let pending = batches().map(|it| it.record).filter(|it| it.finality.is_none() && !it.late);
+        let deadlines = pending.map(|record| (record.admission.deadline, record.admission.batch));
+        assert_eq!(self.deadlines, deadlines.collect());
+
+        self.fleet.assert_consistent(|address, prover| {
+            self.assert_holds(address, prover, &held.remove(&address).unwrap_or_default());
+        });
+        assert!(held.is_empty(), "a lease has no prover");
+    }
+
+    /// A job that needs a proof is waiting for a prover or for an alarm, and no other job waits.
+    fn assert_not_forgotten(&self, batch: &Batch, job: JobId) {
+        let has_alarm = batch.contest(job.position).is_some_and(|contest| contest.alarm.is_some());
+        if batch.is_ready(job.position) && batch.proof(job.position).is_none() {
+            assert!(self.queue.contains(job) || has_alarm, "{job} has been forgotten");
+        } else {
+            assert!(!self.queue.contains(job), "{job} needs no prover");
+        }
+    }
+
+    fn assert_holds(&self, address: Address, prover: &Prover, leases: &[(LeaseId, &Lease)]) {
+        let busy = leases.iter().filter(|(_, lease)| lease.phase.takes_a_slot());
+        assert_eq!(prover.busy_slots as usize, busy.clone().count());
+        assert_eq!(prover.overdue_slots as usize, busy.filter(|(_, lease)| lease.overdue).count());
+        assert_eq!(prover.bonds, leases.iter().map(|(id, _)| *id).collect());
+        assert_eq!(prover.bonded, leases.iter().map(|(_, lease)| lease.bond).sum::<Amount>());
+        assert!(prover.bonded <= self.ledger.amount(Pot::Stake(address)), "a bond is not covered");
+        assert_eq!(prover.solvent, self.free_stake(address) >= self.rules.working_stake());
+        let jobs: BTreeSet<_> = leases.iter().map(|(id, _)| id.job).collect();
+        assert_eq!(jobs.len(), leases.len(), "{address} holds one job twice");
+    }
+}
