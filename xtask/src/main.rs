@@ -1,8 +1,11 @@
 //! `cargo xtask check`: everything that must hold before a commit, quickest first.
 
+mod fuzz;
+mod mutants;
 mod tidy;
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,18 +14,24 @@ const USAGE: &str = "\
 usage: cargo xtask check   tidiness, formatting, clippy, every test and some simulation
        cargo xtask tidy    tidiness alone
        cargo xtask simulate --seeds N [--first SEED] [--trace]
-                           whole coordinators under seeded faults (--help says more)";
+                           whole coordinators under seeded faults (--help says more)
+       cargo xtask fuzz --seconds N [TARGET...]
+                           coverage-guided fuzzing, of each target in turn (needs g++)
+       cargo xtask mutants [NAME...]
+                           plants each bug in mutants/, and shows what catches it";
 
 /// How many seeds of the simulation every check runs.
 const SEEDS_PER_CHECK: u32 = 200;
 
 fn main() -> Result<()> {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is in the workspace");
+    let root = root();
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["check"] => check(root),
         ["tidy"] => tidy::check(root),
         ["simulate", ref options @ ..] => simulate(root, &options.join(" ")),
+        ["fuzz", "--seconds", seconds, ref targets @ ..] => fuzz::fuzz(root, seconds, targets),
+        ["mutants", ref names @ ..] => mutants::hunt(root, names),
         _ => bail!("{USAGE}"),
     }
 }
@@ -56,6 +65,10 @@ fn install_if_missing(subcommand: &str, component: &str) -> Result<()> {
 
 fn cargo(root: &Path, arguments: &str) -> Result<()> {
     eprintln!("==> cargo {arguments}");
+    run(&mut cargo_command(root, arguments)).with_context(|| format!("`cargo {arguments}` failed"))
+}
+
+fn cargo_command(root: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO"));
     // Cargo describes this program's own package in variables that some build scripts watch.
     // Passing them on would rebuild those crates whenever a plain `cargo test` ran in between.
@@ -65,12 +78,39 @@ fn cargo(root: &Path, arguments: &str) -> Result<()> {
             command.env_remove(&name);
         }
     }
-    run(command.current_dir(root).args(arguments.split_whitespace()))
-        .with_context(|| format!("`cargo {arguments}` failed"))
+    command.current_dir(root).args(arguments.split_whitespace());
+    command
 }
 
 fn run(command: &mut Command) -> Result<()> {
     let status = command.status()?;
     ensure!(status.success(), "{status}");
     Ok(())
+}
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is in the workspace")
+}
+
+fn target_directory(root: &Path) -> PathBuf {
+    root.join(std::env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
+}
+
+/// Every file under `directory` that is neither hidden nor built, in order.
+fn files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let (path, name) = (entry.path(), entry.file_name());
+        if name == "target" || name.as_encoded_bytes().starts_with(b".") {
+            continue;
+        }
+        if entry.file_type()?.is_dir() {
+            found.extend(files(&path)?);
+        } else {
+            found.push(path);
+        }
+    }
+    found.sort();
+    Ok(found)
 }

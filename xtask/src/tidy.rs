@@ -14,31 +14,14 @@ const SWITCHES: [&str; 3] = ["ignore", "allow(dead_code", "allow(unused"];
 pub(crate) fn check(root: &Path) -> Result<()> {
     eprintln!("==> tidy");
     let mut report = Vec::new();
-    for path in sources(root)? {
+    let is_source = |path: &PathBuf| path.extension().is_some_and(|it| it == "rs" || it == "proto");
+    for path in crate::files(root)?.into_iter().filter(is_source) {
         let name = path.strip_prefix(root)?.display();
         let source = fs::read_to_string(&path)?;
         report.extend(complaints(&source).iter().map(|complaint| format!("{name}: {complaint}")));
     }
     ensure!(report.is_empty(), "the tree is untidy:\n{}", report.join("\n"));
     Ok(())
-}
-
-fn sources(directory: &Path) -> Result<Vec<PathBuf>> {
-    let mut found = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        let (path, name) = (entry.path(), entry.file_name());
-        if name == "target" || name.as_encoded_bytes().starts_with(b".") {
-            continue;
-        }
-        if entry.file_type()?.is_dir() {
-            found.extend(sources(&path)?);
-        } else if path.extension().is_some_and(|kind| kind == "rs" || kind == "proto") {
-            found.push(path);
-        }
-    }
-    found.sort();
-    Ok(found)
 }
 
 fn complaints(source: &str) -> Vec<String> {

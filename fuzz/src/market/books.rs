@@ -1,0 +1,71 @@
+//! The money, as an auditor would work it out from the ledger's entries alone.
+
+use std::collections::BTreeMap;
+
+use coppice_market::{Amount, Entry, Event, Market, Pot, Reason};
+
+#[derive(Default)]
+pub(super) struct Books {
+    pots: BTreeMap<Pot, Amount>,
+    minted: Amount,
+    next_serial: u64,
+}
+
+impl Books {
+    /// Posts the entries among `events`, after which the books must agree with `market`.
+    pub(super) fn follow(&mut self, events: &[Event], market: &Market) {
+        let entries = events.iter().filter_map(|event| match event {
+            Event::Entry(entry) => Some(entry),
+            _ => None,
+        });
+        entries.clone().for_each(|entry| self.post(entry));
+
+        let supply = market.supply();
+        assert_eq!((supply.minted, supply.next_serial), (self.minted, self.next_serial));
+        assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt);
+        assert_eq!(supply.burnt, self.amount(Pot::Burnt));
+        for owner in entries.flat_map(|entry| [entry.from.account(), entry.to.account()]).flatten() {
+            let view = market.account(owner);
+            let pots = [Pot::Balance, Pot::Stake, Pot::Unbonding].map(|pot| self.amount(pot(owner)));
+            assert_eq!([view.balance, view.stake, view.unbonding], pots);
+        }
+        for event in events {
+            if let Event::Proved(proved) = event {
+                assert_eq!(self.amount(Pot::Escrow(proved.batch)), Amount::ZERO);
+            }
+        }
+    }
+
+    fn post(&mut self, entry: &Entry) {
+        assert_eq!(entry.serial, self.next_serial);
+        assert!(entry.amount > Amount::ZERO && takes_a_lawful_way(entry), "{entry:?}");
+        self.next_serial += 1;
+        if entry.from == Pot::Mint {
+            self.minted += entry.amount;
+        } else {
+            assert!(entry.amount <= self.amount(entry.from), "{entry:?} overdraws");
+            *self.pots.entry(entry.from).or_default() -= entry.amount;
+        }
+        *self.pots.entry(entry.to).or_default() += entry.amount;
+    }
+
+    fn amount(&self, pot: Pot) -> Amount {
+        self.pots.get(&pot).copied().unwrap_or_default()
+    }
+}
+
+fn takes_a_lawful_way(entry: &Entry) -> bool {
+    match (entry.reason, entry.from, entry.to) {
+        (Reason::Stake, Pot::Balance(from), Pot::Stake(to))
+        | (Reason::Unbond, Pot::Stake(from), Pot::Unbonding(to))
+        | (Reason::Withdrawal, Pot::Unbonding(from), Pot::Balance(to)) => from == to,
+        (Reason::Reward(lease), Pot::Escrow(batch), Pot::Balance(_)) => lease.job.batch == batch,
+        (Reason::Genesis | Reason::Faucet, Pot::Mint, Pot::Balance(_))
+        | (Reason::Transfer, Pot::Balance(_), Pot::Balance(_))
+        | (Reason::Registration(_), Pot::Balance(_), Pot::Burnt)
+        | (Reason::Fee, Pot::Balance(_), Pot::Escrow(_))
+        | (Reason::Refund, Pot::Escrow(_), Pot::Balance(_))
+        | (Reason::Slash(_), Pot::Stake(_) | Pot::Unbonding(_), Pot::Burnt) => true,
+        _ => false,
+    }
+}

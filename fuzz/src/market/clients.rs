@@ -1,0 +1,153 @@
+//! Well-formed commands, as honest clients and coordinators would send them.
+
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use coppice_market::*;
+use coppice_proof::{Address, BatchId, Digest, Leaf, Manifest, ProofId, State, Work};
+
+use super::genesis::{ACCOUNTS, RESCUER, account, systems};
+use super::referee::Referee;
+
+pub(super) struct Clients {
+    pub(super) referee: Referee,
+}
+
+pub(super) fn signed<T: Debug>(account: Address, request: T) -> Signed<T> {
+    let envelope = Bytes::from(format!("{account} {request:?}"));
+    Signed { account, signer: account, digest: Digest::of(&envelope), envelope, request }
+}
+
+impl Clients {
+    pub(super) fn new(genesis: &Genesis) -> Clients {
+        Clients { referee: Referee::new(genesis) }
+    }
+
+    pub(super) fn market(&self) -> &Market {
+        &self.referee.market
+    }
+
+    pub(super) fn reading(&self, coordinator: Address, time: Timestamp) -> Reading {
+        let view = self.market().coordinator(coordinator).unwrap_or_default();
+        let boot = view.boot.unwrap_or(BootId(0));
+        let workload = Workload::idle(self.market().lease_time());
+        Reading { coordinator, boot, serial: view.next_serial, time, workload }
+    }
+
+    /// Every clock moves on by `span` at once, which if it is long is an outage.
+    pub(super) fn tick(&mut self, span: Span) {
+        self.tick_under(Workload::idle(self.market().lease_time()), span);
+    }
+
+    pub(super) fn tick_under(&mut self, workload: Workload, span: Span) {
+        let time = self.market().now() + span;
+        for coordinator in self.coordinators() {
+            self.referee.apply(Command::Reading(Reading { workload, ..self.reading(coordinator, time) }));
+        }
+    }
+
+    pub(super) fn coordinators(&self) -> Vec<Address> {
+        self.market().membership().enrolled().map(|member| member.address).collect()
+    }
+
+    pub(super) fn order(&self, account: Address, instruction: Instruction) -> Signed<Order> {
+        signed(account, Order { nonce: self.market().account(account).next_nonce, instruction })
+    }
+
+    pub(super) fn announcement(&self, prover: Address, slots: u32) -> Announcement {
+        let latest = self.market().prover(prover).map_or(0, |view| view.announcement_serial);
+        Announcement { serial: latest.saturating_add(1), slots, systems: systems().into() }
+    }
+
+    pub(super) fn join(&mut self, prover: Address, stake: Amount, slots: u32) {
+        self.referee.apply(Command::Order(self.order(prover, Instruction::Stake(stake))));
+        self.referee.apply(Command::Announce(signed(prover, self.announcement(prover, slots))));
+    }
+
+    fn verdicts(&self) -> Vec<Verdict> {
+        let market = self.market();
+        let verdict = |coordinator| Verdict {
+            coordinator,
+            boot: self.reading(coordinator, market.now()).boot,
+            expires_at: market.now() + market.rules().verdict_lifetime,
+            received_at: market.lease_time(),
+        };
+        // No more than it takes, so that spoiling one matters.
+        let mut signers = self.coordinators();
+        let quorum = market.membership().quorum();
+        while quorum.is_met(|member| signers[1..].contains(&member)) {
+            signers.remove(0);
+        }
+        signers.into_iter().map(verdict).collect()
+    }
+
+    pub(super) fn submission(
+        &self,
+        rollup: RollupView,
+        [leaf_work, merge_work]: [Work; 2],
+    ) -> Vetted<Submission, BatchFinding> {
+        let Registration { name, profile, .. } = rollup.registration;
+        let batch = BatchId { rollup: name, sequence: rollup.next_sequence };
+        let data = Blob::of(batch.to_string().as_bytes());
+        let leaf = Leaf { transactions: data.digest, after: State(data.digest), input_end: 0 };
+        let leaves = vec![leaf; profile.depth.leaves().into()];
+        let manifest =
+            Manifest { start: rollup.state, leaves, transaction_count: 1, leaf_work, merge_work };
+        let submission = Submission { batch, data, sealed_at: self.market().now() };
+        Vetted {
+            signed: signed(rollup.operator, submission),
+            finding: BatchFinding { profile, manifest },
+            verdicts: self.verdicts(),
+        }
+    }
+
+    pub(super) fn claim(&mut self, offer: &Assignment) {
+        self.referee.apply(Command::Claim(signed(offer.prover(), Claim::from(offer))));
+    }
+
+    pub(super) fn delivery(
+        &self,
+        lease: &Assignment,
+        is_valid: bool,
+    ) -> Vetted<Delivery, ProofFinding> {
+        let proof = Blob::of(format!("{} {is_valid}", lease.lease).as_bytes());
+        let valid = is_valid.then_some(ProofId(proof.digest));
+        Vetted {
+            signed: signed(lease.prover(), Claim::from(lease).deliver(proof)),
+            finding: ProofFinding { task: lease.task.digest(), valid },
+            verdicts: self.verdicts(),
+        }
+    }
+
+    pub(super) fn prove(&mut self, lease: &Assignment) {
+        self.claim(lease);
+        self.referee.apply(Command::Deliver(self.delivery(lease, true)));
+    }
+
+    /// Every offer and lease that some prover should be working on.
+    pub(super) fn assignments(&self) -> Vec<Assignment> {
+        let provers = (0..=ACCOUNTS).filter_map(|number| self.market().prover(account(number)));
+        provers.flat_map(|prover| prover.assignments).collect()
+    }
+
+    /// Whatever came before, honest provers must be able to finish every batch that was accepted.
+    pub(super) fn finish_every_batch(&mut self) {
+        const IDLE_SECONDS: usize = 5;
+        let members = self.coordinators().into_iter();
+        let times = members.filter_map(|member| Some(self.market().coordinator(member)?.time));
+        // No verdict outlives the end of time.
+        if times.chain([self.market().now()]).max() > Some(Timestamp(u64::MAX / 2)) {
+            return;
+        }
+        self.join(RESCUER, self.market().account(RESCUER).balance, 4);
+        let mut idle = 0;
+        while self.market().headroom().open_batches > 0 {
+            self.tick(Span::seconds(1));
+            let assignments = self.assignments();
+            assignments.iter().for_each(|lease| self.prove(lease));
+            idle = if assignments.is_empty() { idle + 1 } else { 0 };
+            assert!(idle < IDLE_SECONDS, "a batch is open, a prover is idle, and nothing happens");
+        }
+        assert_eq!(self.market().supply().escrowed, Amount::ZERO);
+    }
+}

@@ -1,0 +1,50 @@
+//! `Market::apply`, under any rules and any run of commands.
+//!
+//! Random commands would all be refused. So the input chooses a `genesis` and then `moves`, each of
+//! which is filled in from the market's present state: claim *an offer that was made*, forge *a
+//! lease that is held*. The `referee` holds the market to its promises after every command, with
+//! `books` and `stories` that it keeps from the events alone.
+
+mod books;
+mod clients;
+mod genesis;
+mod membership;
+mod moves;
+mod referee;
+mod stories;
+
+use coppice_market::{Market, Rules};
+
+use self::clients::Clients;
+use crate::dice::Dice;
+use crate::noise;
+
+/// Bounds the time that one input can take.
+const MOST_COMMANDS: usize = 4_000;
+
+pub(crate) fn commands(input: &[u8]) {
+    let mut clients = play(&mut Dice(input));
+    let rules = clients.market().rules();
+    // Wild rules may rightly stop all work, with leases that last for ever or proofs of no bytes.
+    if *rules == (Rules { policy: rules.policy, ..Rules::default() }) {
+        clients.finish_every_batch();
+    }
+}
+
+pub(crate) fn seeds() -> Vec<Vec<u8>> {
+    (0..32).map(|seed| noise(seed, 1_000)).collect()
+}
+
+/// Markets in the middle of their work.
+pub(crate) fn specimens() -> Vec<Market> {
+    (0..4).map(|seed| play(&mut Dice(&noise(seed, 300))).market().clone()).collect()
+}
+
+fn play(dice: &mut Dice) -> Clients {
+    let mut clients = Clients::new(&genesis::draw(dice));
+    clients.open_for_business(dice);
+    while !dice.is_spent() && clients.referee.commands < MOST_COMMANDS {
+        clients.make_a_move(dice);
+    }
+    clients
+}

@@ -1,0 +1,226 @@
+//! What clients and coordinators may do next, honestly or not.
+
+use coppice_market::*;
+use coppice_proof::{Address, Depth, Digest, Position, Profile, Sequence, Settings, State, Work};
+
+use super::clients::{Clients, signed};
+use super::genesis::{ACCOUNTS, account, systems};
+use crate::dice::Dice;
+
+/// A move that is listed twice is twice as likely.
+const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
+    Clients::wait,
+    Clients::wait,
+    Clients::jump,
+    Clients::fall_behind,
+    Clients::misread_a_clock,
+    Clients::hire,
+    Clients::announce,
+    Clients::give_an_order,
+    Clients::give_an_order,
+    Clients::register,
+    Clients::submit,
+    Clients::submit,
+    Clients::claim_one,
+    Clients::claim_most,
+    Clients::claim_most,
+    Clients::deliver_one,
+    Clients::deliver_one,
+    Clients::prove_most,
+    Clients::prove_most,
+    Clients::hint,
+    Clients::consent_to_a_change,
+    Clients::report_readiness,
+    |clients, dice| clients.referee.replay(dice),
+    |clients, _| clients.referee.take_a_snapshot(),
+];
+
+/// Mostly one of a few, so that one account's moves meet.
+fn anyone(dice: &mut Dice) -> Address {
+    let among = dice.pick(&[4, ACCOUNTS]);
+    account(dice.below(among))
+}
+
+impl Clients {
+    pub(super) fn open_for_business(&mut self, dice: &mut Dice) {
+        self.tick(Span::seconds(1_800_000_000));
+        self.register(dice);
+        for number in 0..dice.pick(&[2, 1, 4, 8, ACCOUNTS]) {
+            self.join(account(number), self.market().rules().minimum_stake.scaled(3, 1), 1);
+        }
+        self.submit(dice);
+    }
+
+    pub(super) fn make_a_move(&mut self, dice: &mut Dice) {
+        dice.pick(MOVES)(self, dice);
+    }
+
+    fn wait(&mut self, dice: &mut Dice) {
+        let step = Span(dice.pick(&[1_000, 1_000, 100, 1]));
+        (0..dice.pick(&[1, 2, 3, 12, 30])).for_each(|_| self.tick(step));
+    }
+
+    fn fall_behind(&mut self, dice: &mut Dice) {
+        let cleared_until = LeaseTime(dice.edge());
+        let workload = Workload { cleared_until, checks_per_second: dice.edge() as u32 };
+        (0..dice.pick(&[1, 3, 30])).for_each(|_| self.tick_under(workload, Span::seconds(1)));
+    }
+
+    fn jump(&mut self, dice: &mut Dice) {
+        let usual = dice.pick(&[130_000, 5_000]);
+        self.tick(Span(dice.or_edge(usual, 8)));
+    }
+
+    fn misread_a_clock(&mut self, dice: &mut Dice) {
+        let coordinator = dice.pick(&[self.coordinators(), vec![account(0)]].concat());
+        let time = Timestamp(dice.or_edge(self.market().now().0, 4));
+        let mut reading = self.reading(coordinator, time);
+        reading.boot = BootId(dice.below(2) as u64);
+        reading.serial = dice.or_edge(reading.serial, 8);
+        self.referee.apply(Command::Reading(reading));
+    }
+
+    fn hire(&mut self, dice: &mut Dice) {
+        let stake = self.market().rules().minimum_stake.scaled(dice.pick(&[1, 2, 100]), 1);
+        self.join(anyone(dice), stake, dice.pick(&[1, 2, 8]));
+    }
+
+    fn announce(&mut self, dice: &mut Dice) {
+        let (prover, slots) = (anyone(dice), dice.or_edge(2, 2) as u32);
+        let mut announcement = self.announcement(prover, slots);
+        announcement.serial = dice.or_edge(announcement.serial, 16);
+        if dice.one_in(3) {
+            announcement.systems = (0..dice.below(4)).map(|_| dice.pick(&systems())).collect();
+        }
+        self.referee.apply(Command::Announce(impersonate(signed(prover, announcement), dice)));
+    }
+
+    fn give_an_order(&mut self, dice: &mut Dice) {
+        let owner = anyone(dice);
+        let AccountView { balance, stake, bonded, unbonding, .. } = self.market().account(owner);
+        let mut about = |all: Amount| {
+            let usual = dice.pick(&[all.0, all.0 / 2, all.0.saturating_add(1)]);
+            Amount(dice.or_edge(usual, 8))
+        };
+        let (spend, free, unbonded) = (about(balance), about(stake - bonded), about(unbonding));
+        let instruction = match dice.below(8) {
+            0 => Instruction::Faucet,
+            1 => Instruction::Transfer { to: anyone(dice), amount: spend },
+            2 => Instruction::Stake(spend),
+            3 | 4 => Instruction::Unbond(free),
+            5 | 6 => Instruction::Withdraw(unbonded),
+            _ => Instruction::Authorize(dice.one_in(2).then(|| anyone(dice))),
+        };
+        let mut order = self.order(owner, instruction).request;
+        order.nonce = dice.or_edge(order.nonce, 16);
+        self.referee.apply(Command::Order(impersonate(signed(owner, order), dice)));
+    }
+
+    fn register(&mut self, dice: &mut Dice) {
+        let levels = if dice.one_in(256) { 8 } else { dice.pick(&[1, 0, 2, 3]) };
+        let depth = Depth::new(levels).expect("a valid depth");
+        let window = dice.pick(&[60_000, 1, 5_000, 2_592_000_000]);
+        let registration = Registration {
+            name: dice.pick(&["kestrel", "heron", "wren"]).parse().expect("a valid name"),
+            profile: Profile { system: dice.pick(&systems()), depth, settings: Settings::default() },
+            start: State(Digest::ZERO),
+            window: Span(dice.or_edge(window, 16)),
+            backlog_limit: dice.or_edge(3, 16).min(4) as u32,
+        };
+        let order = self.order(anyone(dice), Instruction::Register(registration));
+        self.referee.apply(Command::Order(order));
+    }
+
+    fn submit(&mut self, dice: &mut Dice) {
+        let Some(rollup) = dice.recall(&self.market().rollups().collect::<Vec<_>>()) else { return };
+        let works = [(); 2].map(|()| {
+            let usual = dice.pick(&[1_000, 50, 4_000]);
+            Work(dice.or_edge(usual, 8))
+        });
+        let mut vetted = self.submission(rollup, works);
+        let (submission, manifest) = (&mut vetted.signed.request, &mut vetted.finding.manifest);
+        match dice.below(32) {
+            24 | 25 => submission.sealed_at = Timestamp(dice.edge()),
+            26 => submission.batch.sequence = Sequence(dice.edge()),
+            27 => submission.data.size = dice.edge(),
+            28 => manifest.leaves.truncate(dice.below(4)),
+            29 => manifest.start = State(submission.data.digest),
+            30 => manifest.transaction_count = dice.edge() as u32,
+            31 => vetted.signed.account = anyone(dice),
+            _ => {}
+        }
+        self.referee.apply(Command::Submit(tamper(vetted, dice)));
+    }
+
+    /// An offer that was made at some time, or one that is nearly such.
+    fn any_offer(&self, dice: &mut Dice) -> Option<Assignment> {
+        let mut offer = dice.recall(&self.referee.stories.offers)?;
+        match dice.below(64) {
+            60 => offer.lease.attempt = u32::MAX,
+            61 => offer.lease.job.position = Position { level: dice.byte().max(9), index: u16::MAX },
+            62 => offer.lease.job.batch.sequence = Sequence(u64::MAX),
+            59 => offer.bond = Amount::ZERO,
+            63 => offer.task.prover = anyone(dice),
+            _ => {}
+        }
+        Some(offer)
+    }
+
+    fn claim_one(&mut self, dice: &mut Dice) {
+        let Some(offer) = self.any_offer(dice) else { return };
+        let claim = signed(offer.prover(), Claim::from(&offer));
+        self.referee.apply(Command::Claim(impersonate(claim, dice)));
+    }
+
+    fn deliver_one(&mut self, dice: &mut Dice) {
+        let Some(lease) = self.any_offer(dice) else { return };
+        let mut vetted = self.delivery(&lease, !dice.one_in(3));
+        match dice.below(32) {
+            30 => vetted.signed.request.proof.size = dice.edge(),
+            31 => vetted.finding.task = Digest::ZERO,
+            _ => {}
+        }
+        self.referee.apply(Command::Deliver(tamper(vetted, dice)));
+    }
+
+    fn most_assignments(&self, dice: &mut Dice) -> Vec<Assignment> {
+        let skipped = dice.byte() & dice.byte();
+        let numbered = self.assignments().into_iter().zip(0..32);
+        numbered.filter(|(_, place)| skipped >> (place % 8) & 1 == 0).map(|pair| pair.0).collect()
+    }
+
+    fn claim_most(&mut self, dice: &mut Dice) {
+        self.most_assignments(dice).iter().for_each(|offer| self.claim(offer));
+    }
+
+    fn prove_most(&mut self, dice: &mut Dice) {
+        self.most_assignments(dice).iter().for_each(|lease| self.prove(lease));
+    }
+
+    fn hint(&mut self, dice: &mut Dice) {
+        let leases = (0..3).filter_map(|_| Some(self.any_offer(dice)?.lease)).collect();
+        let coordinator = if dice.one_in(16) { account(0) } else { dice.pick(&self.coordinators()) };
+        self.referee.apply(Command::Hint(Hint { coordinator, leases }));
+    }
+}
+
+/// Now and then another key signs, which may or may not be the account's hot key.
+fn impersonate<T>(signed: Signed<T>, dice: &mut Dice) -> Signed<T> {
+    Signed { signer: if dice.one_in(16) { anyone(dice) } else { signed.signer }, ..signed }
+}
+
+/// Now and then one verdict is missing, stale, a stranger's or a copy of another.
+fn tamper<T, F>(mut vetted: Vetted<T, F>, dice: &mut Dice) -> Vetted<T, F> {
+    let first = vetted.verdicts[0];
+    let last = vetted.verdicts.last_mut().expect("a majority is at least one");
+    match dice.below(32) {
+        24 => *last = first,
+        25 => last.coordinator = account(0),
+        26 => last.boot = BootId(7),
+        27 => last.expires_at = Timestamp(dice.edge()),
+        28 | 29 => last.received_at = LeaseTime(dice.edge()),
+        30 | 31 => vetted.verdicts.truncate(dice.below(3)),
+        _ => {}
+    }
+    Vetted { signed: impersonate(vetted.signed, dice), ..vetted }
+}

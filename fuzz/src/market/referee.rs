@@ -1,0 +1,126 @@
+//! Applies each command, and holds the market to what it promises of every command.
+
+use coppice_market::*;
+use coppice_proof::Address;
+
+use super::books::Books;
+use super::stories::Stories;
+use crate::dice::Dice;
+
+type Answer = Result<Receipt, Refusal>;
+
+pub(super) struct Referee {
+    pub(super) market: Market,
+    pub(super) stories: Stories,
+    pub(super) commands: usize,
+    books: Books,
+    /// A replica that was restored from the latest snapshot, and has had every command since.
+    restored: Option<Market>,
+    accepted: Vec<Command>,
+}
+
+impl Referee {
+    pub(super) fn new(genesis: &Genesis) -> Referee {
+        let (mut events, mut books) = (Vec::new(), Books::default());
+        let market = Market::new(genesis, &mut events);
+        books.follow(&events, &market);
+        let (stories, accepted) = Default::default();
+        Referee { market, stories, commands: 0, books, restored: None, accepted }
+    }
+
+    pub(super) fn apply(&mut self, command: Command) {
+        let before = self.market.clone();
+        let (answer, events) = self.apply_everywhere(&command);
+        self.commands += 1;
+        match answer {
+            Err(refusal) => assert!(before == self.market, "\"{refusal}\" changed the market"),
+            Ok(receipt) => {
+                check_authority(&command, &before, &events);
+                check_clocks(&before, &self.market);
+                self.books.follow(&events, &self.market);
+                self.stories.follow(&command, &events, &self.market);
+                self.market.assert_consistent();
+                self.repeat(&command, Some(receipt));
+                // An old hint may rightly act on a lease that has been claimed since, and an old word
+                // of readiness count until it is stale. Readings would crowd out the rest.
+                if !matches!(command, Command::Hint(_) | Command::Ready(_) | Command::Reading(_)) {
+                    self.accepted.push(command);
+                }
+            }
+        }
+    }
+
+    /// Sends again a command that was accepted at some time.
+    pub(super) fn replay(&mut self, dice: &mut Dice) {
+        if let Some(command) = dice.recall(&self.accepted) {
+            self.repeat(&command, None);
+        }
+    }
+
+    pub(super) fn take_a_snapshot(&mut self) {
+        let snapshot = postcard::to_stdvec(&self.market).expect("a market can be saved");
+        let restored: Market = postcard::from_bytes(&snapshot).expect("and read back");
+        assert!(restored == self.market, "a snapshot lost something");
+        self.restored = Some(restored);
+        self.stories.read_every_view(&self.market);
+    }
+
+    fn repeat(&mut self, command: &Command, just_now: Option<Receipt>) {
+        let before = self.market.clone();
+        let (answer, events) = self.apply_everywhere(command);
+        assert_eq!(events, [], "repeating {command:?} had effects");
+        assert!(before == self.market, "repeating {command:?} changed the market");
+        match (just_now, answer) {
+            // History answers for what is forgotten, and no client sends what can go stale.
+            (None, _) | (_, Err(Refusal::Forgotten | Refusal::StaleReading { .. })) => {}
+            (_, Err(Refusal::StaleConsent)) if matches!(command, Command::Ready(_)) => {}
+            (Some(first), second) => assert_eq!(Ok(first), second, "a repeat got another answer"),
+        }
+    }
+
+    fn apply_everywhere(&mut self, command: &Command) -> (Answer, Vec<Event>) {
+        let apply = |market: &mut Market| {
+            let mut events = Vec::new();
+            (market.apply(command.clone(), &mut events), events)
+        };
+        let result = apply(&mut self.market);
+        if let Some(restored) = &mut self.restored {
+            assert_eq!(apply(restored), result, "a snapshot had another future");
+        }
+        result
+    }
+}
+
+/// Only an owner moves money, and only a majority of live verdicts lets bytes count.
+fn check_authority(command: &Command, before: &Market, events: &[Event]) {
+    let verdicts = match command {
+        Command::Order(order) => return assert_eq!(order.signer, order.account),
+        Command::Submit(vetted) if !events.is_empty() => &vetted.verdicts,
+        Command::Deliver(vetted) => &vetted.verdicts,
+        _ => return,
+    };
+    let is_live = |verdict: &&Verdict| {
+        let boot = before.coordinator(verdict.coordinator).and_then(|member| member.boot);
+        boot == Some(verdict.boot) && verdict.expires_at > before.now()
+    };
+    let vouches = |member| verdicts.iter().filter(is_live).any(|it| it.coordinator == member);
+    assert!(is_majority(before, vouches), "a minority's word was enough");
+}
+
+fn check_clocks(before: &Market, after: &Market) {
+    assert!(after.now() >= before.now() && after.lease_time() >= before.lease_time());
+    let passed = after.now() - before.now();
+    let step = after.lease_time() - before.lease_time();
+    assert!(step <= passed.min(after.rules().lease_clock_step), "leases ran through an outage");
+    let is_there = |member| after.coordinator(member).is_some_and(|it| it.time >= after.now());
+    assert!(passed == Span::ZERO || is_majority(after, is_there), "a minority moved the clock");
+}
+
+/// Counted here, so that a mistake in the market's own counting shows.
+fn is_majority(market: &Market, agrees: impl Fn(Address) -> bool) -> bool {
+    let membership = market.membership();
+    let incoming = (membership.stage() == Some(Stage::Joint)).then(|| membership.latest());
+    incoming.into_iter().chain([membership.present()]).all(|Proposal { members, .. }| {
+        2 * members.iter().filter(|member| agrees(member.address)).count() > members.len()
+    })
+}

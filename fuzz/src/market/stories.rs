@@ -1,0 +1,130 @@
+//! Each lease's and each rollup's story, which the events must tell in a possible order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_market::*;
+use coppice_proof::{BatchId, JobId, RollupName, Sequence};
+
+#[derive(Default)]
+pub(super) struct Stories {
+    /// Every offer ever made, oldest first.
+    pub(super) offers: Vec<Assignment>,
+    /// The offers and leases that have not ended.
+    open: BTreeMap<LeaseId, Assignment>,
+    paid: BTreeSet<JobId>,
+    rollups: BTreeMap<RollupName, Stream>,
+    /// The deadlines of batches that are neither final nor marked late.
+    deadlines: BTreeMap<BatchId, Timestamp>,
+}
+
+#[derive(Default)]
+struct Stream {
+    cursor: u64,
+    admitted: u64,
+    finalized: u64,
+}
+
+impl Stories {
+    pub(super) fn follow(&mut self, command: &Command, events: &[Event], market: &Market) {
+        for event in events {
+            match event {
+                Event::Offered(offer) => self.offered(offer),
+                Event::Claimed { lease, prover, expires_at } => {
+                    let offer = self.open.get_mut(lease).expect("only an open offer is claimed");
+                    assert_eq!((offer.prover(), offer.expires_at), (*prover, None));
+                    assert_eq!(*expires_at, market.lease_time() + offer.time_allowed);
+                    offer.expires_at = Some(*expires_at);
+                }
+                Event::Ended(record) => self.ended(record, command, market),
+                Event::Entry(entry) => self.moved(entry),
+                Event::Rollup(event) => self.told(event),
+                Event::Proved(proved) => {
+                    let mut jobs = proved.profile.depth.positions().map(|at| proved.batch.job(at));
+                    assert!(jobs.all(|job| self.paid.contains(&job)), "final before it was proved");
+                }
+                Event::Closed(batch) => {
+                    assert!(self.open.keys().all(|lease| lease.job.batch != *batch));
+                }
+                _ => {}
+            }
+        }
+        let is_in_time = |deadline: &Timestamp| *deadline >= market.now();
+        assert!(self.deadlines.values().all(is_in_time), "a late batch was not marked");
+    }
+
+    /// No question may panic either.
+    pub(super) fn read_every_view(&self, market: &Market) {
+        for offer in self.offers.iter().rev().take(16) {
+            market.batch(offer.lease.job.batch);
+            market.inputs(offer.lease.job);
+        }
+        assert!(self.deadlines.keys().all(|batch| market.batch(*batch).is_some()));
+        market.open_blobs().for_each(drop);
+    }
+
+    fn offered(&mut self, offer: &Assignment) {
+        assert!(!self.paid.contains(&offer.lease.job), "a job that was won is offered again");
+        assert!(offer.bond > Amount::ZERO, "a lease puts nothing at risk");
+        assert!(self.open.insert(offer.lease, offer.clone()).is_none());
+        self.offers.push(offer.clone());
+    }
+
+    fn ended(&mut self, record: &LeaseRecord, command: &Command, market: &Market) {
+        let lease = self.open.remove(&record.lease).expect("a lease ends once");
+        let found_valid = match command {
+            Command::Deliver(vetted) if vetted.signed.request.lease == lease.lease => {
+                assert_eq!(vetted.signed.account, lease.prover());
+                assert_eq!(vetted.finding.task, lease.task.digest());
+                assert!(lease.expires_at.is_some(), "it was never claimed");
+                Some(vetted.finding.valid.is_some())
+            }
+            _ => None,
+        };
+        let is_deserved = match record.outcome {
+            LeaseOutcome::Won { reward } => found_valid == Some(true) && reward == lease.reward,
+            LeaseOutcome::Discharged => found_valid == Some(true),
+            LeaseOutcome::Forged { slashed } => found_valid == Some(false) && slashed >= lease.bond,
+            LeaseOutcome::Expired { slashed } => {
+                let settles_at = lease.expires_at.map(|at| at + market.rules().slash_delay);
+                slashed == lease.bond && settles_at.is_some_and(|at| at <= market.lease_time())
+            }
+            LeaseOutcome::Cancelled => self.paid.contains(&lease.lease.job),
+            LeaseOutcome::Lapsed => lease.expires_at.is_none(),
+        };
+        assert!(is_deserved, "{lease:?} should not have {}", record.outcome);
+    }
+
+    fn moved(&mut self, entry: &Entry) {
+        let (lease, pot) = match entry.reason {
+            Reason::Reward(lease) => {
+                assert!(self.paid.insert(lease.job), "a job is paid twice");
+                (lease, entry.to)
+            }
+            Reason::Slash(lease) => (lease, entry.from),
+            _ => return,
+        };
+        assert_eq!(pot.account(), Some(self.open[&lease].prover()));
+    }
+
+    fn told(&mut self, event: &RollupEvent) {
+        let Admission { batch, deadline, .. } = event.batch.admission;
+        let stream = self.rollups.entry(batch.rollup).or_default();
+        assert_eq!(event.cursor, stream.cursor);
+        stream.cursor += 1;
+        match event.change {
+            BatchChange::Admitted => {
+                assert_eq!(batch.sequence, Sequence(stream.admitted));
+                stream.admitted += 1;
+                self.deadlines.insert(batch, deadline);
+            }
+            BatchChange::Late => {
+                assert!(self.deadlines.remove(&batch).is_some() && event.time > deadline);
+            }
+            BatchChange::Final => {
+                assert_eq!(batch.sequence, Sequence(stream.finalized), "final out of order");
+                stream.finalized += 1;
+                assert_eq!(self.deadlines.remove(&batch).is_none(), event.batch.late);
+            }
+        }
+    }
+}
