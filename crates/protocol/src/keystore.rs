@@ -69,12 +69,25 @@ pub fn load(path: &Path, password: &str) -> Result<Key, KeystoreError> {
         return Err(invalid(path, "its derived key or its initial vector is too short"));
     }
 
+    if !is_affordable(&crypto.kdfparams) {
+        return Err(invalid(path, "it asks for far more memory or time than any wallet does"));
+    }
+
     match eth_keystore::decrypt_key(path, password).map(Zeroizing::new) {
         Ok(secret) => Key::from_secret(&secret).map_err(|error| invalid(path, error)),
         Err(eth_keystore::KeystoreError::MacMismatch) => {
             Err(KeystoreError::WrongPassword(path.into()))
         }
         Err(error) => Err(invalid(path, error)),
+    }
+}
+
+/// The file names its own cost, and the library would try to allocate terabytes for it. The limits
+/// are some times geth's, which are `n * r * p` of 2^21 and `c` of 2^18.
+fn is_affordable(parameters: &KdfparamsType) -> bool {
+    match *parameters {
+        KdfparamsType::Pbkdf2 { c, .. } => c <= 1 << 24,
+        KdfparamsType::Scrypt { n, r, p, .. } => n.saturating_mul(r).saturating_mul(p) <= 1 << 23,
     }
 }
 
@@ -115,9 +128,12 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("operator");
         save(&path, &Key::random(), "sesame").unwrap();
-        let damaged = fs::read_to_string(&path).unwrap().replace(r#""dklen":32"#, r#""dklen":8"#);
-        fs::write(&path, damaged).unwrap();
-
-        assert!(matches!(load(&path, "sesame"), Err(KeystoreError::Invalid(..))));
+        let sound = fs::read_to_string(&path).unwrap();
+        for (field, damage) in
+            [(r#""dklen":32"#, r#""dklen":8"#), (r#""n":8192"#, r#""n":4294967295"#)]
+        {
+            fs::write(&path, sound.replace(field, damage)).unwrap();
+            assert!(matches!(load(&path, "sesame"), Err(KeystoreError::Invalid(..))));
+        }
     }
 }

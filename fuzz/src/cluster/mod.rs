@@ -58,7 +58,8 @@ fn play(garbling: &[u8]) -> Recording {
     simulate(async {
         let genesis = genesis();
         let links = Links::new(key(NODES - 1).address(), garbling);
-        let mut cluster = Cluster { genesis, links, nodes: Vec::new(), disk: MemoryDisk::default() };
+        let mut cluster =
+            Cluster { genesis, links, nodes: Vec::new(), disk: MemoryDisk::default() };
         for number in 0..NODES {
             let disk = if number == 0 { cluster.disk.clone() } else { MemoryDisk::default() };
             let node = boot(&cluster.genesis, number, cluster.links.from(number), disk, true).await;

@@ -43,6 +43,8 @@ struct Parrot(Bytes);
 #[async_trait]
 impl Network for Parrot {
     async fn call(&self, peer: Address, _: Lane, _: Bytes) -> Result<Bytes, Unreachable> {
-        (peer == RECORDING.genesis.coordinators[0].address).then(|| self.0.clone()).ok_or(Unreachable("it is down".into()))
+        (peer == RECORDING.genesis.coordinators[0].address)
+            .then(|| self.0.clone())
+            .ok_or(Unreachable("it is down".into()))
     }
 }

@@ -75,7 +75,7 @@ pub(crate) fn keystore_seeds() -> Vec<Vec<u8>> {
         );
         text.into_bytes()
     };
-    let costs = [("scrypt", r#""n":4,"r":1,"p":1"#), ("pbkdf2", r#""c":2,"prf":"hmac-sha256""#)];
+    let costs = [("scrypt", r#""n":4,"r":8,"p":1"#), ("pbkdf2", r#""c":2,"prf":"hmac-sha256""#)];
     costs.map(keystore).into()
 }
 

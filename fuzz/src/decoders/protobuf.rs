@@ -13,7 +13,9 @@ use crate::cluster::RECORDING;
 
 /// Whatever is accepted must mean the same after it has been sent on.
 fn read_as<W: Message + Default, T: Wire<W> + Clone + Debug + PartialEq>(input: &[u8]) {
-    let Some(value) = W::decode(input).ok().and_then(|wire| T::from_wire(wire).ok()) else { return };
+    let Some(value) = W::decode(input).ok().and_then(|wire| T::from_wire(wire).ok()) else {
+        return;
+    };
     let sent_on = value.clone().to_wire().encode_to_vec();
     assert_eq!(T::from_wire(W::decode(&sent_on[..]).expect("we wrote it")), Ok(value));
 }

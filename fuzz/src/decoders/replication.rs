@@ -18,7 +18,8 @@ pub(crate) fn record(input: &[u8]) {
         block_on(accusers(report, RECORDING.genesis.id()))
     };
     let real = RECORDING.slash();
-    let found = accusers(&SlashReport { verdicts: Some(Bytes::copy_from_slice(input)), ..real.clone() });
+    let found =
+        accusers(&SlashReport { verdicts: Some(Bytes::copy_from_slice(input)), ..real.clone() });
     assert!(found.is_empty() || found.is_subset(&accusers(real)));
 }
 

@@ -24,9 +24,11 @@ impl Books {
         assert_eq!((supply.minted, supply.next_serial), (self.minted, self.next_serial));
         assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt);
         assert_eq!(supply.burnt, self.amount(Pot::Burnt));
-        for owner in entries.flat_map(|entry| [entry.from.account(), entry.to.account()]).flatten() {
+        for owner in entries.flat_map(|entry| [entry.from.account(), entry.to.account()]).flatten()
+        {
             let view = market.account(owner);
-            let pots = [Pot::Balance, Pot::Stake, Pot::Unbonding].map(|pot| self.amount(pot(owner)));
+            let pots =
+                [Pot::Balance, Pot::Stake, Pot::Unbonding].map(|pot| self.amount(pot(owner)));
             assert_eq!([view.balance, view.stake, view.unbonding], pots);
         }
         for event in events {

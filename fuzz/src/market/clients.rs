@@ -42,7 +42,8 @@ impl Clients {
     pub(super) fn tick_under(&mut self, workload: Workload, span: Span) {
         let time = self.market().now() + span;
         for coordinator in self.coordinators() {
-            self.referee.apply(Command::Reading(Reading { workload, ..self.reading(coordinator, time) }));
+            self.referee
+                .apply(Command::Reading(Reading { workload, ..self.reading(coordinator, time) }));
         }
     }
 

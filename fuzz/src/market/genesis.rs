@@ -15,7 +15,11 @@ pub(super) const fn account(number: usize) -> Address {
 }
 
 pub(super) fn coordinator(number: usize) -> Member {
-    Member { address: account(200 + number), rpc_url: "http://node:1".into(), peer: "node:2".into() }
+    Member {
+        address: account(200 + number),
+        rpc_url: "http://node:1".into(),
+        peer: "node:2".into(),
+    }
 }
 
 pub(super) fn systems() -> [SystemName; 2] {

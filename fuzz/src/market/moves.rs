@@ -122,7 +122,11 @@ impl Clients {
         let window = dice.pick(&[60_000, 1, 5_000, 2_592_000_000]);
         let registration = Registration {
             name: dice.pick(&["kestrel", "heron", "wren"]).parse().expect("a valid name"),
-            profile: Profile { system: dice.pick(&systems()), depth, settings: Settings::default() },
+            profile: Profile {
+                system: dice.pick(&systems()),
+                depth,
+                settings: Settings::default(),
+            },
             start: State(Digest::ZERO),
             window: Span(dice.or_edge(window, 16)),
             backlog_limit: dice.or_edge(3, 16).min(4) as u32,
@@ -132,7 +136,9 @@ impl Clients {
     }
 
     fn submit(&mut self, dice: &mut Dice) {
-        let Some(rollup) = dice.recall(&self.market().rollups().collect::<Vec<_>>()) else { return };
+        let Some(rollup) = dice.recall(&self.market().rollups().collect::<Vec<_>>()) else {
+            return;
+        };
         let works = [(); 2].map(|()| {
             let usual = dice.pick(&[1_000, 50, 4_000]);
             Work(dice.or_edge(usual, 8))
@@ -157,7 +163,9 @@ impl Clients {
         let mut offer = dice.recall(&self.referee.stories.offers)?;
         match dice.below(64) {
             60 => offer.lease.attempt = u32::MAX,
-            61 => offer.lease.job.position = Position { level: dice.byte().max(9), index: u16::MAX },
+            61 => {
+                offer.lease.job.position = Position { level: dice.byte().max(9), index: u16::MAX }
+            }
             62 => offer.lease.job.batch.sequence = Sequence(u64::MAX),
             59 => offer.bond = Amount::ZERO,
             63 => offer.task.prover = anyone(dice),
@@ -199,7 +207,8 @@ impl Clients {
 
     fn hint(&mut self, dice: &mut Dice) {
         let leases = (0..3).filter_map(|_| Some(self.any_offer(dice)?.lease)).collect();
-        let coordinator = if dice.one_in(16) { account(0) } else { dice.pick(&self.coordinators()) };
+        let coordinator =
+            if dice.one_in(16) { account(0) } else { dice.pick(&self.coordinators()) };
         self.referee.apply(Command::Hint(Hint { coordinator, leases }));
     }
 }

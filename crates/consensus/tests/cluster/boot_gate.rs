@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_consensus::{Config, Lane, Member, Replica, Transport, Fatal, Gate, NodeId, Unavailable};
+use coppice_consensus::{
+    Config, Fatal, Gate, Lane, Member, NodeId, Replica, Transport, Unavailable,
+};
 use tokio::time::sleep;
 
 use crate::harness::journal::{Journal, command};

@@ -21,7 +21,8 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     let owner = || prop::sample::select(&OWNERS[..]);
     let amount = || {
         let round = (0..=4u64).prop_map(|quarters| FUNDS.0 / 4 * quarters);
-        prop_oneof![4 => round, 2 => 0..3u64, 1 => Just(u64::MAX), 1 => any::<u64>()].prop_map(Amount)
+        prop_oneof![4 => round, 2 => 0..3u64, 1 => Just(u64::MAX), 1 => any::<u64>()]
+            .prop_map(Amount)
     };
     let instruction = prop_oneof![
         Just(Instruction::Faucet),

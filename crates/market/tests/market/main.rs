@@ -5,8 +5,8 @@
 mod batches;
 mod clock;
 mod leases;
-mod membership;
 mod ledger;
+mod membership;
 mod money;
 mod sabotage;
 mod storms;

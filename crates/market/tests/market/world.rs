@@ -52,13 +52,13 @@ pub(crate) fn registration(name: RollupName, levels: u8) -> Registration {
 }
 
 pub(crate) fn genesis(policy: Policy) -> Genesis {
-        Genesis {
-            rules: Rules { policy, ..Rules::default() },
-            coordinators: COORDINATORS.map(member).into(),
-            systems: [system()].into(),
-            balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
-            faucet: Some(STAKE),
-        }
+    Genesis {
+        rules: Rules { policy, ..Rules::default() },
+        coordinators: COORDINATORS.map(member).into(),
+        systems: [system()].into(),
+        balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
+        faucet: Some(STAKE),
+    }
 }
 
 pub(crate) struct World {
