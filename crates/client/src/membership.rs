@@ -23,21 +23,26 @@ impl Client {
         self.ask_membership(true).await
     }
 
+    /// Learns the present coordinators from any that answers, and forgets those who have left.
+    pub async fn discover(&self) -> Result<(), Error> {
+        let membership = self.local_membership().await?;
+        let urls = |proposal: &Proposal| -> Vec<_> {
+            // The market knows less of URLs than we do.
+            let dialable =
+                proposal.members.iter().filter(|it| it.rpc_url.parse::<RpcUrl>().is_ok());
+            dialable.map(RpcUrl::of).collect()
+        };
+        let ever: Vec<_> =
+            membership.eras.iter().flat_map(|it| urls(&it.agreement.proposal)).collect();
+        self.transport.revise(membership.present().serial, &urls(membership.present()), &ever);
+        Ok(())
+    }
+
     /// Keeps this client and its clones on the present coordinators, wherever it started. It never
     /// ends: spawn it beside anything that runs for long.
     pub async fn follow_membership(self) {
-        let mut eras_seen = 0;
         loop {
-            if let Ok(membership) = self.local_membership().await
-                && membership.eras.len() > eras_seen
-            {
-                eras_seen = membership.eras.len();
-                let urls = |proposal: &Proposal| -> Vec<_> {
-                    proposal.members.iter().map(RpcUrl::of).collect()
-                };
-                let ever = membership.eras.iter().flat_map(|era| urls(&era.agreement.proposal));
-                self.transport.revise(&urls(membership.present()), &ever.collect::<Vec<_>>());
-            }
+            let _ = self.discover().await;
             sleep(SHORTEST_PAUSE).await;
             let pause = self.transport.jitter(LONGEST_PAUSE);
             let _ = timeout(pause, self.transport.trouble.notified()).await;

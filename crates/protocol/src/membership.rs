@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use coppice_market::{Agreement, Consent, Membership, Proposal, Quorum};
+use coppice_market::{Agreement, Consent, Member, Membership, Proposal, Quorum};
 
 use crate::{GenesisFile, Malformed, NetworkId, SignedRequest};
 
@@ -34,5 +34,6 @@ fn follows(before: &Proposal, after: &Agreement, network: NetworkId) -> bool {
     let consents = after.consents.iter().take(before.members.len());
     let signers: BTreeSet<_> = consents.filter_map(signer).collect();
     after.proposal.serial > before.serial
+        && Member::check_list(&after.proposal.members).is_ok()
         && Quorum::of([before.addresses()]).is_met(|member| signers.contains(&member))
 }

@@ -1,13 +1,18 @@
 //! `coppice status`
 
+use std::time::Duration;
+
 use coppice_market::{Headroom, Supply};
 use coppice_protocol::{ApiError, MarketStatus, NodeStatus};
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::failure::{Failure, Outcome};
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::{Table, date};
+
+const DISCOVERY_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -18,7 +23,11 @@ pub(crate) struct Arguments {
 /// The coordinators are listed even without a majority, since that is when it matters most.
 pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
-    let (market, nodes) = tokio::join!(client.market(), client.node_statuses());
+    let statuses = async {
+        let _ = timeout(DISCOVERY_PATIENCE, client.discover()).await;
+        client.node_statuses().await
+    };
+    let (market, nodes) = tokio::join!(client.market(), statuses);
 
     let mut table =
         Table::with_header(&["coordinator", "term", "applied", "condition", "repairing"]);

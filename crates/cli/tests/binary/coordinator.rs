@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use coppice_lab::cluster::PortBlock;
 use nix::sys::signal::Signal;
 
 use crate::network::{Network, flags};
-use crate::user::{BAD_INPUT, eventually};
+use crate::user::{BAD_INPUT, REFUSED, eventually};
 
 #[test]
 fn three_coordinators_carry_on_while_one_is_stopped_and_its_disk_replaced() {
@@ -26,6 +27,49 @@ fn three_coordinators_carry_on_while_one_is_stopped_and_its_disk_replaced() {
     let from_it_alone = format!("--out again.proof --rpc-url {}", network.urls[0]);
     operator.run(&format!("coppice batch proof demo/0 {from_it_alone}"));
     operator.run("cmp again.proof demo-0.proof");
+}
+
+#[test]
+fn a_lone_founder_takes_in_two_coordinators_who_then_let_it_go() {
+    let mut network = Network::start(1);
+    let (_prover, mut operator) = (network.prover(), network.newcomer());
+    operator.run("coppice rollup register demo --depth 2; seq 10 > batch.txt");
+    operator.run("coppice batch submit --wait batch.txt");
+
+    let (admin, ports) = (&network.founder, PortBlock::reserve(4).unwrap());
+    let founder = admin.json("coppice coordinator list")["coordinators"][0].clone();
+    let [address, place] = ["address", "peer"].map(|field| founder[field].as_str().unwrap());
+    let mut newcomers = String::new();
+    for number in [1, 2] {
+        let [rpc, peer] =
+            [2, 1].map(|back| format!("127.0.0.1:{}", ports.first() + 2 * number - back));
+        admin.run(&format!("coppice wallet new node-{number}"));
+        let node = format!("coppice node {}", flags(number.into()));
+        admin.fails(&node, BAD_INPUT, "not_coordinator");
+        let line = format!("{node} --listen {rpc} --peer-listen {peer} --peer {address},{place}");
+        network.nodes.push(admin.start(&line));
+        newcomers += &format!(" $(coppice wallet address node-{number}),{rpc},{peer}");
+    }
+    admin.fails(
+        &format!("coppice coordinator add {newcomers} --account node-1"),
+        REFUSED,
+        "not_coordinator",
+    );
+    admin.run(&format!("coppice coordinator add {newcomers} --account node-0 --wait"));
+    let status = operator.json("coppice status");
+    assert_eq!(status["coordinators"].as_array().unwrap().len(), 3);
+
+    let remove = format!("coppice coordinator remove {address} --account");
+    assert!(admin.run(&format!("{remove} node-1")).contains("1 of 2 consents"));
+    let listing = admin.json(&format!("{remove} node-2 --wait"));
+    assert_eq!(listing["coordinators"][0]["role"], "removed");
+    assert_eq!(network.nodes[0].end(), Some(0));
+    assert!(network.nodes[0].log().contains("has been removed"));
+
+    // The prover was only ever told of the founder.
+    operator.export("COPPICE_RPC_URL", listing["coordinators"][1]["rpc_url"].as_str().unwrap());
+    operator.run("coppice batch submit --wait batch.txt");
+    operator.run("coppice batch proof demo/0 --out again.proof && cmp again.proof demo-0.proof");
 }
 
 #[test]

@@ -141,6 +141,11 @@ impl Terminal {
     /// Sends `signal`, and returns the exit status, if the process ended by itself.
     pub(crate) fn stop(&mut self, signal: Signal) -> Option<i32> {
         send(self.id(), signal);
+        self.end()
+    }
+
+    /// Waits for the process to end, and returns its exit status.
+    pub(crate) fn end(&mut self) -> Option<i32> {
         eventually("the process ends", || self.child.try_wait().unwrap().is_some());
         self.child.wait().unwrap().code()
     }

@@ -71,6 +71,8 @@ struct State {
     /// Every coordinator that was ever known. It only grows, so an index stays good.
     urls: Vec<RpcUrl>,
     round: Vec<Index>,
+    /// That of the latest membership taken in. A coordinator that is behind may give an older one.
+    serial: Option<u64>,
     channels: Vec<Option<Channel>>,
     preferred: Index,
     /// When to look at home next. Set while away.
@@ -98,6 +100,7 @@ impl Transport {
             random,
             urls,
             round,
+            serial: None,
         };
         Self { connector, patience, state: Mutex::new(state), trouble: Notify::new() }
     }
@@ -191,8 +194,12 @@ impl Transport {
 
     /// Takes the coordinators at `members` into the round, and those at `gone` out of it. Each
     /// newcomer gets a random place, so it becomes the home of its share of all clients.
-    pub(crate) fn revise(&self, members: &[RpcUrl], gone: &[RpcUrl]) {
+    pub(crate) fn revise(&self, serial: u64, members: &[RpcUrl], gone: &[RpcUrl]) {
         let state = &mut *self.state.lock();
+        if state.serial >= Some(serial) {
+            return;
+        }
+        state.serial = Some(serial);
         for url in members {
             if !state.round.iter().any(|index| state.urls[*index].reaches(url)) {
                 let place = state.random.random_range(0..=state.round.len());

@@ -86,6 +86,30 @@ async fn a_dead_node_is_replaced_and_stops_again_if_it_ever_comes_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn survivors_that_trust_their_disks_replace_a_lost_node_and_need_trust_no_more() {
+    let (mut cluster, mut world) = established(3).await;
+    cluster.wipe(0);
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    for node in [1, 2] {
+        cluster.config(node).trust_disk = true;
+        cluster.restart(node);
+    }
+    let newcomer = start_newcomer(&mut cluster);
+    cluster.change_to(&[1, 2, newcomer]).await;
+    // It stops only once consensus has dropped it, which is what the restart below depends on.
+    cluster.restart(0);
+    cluster.ended(0).await;
+
+    (1..4).for_each(|node| cluster.kill(node));
+    for node in 1..4 {
+        cluster.config(node).trust_disk = false;
+        cluster.restart(node);
+    }
+    world.prove().await;
+    world.audit(&cluster.client_of(newcomer)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_founder_is_replaced_and_neither_history_nor_the_clients_are_lost() {
     let (mut cluster, mut world) = established(3).await;
     world

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod divergence;
+mod membership;
 mod network;
 mod rogue;
 mod silence;

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 const ONE_WAY: Duration = Duration::from_millis(2);
 
-/// How a node treats the bytes that its peers send it. Its part in consensus is always sound.
+/// How a node treats what its peers send it. Unless it is cut off, its part in consensus is sound.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Manner {
     Sound,
@@ -26,6 +26,10 @@ pub(crate) enum Manner {
     Frozen,
     /// It answers before anyone else can, with a signature that is worth nothing.
     QuickAndFalse,
+    /// Proofs reach it only if it fetches them.
+    MissesProofs,
+    /// Nothing reaches it, or leaves it.
+    CutOff,
 }
 
 /// Stands between a node and the peers that call it.
@@ -95,7 +99,12 @@ impl Plug {
     async fn carry(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
         let attached = self.links.nodes.lock().get(&peer).cloned();
         let (node, manner) = attached.ok_or(Unreachable("it has not started".into()))?;
+        let own = self.links.nodes.lock().get(&self.owner).map(|(_, manner)| *manner);
         match (manner, lane) {
+            _ if own == Some(Manner::CutOff) => Err(Unreachable("we are cut off".into())),
+            (Manner::CutOff, _) | (Manner::MissesProofs, Lane::Proofs) => {
+                Err(Unreachable("it is cut off".into()))
+            }
             (Manner::Frozen, Lane::Proofs | Lane::Bulk) => pending().await,
             (Manner::Slow, Lane::Proofs) => {
                 sleep(Duration::from_secs(2)).await;

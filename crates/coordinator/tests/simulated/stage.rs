@@ -23,7 +23,7 @@ pub(crate) const PROOF_BYTES: u32 = 50_000;
 /// Long enough that no lease falls due unless a test waits for it.
 pub(crate) const WORK: Work = Work(60_000);
 
-/// A node reads its wall clock only as it starts, and here all start together.
+/// A node reads its wall clock only as it starts, and jumps to the market's if that is later.
 struct Noon;
 
 impl WallClock for Noon {
@@ -37,6 +37,9 @@ pub(crate) struct Stage {
     pub(crate) disks: Vec<MemoryDisk>,
     pub(crate) network: Arc<Links>,
     pub(crate) operator: Key,
+    genesis: GenesisFile,
+    log_disks: Vec<SimulatedDisk>,
+    boots: u64,
 }
 
 pub(crate) fn proof_for(assignment: &Assignment) -> Bytes {
@@ -51,48 +54,32 @@ pub(crate) fn first_batch() -> BatchId {
     BatchId { rollup: "kestrel".parse().unwrap(), sequence: Sequence(0) }
 }
 
-async fn boot(
-    genesis: &GenesisFile,
-    number: u8,
-    links: Arc<Links>,
-    disk: &MemoryDisk,
-) -> Arc<Node> {
-    let key = Key::from_seed(&[number]);
-    let log_disk = SimulatedDisk::new(Duration::from_millis(1));
-    Node::found(genesis, key.address(), log_disk.open()).await.unwrap();
-    let machine = Machine {
-        boot: BootId(number.into()),
-        network: Arc::new(Plug { links, owner: key.address() }),
-        log_disk: log_disk.open(),
-        disk: disk.open(),
-        wall_clock: Arc::new(Noon),
-        quick_workers: Workers::inline(),
-        check_workers: Workers::inline(),
-    };
-    let settings =
-        Settings { retention: Duration::ZERO, snapshot_after_bytes: 1 << 20, trust_disk: false };
-    Node::start(genesis.clone(), key, settings, machine).await.unwrap()
+pub(crate) fn key(node: usize) -> Key {
+    Key::from_seed(&[node as u8])
+}
+
+pub(crate) fn member(node: usize) -> Member {
+    let (rpc_url, peer) = (format!("http://node-{node}:1"), format!("node-{node}:2"));
+    Member { address: key(node).address(), rpc_url, peer }
 }
 
 impl Stage {
-    pub(crate) async fn new(size: u8, depth: u8, edit: impl FnOnce(&mut Rules)) -> Stage {
-        let member = |number| Member {
-            address: Key::from_seed(&[number]).address(),
-            rpc_url: format!("http://node-{number}:1"),
-            peer: format!("node-{number}:2"),
-        };
+    pub(crate) async fn new(size: usize, depth: u8, edit: impl FnOnce(&mut Rules)) -> Stage {
         let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
         genesis.faucet = Some(FUNDS);
         edit(&mut genesis.rules);
 
-        let (network, operator) = (Arc::<Links>::default(), Key::from_seed(b"operator"));
-        let mut stage = Stage { nodes: Vec::new(), disks: Vec::new(), network, operator };
+        let mut stage = Stage {
+            nodes: Vec::new(),
+            disks: Vec::new(),
+            network: Arc::default(),
+            operator: Key::from_seed(b"operator"),
+            genesis,
+            log_disks: Vec::new(),
+            boots: 0,
+        };
         for number in 0..size {
-            let disk = MemoryDisk::default();
-            let node = boot(&genesis, number, stage.network.clone(), &disk).await;
-            stage.network.attach(&node, Manner::Sound);
-            stage.nodes.push(node);
-            stage.disks.push(disk);
+            stage.start(number).await;
         }
         let all_serve = async || stage.nodes.iter().all(|node| node.status().ready).then_some(());
         eventually("every node to serve", all_serve).await;
@@ -108,6 +95,53 @@ impl Stage {
         };
         stage.open_account(&stage.operator, Instruction::Register(registration)).await;
         stage
+    }
+
+    /// Starts the next node for the first time: a founder, or else a newcomer.
+    pub(crate) async fn start(&mut self, number: usize) {
+        let log_disk = SimulatedDisk::new(Duration::from_millis(1));
+        if number < self.genesis.coordinators.len() {
+            Node::found(&self.genesis, key(number).address(), log_disk.open()).await.unwrap();
+        }
+        self.log_disks.push(log_disk);
+        self.disks.push(MemoryDisk::default());
+        let node = self.boot(number).await;
+        self.nodes.push(node);
+    }
+
+    /// The nodes lose what they had not synced, and start again.
+    pub(crate) async fn cut_power(&mut self, numbers: &[usize]) {
+        numbers.iter().for_each(|number| self.behave(*number, Manner::CutOff));
+        for &number in numbers {
+            self.log_disks[number].cut_power();
+            self.nodes[number].stop().await;
+            self.disks[number].with(|platter| platter.cut_power());
+        }
+        for &number in numbers {
+            self.nodes[number] = self.boot(number).await;
+        }
+    }
+
+    async fn boot(&mut self, number: usize) -> Arc<Node> {
+        let key = key(number);
+        let machine = Machine {
+            boot: BootId(self.boots),
+            network: Arc::new(Plug { links: self.network.clone(), owner: key.address() }),
+            log_disk: self.log_disks[number].open(),
+            disk: self.disks[number].open(),
+            wall_clock: Arc::new(Noon),
+            quick_workers: Workers::inline(),
+            check_workers: Workers::inline(),
+        };
+        self.boots += 1;
+        let settings = Settings {
+            retention: Duration::ZERO,
+            snapshot_after_bytes: 1 << 20,
+            trust_disk: false,
+        };
+        let node = Node::start(self.genesis.clone(), key, settings, machine).await.unwrap();
+        self.network.attach(&node, Manner::Sound);
+        node
     }
 
     pub(crate) fn behave(&self, node: usize, manner: Manner) {

@@ -78,7 +78,7 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
         }
         if membership.latest().serial >= proposal.serial && membership.latest() != proposal {
             let advice = "a majority agreed on another change; see `coppice coordinator list`";
-            return Err(Failure::new(Exit::Failed, "stale_consent", advice));
+            return Err(Failure::new(Exit::Refused, "stale_consent", advice));
         }
         let news = progress(&membership);
         news.iter().filter(|line| !said.contains(*line)).for_each(|line| tracing::info!("{line}"));

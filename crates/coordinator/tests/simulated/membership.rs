@@ -1,0 +1,163 @@
+//! Changes of members and of leader, with the power cut at every moment in turn.
+
+use std::time::Duration;
+
+use coppice_coordinator::Node;
+use coppice_market::Stage::Learning;
+use coppice_market::{Blob, Consent};
+use coppice_protocol::Key;
+use coppice_testbed::eventually;
+use memchr::memmem;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::network::Manner;
+use crate::stage::{Stage, key, member, proof_for};
+
+const NEWCOMER: usize = 3;
+const DELIVERY_INTERVAL: Duration = Duration::from_millis(150);
+
+impl Stage {
+    async fn elected(&self) -> usize {
+        let leads =
+            |node: &Node| node.status().ready && node.status().leader == Some(node.address());
+        eventually("a leader", async || self.nodes.iter().position(|node| leads(node))).await
+    }
+
+    /// Nodes 0 and 1 consent to these `members`.
+    async fn agree(&self, members: &[usize]) {
+        let node = &self.nodes[0];
+        let proposal =
+            node.local_membership().propose(members.iter().copied().map(member).collect());
+        let consent = Consent { proposal, signed_at: node.market().await.unwrap().time };
+        for founder in [0, 1] {
+            node.send(self.sign(&key(founder), consent.clone())).await.unwrap();
+        }
+    }
+
+    fn has_changed(&self) -> bool {
+        self.nodes.iter().any(|node| node.local_membership().eras.len() > 1)
+    }
+
+    fn has_synced(&self, node: usize, blob: Blob) -> bool {
+        let names_it = |segment: &[u8]| memmem::find(segment, blob.digest.as_bytes()).is_some();
+        self.disks[node].with(|platter| platter.synced_segments().any(names_it))
+    }
+}
+
+/// The leader is replaced while proofs come in. Only it and one follower are sent them, so they are
+/// with a majority of the new members only if the change waits for the others to fetch them.
+async fn replace_the_leader(cut_after: Duration, victims: fn(usize) -> Vec<usize>) {
+    let mut stage = Stage::new(3, 4, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let leader = stage.elected().await;
+    let members @ [gateway, slow, _] = [(leader + 1) % 3, (leader + 2) % 3, NEWCOMER];
+    stage.start(NEWCOMER).await;
+    stage.agree(&members).await;
+
+    let mut acknowledged = Vec::new();
+    let (agreed_at, mut victims) = (Instant::now(), victims(leader));
+    while !stage.has_changed() {
+        assert!(
+            agreed_at.elapsed() < Duration::from_secs(30),
+            "stuck after a cut at {cut_after:?}"
+        );
+        if agreed_at.elapsed() >= cut_after {
+            stage.cut_power(&std::mem::take(&mut victims)).await;
+        }
+        stage.behave(slow, Manner::MissesProofs);
+        if stage.nodes[gateway].local_membership().stage() == Some(Learning) {
+            stage.behave(NEWCOMER, Manner::MissesProofs);
+        } else {
+            stage.behave(NEWCOMER, Manner::Sound);
+        }
+        if agreed_at.elapsed() >= DELIVERY_INTERVAL * acknowledged.len() as u32
+            && let Some(lease) = leases.get(acknowledged.len())
+        {
+            let proof = proof_for(lease);
+            match stage.deliver(gateway, &prover, lease.lease, proof.clone()).await {
+                Ok(_) => acknowledged.push(Blob::of(&proof)),
+                Err(error) => assert!(error.retryable, "{error}"),
+            }
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+
+    assert!(!acknowledged.is_empty());
+    for proof in acknowledged {
+        let copies = members.iter().filter(|node| stage.has_synced(**node, proof)).count();
+        assert!(copies >= 2, "a proof has {copies} copies after a cut at {cut_after:?}");
+    }
+    stage.cut_power(&victims).await;
+    let reason = timeout(Duration::from_secs(30), stage.nodes[leader].failed()).await.unwrap();
+    assert!(reason.to_string().contains("has been removed"));
+    stage.behave(leader, Manner::CutOff);
+    stage.cut_power(&members).await;
+    eventually("the newcomer to serve", async || stage.nodes[NEWCOMER].market().await.ok()).await;
+}
+
+/// Each run has a runtime of its own, so that its nodes end with it.
+fn at_every_moment(victims: fn(usize) -> Vec<usize>) {
+    for step in 0..30 {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.rng_seed(tokio::runtime::RngSeed::from_bytes(b"coppice"));
+        let runtime = runtime.enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(replace_the_leader(Duration::from_millis(100) * step, victims));
+    }
+}
+
+#[test]
+fn a_change_survives_the_leader_losing_power() {
+    at_every_moment(|leader| vec![leader]);
+}
+
+#[test]
+fn a_change_survives_the_newcomer_losing_power() {
+    at_every_moment(|_| vec![NEWCOMER]);
+}
+
+#[test]
+fn a_change_survives_everybody_losing_power() {
+    at_every_moment(|_| vec![0, 1, 2, NEWCOMER]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_cut_off_follows_a_leader_that_it_never_heard_of() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.behave(2, Manner::CutOff);
+    eventually("two to carry on", async || stage.nodes[0].market().await.ok()).await;
+    stage.start(3).await;
+    stage.start(4).await;
+    stage.agree(&[0, 2, 3, 4]).await;
+    eventually("the change", async || stage.has_changed().then_some(())).await;
+    while stage.elected().await < NEWCOMER {
+        let founder = stage.elected().await;
+        stage.nodes[founder].leave().await;
+        stage.cut_power(&[founder]).await;
+    }
+
+    stage.behave(2, Manner::Sound);
+    let membership = eventually("it to serve", async || stage.nodes[2].membership().await.ok());
+    assert_eq!(membership.await.eras.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_asked_to_stop_hands_over_without_an_election_timeout() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (leader, started) = (stage.elected().await, Instant::now());
+    stage.nodes[leader].leave().await;
+    stage.nodes[leader].stop().await;
+    stage.nodes[(leader + 1) % 3].market().await.unwrap();
+    assert!(started.elapsed() < Duration::from_millis(200), "{:?}", started.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_of_another_version_is_refused_and_so_is_a_stranger() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (node, peer) = (&stage.nodes[0], stage.nodes[1].address());
+    let ask_for_roster =
+        |version| [&node.genesis().id().0.as_bytes()[..], &[version, 4]].concat().into();
+
+    assert!(node.answer_peer(peer, ask_for_roster(1)).await.is_ok());
+    assert!(node.answer_peer(peer, ask_for_roster(2)).await.is_err());
+    assert!(node.answer_peer(Key::random().address(), ask_for_roster(1)).await.is_err());
+}
