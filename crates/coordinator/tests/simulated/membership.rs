@@ -154,10 +154,10 @@ async fn a_leader_that_is_asked_to_stop_hands_over_without_an_election_timeout()
 async fn a_peer_of_another_version_is_refused_and_so_is_a_stranger() {
     let stage = Stage::new(3, 0, |_| {}).await;
     let (node, peer) = (&stage.nodes[0], stage.nodes[1].address());
-    let ask_for_roster =
-        |version| [&node.genesis().id().0.as_bytes()[..], &[version, 4]].concat().into();
+    let to_consensus =
+        |version| [&node.genesis().id().0.as_bytes()[..], &[version, 0]].concat().into();
 
-    assert!(node.answer_peer(peer, ask_for_roster(1)).await.is_ok());
-    assert!(node.answer_peer(peer, ask_for_roster(2)).await.is_err());
-    assert!(node.answer_peer(Key::random().address(), ask_for_roster(1)).await.is_err());
+    assert!(node.answer_peer(peer, to_consensus(1)).await.is_ok());
+    assert!(node.answer_peer(peer, to_consensus(2)).await.is_err());
+    assert!(node.answer_peer(Key::random().address(), to_consensus(1)).await.is_err());
 }
