@@ -64,4 +64,5 @@ A node cannot stop at every record that it cannot read, or one bad coordinator c
 Nor can it skip a newer format, or it diverges. The two look alike, so the record cannot be the
 judge. The version in force is part of the agreed proposal: only a majority raises it, a node stops
 before the next entry if it does not know it, and until then anything unreadable is garbage. There
-is only a version 1, so no command raises it yet.
+is only a version 1, so no command raises it yet. The node may stop before it has answered the
+deciding consent: our first test demanded that answer, and failed once for want of it.
