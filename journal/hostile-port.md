@@ -1,0 +1,73 @@
+# Stake, not address, tells a prover from a flood
+
+**Problem.** Keys are free, and 20,000 honest provers may share one address with an attacker. With
+no attacker at all, the provers of `scale.toml` joining at once used up two nodes' 20,000 files, and
+they died when they could not write a blob. In another run Raft, sharing its threads with the
+clients, held election after election.
+
+**Options.**
+
+- *Fixed limits for each address.* Either they stop the 20,000, or they stop nobody.
+- *Limits for each account.* Free keys get round them, and a replay spends the victim's share.
+- *Refusing what is over a limit.* A refusal costs nearly as much as an answer, and pings and resets
+  never become calls that could be refused.
+- *Two classes of connection, each made to wait when it overspends.* **Chosen.** The meter is under
+  TLS, so it sees everything. Only a request that the market is still waiting for promotes a
+  connection, so old ones are no use to a thief. Each offer pays for its own calls, so no constant
+  caps honest throughput. [docs/api.md](../docs/api.md#limits) has the numbers, which are estimates.
+
+Clients also got threads of their own, and 2,048 files are kept from them.
+
+## Holes found by reading the code as an attacker
+
+Each is an attack in `crates/coordinator/tests/cluster/floods.rs`.
+
+- A gateway set aside memory for a batch's declared size. Eight promises of 64 MiB, kept alive by a
+  byte now and then, would have shut out every delivery. Room is now given to bytes that have come.
+- `Deliver` buffered up to 4 MiB before it looked at the signature. A stranger's is now judged by its
+  first field.
+- HTTP/2 keeps an answer for a reader that never reads, even after the call has ended.
+- Every follower of the ledger searched it every 2 ms. They now share 5,000 searches a second.
+
+## Measured
+
+`cargo bench -p coppice-coordinator --bench flood`: three nodes, 16 provers, and 300 attacking
+connections on each node, all in one process. One run of 4 s each. **The machine was saturated by
+other work (load 210 to 360)**, so the attackers' own CPU came out of the nodes' share.
+
+| attack | blows/s | jobs/s | acknowledgement p50, ms | p99, ms |
+|---|---|---|---|---|
+| none | | 205 | 37 | 167 |
+| squatting in a handshake | | 159 | 47 | 137 |
+| handshakes | 542 | 42 | 179 | 776 |
+| junk on the peer port | 851 | 9 | 317 | 904 |
+| pings, in thousands | 6,191 | 52 | 107 | 779 |
+| resets, in hundreds | 745 | 86 | 73 | 759 |
+| a byte at a time | 14,386 | 155 | 43 | 196 |
+| readers that never read | 361 | 48 | 135 | 572 |
+| huge messages | 1,844 | 79 | 85 | 333 |
+| free keys | 5,657 | 27 | 194 | 1,000 |
+| faucet | 5,145 | 60 | 132 | 410 |
+| replay | 3,749 | 89 | 69 | 1,500 |
+| announcements from one stake | 10,578 | 24 | 245 | 1,200 |
+| promised batches | 895 | 125 | 65 | 148 |
+
+Deliveries never stopped, and a newcomer was always funded in about a second or less. But I expected
+latency to stay flat, and it did not. With the meter switched off, the median was 207 ms against 60
+under pings, and 180 against 446 under free keys: noise. The shared rates are fixed, and a node with
+a core or two to itself runs out of CPU before a flood reaches them.
+
+`--bench rush`, at the same load and on less than one core: 6,700 provers from one address staked at
+one node in 48 s, and reconnected in 16 s, and none failed. `coppice drill scenarios/scale.toml
+--duration 15s --provers-per-process 100` got five cores. No node died and 10,972 jobs were won, but
+no batch was final when I stopped it after 3 m 21 s.
+
+## Left open
+
+- The shared rates should follow the CPU that is to spare. Handshakes on the peer port run on Raft's
+  threads, which is probably why that flood hurt most.
+- With a faucet, stake is free, so an attacker can have as many regulars as it likes, and accounts
+  grow without bound.
+- An attacker that shares an address with honest newcomers competes with them for handshakes.
+- A `Hello` does not expire. A coordinator that has seen one can use it to displace that prover's
+  streams elsewhere, which costs the prover a reconnection each time.
