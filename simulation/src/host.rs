@@ -31,7 +31,7 @@ pub(crate) struct Disks {
 }
 
 /// How much a node has made up for the loss of its disks.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Memory {
     Lost,
     /// It is through the boot gate, but still repairing.
@@ -54,6 +54,10 @@ pub(crate) struct Host {
     pub(crate) number: usize,
     pub(crate) disks: Disks,
     pub(crate) memory: Memory,
+    /// Nothing says when rot has all been found, so such a node is never again counted on.
+    pub(crate) has_rot: bool,
+    /// It has been in service since it last started.
+    has_served: bool,
     ailments: Ailments,
     plot: Arc<Plot>,
     network: Network,
@@ -71,6 +75,8 @@ impl Host {
             number,
             disks: Disks::default(),
             memory: Memory::Whole,
+            has_rot: false,
+            has_served: false,
             ailments: Ailments::default(),
             plot: plot.clone(),
             network: network.clone(),
@@ -91,6 +97,16 @@ impl Host {
     /// The node, if it has started. It may be frozen.
     pub(crate) fn node(&self) -> Option<Arc<Node>> {
         self.network.listener(self.place()).map(|listener| listener.node)
+    }
+
+    pub(crate) fn has_everything(&self) -> bool {
+        self.memory == Memory::Whole && !self.has_rot
+    }
+
+    /// Whether it has passed the boot gate, and nothing is holding it back.
+    pub(crate) fn is_sound(&self) -> bool {
+        let Ailments { pauses, full_disks, sync_delay, .. } = self.ailments;
+        self.has_served && !self.stop.is_cancelled() && pauses + full_disks == 0 && sync_delay.is_zero()
     }
 
     /// Runs for one tick. It is an error for the node to stop without good reason.
@@ -144,15 +160,17 @@ impl Host {
     fn end_process(&mut self) {
         self.network.switch_off(self.place());
         self.disks.log.cut_power();
-        self.process = None;
+        (self.process, self.has_served) = (None, false);
     }
 
     fn note_recovery(&mut self) {
-        if self.memory != Memory::Whole
+        if (!self.has_served || self.memory != Memory::Whole)
             && let Some(status) = self.node().map(|node| node.status())
             && status.ready
         {
-            self.memory = if status.repairing.is_some() { Memory::LogOnly } else { Memory::Whole };
+            self.has_served = true;
+            let reached = if status.repairing.is_some() { Memory::LogOnly } else { Memory::Whole };
+            self.memory = self.memory.max(reached);
         }
     }
 

@@ -8,7 +8,7 @@ use coppice_lab::observation::Timeline;
 use coppice_lab::scenario::{Overrides, Scenario};
 use coppice_lab::stage::{Pace, Stage};
 use coppice_market::{Policy, Rules, Span, Timestamp};
-use coppice_proof::Depth;
+use coppice_proof::{Address, Depth};
 use coppice_protocol::{GenesisFile, Key, Member};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -58,6 +58,10 @@ impl Plot {
             trust_disk: false,
         };
         Self { seed, stage, genesis, keys, settings, tick, jitter, sync_time }
+    }
+
+    pub(crate) fn address(&self, node: usize) -> Address {
+        self.keys[node].address()
     }
 
     pub(crate) fn size(&self) -> usize {

@@ -7,8 +7,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coppice_market::Quorum;
 
-use crate::host::{Host, Memory};
+use crate::host::Host;
 use crate::network::{Network, Place, SITES};
 use crate::plot::Plot;
 use crate::witness;
@@ -64,11 +65,15 @@ impl World {
         leaders.max_by_key(|(status, _)| status.term).map(|(_, number)| number)
     }
 
+    pub(crate) fn quorum(&self) -> Quorum {
+        Quorum::of([self.plot.keys.iter().map(|key| key.address()).collect()])
+    }
+
     /// Whether those who have lost data would still be a minority if `number` did. The design
     /// promises nothing otherwise.
     pub(crate) fn can_spare(&self, number: usize) -> bool {
         let lost =
-            self.hosts().filter(|host| host.number == number || host.memory != Memory::Whole);
+            self.hosts().filter(|host| host.number == number || !host.has_everything());
         lost.count() <= self.plot.largest_minority()
     }
 

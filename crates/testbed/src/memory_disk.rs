@@ -77,9 +77,15 @@ impl Platter {
         }
     }
 
-    /// Flips a bit at this offset of the oldest segment.
+    /// Flips a bit at this offset of the segments, laid end to end.
     pub fn flip(&mut self, offset: usize) {
-        self.segments.values_mut().next().expect("there is a segment").bytes[offset] ^= 1;
+        let mut bytes = self.segments.values_mut().flat_map(|segment| &mut segment.bytes);
+        *bytes.nth(offset).expect("the segments are that long") ^= 1;
+    }
+
+    /// Whether a power cut would tear a segment.
+    pub fn has_unsynced_blobs(&self) -> bool {
+        self.segments.values().any(|segment| segment.synced < segment.bytes.len())
     }
 
     /// The part of each segment that has been synced.

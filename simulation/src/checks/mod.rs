@@ -4,12 +4,14 @@
 //! right crashes happened to follow.
 
 mod agreement;
+mod liveness;
 mod recovery;
 mod redundancy;
 
 use coppice_lab::report::Violation;
 
 use self::agreement::Agreement;
+use self::liveness::Liveness;
 pub(crate) use self::recovery::Recovery;
 use self::redundancy::Redundancy;
 use crate::world::World;
@@ -17,6 +19,7 @@ use crate::world::World;
 #[derive(Default)]
 pub(crate) struct Inspector {
     agreement: Agreement,
+    liveness: Liveness,
     redundancy: Redundancy,
 }
 
@@ -31,7 +34,7 @@ impl Inspector {
                 self.redundancy.inspect(world, market, applied).map_err(broke("on_a_majority"))
             })?;
         }
-        Ok(())
+        self.liveness.inspect(world).map_err(broke("a_majority_suffices"))
     }
 }
 

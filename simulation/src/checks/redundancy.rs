@@ -71,6 +71,6 @@ fn copies_of_entry(world: &World, index: LogIndex) -> usize {
 fn may_hold(host: &Host, blob: Blob) -> bool {
     let header = [&(blob.size as u32).to_le_bytes()[..], blob.digest.as_bytes()].concat();
     let is_in = |segment: &[u8]| memmem::find(segment, &header).is_some();
-    host.memory != Memory::Whole
+    !host.has_everything()
         || host.disks.storage.with(|disk| disk.synced_segments().any(is_in))
 }

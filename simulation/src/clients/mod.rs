@@ -13,6 +13,7 @@ use coppice_lab::fleet::life_of;
 use coppice_lab::observation::{Fact, Observation};
 use coppice_lab::operator::Operation;
 use coppice_lab::recorder::Recorder;
+use coppice_proof::{BatchId, Digest, Sequence};
 use futures::future::try_join_all;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
@@ -87,12 +88,24 @@ impl Play {
         let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
             let operation = Operation::open(&plot.stage, rollup, self.client(number)).await?;
             let (work, checked) = (operation.operate(recorder), watch::Sender::new(0));
-            operation.read_during(work, readers, &checked, recorder).await
+            operation.read_during(work, readers, &checked, recorder).await?;
+            let batch = move |number| BatchId { rollup: rollup.name, sequence: Sequence(number) };
+            let batches = 0..*checked.borrow();
+            anyhow::Ok(batches.map(batch))
         });
-        futures::try_join!(try_join_all(rollups), transfers::pay_around(plot, readers, recorder))?;
+        let (batches, ()) = futures::try_join!(try_join_all(rollups), transfers::pay_around(plot, readers, recorder))?;
         recorder.record(Fact::ProbeStopped);
         while readers[0].market().await?.headroom.busy_slots > 0 {
             sleep(SETTLING_INTERVAL).await;
+        }
+        self.fetch_again(batches.into_iter().flatten(), readers).await
+    }
+
+    /// Final proofs are kept for good, whichever disks have been lost since they were first read.
+    async fn fetch_again(&self, batches: impl Iterator<Item = BatchId>, readers: &[Client]) -> Result<()> {
+        for (batch, reader) in batches.zip(readers.iter().cycle()) {
+            let result = Ok(Digest::of(&reader.final_proof(batch).await?));
+            self.recorder.record(Fact::ProofChecked { batch, result });
         }
         Ok(())
     }

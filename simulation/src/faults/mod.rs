@@ -7,11 +7,13 @@
 mod crash;
 mod full_disk;
 mod loss;
+mod moment;
 mod one_way;
 mod partition;
 mod pause;
 mod restart;
 mod rollback;
+mod rot;
 mod skew;
 mod slow_disk;
 mod strike;
@@ -33,7 +35,7 @@ use crate::world::World;
 
 /// The founders have written their disks by then.
 const FIRST_STRIKE: Duration = Duration::from_millis(500);
-const LONGEST: Duration = Duration::from_secs(12);
+const LONGEST: Duration = Duration::from_secs(20);
 
 type Fault = for<'a> fn(Strike<'a>) -> LocalBoxFuture<'a, ()>;
 
@@ -44,9 +46,9 @@ macro_rules! faults {
 }
 
 /// Those that are listed twice are drawn twice as often.
-const FAULTS: [(&str, Fault); 15] = faults![
+const FAULTS: [(&str, Fault); 16] = faults![
     crash, crash, full_disk, loss, one_way, partition, partition, pause, restart, rollback,
-    rollback, skew, slow_disk, wipe, wipe
+    rollback, rot, skew, slow_disk, wipe, wipe
 ];
 
 /// The faults of one run that have yet to end.
@@ -61,15 +63,20 @@ impl<'a> Faults<'a> {
         let kinds = draws.random_range(2..=6);
         let kinds: Vec<_> = FAULTS.choose_multiple(draws, kinds).collect();
         let mut edges = [FIRST_STRIKE; 2];
-        let faults = (0..draws.random_range(4..=16)).map(|number| {
+        let faults = (0..draws.random_range(4..=24)).map(|number| {
             let &&(name, inflict) = kinds.choose(draws).expect("there are kinds");
-            let longest = pick(draws, [LONGEST / 24, LONGEST / 4, LONGEST]);
+            let longest = pick(draws, [LONGEST / 40, LONGEST / 10, LONGEST / 4, LONGEST]);
             let length = draws.random_range(longest / 20..longest);
             let start = start_after(pick(draws, edges), number == 0, draws).min(CHAOS - length);
             edges = [start, start + length];
             let draws = seed.draws("fault", number as u64);
-            let strike = Strike { world, record, name, number, length, draws };
-            world.sleep(start).then(move |()| inflict(strike)).boxed_local()
+            let mut strike = Strike { world, record, name, number, length, draws };
+            let fault = async move {
+                world.sleep(start).await;
+                moment::wait(world, CHAOS - length, &mut strike.draws).await;
+                inflict(strike).await;
+            };
+            fault.boxed_local()
         });
         Self(faults.collect())
     }

@@ -144,6 +144,10 @@ impl Network {
         self.0.lock().impairments.remove(&fault);
     }
 
+    pub(crate) fn is_clear(&self, link: Link) -> bool {
+        self.0.lock().on(link).next().is_none()
+    }
+
     pub(crate) fn listen(&self, place: Place, listener: Listener) {
         self.0.lock().listeners.insert(place, listener);
     }

@@ -1,0 +1,56 @@
+//! A sound majority keeps working, whatever is happening to the rest, and waits for none of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use coppice_consensus::LogIndex;
+use coppice_proof::Address;
+use itertools::Itertools;
+
+use crate::network::Place;
+use crate::world::World;
+
+const GLANCE: Duration = Duration::from_millis(200);
+/// Room for several elections.
+const PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(super) struct Liveness {
+    next_glance: Duration,
+    /// Each sound majority, the furthest that it has applied, and since when.
+    majorities: BTreeMap<Vec<usize>, (LogIndex, Duration)>,
+}
+
+impl Liveness {
+    pub(super) fn inspect(&mut self, world: &World) -> Result<()> {
+        let now = world.now();
+        if now < self.next_glance {
+            return Ok(());
+        }
+        self.next_glance = now + GLANCE;
+        let earlier = std::mem::take(&mut self.majorities);
+        for nodes in sound_majorities(world) {
+            let applied = nodes.iter().filter_map(|node| world.host(*node).node());
+            let applied = applied.map(|node| node.inspect(|_, applied| applied)).max();
+            let applied = applied.unwrap_or_default();
+            let stuck = earlier.get(&nodes).filter(|(then, _)| *then == applied);
+            let since = stuck.map_or(now, |(_, since)| *since);
+            ensure!(now - since < PATIENCE, "{nodes:?} are sound, yet idle since {since:?}");
+            self.majorities.insert(nodes, (applied, since));
+        }
+        Ok(())
+    }
+}
+
+/// The sets of nodes that are well, have passed the boot gate, and reach each other.
+fn sound_majorities(world: &World) -> impl Iterator<Item = Vec<usize>> {
+    let sound: Vec<_> = world.hosts().filter(|host| host.is_sound()).map(|it| it.number).collect();
+    let quorum = world.quorum();
+    sound.into_iter().powerset().filter(move |nodes| {
+        let is_among = |it: Address| nodes.iter().any(|node| world.plot.address(*node) == it);
+        let places = nodes.iter().copied().map(Place::Node);
+        let mut links = places.clone().cartesian_product(places).filter(|(from, to)| from != to);
+        quorum.is_met(is_among) && links.all(|link| world.network.is_clear(link))
+    })
+}
