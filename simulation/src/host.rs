@@ -50,8 +50,17 @@ pub(crate) struct Ailments {
     pub(crate) skew: i64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    Spare,
+    Enlisted,
+    /// It has found out that it was removed.
+    Retired,
+}
+
 pub(crate) struct Host {
     pub(crate) number: usize,
+    pub(crate) duty: Duty,
     pub(crate) disks: Disks,
     pub(crate) memory: Memory,
     /// Nothing says when rot has all been found, so such a node is never again counted on.
@@ -65,16 +74,18 @@ pub(crate) struct Host {
     process: Option<Process<Result<(), NodeError>>>,
     /// Asks the process to stop in good order.
     stop: CancellationToken,
-    is_founded: bool,
+    has_to_found: bool,
     restarts_at: Duration,
 }
 
 impl Host {
     pub(crate) fn new(number: usize, plot: &Arc<Plot>, network: &Network) -> Self {
+        let is_founder = number < plot.size();
         let mut host = Self {
             number,
+            duty: if is_founder { Duty::Enlisted } else { Duty::Spare },
             disks: Disks::default(),
-            memory: Memory::Whole,
+            memory: if is_founder { Memory::Whole } else { Memory::Lost },
             has_rot: false,
             has_served: false,
             ailments: Ailments::default(),
@@ -83,7 +94,7 @@ impl Host {
             draws: plot.seed.draws("host", number as u64),
             process: None,
             stop: CancellationToken::new(),
-            is_founded: false,
+            has_to_found: is_founder,
             restarts_at: Duration::ZERO,
         };
         host.ail(|_| {});
@@ -180,12 +191,12 @@ impl Host {
         let (plot, network, place) = (self.plot.clone(), self.network.clone(), self.place());
         let (key, stop) = (plot.keys[self.number].clone(), self.stop.clone());
         let (log, storage) = (self.disks.log.clone(), self.disks.storage.clone());
-        let is_founded = std::mem::replace(&mut self.is_founded, true);
+        let has_to_found = std::mem::take(&mut self.has_to_found);
         let time = Timestamp(TIMELINE.timestamp(now).0.saturating_add_signed(self.ailments.skew));
         let boot = BootId(self.draws.random());
         Process::start(now, boot.0, async move {
             let wall_clock = Arc::new(Dial { said: time, at: Instant::now() });
-            if !is_founded {
+            if has_to_found {
                 Node::found(&plot.genesis, key.address(), log.open()).await?;
             }
             let directory = plot.keys.iter().map(|key| key.address()).collect();

@@ -19,11 +19,14 @@ use crate::clients::transfers;
 pub(crate) const CHAOS: Duration = Duration::from_secs(60);
 pub(crate) const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_800_000_000_000), speedup: 1 };
 
+/// Too few to replace every founder, of whom an empty node needs one to find the cluster.
+const SPARES: u64 = 2;
+
 pub(crate) struct Plot {
     pub(crate) seed: Seed,
     pub(crate) stage: Stage,
     pub(crate) genesis: GenesisFile,
-    /// The coordinators' keys.
+    /// The keys of the founders, and then of the spares.
     pub(crate) keys: Vec<Key>,
     pub(crate) settings: Settings,
     /// Processes take turns to run for this long, so it is also the least that a packet takes.
@@ -47,9 +50,9 @@ impl Plot {
         stage.depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
 
         let key = |number| Key::from_seed(&seed.bytes("coordinator", number));
-        let keys: Vec<_> = (0..size).map(key).collect();
+        let keys: Vec<_> = (0..size + SPARES).map(key).collect();
         let mut genesis = stage.genesis("simulation", rules(draws));
-        genesis.coordinators = keys.iter().enumerate().map(member).collect();
+        genesis.coordinators = (0..size as usize).map(|it| member(it, &keys[it])).collect();
         genesis.balances.extend(transfers::funds(seed));
 
         let settings = Settings {
@@ -64,6 +67,7 @@ impl Plot {
         self.keys[node].address()
     }
 
+    /// How many founders there are.
     pub(crate) fn size(&self) -> usize {
         self.genesis.coordinators.len()
     }
@@ -77,7 +81,7 @@ pub(crate) fn pick<T: Copy, const N: usize>(draws: &mut Draws, choices: [T; N]) 
     *choices.choose(draws).expect("there is a choice")
 }
 
-fn member((number, key): (usize, &Key)) -> Member {
+pub(crate) fn member(number: usize, key: &Key) -> Member {
     Member {
         address: key.address(),
         rpc_url: format!("http://node-{number}:1"),

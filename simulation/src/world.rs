@@ -1,23 +1,31 @@
 //! The machines, the network between them, and the time.
 
 use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coppice_coordinator::NodeError;
 use coppice_market::Quorum;
 
-use crate::host::Host;
+use crate::clients::administrator::Change;
+use crate::host::{Duty, Host};
 use crate::network::{Network, Place, SITES};
 use crate::plot::Plot;
+use crate::process::Process;
 use crate::witness;
 
 pub(crate) struct World {
     pub(crate) plot: Arc<Plot>,
     pub(crate) network: Network,
     hosts: Vec<RefCell<Host>>,
+    /// The members and, during a change, those to come.
+    members: RefCell<Vec<BTreeSet<usize>>>,
+    administrator: RefCell<Option<Process<Result<()>>>>,
+    departed: RefCell<Vec<Process<Result<()>>>>,
     now: Cell<Duration>,
 }
 
@@ -26,7 +34,7 @@ impl World {
         let network = Network::new(plot.jitter, plot.seed.draws("network", 0));
         let plot = Arc::new(plot);
         let hosts = (0..plot.keys.len()).map(|number| Host::new(number, &plot, &network).into());
-        Self { hosts: hosts.collect(), plot, network, now: Cell::default() }
+        Self { hosts: hosts.collect(), members: vec![(0..plot.size()).collect()].into(), administrator: RefCell::default(), departed: RefCell::default(), plot, network, now: Cell::default() }
     }
 
     pub(crate) fn now(&self) -> Duration {
@@ -39,9 +47,14 @@ impl World {
         self.network.run(now, tick);
         for mut host in self.hosts() {
             witness::turn_to(now, Some(host.number));
-            host.run(now).with_context(|| format!("node {} stopped", host.number))?;
+            let is_to_stay = self.members.borrow().last().is_some_and(|it| it.contains(&host.number));
+            match host.run(now) {
+                Err(NodeError::Removed(_)) if !is_to_stay => host.duty = Duty::Retired,
+                exit => exit.with_context(|| format!("node {} stopped", host.number))?,
+            }
         }
         witness::turn_to(now, None);
+        self.run_administrator()?;
         self.now.set(now + tick);
         Ok(())
     }
@@ -50,8 +63,9 @@ impl World {
         self.hosts[number].borrow_mut()
     }
 
+    /// Those that are meant to be running.
     pub(crate) fn hosts(&self) -> impl Iterator<Item = RefMut<'_, Host>> {
-        self.hosts.iter().map(RefCell::borrow_mut)
+        self.hosts.iter().map(RefCell::borrow_mut).filter(|host| host.duty == Duty::Enlisted)
     }
 
     pub(crate) fn places(&self) -> impl Iterator<Item = Place> + Clone + use<> {
@@ -65,16 +79,51 @@ impl World {
         leaders.max_by_key(|(status, _)| status.term).map(|(_, number)| number)
     }
 
+    /// A majority of the members and, if a change is afoot, of those to come.
     pub(crate) fn quorum(&self) -> Quorum {
-        Quorum::of([self.plot.keys.iter().map(|key| key.address()).collect()])
+        let addresses = |set: &BTreeSet<usize>| set.iter().map(|it| self.plot.address(*it)).collect();
+        Quorum::of(self.members.borrow().iter().map(addresses))
     }
 
-    /// Whether those who have lost data would still be a minority if `number` did. The design
-    /// promises nothing otherwise.
+    /// Whether `number` may lose its data: those that have done so must stay a minority, or the
+    /// design promises nothing.
     pub(crate) fn can_spare(&self, number: usize) -> bool {
-        let lost =
-            self.hosts().filter(|host| host.number == number || !host.has_everything());
-        lost.count() <= self.plot.largest_minority()
+        let others = self.hosts().filter(|host| host.number != number && host.has_everything());
+        let others: Vec<_> = others.map(|host| self.plot.address(host.number)).collect();
+        self.quorum().is_met(|member| others.contains(&member))
+    }
+
+    pub(crate) fn spare(&self) -> Option<usize> {
+        self.hosts.iter().position(|host| host.borrow().duty == Duty::Spare)
+    }
+
+    pub(crate) fn has_only_known_founders(&self) -> bool {
+        self.spare() == Some(self.plot.size())
+    }
+
+    /// Starts the newcomers, and an administrator to see the change through.
+    pub(crate) fn change_members(&self, change: Change) {
+        change.members.iter().for_each(|member| self.host(*member).duty = Duty::Enlisted);
+        self.members.borrow_mut().push(change.members.clone());
+        let work = change.carry_out(self.plot.clone(), self.network.clone());
+        self.administrator.replace(Some(Process::start(self.now(), self.plot.seed.0, work)));
+    }
+
+    /// A change lasts until those whom it removed have stopped.
+    pub(crate) fn is_changing_members(&self) -> bool {
+        let members = self.members.borrow();
+        members.len() > 1 || self.hosts().count() > members[0].len()
+    }
+
+    fn run_administrator(&self) -> Result<()> {
+        let mut administrator = self.administrator.borrow_mut();
+        if let Some(exit) = administrator.as_mut().and_then(|it| it.run(self.now(), self.plot.tick)) {
+            exit.context("the members could not be changed")?;
+            self.members.borrow_mut().remove(0);
+            // Dropping a process while the run goes on would close its connections in any order.
+            self.departed.borrow_mut().extend(administrator.take());
+        }
+        Ok(())
     }
 
     /// For those who run outside any process, and are polled on every tick.
@@ -91,6 +140,8 @@ impl World {
 impl Drop for World {
     fn drop(&mut self) {
         self.hosts.clear();
+        self.administrator.take();
+        self.departed.take();
         self.network.clear();
     }
 }

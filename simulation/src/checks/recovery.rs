@@ -26,11 +26,12 @@ impl Recovery {
     pub(crate) fn inspect(&mut self, world: &World, clients_have_finished: bool) -> Result<bool> {
         let waited = world.now() - self.healed_at;
         if !self.has_mended {
-            match world.hosts().find_map(|host| Some((host.number, complaint(&host)?))) {
+            let change = || world.is_changing_members().then(|| "the members are changing".into());
+            match world.hosts().find_map(|host| complaint(&host)).or_else(change) {
                 None => self.has_mended = true,
                 Some(_) if waited < TO_MEND => {}
-                Some((node, complaint)) => {
-                    bail!("{waited:?} after the heal, node {node} {complaint}")
+                Some(complaint) => {
+                    bail!("{waited:?} after the heal, {complaint}")
                 }
             }
         }
@@ -40,9 +41,10 @@ impl Recovery {
 }
 
 fn complaint(host: &Host) -> Option<String> {
-    match host.node().map(|node| node.status()) {
+    let complaint = match host.node().map(|node| node.status()) {
         None => Some("is not running".into()),
         Some(status) if !status.ready => Some("is out of service".into()),
         Some(status) => status.repairing.map(|lack| format!("still lacks {lack}")),
-    }
+    };
+    complaint.map(|complaint| format!("node {} {complaint}", host.number))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coppice_consensus::LogIndex;
-use coppice_market::{Blob, Market};
+use coppice_market::{Blob, Market, Proposal};
 use memchr::memmem;
 
 use crate::host::{Host, Memory};
@@ -36,35 +36,39 @@ impl Redundancy {
             return Ok(());
         }
         self.furthest = applied;
-        let majority = world.plot.size() - world.plot.largest_minority();
-        let copies = copies_of_entry(world, applied);
-        ensure!(copies >= majority, "entry {applied} was applied with {copies} synced copies");
+        // In the middle of a change, consensus moves to the new members before the market does.
+        let membership = market.membership();
+        let mut voters = [membership.present(), membership.latest()].into_iter();
+        let is_safe = voters.any(|voters| majority_has_entry(world, voters, applied));
+        ensure!(is_safe, "entry {applied} was applied, but is not synced on a majority");
 
         if world.now() >= self.recount_at {
             self.counted.clear();
             self.recount_at = world.now() + RECOUNT_AFTER;
         }
         for (batch, blob) in market.open_blobs().filter(|(_, blob)| self.counted.insert(*blob)) {
-            let holders = world.hosts().filter(|host| may_hold(host, blob));
-            let holders: Vec<_> = holders.map(|host| host.number).collect();
-            ensure!(holders.len() >= majority, "{batch}'s {blob:?} is synced only on {holders:?}");
+            let is_safe = is_majority(world, membership.present(), |host| may_hold(host, blob));
+            ensure!(is_safe, "{batch}'s blob {} is not synced on a majority", blob.digest);
         }
         Ok(())
     }
 }
 
+fn is_majority(world: &World, members: &Proposal, counts: impl Fn(&Host) -> bool) -> bool {
+    let hosts = world.hosts().filter(|host| members.includes(world.plot.address(host.number)));
+    2 * hosts.filter(|host| counts(host)).count() > members.members.len()
+}
+
 /// Entries of different terms are different entries, so only those of one term add up.
-fn copies_of_entry(world: &World, index: LogIndex) -> usize {
-    let (mut excused, mut terms) = (0, Vec::new());
-    for host in world.hosts() {
-        if host.memory == Memory::Lost || host.disks.log.has_snapshot_of(index) {
-            excused += 1;
-        } else {
-            terms.extend(host.disks.log.synced_term(index));
-        }
-    }
-    let copies = terms.iter().map(|term| terms.iter().filter(|other| *other == term).count());
-    excused + copies.max().unwrap_or(0)
+fn majority_has_entry(world: &World, voters: &Proposal, index: LogIndex) -> bool {
+    let terms: BTreeSet<_> = world.hosts().map(|host| host.disks.log.synced_term(index)).collect();
+    terms.into_iter().any(|term| {
+        is_majority(world, voters, |Host { memory, disks, .. }| {
+            *memory == Memory::Lost
+                || disks.log.has_snapshot_of(index)
+                || (term.is_some() && disks.log.synced_term(index) == term)
+        })
+    })
 }
 
 /// Looks for the blob's header on the disk itself, since the node's own index may be wrong.

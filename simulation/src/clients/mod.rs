@@ -1,5 +1,6 @@
 //! The clients: the drill's own operators, readers, provers and auditor, on the real SDK and daemon.
 
+pub(crate) mod administrator;
 pub(crate) mod transfers;
 
 use std::sync::Arc;
@@ -65,11 +66,10 @@ impl Play {
         let Self { plot, recorder, .. } = self;
         let mut provers = JoinSet::new();
         for prover in &plot.stage.cast.provers {
-            let dialer = self.dialer(prover.number as usize);
+            let dialer = dialer(&self.network, prover.number as usize);
             provers.spawn(life_of(prover, &plot.stage, &plot.genesis, dialer, recorder.clone()));
         }
-        // A reader shares its node's side of a partition more often if they are spread out.
-        let readers: Vec<_> = (0..plot.size()).map(|node| self.client(node)).collect();
+        let readers: Vec<_> = (0..plot.size()).map(|node| connect(plot, &self.network, node)).collect();
         let mut auditor = Auditor::new(&readers, recorder);
         tokio::select! {
             biased;
@@ -86,7 +86,7 @@ impl Play {
     async fn trade(&self, readers: &[Client]) -> Result<()> {
         let Self { plot, recorder, .. } = self;
         let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
-            let operation = Operation::open(&plot.stage, rollup, self.client(number)).await?;
+            let operation = Operation::open(&plot.stage, rollup, connect(plot, &self.network, number)).await?;
             let (work, checked) = (operation.operate(recorder), watch::Sender::new(0));
             operation.read_during(work, readers, &checked, recorder).await?;
             let batch = move |number| BatchId { rollup: rollup.name, sequence: Sequence(number) };
@@ -109,15 +109,17 @@ impl Play {
         }
         Ok(())
     }
+}
 
-    fn client(&self, home: usize) -> Client {
-        let genesis = &self.plot.genesis;
-        let client = Client::builder(genesis.coordinators.iter().map(|member| &member.rpc_url));
-        let client = client.network(genesis.id()).patience(Duration::MAX).seed(home as u64);
-        client.dialer(self.dialer(home)).build().expect("the URLs are well formed")
-    }
+/// A client that prefers the founder `home`.
+fn connect(plot: &Plot, network: &Network, home: usize) -> Client {
+    let client = Client::builder(plot.genesis.coordinators.iter().map(|member| &member.rpc_url));
+    let client = client.network(plot.genesis.id()).patience(Duration::MAX).seed(home as u64);
+    let client = client.dialer(dialer(network, home)).build().expect("the URLs are well formed");
+    tokio::spawn(client.clone().follow_membership());
+    client
+}
 
-    fn dialer(&self, number: usize) -> Arc<dyn Dial> {
-        Arc::new(Dialer { network: self.network.clone(), place: Place::Site(number % SITES) })
-    }
+fn dialer(network: &Network, number: usize) -> Arc<dyn Dial> {
+    Arc::new(Dialer { network: network.clone(), place: Place::Site(number % SITES) })
 }

@@ -7,6 +7,7 @@
 mod crash;
 mod full_disk;
 mod loss;
+mod membership;
 mod moment;
 mod one_way;
 mod partition;
@@ -46,8 +47,8 @@ macro_rules! faults {
 }
 
 /// Those that are listed twice are drawn twice as often.
-const FAULTS: [(&str, Fault); 16] = faults![
-    crash, crash, full_disk, loss, one_way, partition, partition, pause, restart, rollback,
+const FAULTS: [(&str, Fault); 18] = faults![
+    crash, crash, full_disk, loss, membership, membership, one_way, partition, partition, pause, restart, rollback,
     rollback, rot, skew, slow_disk, wipe, wipe
 ];
 

@@ -68,6 +68,9 @@ impl Strike<'_> {
     pub(super) async fn last(&self, kind: FaultKind, nodes: &[usize]) {
         let (at, duration) = (self.world.now(), self.length);
         tracing::info!(?nodes, ?duration, "fault: {}", self.name);
+        // The history checker knows of the founders alone, and would misjudge what is a majority.
+        let is_countable = kind == FaultKind::Skew || self.world.has_only_known_founders();
+        let kind = if is_countable { kind } else { DISTURBANCE };
         let fault = self.record.borrow().faults.len();
         let entry = Fault { at, duration, kind, target: None, share: None, offset: None };
         self.record.borrow_mut().faults.push(entry);
