@@ -51,7 +51,7 @@ pub(crate) fn weigh(entry: &Entry) -> usize {
 pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> {
     let settings =
         settings(&node.config).validate().map_err(|error| Fatal::Raft(error.to_string()))?;
-    let network = network::Network { peers: node.peers.clone(), truce: node.truce.clone() };
+    let network = network::Network { peers: node.peers.clone(), truce: node.truce.clone(), silent: Arc::default() };
     let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);
     raft.await.map_err(|error| Fatal::Raft(error.to_string()))
 }
@@ -64,7 +64,7 @@ fn settings(config: &Config) -> openraft::Config {
         election_timeout_max: timeout * 2,
         // A node that was cut off must not depose a healthy leader when it returns.
         enable_pre_vote: Some(true),
-        // A leader that can send but not hear must fall silent, or nobody would replace it.
+        // A leader that has lost its majority must not keep a minority from voting for another.
         quorum_loss_probe_interval: Some(timeout * 4),
         // These three are the boot gate's. Without it, the first would lose data.
         allow_log_reversion: Some(true),

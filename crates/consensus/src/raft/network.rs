@@ -1,5 +1,7 @@
 //! Raft's messages, sent over the transport.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -12,10 +14,12 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::{Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::ballot::Truce;
+use crate::gate::Report;
 use crate::wire::{Appended, Peers, Request};
 use crate::{Member, NodeId};
 
@@ -27,29 +31,41 @@ const CONTROL_PATIENCE: Duration = Duration::from_secs(1);
 
 type Sent<T> = Result<T, RPCError<Types>>;
 
+#[derive(Clone)]
 pub(super) struct Network {
     pub(super) peers: Peers,
     pub(super) truce: Truce,
+    /// Those who left the last append to them unanswered.
+    pub(super) silent: Arc<Mutex<BTreeSet<NodeId>>>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, id: NodeId, contact: &String) -> Link {
-        Link { to: Member::new(id, contact), peers: self.peers.clone(), truce: self.truce.clone() }
+        Link { to: Member::new(id, contact), network: self.clone() }
     }
 }
 
 pub(super) struct Link {
     to: Member,
-    peers: Peers,
-    truce: Truce,
+    network: Network,
 }
 
 impl Link {
     async fn ask<T: DeserializeOwned>(&self, request: Request, patience: Duration) -> Sent<T> {
-        let answer = self.peers.ask(&self.to, &request, patience).await;
+        let answer = self.network.peers.ask(&self.to, &request, patience).await;
         answer.map_err(|refusal| Unreachable::new(&refusal).into())
+    }
+
+    /// A leader that can send but not hear must fall silent, or nobody would replace it. So once an
+    /// append has failed, a probe must be answered before the next, for a probe delays no election.
+    async fn check_in_earshot(&self) -> Sent<()> {
+        if self.network.silent.lock().contains(&self.to.id) {
+            self.ask::<Report>(Request::Probe, CONTROL_PATIENCE).await?;
+            self.network.silent.lock().remove(&self.to.id);
+        }
+        Ok(())
     }
 
     async fn append(
@@ -62,7 +78,9 @@ impl Link {
         } else {
             APPEND_PATIENCE
         };
-        Ok(match self.ask(Request::Append { append, pipelined }, patience).await? {
+        self.check_in_earshot().await?;
+        let answer = self.ask(Request::Append { append, pipelined }, patience).await;
+        Ok(match answer.inspect_err(|_| _ = self.network.silent.lock().insert(self.to.id))? {
             Appended::Through(last) => Ok(last),
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
             Appended::Conflict { at, hint } => {
@@ -118,7 +136,7 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
         let response = self.ask(Request::PreVote(ballot), CONTROL_PATIENCE).await?;
-        self.truce.check().map_err(|refusal| Unreachable::new(&refusal))?;
+        self.network.truce.check().map_err(|refusal| Unreachable::new(&refusal))?;
         Ok(response)
     }
 
@@ -139,7 +157,7 @@ impl RaftNetworkV2<Types> for Link {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let send = async {
             let state = snapshot.read(&meta).await.map_err(|error| Unreachable::new(&error))?;
-            let installed = transfer::send(&self.peers, &self.to, vote, meta, state).await;
+            let installed = transfer::send(&self.network.peers, &self.to, vote, meta, state).await;
             Ok(installed.map_err(|refusal| Unreachable::new(&refusal))?)
         };
         tokio::select! {

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use coppice_consensus::NodeId;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Cluster, LAN, SECOND, WAN, simulate};
@@ -61,6 +62,24 @@ fn losing_the_leader_costs_under_two_seconds() {
 fn losing_the_leader_costs_under_two_seconds_across_a_wide_area() {
     simulate(async {
         assert!(worst_gap(WAN, lose_the_leader).await < 2 * SECOND);
+    });
+}
+
+#[test]
+fn a_leader_that_can_send_but_not_hear_is_replaced() {
+    simulate(async {
+        for seed in 0..tries() {
+            let mut cluster = Cluster::new(3, LAN, seed);
+            cluster.load_every = Some(SECOND / 25);
+            let cluster = cluster.launch().await;
+            sleep(SECOND).await;
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            let inwards = followers.iter().map(|follower| (NodeId(*follower), NodeId(leader)));
+            cluster.network.lock().cut.extend(inwards);
+            sleep(3 * SECOND).await;
+            let heir = cluster.status(followers[0]).leader;
+            assert!(heir.is_some_and(|heir| heir != NodeId(leader)), "try {seed}: {heir:?} leads");
+        }
     });
 }
 
