@@ -72,7 +72,10 @@ pub(crate) async fn change(
         return Err(Unavailable::NotLeader);
     }
     let leavers = raft.learner_ids().filter(|id| !everyone.contains_key(id)).collect();
-    commit(raft, ChangeMembers::RemoveNodes(leavers)).await.map(drop)
+    commit(raft, ChangeMembers::RemoveNodes(leavers)).await?;
+    // A disk does not say what is committed, but a membership on it shows that the one before is.
+    // So after this repeat, any one disk can tell a cold start not to wait for those who left.
+    commit(raft, ChangeMembers::SetNodes(everyone)).await.map(drop)
 }
 
 async fn commit(

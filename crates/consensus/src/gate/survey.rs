@@ -130,10 +130,12 @@ pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Res
     let mut steady = latest.clone();
     steady.retain(|id, report| earlier.get(id).is_some_and(|before| before.boot == report.boot));
 
-    // Until a majority holds the newest membership, a node that it drops could still be elected.
+    // Until a majority holds the newest membership, a node that it drops could still be elected. One
+    // that an earlier, committed membership dropped could not, whoever has yet to hear of that.
+    let drops_nobody = newest.former.keys().all(|id| newest.members.contains_key(id));
     let holds_newest =
         |report: &Report| report.roster.as_ref().is_some_and(|held| held.entry == newest.entry);
-    let established = newest.has_majority(latest, holds_newest);
+    let established = drops_nobody || newest.has_majority(latest, holds_newest);
     let earlier_members = rosters().map(|roster| &roster.members).chain([&newest.former]);
     let in_force = earlier_members.filter(|_| !established).chain([&newest.members]);
     let members = in_force.flat_map(|members| members.keys().copied());

@@ -62,6 +62,27 @@ fn a_dead_node_is_replaced_and_a_cold_start_no_longer_waits_for_it() {
 }
 
 #[test]
+fn one_disk_is_enough_to_tell_a_cold_start_that_a_node_has_left() {
+    simulate(async {
+        let mut cluster = Cluster::started(4).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        let [absent, forgetful, leaver] = followers[..] else { panic!("four nodes") };
+        let backup = cluster.disk(forgetful).backup();
+        cluster.kill(absent);
+        let voters = members([leader, absent, forgetful]);
+        cluster.replica(leader).change_members(voters, Members::new()).await.unwrap();
+
+        cluster.wipe(leaver);
+        cluster.kill(leader);
+        cluster.roll_back(forgetful, &backup);
+        for id in [leader, absent, forgetful] {
+            cluster.start(id).await;
+        }
+        cluster.settle().await;
+    });
+}
+
+#[test]
 fn every_node_is_replaced_at_once() {
     simulate(async {
         let mut cluster = busy(3).await;
