@@ -41,7 +41,7 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_offset_file: Option<PathBuf>,
     /// The `host:port` at which to dial a peer, where that is not what the membership says. On an
-    /// empty disk, a node needs one live member here unless a founder is still one.
+    /// empty disk, a node needs one live member here unless another founder is still one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<Address, String>,
     /// An authority's certificate, for clients that know this coordinator by its host's name.

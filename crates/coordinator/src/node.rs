@@ -111,6 +111,8 @@ impl Node {
             storage: storage.clone(),
             network,
             workers: quick_workers.clone(),
+            address: key.address(),
+            uncaptured: 0,
         };
         let log = Log::start(config, log_disk, peers.clone(), applier).await?;
 

@@ -1,12 +1,13 @@
 //! This node's copy of the market: applies the log to it, and tells whoever is waiting.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_consensus::{BoxError, Committed, LogIndex, StateMachine};
 use coppice_market::{Command, Event, Genesis, Market, VERSION};
-use coppice_proof::Digest;
+use coppice_proof::{Address, Digest};
 use coppice_protocol::NetworkId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -138,6 +139,10 @@ pub(crate) struct Applier {
     pub(crate) storage: Arc<Storage>,
     pub(crate) network: NetworkId,
     pub(crate) workers: Workers,
+    /// This node's own.
+    pub(crate) address: Address,
+    /// The first entry that the last snapshot does not stand for.
+    pub(crate) uncaptured: u64,
 }
 
 impl Applier {
@@ -184,8 +189,15 @@ impl StateMachine for Applier {
         let running = self.replica.trail.lock().running();
         let state = (self.replica.applied(), running, self.replica.market().clone());
         let (storage, workers) = (self.storage.clone(), self.workers.clone());
+        let end = self.replica.applied() + 1;
+        let chapters = std::mem::replace(&mut self.uncaptured, end)..end;
+        let (replica, own) = (self.replica.clone(), self.address);
+        let is_quorum = move |peers: &BTreeSet<Address>, has_own| {
+            let quorum = replica.market().membership().quorum();
+            quorum.is_met(|member| if member == own { has_own } else { peers.contains(&member) })
+        };
         let snapshot = async move {
-            storage.flush().await?;
+            storage.await_copies(chapters, is_quorum).await?;
             Ok(workers.run(move || codec::encode(SNAPSHOT_FORMAT, &state)).await)
         };
         snapshot.boxed()
@@ -199,6 +211,7 @@ impl StateMachine for Applier {
             state.ok_or("the snapshot is from another version; run that version")?;
         check_version(&market)?;
         tracing::info!(index, "took up a snapshot");
+        self.uncaptured = index + 1;
         self.replica.replace(index, running, market, &self.storage);
         Ok(())
     }
@@ -206,10 +219,13 @@ impl StateMachine for Applier {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+    use std::time::Duration;
+
     use coppice_consensus::NodeId;
     use coppice_market::Span;
-    use coppice_proof::Address;
     use coppice_protocol::{GenesisFile, Member};
+    use tokio::time::timeout;
 
     use super::*;
     use crate::storage::{Disk, Peers, Settings};
@@ -227,26 +243,42 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_snapshot_taken_just_after_an_election_leaves_no_gap_in_history() {
-        let (folder, address) = (tempfile::tempdir().unwrap(), Address::from([1; 20]));
-        let member = Member { address, rpc_url: "http://node:1".into(), peer: "node:2".into() };
-        let genesis = GenesisFile::new("lone", vec![member]);
+    /// The first of `size` nodes, which cannot reach the others.
+    async fn applier(size: u8, folder: &Path) -> Applier {
+        let member = |number| Member {
+            address: Address::from([number; 20]),
+            rpc_url: format!("http://node-{number}:1"),
+            peer: format!("node-{number}:2"),
+        };
+        let genesis = GenesisFile::new("lone", (0..size).map(member).collect());
         let (systems, workers) = (genesis.systems(), Workers::inline());
         let settings = Settings { systems, retention: Span::ZERO, verdict_lifetime: Span::ZERO };
-        let disk = Disk::open(folder.path()).unwrap();
+        let disk = Disk::open(folder).unwrap();
         let opened = Storage::open(disk, settings, Arc::new(Alone), workers.clone()).await;
         let (storage, upkeep) = opened.unwrap();
         tokio::spawn(upkeep.run(|| None));
         let replica = Arc::new(Replica::new(&genesis.market(), &storage));
-        let mut applier = Applier { replica, storage, network: genesis.id(), workers };
+        let (network, address) = (genesis.id(), member(0).address);
+        Applier { replica, storage, network, workers, address, uncaptured: 0 }
+    }
 
+    #[tokio::test(start_paused = true)]
+    async fn no_snapshot_stands_for_history_that_only_its_author_has() {
+        let folder = tempfile::tempdir().unwrap();
+        let snapshot = applier(3, folder.path()).await.capture();
+        assert!(timeout(Duration::from_secs(10), snapshot).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_snapshot_taken_just_after_an_election_leaves_no_gap_in_history() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut applier = applier(1, folder.path()).await;
         let entry = Committed { index: LogIndex(1), origin: NodeId(0), commands: Vec::new() };
         applier.apply(vec![entry]).await.unwrap();
         let snapshot = applier.capture().await.unwrap();
         let new_leader_s_blank_entry = LogIndex(2);
         applier.install(new_leader_s_blank_entry, snapshot).await.unwrap();
 
-        assert_eq!(applier.storage.order(address, 0).await, Ok(None));
+        assert_eq!(applier.storage.order(applier.address, 0).await, Ok(None));
     }
 }

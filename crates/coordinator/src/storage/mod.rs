@@ -156,7 +156,7 @@ impl Storage {
         self.history.room().await
     }
 
-    /// Makes all that has been recorded survive a power cut. Only then may a snapshot replace the log.
+    /// Makes all that has been recorded survive a power cut.
     pub async fn flush(&self) -> Result<(), Stopped> {
         self.history.sync().await
     }

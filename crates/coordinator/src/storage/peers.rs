@@ -54,6 +54,8 @@ pub(super) enum Request {
     KeepsakeDigest(Keepsake),
     /// Nothing, if the peer has all the chapters before this one, and their keepsakes, intact.
     WholeBefore(u64),
+    /// Nothing, if the peer has these chapters and has synced them.
+    Synced(Range<u64>),
 }
 
 impl Storage {
@@ -79,6 +81,7 @@ impl Storage {
             Request::Chapters(range) => {
                 encode(&self.history.view().await.ok()?.excerpt(&range).await)
             }
+            Request::Synced(range) => encode(&self.has_synced(&range).await.ok()?.then_some(())),
             Request::ChaptersDigest(range) => {
                 let excerpt = self.history.view().await.ok()?.excerpt(&range).await;
                 encode(&excerpt.map(|excerpt| excerpt.digest()))

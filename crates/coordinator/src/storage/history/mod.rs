@@ -12,6 +12,7 @@
 //! that gap, and fails if none can tell, while repair copies the chapters across.
 
 mod chapter;
+mod copies;
 mod coverage;
 mod keys;
 mod queries;
