@@ -1,5 +1,6 @@
 //! The machine of one coordinator: its disks, its clock, and a supervisor that restarts it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use coppice_coordinator::machine::{WallClock, Workers};
 use coppice_coordinator::{Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
 use coppice_market::{BootId, Span, Timestamp};
+use coppice_proof::Address;
 use coppice_testbed::MemoryDisk;
 use rand::Rng;
 use tokio::runtime::Handle;
@@ -67,6 +69,8 @@ pub(crate) struct Host {
     pub(crate) has_rot: bool,
     /// It has been in service since it last started.
     has_served: bool,
+    /// The members that its operator names to it, since the founders may all have left.
+    pub(crate) introductions: BTreeMap<Address, String>,
     ailments: Ailments,
     plot: Arc<Plot>,
     network: Network,
@@ -88,6 +92,7 @@ impl Host {
             memory: if is_founder { Memory::Whole } else { Memory::Lost },
             has_rot: false,
             has_served: false,
+            introductions: BTreeMap::new(),
             ailments: Ailments::default(),
             plot: plot.clone(),
             network: network.clone(),
@@ -117,7 +122,10 @@ impl Host {
     /// Whether it has passed the boot gate, and nothing is holding it back.
     pub(crate) fn is_sound(&self) -> bool {
         let Ailments { pauses, full_disks, sync_delay, .. } = self.ailments;
-        self.has_served && !self.stop.is_cancelled() && pauses + full_disks == 0 && sync_delay.is_zero()
+        self.has_served
+            && !self.stop.is_cancelled()
+            && pauses + full_disks == 0
+            && sync_delay.is_zero()
     }
 
     /// Runs for one tick. It is an error for the node to stop without good reason.
@@ -193,6 +201,7 @@ impl Host {
         let (log, storage) = (self.disks.log.clone(), self.disks.storage.clone());
         let has_to_found = std::mem::take(&mut self.has_to_found);
         let time = Timestamp(TIMELINE.timestamp(now).0.saturating_add_signed(self.ailments.skew));
+        let introductions = self.introductions.clone();
         let boot = BootId(self.draws.random());
         Process::start(now, boot.0, async move {
             let wall_clock = Arc::new(Dial { said: time, at: Instant::now() });
@@ -207,6 +216,7 @@ impl Host {
                     place,
                     address: key.address(),
                     directory,
+                    introductions,
                 }),
                 log_disk: log.open(),
                 disk: storage.open(),

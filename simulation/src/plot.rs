@@ -19,7 +19,7 @@ use crate::clients::transfers;
 pub(crate) const CHAOS: Duration = Duration::from_secs(60);
 pub(crate) const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_800_000_000_000), speedup: 1 };
 
-/// Too few to replace every founder, of whom an empty node needs one to find the cluster.
+/// Too few to replace every founder, whose addresses are all that the provers know.
 const SPARES: u64 = 2;
 
 pub(crate) struct Plot {

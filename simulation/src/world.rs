@@ -12,9 +12,9 @@ use coppice_coordinator::NodeError;
 use coppice_market::Quorum;
 
 use crate::clients::administrator::Change;
-use crate::host::{Duty, Host};
+use crate::host::{Disks, Duty, Host};
 use crate::network::{Network, Place, SITES};
-use crate::plot::Plot;
+use crate::plot::{Plot, member};
 use crate::process::Process;
 use crate::witness;
 
@@ -34,7 +34,15 @@ impl World {
         let network = Network::new(plot.jitter, plot.seed.draws("network", 0));
         let plot = Arc::new(plot);
         let hosts = (0..plot.keys.len()).map(|number| Host::new(number, &plot, &network).into());
-        Self { hosts: hosts.collect(), members: vec![(0..plot.size()).collect()].into(), administrator: RefCell::default(), departed: RefCell::default(), plot, network, now: Cell::default() }
+        Self {
+            hosts: hosts.collect(),
+            members: vec![(0..plot.size()).collect()].into(),
+            administrator: RefCell::default(),
+            departed: RefCell::default(),
+            plot,
+            network,
+            now: Cell::default(),
+        }
     }
 
     pub(crate) fn now(&self) -> Duration {
@@ -47,7 +55,8 @@ impl World {
         self.network.run(now, tick);
         for mut host in self.hosts() {
             witness::turn_to(now, Some(host.number));
-            let is_to_stay = self.members.borrow().last().is_some_and(|it| it.contains(&host.number));
+            let is_to_stay =
+                self.members.borrow().last().is_some_and(|it| it.contains(&host.number));
             match host.run(now) {
                 Err(NodeError::Removed(_)) if !is_to_stay => host.duty = Duty::Retired,
                 exit => exit.with_context(|| format!("node {} stopped", host.number))?,
@@ -81,7 +90,8 @@ impl World {
 
     /// A majority of the members and, if a change is afoot, of those to come.
     pub(crate) fn quorum(&self) -> Quorum {
-        let addresses = |set: &BTreeSet<usize>| set.iter().map(|it| self.plot.address(*it)).collect();
+        let addresses =
+            |set: &BTreeSet<usize>| set.iter().map(|it| self.plot.address(*it)).collect();
         Quorum::of(self.members.borrow().iter().map(addresses))
     }
 
@@ -91,6 +101,15 @@ impl World {
         let others = self.hosts().filter(|host| host.number != number && host.has_everything());
         let others: Vec<_> = others.map(|host| self.plot.address(host.number)).collect();
         self.quorum().is_met(|member| others.contains(&member))
+    }
+
+    /// Gives a node other disks, and tells it who the members are, as its operator would.
+    pub(crate) fn swap_disks(&self, node: usize, disks: Disks) {
+        let members = self.members.borrow();
+        let members = members[0].iter().map(|&it| member(it, &self.plot.keys[it]));
+        let mut host = self.host(node);
+        host.introductions = members.map(|member| (member.address, member.peer)).collect();
+        host.swap_disks(disks);
     }
 
     pub(crate) fn spare(&self) -> Option<usize> {
@@ -117,7 +136,8 @@ impl World {
 
     fn run_administrator(&self) -> Result<()> {
         let mut administrator = self.administrator.borrow_mut();
-        if let Some(exit) = administrator.as_mut().and_then(|it| it.run(self.now(), self.plot.tick)) {
+        if let Some(exit) = administrator.as_mut().and_then(|it| it.run(self.now(), self.plot.tick))
+        {
             exit.context("the members could not be changed")?;
             self.members.borrow_mut().remove(0);
             // Dropping a process while the run goes on would close its connections in any order.

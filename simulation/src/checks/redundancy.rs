@@ -75,6 +75,5 @@ fn majority_has_entry(world: &World, voters: &Proposal, index: LogIndex) -> bool
 fn may_hold(host: &Host, blob: Blob) -> bool {
     let header = [&(blob.size as u32).to_le_bytes()[..], blob.digest.as_bytes()].concat();
     let is_in = |segment: &[u8]| memmem::find(segment, &header).is_some();
-    !host.has_everything()
-        || host.disks.storage.with(|disk| disk.synced_segments().any(is_in))
+    !host.has_everything() || host.disks.storage.with(|disk| disk.synced_segments().any(is_in))
 }

@@ -47,7 +47,8 @@ async fn agree(plot: &Plot, client: &Client, members: Vec<Member>) -> Result<u64
     let proposal = membership.propose(members);
     for key in plot.keys.iter().filter(|key| membership.present().includes(key.address())).cycle() {
         // A consent that an outage has held up may be refused as stale.
-        if let Err(error) = Signer::new(client.clone(), key.clone()).consent(proposal.clone()).await {
+        if let Err(error) = Signer::new(client.clone(), key.clone()).consent(proposal.clone()).await
+        {
             tracing::info!(%error, "a consent was refused");
             sleep(GLANCE).await;
         }

@@ -69,7 +69,8 @@ impl Play {
             let dialer = dialer(&self.network, prover.number as usize);
             provers.spawn(life_of(prover, &plot.stage, &plot.genesis, dialer, recorder.clone()));
         }
-        let readers: Vec<_> = (0..plot.size()).map(|node| connect(plot, &self.network, node)).collect();
+        let readers: Vec<_> =
+            (0..plot.size()).map(|node| connect(plot, &self.network, node)).collect();
         let mut auditor = Auditor::new(&readers, recorder);
         tokio::select! {
             biased;
@@ -86,14 +87,18 @@ impl Play {
     async fn trade(&self, readers: &[Client]) -> Result<()> {
         let Self { plot, recorder, .. } = self;
         let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
-            let operation = Operation::open(&plot.stage, rollup, connect(plot, &self.network, number)).await?;
+            let operation =
+                Operation::open(&plot.stage, rollup, connect(plot, &self.network, number)).await?;
             let (work, checked) = (operation.operate(recorder), watch::Sender::new(0));
             operation.read_during(work, readers, &checked, recorder).await?;
             let batch = move |number| BatchId { rollup: rollup.name, sequence: Sequence(number) };
             let batches = 0..*checked.borrow();
             anyhow::Ok(batches.map(batch))
         });
-        let (batches, ()) = futures::try_join!(try_join_all(rollups), transfers::pay_around(plot, readers, recorder))?;
+        let (batches, ()) = futures::try_join!(
+            try_join_all(rollups),
+            transfers::pay_around(plot, readers, recorder)
+        )?;
         recorder.record(Fact::ProbeStopped);
         while readers[0].market().await?.headroom.busy_slots > 0 {
             sleep(SETTLING_INTERVAL).await;
@@ -102,7 +107,11 @@ impl Play {
     }
 
     /// Final proofs are kept for good, whichever disks have been lost since they were first read.
-    async fn fetch_again(&self, batches: impl Iterator<Item = BatchId>, readers: &[Client]) -> Result<()> {
+    async fn fetch_again(
+        &self,
+        batches: impl Iterator<Item = BatchId>,
+        readers: &[Client],
+    ) -> Result<()> {
         for (batch, reader) in batches.zip(readers.iter().cycle()) {
             let result = Ok(Digest::of(&reader.final_proof(batch).await?));
             self.recorder.record(Fact::ProofChecked { batch, result });

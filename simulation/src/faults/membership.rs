@@ -15,7 +15,7 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
     let is_ripe = || !world.is_changing_members() && world.hosts().all(|it| it.has_everything());
     world.until(|| is_ripe() || world.now() >= last_chance).await;
     let Some(members) = is_ripe().then(|| choose(&mut strike)).flatten() else {
-        return crash::inflict(strike).await;
+        return crash::inflict(Strike { name: "crash", ..strike }).await;
     };
     let nodes = Vec::from_iter(members.iter().copied());
     world.change_members(Change { members, has_false_start: strike.draws.random_ratio(1, 4) });
@@ -28,7 +28,9 @@ fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     let mut members = BTreeSet::from_iter(present.iter().copied());
     let newcomer = strike.world.spare();
     members.extend(newcomer);
-    if members.len() > strike.world.plot.size() && (newcomer.is_none() || strike.draws.random_bool(0.6)) {
+    if members.len() > strike.world.plot.size()
+        && (newcomer.is_none() || strike.draws.random_bool(0.6))
+    {
         members.remove(&present[0]);
     } else {
         newcomer?;

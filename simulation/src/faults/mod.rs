@@ -48,8 +48,8 @@ macro_rules! faults {
 
 /// Those that are listed twice are drawn twice as often.
 const FAULTS: [(&str, Fault); 18] = faults![
-    crash, crash, full_disk, loss, membership, membership, one_way, partition, partition, pause, restart, rollback,
-    rollback, rot, skew, slow_disk, wipe, wipe
+    crash, crash, full_disk, loss, membership, membership, one_way, partition, partition, pause,
+    restart, rollback, rollback, rot, skew, slow_disk, wipe, wipe
 ];
 
 /// The faults of one run that have yet to end.

@@ -14,7 +14,9 @@ pub(super) async fn wait(world: &World, latest: Duration, draws: &mut Draws) {
         1 => &mut on_change(|| latest_term(world)),
         2 => &mut on_change(|| world.hosts().filter(|host| host.node().is_some()).count()),
         3 => &mut on_change(|| world.hosts().filter(|host| host.is_sound()).count()),
-        4 => &mut || world.hosts().any(|host| host.disks.storage.with(|it| it.has_unsynced_blobs())),
+        4 => {
+            &mut || world.hosts().any(|host| host.disks.storage.with(|it| it.has_unsynced_blobs()))
+        }
         _ => return,
     };
     let latest = latest.min(world.now() + Duration::from_secs(5));

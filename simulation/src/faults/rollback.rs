@@ -14,12 +14,13 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
     let world = strike.world;
     let back_up =
         |disks: &Disks| Disks { log: disks.log.backup(), storage: disks.storage.backup() };
-    let mut backups: BTreeMap<_, _> = world.hosts().map(|it| (it.number, back_up(&it.disks))).collect();
+    let mut backups: BTreeMap<_, _> =
+        world.hosts().map(|it| (it.number, back_up(&it.disks))).collect();
     let oldest = Duration::from_millis(pick(&mut strike.draws, [300, 3_000, 20_000]));
     let age = strike.draws.random_range(Duration::ZERO..oldest);
     world.sleep(age.min(CHAOS.saturating_sub(world.now() + strike.length))).await;
 
     let node = strike.spare_node();
-    world.host(node).swap_disks(backups.remove(&node).unwrap_or_default());
+    world.swap_disks(node, backups.remove(&node).unwrap_or_default());
     strike.keep_down(FaultKind::Rollback, &[node]).await;
 }

@@ -3,6 +3,7 @@
 //! This is as bad as the seam allows. Calls overtake each other even within a lane, one that is
 //! lost stays silent for ever, and a caller that gives up may cancel its handler half way.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -24,6 +25,8 @@ pub(crate) struct Caller {
     pub(crate) address: Address,
     /// The address of the node at each place.
     pub(crate) directory: Arc<[Address]>,
+    /// The `peers` of its configuration.
+    pub(crate) introductions: BTreeMap<Address, String>,
 }
 
 #[async_trait]
@@ -41,6 +44,10 @@ impl machine::Network for Caller {
         let answer = answer.recv().await.expect("a sender is still here");
         waiting.call = None;
         answer
+    }
+
+    fn introductions(&self) -> BTreeMap<Address, String> {
+        self.introductions.clone()
     }
 }
 

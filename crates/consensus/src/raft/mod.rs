@@ -51,7 +51,11 @@ pub(crate) fn weigh(entry: &Entry) -> usize {
 pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> {
     let settings =
         settings(&node.config).validate().map_err(|error| Fatal::Raft(error.to_string()))?;
-    let network = network::Network { peers: node.peers.clone(), truce: node.truce.clone(), silent: Arc::default() };
+    let network = network::Network {
+        peers: node.peers.clone(),
+        truce: node.truce.clone(),
+        silent: Arc::default(),
+    };
     let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);
     raft.await.map_err(|error| Fatal::Raft(error.to_string()))
 }

@@ -27,7 +27,8 @@ impl Storage {
         let (request, mut holders) = (Request::Synced(chapters.clone()), BTreeSet::new());
         loop {
             let (asked, has_own) = (Instant::now(), self.has_synced(&chapters).await?);
-            let ask = |peer| self.peers.ask(peer, &request).map(move |answer| answer.map(|()| peer));
+            let ask =
+                |peer| self.peers.ask(peer, &request).map(move |answer| answer.map(|()| peer));
             let mut answers: FuturesUnordered<_> = self.peers.all().into_iter().map(ask).collect();
             while !are_enough(&holders, has_own)
                 && let Ok(Some(holder)) = timeout_at(asked + PATIENCE, answers.next()).await
@@ -41,7 +42,10 @@ impl Storage {
         }
     }
 
-    pub(in crate::storage) async fn has_synced(&self, chapters: &Range<u64>) -> Result<bool, Stopped> {
+    pub(in crate::storage) async fn has_synced(
+        &self,
+        chapters: &Range<u64>,
+    ) -> Result<bool, Stopped> {
         let covers = self.history.coverage().await?.covers(chapters);
         self.history.sync().await?;
         Ok(covers && !self.history.is_damaged())

@@ -1,0 +1,65 @@
+# Whole coordinators in a seeded simulation
+
+**Problem.** A drill plays a few faults a minute and never the same way twice. The bugs that matter
+need three faults in the right order, milliseconds apart. `simulation/` runs the shipped code on a
+simulated network, clock and disk: `cargo xtask simulate --seeds N`.
+
+## How it is built
+
+| choice | instead of | why |
+|---|---|---|
+| a tokio runtime for each process, taking turns | one runtime for all | Openraft and hyper spawn their own tasks. Only a whole runtime can be frozen, or dropped between two polls. |
+| our own network | turmoil | It has the same design, but simulates sockets. Our seam between coordinators is a call, which can be lost, reordered and cancelled more freely than TCP allows. |
+| the real SDK, daemon and gRPC | calling `Node` directly | The drill's operators, provers and auditor are reused as they are, and retries and failover are tested too. |
+| every signature checked | a cache of recovered signers | secp256k1 is about a third of the time (`perf`), and signing cannot be saved. That is not worth a hook in the product. |
+
+None of the alternatives was built. A seed cost 1.4 CPU-seconds (600 seeds in 845, busy machine).
+Trees are 1 to 3 levels deep and clocks are read two to four times a second, to keep it so.
+
+**Replay.** Tokio is seeded, but drops a runtime's tasks in the order of their ids, which a whole
+process shares. So a crashing node is unplugged first. HTTP/2 forgets reset streams by the real
+clock, which could add a frame, so a connection's packets draw no random numbers.
+
+**Looking inside.** A client notices a missing fsync only if the right crashes follow. So on every
+tick, whatever any node has applied must be synced on a majority of disks, and a majority that is
+well and connected must be making progress.
+
+**Aim.** Faults at random times tore a segment in 4 seeds of 600. Now most faults wait for a delicate
+moment, such as a new term or an unsynced blob. The summary counts everything that the code logs.
+
+## What it found
+
+The first version passed 3,000 seeds. The bugs came with longer faults, the check on a sound
+majority, rot and changes of membership: four kinds of failure in the first 1,500 seeds. Any change to the code
+reshuffles a seed, so each bug has a test of its own.
+
+**History could be left on one disk.** A follower acknowledged an entry, crashed before writing its
+history, and came back to a snapshot, which replaced its log. The third node had skipped the entry
+by a snapshot too. Then the leader's history rotted, and the entry's chapter was gone for good, after
+the loss of one disk. Now a snapshot is not finished until a majority has synced the history that it
+stands for (`no_snapshot_stands_for_history_that_only_its_author_has`). Holding back only the purge
+leaves a hole on five nodes, since a node that took up a snapshot passes it on. Having the follower
+fetch before it drops its log can block the only majority.
+
+**A leader that could send but not hear was never replaced.** Openraft keeps such a leader quiet for
+1.2 s at a time. But a heartbeat queued behind an unanswered one still left after that one's 1 s limit,
+so followers heard one every second, and their timeouts are 0.9 to 1.2 s. Now, after an append fails,
+the next waits for a probe to be answered (`a_leader_that_can_send_but_not_hear_is_replaced`).
+
+**A cold start could wait for ever for a node that had been removed.** Two of three held the entry
+that dropped it. One was rolled back and the other crashed, so nobody could tell that the entry was
+committed, and the removed node had stopped. Now the leader writes the new membership twice, and a
+membership whose predecessor names nobody else settles the question
+(`one_disk_is_enough_to_tell_a_cold_start_that_a_node_has_left`). This rests on argument: the gate's
+model has no such repeat. A leader that dies between the two entries still leaves the gap open, until
+the third node has the first. *A first try* kept the removed node running until every member agreed,
+but then it never stops if a member is dead.
+
+**The last founder, wiped, cannot find the cluster.** It knows only the genesis file, and rightly
+trusts no stranger. It needs a member under `peers` in its configuration, as a newcomer does. The
+simulated operator now writes that when it swaps a disk.
+
+## What it does not cover
+
+TLS, real files and fjall, thread pools, and any shortage of CPU or bandwidth: work takes no
+simulated time. Nodes fail but do not lie. Drills and `coordinator/tests` cover those.
