@@ -27,8 +27,8 @@ and the list of its parts come on top: by their sizes, about 410 bytes a job.
 
 **Every node assembles its own final proof** and checks it, since that needs no trust and no transfer.
 A node that comes too late for the parts takes the bytes on which most peers agree. It cannot check
-those, as the transactions are gone; the rollup's operator does. Chapters copied from a peer are
-checksummed but taken on that peer's word.
+those, as the transactions are gone; the rollup's operator does. Chapters copied from a peer were at
+first taken on that peer's word; [lying-coordinators.md](lying-coordinators.md) ended that.
 
 **On real processes.** Three coordinators at 200 jobs a second, with 30 kB proofs and some forgers, were
 wiped one after another, 30 s apart, well after pruning had begun. They were whole again 4.0, 7.2 and

@@ -54,8 +54,4 @@ look later than it was.
 
 ## Not solved
 
-- Nothing slows offers when checks are the bottleneck. If their backlog outlasts `slash_delay`, a
-  proof that was received in time is slashed before its verdicts commit. One way out is for each
-  reading to name the oldest proof that its signer is still checking, and for slashes to wait for a
-  majority to pass it.
 - Every node recovers a delivery's signer twice, to vet it and to apply it.

@@ -72,6 +72,7 @@ fn a_newcomer_who_pastes_what_it_prints_gets_a_proof_and_earns() {
     let slashes = newcomer.start("coppice ledger follow --from 0").read_until("slash for");
     let lease = slashes.last().unwrap().rsplit(' ').next().unwrap();
     assert!(newcomer.run(&format!("coppice ledger slash {lease}")).contains("forgery"));
+    assert!(newcomer.run("coppice audit").contains("passed"));
 
     let started = children(&dev, "coppice");
     assert_eq!(started.len(), 4);

@@ -1,0 +1,40 @@
+# A wrong slash: proofs that arrive faster than they can be checked
+
+**The bug.** A slash for expiry settled a fixed 10 s after it. When checks queued for longer, a
+proof that a majority had received in time was slashed while it waited, and its job was offered
+again, which lengthened the queue. Random scenarios in `coppice sim` found it; none that we had
+written by hand had slow enough checks.
+
+## When a slash may settle
+
+| option | why not |
+|---|---|
+| A longer fixed delay | Any backlog outgrows it, and every staller's slash waits as long |
+| Log each proof's arrival before checking it | A second commit and five more signatures for every job |
+| Readings list the leases that are held back | Thousands of ids, just when there is no CPU to spare |
+| **Readings give the earliest expiry still in hand** | One number. It delays later slashes too, which harms nobody |
+
+The first idea was "checked up to this time". That is too early: a gateway gives up on a group
+after 5 s, so under a backlog a proof is checked long before a resend takes it to the log. A node
+therefore holds a proof until the log has it. It lets go of one that it found bad, that it has had
+only a name for, or that nobody has resent for a verdict's lifetime. The market goes by a majority,
+and settles after 60 slash delays whatever they say.
+
+## How fast work goes out
+
+Stopping offers during a backlog is not enough. Proofs come a whole proving time after their
+offers, so each restart would release every idle slot and build the next backlog. A window that
+grows and shrinks has the same lag. Instead each node times its checks and reports how many it can
+do in a second, and the market paces offers to the majority's figure, with 2 s of burst. A node
+whose oldest check has waited 4 s reports zero, which covers a wrong estimate and the first burst,
+before anything has been timed. With microsecond checks the limit is never reached.
+
+## Measured
+
+@@MEASURED@@
+
+## Left
+
+- The estimate is one mean over all rollups, so it lags when cheap and dear checks alternate.
+- A proof that no majority *receives* in time is still late. Checks cannot cause that, since
+  uploads are opened on other threads, but a machine with no CPU left at all can.

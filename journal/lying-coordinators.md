@@ -1,0 +1,54 @@
+# What one lying coordinator could still do
+
+The log was designed to hold only signed things, and that held: altered coordinators that sign false
+verdicts, invent or replay commands, read wild clocks or sit on proofs changed nothing, as leader or
+follower (`crates/coordinator/tests/simulated/rogue`). They need no switch in the node. Each is a
+sound node plus its key, with its peers' calls rewritten on the way. The holes were all beside the
+log, and were found by asking of each message who believes it.
+
+## A gateway against its own prover
+
+| the lie | what it cost | now |
+|---|---|---|
+| An offer with another task | a forgery slash | claims and deliveries sign the terms; a mismatch is refused |
+| "Won", for a proof that it dropped | the bond | endings are confirmed |
+| "Cancelled", or "not needed" for a claim that it applied | the bond | the same |
+| "No such inputs", or a refused work stream | one bond, or all | another coordinator is asked |
+| "Nonce conflict", for an order that it applied | the payment, signed and made again | the same order goes to another first |
+
+Endings could be confirmed in three ways. Receipts signed by a majority need a second round of
+signatures for every job. A second work stream doubles the connections, which are what limits the
+fleet. So the daemon reads its own leases from two coordinators, a third of the way to expiry, once
+for all that have ended meanwhile. That is at most one short connection for each job, and far fewer
+with many slots. If either lists a lease, a third decides, or a liar could have every job done twice.
+
+## Hints
+
+A hint was thought harmless because it only brings a race forward. But the rescuer can be hinted at
+too, and so on, until one job holds the fleet. Counting false hints against a coordinator would let
+provers discredit honest ones by going quiet and then delivering. So a coordinator may doubt one
+lease of a job at a time. A liar can still have each job done once more, and so cost operators the
+premium for a contested job, within the fee that they escrowed.
+
+## History
+
+A repairing node copied chapters, answered reads and took final proofs on one peer's word. Now two
+peers must give the same bytes. Demanding that always would strand the last copy of anything, and
+stop a cluster of three with one node down. So a sole answer is taken if nobody contradicts it and
+a majority has been heard, which means that a minority has failed already.
+
+## The audit
+
+`coppice audit` keeps books that share no code with the market's. A balance does not say at which
+entry it was read. Adding that to the API would have been one more thing to take on trust, so a
+balance must match the books at some entry between two readings of the totals.
+
+## Left
+
+- A signed request stays valid until its nonce is used or its offer is gone. A gateway can keep one
+  that it said was refused, and send it later. For a claim that works only while the job still
+  lacks a prover. A gateway can also misstate the next nonce to get such a request.
+- A gateway can hide a lease from a daemon that has just restarted and so remembers none.
+- Under the `timeout` and `duplicate` policies a lease is too short to do a job twice.
+- The ledger does not hold the signed orders behind transfers, nor past hot keys. One coordinator's
+  wholly consistent false ledger shows only against an audit of another.
