@@ -31,7 +31,24 @@ before anything has been timed. With microsecond checks the limit is never reach
 
 ## Measured
 
-@@MEASURED@@
+| | honest stake slashed | extra work | p99 seal to final |
+|---|---|---|---|
+| `coppice sim`, 2,800 slots, 100 ms checks, 16 batches: before | 199,500 | 14% | 201 s |
+| after | 0 | 5.5% | 96 s |
+| `coppice drill` on the scenario below: before | 297,000 | 62% | 270 s |
+| after | 0 | 2.1% | 307 s |
+
+```toml
+duration = "2s"
+coordinators = 3
+work = { leaf = "1s", merge = "200ms", spread = 0.1, check = "100ms" }
+rollups = [{ name = "tern", count = 2, every = "2s", stagger = false, transactions = 1000, window = "10m", backlog_limit = 3 }]
+provers = [{ name = "honest", count = 16, slots = 32, stake = 500 }]
+```
+
+One run each, and other changes to the scheduler lie between them. In the drills each coordinator was
+confined to one core with `taskset`, on a machine whose load average was 100 to 200 before and 270 to
+420 after, so their times cannot be compared.
 
 ## Left
 

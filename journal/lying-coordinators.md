@@ -27,7 +27,9 @@ with many slots. If either lists a lease, a third decides, or a liar could have 
 A hint was thought harmless because it only brings a race forward. But the rescuer can be hinted at
 too, and so on, until one job holds the fleet. Counting false hints against a coordinator would let
 provers discredit honest ones by going quiet and then delivering. So a coordinator may doubt one
-lease of a job at a time. A liar can still have each job done once more, and so cost operators the
+lease of a job at a time. Against a rogue that hints at everything, 7 jobs took 27 leases without
+that limit and 11 with it. (A first rogue, which hinted only at claimed leases, passed either way.)
+A liar can still have each job done once more, and so cost operators the
 premium for a contested job, within the fee that they escrowed.
 
 ## History

@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coppice_coordinator::log::{Record, Sealed};
-use coppice_market::{Claim, Hint};
+use coppice_market::{Hint, LeaseId};
+use coppice_proof::Depth;
 
+use super::trial::DEPTH;
 use super::{Rogue, Seat, trial};
 use crate::network::Tamper;
+use crate::stage::first_batch;
 
 struct HintsAtEveryone(Arc<Seat>);
 
@@ -21,8 +24,9 @@ impl Rogue for HintsAtEveryone {
 
     async fn meddle(&self) {
         let (seat, network) = (&self.0, self.0.network());
-        let claims = seat.overheard().into_iter().filter_map(|it| it.open::<Claim>(network).ok());
-        let leases = claims.map(|claim| claim.request.lease).collect();
+        let jobs = Depth::new(DEPTH).unwrap().positions().map(|it| first_batch().job(it));
+        let leases = jobs.flat_map(|job| (0..32).map(move |attempt| LeaseId { job, attempt }));
+        let leases = leases.collect();
         let hint = Hint { coordinator: seat.key.address(), leases };
         seat.propose(Record::Hint(Sealed::new(&seat.key, network, hint))).await;
     }

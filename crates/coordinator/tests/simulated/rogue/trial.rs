@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Rogue, Seat};
 use crate::stage::{Stage, first_batch, proof_for, transactions};
 
+pub(super) const DEPTH: u8 = 2;
 const JOBS: usize = 7;
 const PROVERS: usize = 24;
 const PROVING: Duration = Duration::from_secs(2);
@@ -31,7 +32,7 @@ struct Court<R> {
 
 pub(super) async fn trial<R: Rogue + 'static>() {
     for (size, leads) in [(3, true), (3, false), (5, true), (5, false)] {
-        let stage = Stage::new(size, 2, |_| {}).await;
+        let stage = Stage::new(size, DEPTH, |_| {}).await;
         let (leader, follower) = (stage.leader(), stage.follower());
         let (number, sound) = if leads { (leader, follower) } else { (follower, leader) };
         let seat = Arc::new(Seat {
