@@ -28,7 +28,7 @@ impl Arena {
         let fleet = scenario.provers.iter().max_by_key(from_the_start);
         let fleet = fleet.expect("a valid scenario has provers").clone();
         let mut arena = Self { scenario: scenario.clone(), fleet };
-        let usual = f64::midpoint(arena.fleet.speed[0], arena.fleet.speed[1]);
+        let usual = arena.speed_above(0.5);
         for (name, speed) in [(NEWCOMERS, usual), (SLOW_NEWCOMERS, usual / 2.0)] {
             arena.scenario.provers.push(ProverGroup {
                 count: 5,
@@ -44,6 +44,12 @@ impl Arena {
     /// When the attack begins. Until then the attacker earns a spotless record.
     pub(super) fn start(&self) -> Duration {
         self.scenario.duration / 5
+    }
+
+    /// The speed that beats this `share` of the fleet.
+    pub(super) fn speed_above(&self, share: f64) -> f64 {
+        let [slowest, fastest] = self.fleet.speed;
+        slowest + share * (fastest - slowest)
     }
 
     /// The usual attacker: a sixth as many provers as the fleet, all faster than any of it, so that

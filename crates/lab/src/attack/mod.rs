@@ -78,3 +78,6 @@ fn play(arena: &Arena, rules: &Rules, scheme: Option<&'static dyn Scheme>) -> Ou
     });
     books.close(judge.finish())
 }
+
+#[cfg(test)]
+mod tests;

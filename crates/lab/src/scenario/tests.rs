@@ -19,6 +19,12 @@ pub(crate) fn minimal(more: &str) -> Scenario {
     Scenario::parse(&format!("{MINIMAL}{more}"), Overrides::default()).unwrap()
 }
 
+/// One of the scenarios that ship with the project.
+pub(crate) fn shared(name: &str) -> Scenario {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    Scenario::load(&path, Overrides::default()).unwrap()
+}
+
 fn complaint(more: &str) -> String {
     Scenario::parse(&format!("{MINIMAL}{more}"), Overrides::default()).unwrap_err().to_string()
 }

@@ -1,22 +1,15 @@
 //! The shipped scenarios meet their `[expect]`. `docs/racing.md` has them on ten seeds each.
 
-use std::path::Path;
-
 use coppice_market::{BatchChange, Rules};
 
 use super::*;
-use crate::scenario::Overrides;
-
-fn load(name: &str) -> Scenario {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
-    Scenario::load(&path, Overrides::default()).unwrap()
-}
+use crate::scenario::tests::shared;
 
 macro_rules! meets_its_expectations {
     ($($test:ident),*) => {$(
         #[test]
         fn $test() {
-            let report = simulate(&load(&stringify!($test).replace('_', "-")), &Rules::default());
+            let report = simulate(&shared(&stringify!($test).replace('_', "-")), &Rules::default());
             assert!(report.passed(), "{report}");
         }
     )*};
@@ -26,7 +19,7 @@ meets_its_expectations!(calm, stragglers, heavy, sabotage, storm, bare_majority,
 
 #[test]
 fn a_flooding_rollup_makes_only_itself_late() {
-    let run = conditions(&load("overload"), &Rules::default());
+    let run = conditions(&shared("overload"), &Rules::default());
     let mut late_though_sealed_early = Vec::new();
     play(&run, |observations| {
         for Observation { fact, .. } in observations {

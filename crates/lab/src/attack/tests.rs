@@ -1,0 +1,132 @@
+//! The conclusions of `docs/economics.md`, on shorter runs.
+
+use std::time::Duration;
+
+use coppice_market::Amount;
+
+use super::*;
+use crate::scenario::tests::shared;
+
+const FIVE_MINUTES: f64 = 300.0;
+/// Honest profit differs by this much between runs that differ in nothing but luck.
+const LUCK: f64 = 0.03;
+
+fn on_stragglers(attack: Attack) -> Comparison {
+    let scenario = Scenario { duration: Duration::from_mins(10), ..shared("stragglers") };
+    let comparison = attack.compare(&scenario, &Rules::default());
+    assert_eq!(comparison.hostile.report.violations, []);
+    assert_eq!(comparison.hostile.late, 0);
+    assert_honest_provers_do_well(&scenario, &comparison.hostile);
+    comparison
+}
+
+/// Every group that at worst stalls now and then is in profit, and newcomers are soon paid.
+#[track_caller]
+fn assert_honest_provers_do_well(scenario: &Scenario, outcome: &Outcome) {
+    let groups = scenario.provers.iter();
+    let honest = groups.filter(|it| it.forge + it.sandbag == 0.0 && it.stall + it.drag < 0.05);
+    for name in honest.map(|group| group.name.as_str()).chain([arena::NEWCOMERS]) {
+        assert!(outcome.groups[name].profit() > 0, "{name}: {:?}", outcome.groups[name]);
+    }
+    let wait = outcome.newcomer_wait_s;
+    assert!(wait.is_some_and(|wait| wait < FIVE_MINUTES), "a newcomer waited {wait:?}");
+}
+
+/// Plays an attack by provers, which must not pay, nor slow the mean batch by more than a tenth of
+/// the 48 s that it takes with no attacker.
+#[track_caller]
+fn does_not_pay(attack: Attack) -> Outcome {
+    let Comparison { honest, hostile, .. } = on_stragglers(attack);
+    let (fair, foul) = (honest.attacker.profit() as f64, hostile.attacker.profit() as f64);
+    assert!(foul < fair * (1.0 + LUCK), "{attack} made {foul}, and honest work {fair}");
+    assert!(hostile.mean_s < 53.0, "batches took {} s", hostile.mean_s);
+    assert!(hostile.report.extra_work < 0.065, "{}", hostile.report);
+    hostile
+}
+
+macro_rules! do_not_pay {
+    ($($test:ident: $attack:ident),* $(,)?) => {$(
+        #[test]
+        fn $test() {
+            does_not_pay(Attack::$attack);
+        }
+    )*};
+}
+
+do_not_pay! {
+    throwaways_that_claim_do_not_pay_or_shut_newcomers_out: ThrowawaysClaiming,
+    throwaways_that_decline_do_not_pay_or_shut_newcomers_out: ThrowawaysDeclining,
+    hoarding_does_not_pay: Hoarding,
+    declining_does_not_pay: Declining,
+    cherry_picking_does_not_pay: CherryPicking,
+    sleeping_does_not_pay: Sleepers,
+    laundering_does_not_pay: Laundering,
+    fake_progress_does_not_pay: FakeProgress,
+    holding_every_copy_does_not_pay: EveryCopy,
+    rescuing_oneself_does_not_pay: SelfRescue,
+    false_alarms_do_not_pay: FalseAlarms,
+    slow_claims_do_not_pay: SlowClaims,
+    slow_proofs_do_not_pay: SlowProofs,
+    loafing_does_not_pay: Loafing,
+}
+
+#[test]
+fn a_sandbagger_is_never_slashed_but_soon_not_chosen() {
+    let outcome = does_not_pay(Attack::LastInstant);
+    assert_eq!(outcome.attacker.slashed, Amount::ZERO);
+    assert!(outcome.attacker_share_at_end < 0.01, "{}", outcome.attacker_share_at_end);
+}
+
+#[test]
+fn no_stake_gets_out_ahead_of_a_slash() {
+    let stakes = Rules::default().minimum_stake.scaled(100, 1);
+    assert_eq!(does_not_pay(Attack::Absconding).attacker.slashed, stakes);
+}
+
+#[test]
+fn a_short_window_jumps_no_queue_and_gets_nobody_slashed() {
+    let Comparison { honest, hostile, .. } = on_stragglers(Attack::ShortWindow);
+    assert!(hostile.mean_s < 1.05 * honest.mean_s);
+    assert!(hostile.attacker_mean_s > 0.9 * honest.attacker_mean_s);
+    assert!(hostile.groups["fleet"].slashed < honest.groups["fleet"].slashed.scaled(11, 10));
+}
+
+#[test]
+fn understated_work_jumps_no_queue_and_leaves_provers_in_profit() {
+    let Comparison { honest, hostile, .. } = on_stragglers(Attack::Understating);
+    assert!(hostile.attacker_mean_s > honest.attacker_mean_s);
+    assert!(hostile.groups["fleet"].slashed < honest.groups["fleet"].slashed);
+}
+
+#[test]
+fn a_flood_of_tiny_jobs_gets_one_share_of_the_fleet_and_pays_for_it() {
+    let Comparison { honest, hostile, .. } = on_stragglers(Attack::Dust);
+    assert!(hostile.max_s < 2.0 * honest.max_s, "{} s", hostile.max_s);
+    assert!(hostile.attacker.fees > honest.attacker.fees.scaled(5, 1));
+}
+
+#[test]
+fn a_flood_under_many_names_pays_the_full_price() {
+    let Comparison { honest, hostile, .. } = on_stragglers(Attack::ManyRollups);
+    assert!(hostile.attacker.fees > honest.attacker.fees.scaled(95, 100));
+}
+
+macro_rules! honest_provers_do_well_in {
+    ($($test:ident $(for $minutes:literal)?),*) => {$(
+        #[test]
+        fn $test() {
+            let scenario = Scenario {
+                $(duration: Duration::from_mins($minutes),)?
+                ..shared(&stringify!($test).replace('_', "-"))
+            };
+            assert_honest_provers_do_well(&scenario, &baseline(&scenario, &Rules::default()));
+        }
+    )*};
+}
+
+mod honest_provers_do_well_in {
+    use super::*;
+
+    honest_provers_do_well_in!(calm, stragglers, heavy, sabotage, storm, bare_majority, overload);
+    honest_provers_do_well_in!(scale for 2, real_bytes for 2);
+}
