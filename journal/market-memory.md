@@ -32,7 +32,7 @@ command, so there is no flag to forget to set.
 - *It takes a majority to call a proof late.* The design voids a slash if a majority received the
   proof in time. A gateway goes ahead with the first majority of verdicts, so one slow or lying
   signer among them could have hidden that. Asking for a majority of "late" instead is never harsher.
-- *The fee escrows a quarter more than the rewards.* It pays a premium to the provers that race
+- *The fee escrows half as much again as the rewards.* It pays a premium to the provers that race
   (`economics.md` says how that changed), and what is not earned is refunded.
 
 **What went wrong.** The first transcript test of a forgery found the job offered straight back to

@@ -88,7 +88,7 @@ impl Default for Rules {
 }
 
 /// The share of a job's reward that is escrowed on top of it, in case it earns the premium.
-const PREMIUM_DIVISOR: u64 = 4;
+const PREMIUM_DIVISOR: u64 = 2;
 /// The least work that a job is billed as. However small, it holds a slot for a few round trips.
 const LEAST_BILLED: Work = Work(200);
 

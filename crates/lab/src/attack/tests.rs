@@ -71,6 +71,13 @@ do_not_pay! {
 }
 
 #[test]
+fn loafing_does_not_pay_even_when_the_reserve_has_no_races_to_run() {
+    let scenario = Scenario { duration: Duration::from_mins(15), ..shared("calm") };
+    let Comparison { honest, hostile, .. } = Attack::Loafing.compare(&scenario, &Rules::default());
+    assert!((hostile.attacker.profit() as f64) < honest.attacker.profit() as f64 * (1.0 + LUCK));
+}
+
+#[test]
 fn a_sandbagger_is_never_slashed_but_soon_not_chosen() {
     let outcome = does_not_pay(Attack::LastInstant);
     assert_eq!(outcome.attacker.slashed, Amount::ZERO);

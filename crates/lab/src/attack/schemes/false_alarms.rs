@@ -1,5 +1,5 @@
 //! False alarms: leaves every lease out of its heartbeats, and delivers on time all the same. Each
-//! job is raced for nothing, which wastes a rival's work and may earn a premium.
+//! job is raced for nothing, which wastes a rival's work and the rollup's budget for races.
 
 use std::time::Duration;
 
