@@ -8,7 +8,7 @@ use super::*;
 use crate::scenario::tests::shared;
 
 const FIVE_MINUTES: f64 = 300.0;
-/// Honest profit differs by this much between runs that differ in nothing but luck.
+/// Honest profit differs by about this much from one seed to another.
 const LUCK: f64 = 0.03;
 
 fn on_stragglers(attack: Attack) -> Comparison {
