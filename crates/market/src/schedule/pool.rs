@@ -97,10 +97,13 @@ impl Pool {
         score.is_some_and(|score| self.reserve.contains(&(score, ticket, address)))
     }
 
-    /// One of the reserve, but not of its best quarter, which races keep busy.
+    /// One of the reserve, but not from the best quarter of its scores, which races keep busy. The
+    /// draw picks a score and not a place, which would take a walk along the whole reserve.
     pub(super) fn idle_in_reserve(&self, draw: u64) -> Option<Address> {
-        let idle = self.reserve.len() as u64 * 3 / 4;
-        self.reserve.iter().nth_back(draw.checked_rem(idle)? as usize).map(|rank| rank.2)
+        let (best, mut score) = (self.reserve.first()?.0, self.reserve.last()?.0);
+        score.approach(best, draw % 768, 1_024);
+        let next = self.reserve.range((score, draw, Address::ZERO)..).next();
+        next.or(self.reserve.last()).map(|rank| rank.2)
     }
 
     pub(super) fn best_first(&self) -> impl Iterator<Item = Address> {
