@@ -41,10 +41,9 @@ impl Clients {
 
     pub(super) fn tick_under(&mut self, workload: Workload, span: Span) {
         let time = self.market().now() + span;
-        for coordinator in self.coordinators() {
-            self.referee
-                .apply(Command::Reading(Reading { workload, ..self.reading(coordinator, time) }));
-        }
+        let reading = |coordinator| Reading { workload, ..self.reading(coordinator, time) };
+        let readings = self.coordinators().into_iter().map(reading).collect();
+        self.referee.apply_sound_readings(readings);
     }
 
     pub(super) fn coordinators(&self) -> Vec<Address> {

@@ -36,9 +36,7 @@ impl Referee {
             Err(refusal) => assert!(before == self.market, "\"{refusal}\" changed the market"),
             Ok(receipt) => {
                 check_authority(&command, &before, &events);
-                check_clocks(&before, &self.market);
-                self.books.follow(&events, &self.market);
-                self.stories.follow(&command, &events, &self.market);
+                self.follow(&command, (before.now(), before.lease_time()), &events);
                 self.market.assert_consistent();
                 self.repeat(&command, Some(receipt));
                 // An old hint may rightly act on a lease that has been claimed since, and an old word
@@ -48,6 +46,24 @@ impl Referee {
                 }
             }
         }
+    }
+
+    /// Most commands are sound readings, and copying the market for each would be most of the cost.
+    pub(super) fn apply_sound_readings(&mut self, readings: Vec<Reading>) {
+        for command in readings.into_iter().map(Command::Reading) {
+            let before = (self.market.now(), self.market.lease_time());
+            let (answer, events) = self.apply_everywhere(&command);
+            assert_eq!(answer, Ok(Receipt::Applied));
+            self.follow(&command, before, &events);
+        }
+        self.commands += 1;
+        self.market.assert_consistent();
+    }
+
+    fn follow(&mut self, command: &Command, before: (Timestamp, LeaseTime), events: &[Event]) {
+        check_clocks(before, &self.market);
+        self.books.follow(events, &self.market);
+        self.stories.follow(command, events, &self.market);
     }
 
     /// Sends again a command that was accepted at some time.
@@ -107,10 +123,10 @@ fn check_authority(command: &Command, before: &Market, events: &[Event]) {
     assert!(is_majority(before, vouches), "a minority's word was enough");
 }
 
-fn check_clocks(before: &Market, after: &Market) {
-    assert!(after.now() >= before.now() && after.lease_time() >= before.lease_time());
-    let passed = after.now() - before.now();
-    let step = after.lease_time() - before.lease_time();
+fn check_clocks((time, lease_time): (Timestamp, LeaseTime), after: &Market) {
+    assert!(after.now() >= time && after.lease_time() >= lease_time);
+    let passed = after.now() - time;
+    let step = after.lease_time() - lease_time;
     assert!(step <= passed.min(after.rules().lease_clock_step), "leases ran through an outage");
     let is_there = |member| after.coordinator(member).is_some_and(|it| it.time >= after.now());
     assert!(passed == Span::ZERO || is_majority(after, is_there), "a minority moved the clock");
