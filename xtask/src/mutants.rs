@@ -1,7 +1,7 @@
 //! `cargo xtask mutants`: proof that the tests can fail.
 //!
 //! Each file in `mutants/` is a bug. It is planted in a scratch copy of the tree, never in the tree
-//! itself, and every instrument that it names must then fail, having passed without it.
+//! itself, and every instrument that it names must then fail, and pass without it.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -52,28 +52,51 @@ pub(crate) fn hunt(root: &Path, named: &[&str]) -> Result<()> {
     ensure!(mutants.len() >= named.len(), "name each mutant as its file in mutants/ is named");
 
     let scratch = Scratch::copy(root)?;
-    let instruments = mutants.iter().flat_map(|(_, mutant)| &mutant.caught_by);
-    for instrument in BTreeSet::from_iter(instruments) {
-        eprintln!("==> {instrument}, with no bug planted");
-        let alarm = scratch.alarm(instrument)?;
-        ensure!(alarm.is_none(), "it fails already: {}", alarm.unwrap_or_default());
-    }
-
-    let mut misses = 0;
+    let (mut controls, mut misses) = (BTreeSet::new(), 0);
     for (name, mutant) in &mutants {
         eprintln!("==> {}", mutant.bug);
         let file = scratch.tree.join(&mutant.file);
         let source = fs::read_to_string(&file)?;
         fs::write(&file, mutant.plant(&source)?)?;
         for instrument in &mutant.caught_by {
-            let alarm = scratch.alarm(instrument)?;
+            let alarm = scratch.alarm(&Trial::named(instrument))?;
+            println!("{name:<22} {instrument:<10} {}", alarm.as_deref().unwrap_or("MISSED"));
             misses += usize::from(alarm.is_none());
-            println!("{name:<28} {instrument:<11} {}", alarm.as_deref().unwrap_or("MISSED"));
+            controls.extend(alarm.map(|alarm| Trial::named(instrument).narrowed_to(&alarm)));
         }
         fs::write(&file, source)?;
     }
+    for control in controls {
+        eprintln!("==> {control:?}, with no bug planted");
+        let alarm = scratch.alarm(&control)?;
+        ensure!(alarm.is_none(), "it fails anyway: {}", alarm.unwrap_or_default());
+    }
     ensure!(misses == 0, "{misses} times a bug went unnoticed; strengthen the instrument");
+    eprintln!("==> every bug was caught");
     Ok(())
+}
+
+/// One use of an instrument.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Trial {
+    Test(String),
+    Simulation { first: u32, seeds: u32 },
+}
+
+impl Trial {
+    fn named(instrument: &str) -> Trial {
+        match instrument {
+            "simulation" => Trial::Simulation { first: 0, seeds: SEEDS_PER_CHECK },
+            test => Trial::Test(test.into()),
+        }
+    }
+
+    /// A seed replays exactly, so only the one that raised the `alarm` need be run again.
+    fn narrowed_to(self, alarm: &str) -> Trial {
+        let seed =
+            alarm.strip_prefix("seed ").and_then(|rest| rest.split(' ').next()?.parse().ok());
+        seed.map_or(self, |first| Trial::Simulation { first, seeds: 1 })
+    }
 }
 
 /// A copy of the tree, with a build of its own.
@@ -102,29 +125,33 @@ impl Scratch {
         Ok(Scratch { tree, build: home.join("build") })
     }
 
-    /// What the instrument has to complain of. Failing to compile is not catching a bug.
-    fn alarm(&self, instrument: &str) -> Result<Option<String>> {
-        let is_simulation = instrument == "simulation";
-        let test = format!("test {PROFILE} --test {instrument}");
-        let built = self.cargo(&match is_simulation {
-            true => format!("build {PROFILE} --bin coppice-simulation"),
-            false => format!("{test} --no-run"),
-        })?;
-        ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
-
-        let ran = match is_simulation {
-            true => Command::new(self.build.join("debug/coppice-simulation"))
-                .args(["--fail-fast", "--seeds", &SEEDS_PER_CHECK.to_string()])
-                .output()?,
-            false => self.cargo(&test)?,
+    /// What the instrument has to complain of. Failing to compile or being killed does not count.
+    fn alarm(&self, trial: &Trial) -> Result<Option<String>> {
+        let ran = match trial {
+            Trial::Test(test) => {
+                self.build(&format!("test {PROFILE} --test {test} --no-run"))?;
+                self.cargo(&format!("test {PROFILE} --test {test}"))?
+            }
+            Trial::Simulation { first, seeds } => {
+                self.build(&format!("build {PROFILE} --bin coppice-simulation"))?;
+                let options = format!("--fail-fast --first {first} --seeds {seeds}");
+                let program = self.build.join("debug/coppice-simulation");
+                Command::new(program).args(options.split(' ')).output()?
+            }
         };
         let said = String::from_utf8_lossy(&ran.stdout);
         let complaint = said.lines().find_map(|line| match line.strip_prefix("test ") {
             Some(result) => result.strip_suffix(" ... FAILED"),
             None => line.starts_with("seed ").then_some(line),
         });
-        let complaint = complaint.map_or(ran.status.to_string(), str::to_owned);
-        Ok((!ran.status.success()).then_some(complaint))
+        ensure!(ran.status.success() || complaint.is_some(), "{trial:?} ended with {}", ran.status);
+        Ok(complaint.map(str::to_owned))
+    }
+
+    fn build(&self, arguments: &str) -> Result<()> {
+        let built = self.cargo(arguments)?;
+        ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+        Ok(())
     }
 
     fn cargo(&self, arguments: &str) -> Result<Output> {
