@@ -4,7 +4,6 @@
 
 mod certificates;
 mod clocks;
-mod floods;
 mod impostors;
 mod isolation;
 mod membership;

@@ -1,4 +1,11 @@
 //! Every node is under attack, and batches go final all the same, with nobody slashed.
+//!
+//! These are a program of their own, because a flood takes the CPU from whatever runs beside it.
+
+#![cfg(test)]
+
+#[path = "../cluster/world.rs"]
+mod world;
 
 use std::fs;
 use std::path::Path;
@@ -22,7 +29,7 @@ async fn withstand(attack: Attack, attackers: usize) -> (Flood, Cluster) {
 
     let flood = Flood::start(&cluster, attack, attackers).await;
     let rages = async || (flood.blows() >= (NODES * attackers) as u64).then_some(());
-    eventually("the flood to rise", rages).await;
+    world.keeps_proving(eventually("the flood to rise", rages)).await;
     world.prove().await;
     world.dismiss().await;
     world.hire(&cluster, 1).await;
