@@ -17,8 +17,11 @@ None of the alternatives was built. A seed cost 1.4 CPU-seconds (600 seeds in 84
 Trees are 1 to 3 levels deep and clocks are read two to four times a second, to keep it so.
 
 **Replay.** Tokio is seeded, but drops a runtime's tasks in the order of their ids, which a whole
-process shares. So a crashing node is unplugged first. HTTP/2 forgets reset streams by the real
-clock, which could add a frame, so a connection's packets draw no random numbers.
+process shares. So a crashing node is unplugged first. HTTP/2 reads the real clock, to forget reset
+streams and to date its answers. *A wrong guess:* that this would be harmless if a connection's packets
+drew no random numbers. Quick runs did repeat, but two runs of 40 seeds on an overloaded machine gave
+different digests. Stopping the process for 5 s at a time changed 3 seeds of 12. Now the simulation
+replaces `clock_gettime`, its only unsafe code, and the same treatment changes none of 40.
 
 **Looking inside.** A client notices a missing fsync only if the right crashes follow. So on every
 tick, whatever any node has applied must be synced on a majority of disks, and a majority that is

@@ -16,6 +16,7 @@ mod host;
 mod network;
 mod plot;
 mod process;
+mod system_clock;
 mod witness;
 mod world;
 
@@ -53,6 +54,13 @@ pub struct Outcome {
 
 /// Runs one seed. With `trace` it prints all that is logged, and all that clients see.
 pub fn simulate(seed: u64, trace: bool) -> Outcome {
+    // Libraries keep state in the thread, which must not pass from one run to the next.
+    let thread = std::thread::spawn(move || run_watched(seed, trace));
+    thread.join().expect("a run's panics are caught")
+}
+
+fn run_watched(seed: u64, trace: bool) -> Outcome {
+    system_clock::set(Duration::ZERO);
     witness::begin(trace);
     let run = AssertUnwindSafe(|| run(Plot::draw(Seed(seed)), trace));
     let mut outcome = catch_unwind(run).unwrap_or_default();
@@ -91,6 +99,7 @@ fn play(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Resul
     let (mut recovery, mut clients_have_finished) = (None, false);
     while witness::panic().is_none() {
         let now = world.now();
+        system_clock::set(now);
         let is_healed = faults.run() && now >= CHAOS;
         world.run().map_err(broke("keeps_running"))?;
         if !clients_have_finished && let Some(result) = clients.run(now, world.plot.tick) {
