@@ -27,8 +27,9 @@ impl Market {
             |tenths| due.scaled(tenths + 5 * expiries, 10) + rules.lease_allowance.scaled(1, 10);
         let is_choked = timing.misses_are_common() && self.is_overloaded(batch.profile.system);
         let allowed = match rules.policy {
-            // A stalled lease keeps its slot until expiry, and now slots are what is short.
-            Policy::Race if is_choked && !record.is_new() => tight(15),
+            // A stalled lease keeps its slot until expiry, and now slots are what is short. But slow
+            // coordinators cause misses too, and an honest prover must outlast those.
+            Policy::Race if is_choked && !record.is_new() => tight(15).max(rules.lease_allowance),
             // Nothing waits for expiry, so it can be generous: most of all to a newcomer, which
             // may be honest and ten times slower than the rest.
             Policy::Race => {

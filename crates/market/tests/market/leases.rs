@@ -190,3 +190,21 @@ fn a_coordinator_that_hints_at_everyone_adds_one_lease_to_a_job() {
         .unwrap();
     assert_eq!(provers.flat_map(|prover| world.assignments(prover)).count(), 2);
 }
+
+#[test]
+fn a_choked_market_still_allows_a_quick_prover_time_for_slow_coordinators() {
+    let mut world = World::new(Policy::Race, 8);
+    world.join(BEN, 160);
+    world.submit(kestrel(0)).unwrap();
+    world.submit(kestrel(1)).unwrap();
+    world.assignments(BEN).iter().for_each(|offer| _ = world.claim(offer));
+    world.wait(Span::seconds(200));
+
+    world.join(ADA, 1);
+    let allowed = (0..40).map(|_| {
+        let lease = world.take(ADA);
+        world.deliver(&lease).unwrap();
+        lease.time_allowed
+    });
+    assert_eq!(allowed.min(), Some(Rules::default().lease_allowance));
+}
