@@ -22,9 +22,10 @@ impl Transport {
         let others = self.after(first).into_iter().take_while(|&other| other != first);
         let round: Vec<_> = iter::once(first).chain(others).collect();
         let (wanted, mut answers) = (count.min(round.len()), Vec::new());
+        // Each try costs a connection, so giving up early on a slow network would slow it further.
+        let patience = PATIENCE.max(self.state.lock().pace.slow_answer() * 2);
         for index in round {
-            let answer = tokio::time::timeout(PATIENCE, attempt(self.stub(index))).await;
-            answers.extend(answer.ok().and_then(Result::ok));
+            answers.extend(self.limit(index, patience, attempt(self.stub(index))).await.ok());
             // Staying where it is, the client still hangs up on the others.
             self.prefer(first, first);
             if answers.len() == wanted {

@@ -10,7 +10,7 @@ use tonic::Status;
 use super::{Index, Stub, Transport};
 use crate::Error;
 
-/// Two missed pulses mean that a coordinator is frozen or out of reach.
+/// Two missed pulses mean that a coordinator is frozen or out of reach, unless all are as slow.
 const SILENCE: Duration = PULSE.saturating_mul(2).saturating_add(Duration::from_millis(200));
 
 /// A coordinator's streams all break together. This spreads their return.
@@ -66,7 +66,8 @@ impl<F: Feed> Follower<F> {
         let back_home = transport.preferred() == home;
         let (index, (messages, message)) = match self.open.take() {
             Some((index, mut messages)) if index == home || !back_home => {
-                let message = transport.limit(index, SILENCE, receive(&mut messages)).await;
+                let silence = SILENCE.max(PULSE + transport.state.lock().pace.slow_answer());
+                let message = transport.limit(index, silence, receive(&mut messages)).await;
                 (index, (messages, message))
             }
             // A stream counts as open once it has spoken, so a mute coordinator loses the race.

@@ -17,7 +17,7 @@ mod race;
 mod tests;
 mod trust;
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use coppice_protocol::{
     ApiError, MAX_RESPONSE_BYTES, NodeStatus, RpcUrl, Wire,
@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 pub(crate) use race::Progress;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tonic::transport::Channel;
 pub use trust::Roots;
 
@@ -127,7 +127,13 @@ impl Transport {
         limit: Duration,
         attempt: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<T, ApiError> {
-        timeout(limit, attempt).await.unwrap_or_else(|_| {
+        let (due, mut attempt) = (Instant::now() + limit, pin!(attempt));
+        let mut outcome = timeout_at(due, &mut attempt).await;
+        let grace = pace::grace(Duration::ZERO, due.elapsed());
+        if outcome.is_err() && !grace.is_zero() {
+            outcome = timeout(grace, attempt).await;
+        }
+        outcome.unwrap_or_else(|_| {
             self.state.lock().channels[index] = None;
             Err(ApiError::unavailable(format!("silent for {limit:.1?}")))
         })

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 const QUICKEST_HEDGE: Duration = Duration::from_millis(500);
 const SLOWEST_HEDGE: Duration = Duration::from_secs(5);
+/// How much longer a call waits for another copy once a majority of the coordinators have one.
+const RELUCTANCE: u32 = 4;
 const PUNCTUAL: Duration = Duration::from_millis(25);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -30,14 +32,21 @@ impl Pace {
     /// How long a call waits without progress before it adds to the attempts that it has `running`.
     ///
     /// When every coordinator is slow, copies only add to their load. So the wait follows the usual
-    /// answer, and grows with each copy.
-    pub(super) fn hedge_after(self, size: usize, running: usize) -> Duration {
-        let wait = (self.usual * 4).clamp(QUICKEST_HEDGE, SLOWEST_HEDGE);
-        (wait + time_for(size, USUAL_BYTES_PER_SECOND)) * running.max(1) as u32
+    /// answer, and grows with each copy. A majority of the `coordinators` is sure to include one
+    /// that is well, so a further copy helps only a client whose own links are bad.
+    pub(super) fn hedge_after(self, size: usize, running: usize, coordinators: usize) -> Duration {
+        let reluctance = if running > coordinators / 2 { RELUCTANCE } else { 1 };
+        let wait = self.slow_answer() + time_for(size, USUAL_BYTES_PER_SECOND);
+        wait * running.max(1) as u32 * reluctance
+    }
+
+    /// How late a coordinator may be without standing out.
+    pub(super) fn slow_answer(self) -> Duration {
+        (self.usual * 4).clamp(QUICKEST_HEDGE, SLOWEST_HEDGE)
     }
 }
 
-/// Adds to a call's `grace` when the timer for its hedge was noticed `late`.
+/// Adds to a call's `grace` when one of its timers was noticed `late`.
 ///
 /// A late timer means that this process is short of CPU, and the answer is probably in its own
 /// queue. An answer needs several turns of that queue, and a hedge would only lengthen it.

@@ -157,7 +157,8 @@ impl<'a> Race<'a> {
     }
 
     fn hedge_at(&self) -> Instant {
-        let wait = self.transport.state.lock().pace.hedge_after(self.size, self.running.len());
+        let state = self.transport.state.lock();
+        let wait = state.pace.hedge_after(self.size, self.running.len(), state.round.len());
         self.launched.max(self.progress.last()) + wait + self.grace
     }
 

@@ -107,6 +107,23 @@ async fn a_network_that_is_slow_everywhere_soon_gets_no_copies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_majority_soon_has_a_copy_and_the_rest_much_later() {
+    let outcome = race(&transport(0), &[Freeze, Freeze, AnswerAfter(5_000)]).await;
+    assert_eq!((outcome.attempts, outcome.millis), (3, 6_500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_client_keeps_a_connection_that_it_was_too_busy_to_read() {
+    let answer = async {
+        sleep(Duration::from_secs(4)).await;
+        Ok(())
+    };
+    let (transport, starve) = (transport(0), tokio::time::advance(Duration::from_secs(3)));
+    let (outcome, ()) = tokio::join!(transport.limit(0, Duration::from_secs(2), answer), starve);
+    assert_eq!(outcome, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_is_itself_starved_does_not_blame_its_coordinator() {
     let transport = transport(0);
     let starve = tokio::time::advance(Duration::from_millis(800));

@@ -29,7 +29,9 @@ const HTTP2: &[u8] = b"h2";
 /// The cryptography behind every connection.
 #[expect(deprecated, reason = "ring has no post-quantum exchange, but builds with gcc alone")]
 pub fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    // Rustls would choose P-384 wherever it is listed, which makes a handshake far costlier.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 /// How to dial a server that must satisfy `verifier`, showing it `own` if there is one.
