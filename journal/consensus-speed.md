@@ -13,8 +13,8 @@ resend, so the log keeps no sessions.
 ## Few batches, pipelined appends
 
 Unbatched, pipelined appends built a backlog of seconds on a slow disk in our prototype. One batch
-at a time would make a command wait out the batch before it. So a batch waits 2 ms for each one in
-flight, up to 16: about one at a time on a fast network, evenly spread on a slow one.
+at a time would make a command wait out the batch before it. So a batch waits 2 ms (now 6: see
+`throughput.md`) for each one in flight, up to 16: about one at a time on a fast network, evenly spread on a slow one.
 
 | appends to a follower | a write through a follower, 150 ms round trips, 20 writes |
 |---|---|

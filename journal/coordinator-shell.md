@@ -6,7 +6,7 @@ These were decided by argument, not measurement.
 elsewhere promptly. Raft's view of who leads would do most of that, but says nothing of a node that
 hears the leader and cannot be heard, or that is far behind. A reading that has been applied here
 proves the whole loop, and that the market knows this boot, without which no verdict counts. After
-1.5 s without one, requests fail and streams end. One second was the first thought, but an election
+1.5 s without one (longer under load: see `overload.md`), requests fail and streams end. One second was the first thought, but an election
 takes about that long, and every prover would have reconnected on each change of leader. Safety
 never rests on this: reads and refusals pass a barrier.
 

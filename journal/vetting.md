@@ -10,9 +10,9 @@ job, before the prover's own two signatures are counted.
 |---|---|---|
 | At once, with whatever is in the queue | no delay | groups stay small |
 | On a timer | every proof waits for it | one size for all loads |
-| **When a majority has reported on the last, or after 10 ms** | no delay | groups grow with the load |
+| **When a majority has reported on the last, or after 25 ms** | no delay | groups grow with the load |
 
-The 10 ms keeps a long link or a slow checker from limiting the rate to one group a round trip.
+The 25 ms (10 at first: see `throughput.md`) keeps a long link or a slow checker from limiting the rate to one group a round trip.
 
 One run each of `coppice bench --seconds 5`, the first option being `form_groups` without its wait.
 The machine was badly oversubscribed (32 cores, load average 104 and 141), so only the direction

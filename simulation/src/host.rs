@@ -221,6 +221,8 @@ impl Host {
                 log_disk: log.open(),
                 disk: storage.open(),
                 wall_clock,
+                heavy_runtime: tokio::runtime::Handle::current(),
+                log_workers: Workers::inline(),
                 quick_workers: Workers::inline(),
                 check_workers: Workers::inline(),
             };

@@ -26,7 +26,7 @@ pub enum Grounds {
 }
 
 /// Checks a slash's evidence, and says what it shows or why it does not hold.
-pub async fn check_slash(
+pub fn check_slash(
     report: &SlashReport,
     genesis: &GenesisFile,
     membership: &Membership,
@@ -51,7 +51,7 @@ pub async fn check_slash(
             let is_its_task = (task.prover, task.statement.job) == (slash.prover, slash.lease.job);
             ensure!(is_its_task, "the proof was checked against another task");
             let flaw = flaw(task, proof, genesis)?;
-            let accusers = accusers(report, genesis.id()).await;
+            let accusers = accusers(report, genesis.id());
             let is_majority = membership.was_majority(slash.time, &accusers);
             ensure!(is_majority, "no majority of the coordinators of the time signed verdicts");
             ensure!(slash.amount <= rules.forgery_slash(largest_bond), "it took more than it may");

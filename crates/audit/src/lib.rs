@@ -167,7 +167,7 @@ async fn judge(
     if (report.slash.lease, Burn::of(&report.slash)) != (lease, burn) {
         return Ok((lease, Ruling::Unfounded("its evidence is for another slash".into())));
     }
-    let ruling = match check_slash(&report, genesis, membership).await {
+    let ruling = match check_slash(&report, genesis, membership) {
         Err(flaw) => Ruling::Unfounded(format!("{flaw:#}")),
         // A majority vets a delivery only if its signer may act for the account.
         Ok(Grounds::Forgery { .. }) => Ruling::Deserved,

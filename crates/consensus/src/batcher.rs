@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 const MAX_IN_FLIGHT: usize = 16;
-const GAP_PER_BATCH_IN_FLIGHT: Duration = Duration::from_millis(2);
+const GAP_PER_BATCH_IN_FLIGHT: Duration = Duration::from_millis(6);
 
 /// A batch is closed by the request that takes it to this weight.
 pub(crate) const FULL_WEIGHT: usize = 256 << 10;

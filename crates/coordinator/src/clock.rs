@@ -16,7 +16,8 @@ use crate::log::{Record, Sealed};
 
 /// How long a reading may stay uncommitted before clients are sent elsewhere. An election fits in
 /// it, so the loss of a leader does not make every prover reconnect.
-const PATIENCE: Duration = Duration::from_millis(1_500);
+const LEAST_PATIENCE: Duration = Duration::from_millis(1_500);
+const MOST_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 struct Clock {
@@ -40,19 +41,41 @@ impl Clock {
     }
 }
 
+/// Tells a log that has stopped from one that is slow, by how long readings have lately taken.
+///
+/// Going out of service throws away the work in hand, and has every prover reconnect and resend.
+/// When load is what slowed the log, the other nodes are no better off, and that only adds to it.
+#[derive(Default)]
+struct Patience {
+    slowest_lately: Duration,
+}
+
+impl Patience {
+    fn limit(&self) -> Duration {
+        (self.slowest_lately * 4).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
+
+    /// An outage counts for no more than the limit, and is forgotten within seconds.
+    fn learn(&mut self, took: Duration) {
+        self.slowest_lately = took.min(self.limit()).max(self.slowest_lately * 7 / 8);
+    }
+}
+
 impl Node {
     /// Commits readings for ever, given what the wall clock says now.
     pub(crate) async fn keep_time(self: Arc<Self>, wall_time: Timestamp) {
-        let mut clock = Clock::starting_at(wall_time);
+        let (mut clock, mut patience) = (Clock::starting_at(wall_time), Patience::default());
         let mut ticks = time::interval(self.genesis.rules.reading_interval.into());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
+            let started = Instant::now();
             let mut committed = pin!(self.commit_reading(&mut clock));
-            if time::timeout(PATIENCE, &mut committed).await.is_err() {
+            if time::timeout(patience.limit(), &mut committed).await.is_err() {
                 self.set_in_service(false);
                 committed.await;
             }
+            patience.learn(started.elapsed());
             let has_time = self.replica.market().now() > Timestamp::default();
             self.set_in_service(has_time);
         }
@@ -83,6 +106,19 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn patience_grows_with_a_slow_log_and_soon_forgets_an_outage() {
+        let mut patience = Patience::default();
+        for millis in [100, 300, 900, 2_500, 6_000] {
+            assert!(Duration::from_millis(millis) < patience.limit());
+            patience.learn(Duration::from_millis(millis));
+        }
+        patience.learn(Duration::from_hours(1));
+        assert_eq!(patience.limit(), MOST_PATIENCE);
+        (0..25).for_each(|_| patience.learn(Duration::from_millis(5)));
+        assert_eq!(patience.limit(), LEAST_PATIENCE);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_clock_jumps_to_market_time_and_runs_on_from_there() {

@@ -28,10 +28,8 @@ pub enum NodeError {
     DataDirectory(io::Error),
     #[error("the data directory belongs to {0}; give this coordinator a directory of its own")]
     ForeignData(String),
-    #[error("cannot start threads: {0}; raise the limit on processes")]
-    Threads(#[from] rayon::ThreadPoolBuildError),
     #[error("cannot start threads: {0}; raise the limits on processes and files")]
-    Runtime(io::Error),
+    Threads(io::Error),
     #[error("cannot serve {certificate} with the key {key}: {1}; give two PEM files that match",
         certificate = .0.certificate.display(), key = .0.key.display())]
     Certificate(TlsFiles, String),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use coppice_consensus::{self as consensus, LogIndex};
 use coppice_market::{BootId, Market};
 use coppice_proof::{Address, Systems};
-use coppice_protocol::{GenesisFile, Key, NetworkId, NodeStatus};
+use coppice_protocol::{GenesisFile, Key, NetworkId, NodeStatus, Opener};
 use tokio::sync::{Mutex, Semaphore, SetOnce, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -41,6 +41,7 @@ pub struct Settings {
 pub struct Node {
     pub(crate) genesis: GenesisFile,
     pub(crate) network: NetworkId,
+    pub(crate) opener: Arc<Opener>,
     pub(crate) systems: Systems,
     pub(crate) key: Key,
     pub(crate) boot: BootId,
@@ -86,6 +87,8 @@ impl Node {
             log_disk,
             disk,
             wall_clock,
+            heavy_runtime,
+            log_workers,
             quick_workers,
             check_workers,
         } = machine;
@@ -106,11 +109,12 @@ impl Node {
             snapshot_after_bytes: settings.snapshot_after_bytes,
             ..consensus::Config::new(peers.id, peers.first_contacts.clone(), boot.0)
         };
+        let opener = Arc::new(Opener::new(network));
         let applier = Applier {
             replica: replica.clone(),
             storage: storage.clone(),
-            network,
-            workers: quick_workers.clone(),
+            opener: opener.clone(),
+            workers: log_workers,
             address: key.address(),
             uncaptured: 0,
         };
@@ -121,6 +125,7 @@ impl Node {
         let node = Arc::new(Node {
             genesis,
             network,
+            opener,
             systems,
             key,
             boot,
@@ -133,7 +138,7 @@ impl Node {
             order_room: Semaphore::new(ORDER_ROOM),
             quick_workers,
             checker: Checker::new(check_workers),
-            tasks: Tasks::default(),
+            tasks: Tasks::new(heavy_runtime),
             in_service: watch::Sender::new(false),
             is_leaving: AtomicBool::new(false),
             divergence: SetOnce::new(),
@@ -141,14 +146,18 @@ impl Node {
         });
         start_vetting(&node);
         node.tasks.spawn(node.clone().keep_storage(upkeep, report_failure));
-        node.tasks.spawn(node.clone().keep_time(wall_clock.now()));
+        node.tasks.spawn_urgent(node.clone().keep_time(wall_clock.now()));
         node.tasks.spawn(node.clone().listen_for_silence());
         node.tasks.spawn(node.clone().expire_holdings());
-        node.tasks.spawn(node.clone().watch_for_divergence());
-        node.tasks.spawn(node.clone().follow_membership());
-        node.tasks.spawn(node.clone().ask_for_rosters());
-        node.tend_membership();
+        node.start_chores();
         Ok(node)
+    }
+
+    fn start_chores(self: &Arc<Self>) {
+        self.tasks.spawn(self.clone().watch_for_divergence());
+        self.tasks.spawn(self.clone().follow_membership());
+        self.tasks.spawn(self.clone().ask_for_rosters());
+        self.tend_membership();
     }
 
     /// The network's genesis file.

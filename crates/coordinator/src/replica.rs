@@ -8,9 +8,10 @@ use bytes::Bytes;
 use coppice_consensus::{BoxError, Committed, LogIndex, StateMachine};
 use coppice_market::{Command, Event, Genesis, Market, VERSION};
 use coppice_proof::{Address, Digest};
-use coppice_protocol::NetworkId;
-use futures::FutureExt;
-use futures::future::{BoxFuture, join_all};
+use coppice_protocol::Opener;
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
@@ -137,7 +138,7 @@ struct Recovered {
 pub(crate) struct Applier {
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
-    pub(crate) network: NetworkId,
+    pub(crate) opener: Arc<Opener>,
     pub(crate) workers: Workers,
     /// This node's own.
     pub(crate) address: Address,
@@ -146,16 +147,17 @@ pub(crate) struct Applier {
 }
 
 impl Applier {
-    async fn recover(&self, entry: Committed) -> (u64, Vec<Recovered>) {
+    fn recover(&self, entry: Committed) -> impl Future<Output = (u64, Vec<Recovered>)> + use<> {
         let Committed { index, origin, commands: records } = entry;
-        let recover = async |encoded: Bytes| {
-            let commands = Record::recover(&encoded, self.network, &self.workers).await;
+        let (opener, workers) = (self.opener.clone(), self.workers.clone());
+        let recover = move |encoded: Bytes| {
+            let commands = Record::recover(&encoded, &opener);
             if commands.is_none() {
                 tracing::warn!(%index, %origin, "skipped a record that is garbage");
             }
             Recovered { encoded, commands: commands.unwrap_or_default() }
         };
-        (index.0, join_all(records.into_iter().map(recover)).await)
+        async move { (index.0, workers.map(records, recover).await) }
     }
 }
 
@@ -176,9 +178,11 @@ impl StateMachine for Applier {
 
     async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<Vec<Outcome>>, BoxError> {
         self.storage.room().await?;
-        let entries = join_all(entries.into_iter().map(|entry| self.recover(entry))).await;
+        // Later entries are recovered while earlier ones are applied.
+        let mut entries: FuturesOrdered<_> =
+            entries.into_iter().map(|it| self.recover(it)).collect();
         let mut outcomes = Vec::new();
-        for (index, records) in entries {
+        while let Some((index, records)) = entries.next().await {
             check_version(&self.replica.market())?;
             outcomes.extend(self.replica.apply(index, records, &self.storage));
         }
@@ -258,8 +262,8 @@ mod tests {
         let (storage, upkeep) = opened.unwrap();
         tokio::spawn(upkeep.run(|| None));
         let replica = Arc::new(Replica::new(&genesis.market(), &storage));
-        let (network, address) = (genesis.id(), member(0).address);
-        Applier { replica, storage, network, workers, address, uncaptured: 0 }
+        let (opener, address) = (Arc::new(Opener::new(genesis.id())), member(0).address);
+        Applier { replica, storage, opener, workers, address, uncaptured: 0 }
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use coppice_market::{
     Receipt, Refusal, Signed, Submission, Verdict, Vetted,
 };
 use coppice_proof::{Address, Digest, Task};
-use coppice_protocol::{Action, ApiError, Malformed, NetworkId, SignedRequest};
+use coppice_protocol::{Action, ApiError, Malformed, Opener, SignedRequest};
 
 use crate::log::Finding;
 use crate::storage::Storage;
@@ -42,8 +42,8 @@ macro_rules! on_signed {
 }
 
 impl Request {
-    pub(crate) fn open(sealed: &SignedRequest, network: NetworkId) -> Result<Request, ApiError> {
-        Request::new(sealed.open(network)?)
+    pub(crate) fn open(sealed: &SignedRequest, opener: &Opener) -> Result<Request, ApiError> {
+        Request::new(opener.open(sealed)?)
     }
 
     pub(crate) fn new(signed: Signed<Action>) -> Result<Request, ApiError> {

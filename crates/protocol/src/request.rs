@@ -67,6 +67,11 @@ impl SignedRequest {
     ///
     /// Whether the signer may act for the account is for the market to decide.
     pub fn open<T: TryFrom<Action>>(&self, network: NetworkId) -> Result<Signed<T>, ApiError> {
+        self.authenticate(network)?;
+        self.read(self.encode())
+    }
+
+    pub(crate) fn authenticate(&self, network: NetworkId) -> Result<(), ApiError> {
         if self.network != network {
             return Err(ApiError::wrong_network(self.network, network));
         }
@@ -77,14 +82,18 @@ impl SignedRequest {
         if self.signature.recover(Purpose::REQUEST, network, &self.payload) != Ok(self.signer) {
             return Err(ApiError::bad_signature(self.signer));
         }
+        Ok(())
+    }
 
+    /// Reads a request that has been authenticated, given its encoding.
+    pub(crate) fn read<T: TryFrom<Action>>(&self, envelope: Bytes) -> Result<Signed<T>, ApiError> {
         let request = proto::Request::decode(&self.payload[..]).map_err(Malformed::new)?;
         let Request { account, action } = Request::from_wire(request)?;
         Ok(Signed {
             account,
             signer: self.signer,
             digest: Digest::of(&self.payload),
-            envelope: self.encode(),
+            envelope,
             request: action.try_into().map_err(|_| misdirected())?,
         })
     }

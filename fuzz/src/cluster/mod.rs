@@ -130,6 +130,8 @@ async fn boot(
         log_disk: log_disk.open(),
         disk: disk.open(),
         wall_clock: Arc::new(Noon),
+        heavy_runtime: tokio::runtime::Handle::current(),
+        log_workers: Workers::inline(),
         quick_workers: Workers::inline(),
         check_workers: Workers::inline(),
     };

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use coppice_coordinator::log::accusers;
 use coppice_market::Market;
 use coppice_protocol::SlashReport;
-use futures::executor::block_on;
 
 use crate::cluster::RECORDING;
 use crate::market;
@@ -14,9 +13,8 @@ use crate::market;
 /// An auditor reads a slash's verdicts with the code that replicas use on every record of the log.
 /// No change to a record may add an accuser.
 pub(crate) fn record(input: &[u8]) {
-    let accusers = |report: &SlashReport| -> BTreeSet<_> {
-        block_on(accusers(report, RECORDING.genesis.id()))
-    };
+    let accusers =
+        |report: &SlashReport| -> BTreeSet<_> { accusers(report, RECORDING.genesis.id()) };
     let real = RECORDING.slash();
     let found =
         accusers(&SlashReport { verdicts: Some(Bytes::copy_from_slice(input)), ..real.clone() });

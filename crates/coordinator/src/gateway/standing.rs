@@ -35,7 +35,7 @@ impl Node {
         &self,
         sealed: &SignedRequest,
     ) -> Result<Option<Address>, ApiError> {
-        let request = Request::open(sealed, self.network)?;
+        let request = Request::open(sealed, &self.opener)?;
         let Request::Deliver(_) = request else { return Ok(None) };
         Ok(self.serve(self.screen(&request)).await?.is_none().then(|| request.account()))
     }

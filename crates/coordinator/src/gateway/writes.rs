@@ -21,11 +21,13 @@ use crate::vetting::{Case, Ruling};
 
 /// How long an upload may stay silent while it holds memory.
 const CHUNK_PATIENCE: Duration = Duration::from_secs(10);
+/// Hashing less than this takes less time than handing it to another thread.
+const QUICK_TO_HASH_BYTES: usize = 16 << 10;
 
 impl Node {
     /// Applies an order, an announcement, a claim or a consent.
     pub async fn send(&self, sealed: SignedRequest) -> Result<Receipt, ApiError> {
-        let request = Request::open(&sealed, self.network)?;
+        let request = Request::open(&sealed, &self.opener)?;
         if request.blob().is_some() {
             return Err(misdirected("Send"));
         }
@@ -51,7 +53,7 @@ impl Node {
         sealed: SignedRequest,
         chunks: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<Receipt, ApiError> {
-        let request = Request::open(&sealed, self.network)?;
+        let request = Request::open(&sealed, &self.opener)?;
         let Request::Submit(signed) = &request else { return Err(misdirected("SubmitBatch")) };
         let data = signed.request.data;
         self.serve(self.upload(sealed, request, data, receive(chunks, data))).await
@@ -59,7 +61,7 @@ impl Node {
 
     /// Delivers a proof.
     pub async fn deliver(&self, upload: ProofUpload) -> Result<Receipt, ApiError> {
-        let request = Request::open(&upload.request, self.network)?;
+        let request = Request::open(&upload.request, &self.opener)?;
         let Request::Deliver(signed) = &request else { return Err(misdirected("Deliver")) };
         let proof = signed.request.proof;
         self.serve(self.upload(upload.request, request, proof, async { Ok(upload.proof) })).await
@@ -119,11 +121,19 @@ impl Node {
         self.charge_account(&request, named)?;
         let bytes = bytes.await?;
         let room = Arc::new(self.make_room(bytes.len())?);
-        let content = self.quick_workers.run(|| Content::new(bytes)).await;
+        let content = match bytes.len() {
+            ..QUICK_TO_HASH_BYTES => Content::new(bytes),
+            _ => self.quick_workers.run(|| Content::new(bytes)).await,
+        };
         if content.blob() != named {
             return Err(ApiError::digest_mismatch(named));
         }
 
+        if self.give_way_to_original(&request).await
+            && let Some(receipt) = self.screen(&request).await?
+        {
+            return Ok(receipt);
+        }
         self.vet_until_answered(Arc::new(Case { sealed, request, content }), room).await
     }
 

@@ -4,21 +4,20 @@ use std::collections::BTreeSet;
 
 use coppice_market::{Command, Evidence, ProofFinding};
 use coppice_proof::Address;
-use coppice_protocol::{NetworkId, SlashReport};
+use coppice_protocol::{NetworkId, Opener, SlashReport};
 
 use super::Record;
-use crate::machine::Workers;
 
 /// Everyone whose signature in `report` says that the slashed prover's delivery failed its check.
 /// A slash for forgery was deserved only if these include a majority of the coordinators.
-pub async fn accusers(report: &SlashReport, network: NetworkId) -> BTreeSet<Address> {
+pub fn accusers(report: &SlashReport, network: NetworkId) -> BTreeSet<Address> {
     let (Evidence::Forgery { delivery, task, .. }, Some(record)) =
         (&report.slash.evidence, &report.verdicts)
     else {
         return BTreeSet::new();
     };
     let failed = ProofFinding { task: task.digest(), valid: None };
-    let commands = Record::recover(record, network, &Workers::inline()).await.unwrap_or_default();
+    let commands = Record::recover(record, &Opener::new(network)).unwrap_or_default();
     let verdicts = commands.into_iter().flat_map(|command| match command {
         Command::Deliver(vetted)
             if vetted.signed.envelope == delivery && vetted.finding == failed =>

@@ -6,12 +6,11 @@
 
 use bytes::Bytes;
 use coppice_market::{Command, Hint, Readiness, Reading};
-use coppice_protocol::{NetworkId, SignedRequest};
+use coppice_protocol::{Opener, SignedRequest};
 use serde::{Deserialize, Serialize};
 
 use super::{Attestation, Finding, Sealed};
 use crate::codec;
-use crate::machine::Workers;
 use crate::request::Request;
 
 /// The market's version decides which format is in force. Only a majority can raise it, and a node
@@ -47,17 +46,12 @@ impl Record {
     }
 
     /// The commands in an `encoded` record, or nothing if it is garbage.
-    pub(crate) async fn recover(
-        encoded: &[u8],
-        network: NetworkId,
-        workers: &Workers,
-    ) -> Option<Vec<Command>> {
+    pub(crate) fn recover(encoded: &[u8], opener: &Opener) -> Option<Vec<Command>> {
+        let network = opener.network();
         let command = match codec::decode(FORMAT, encoded)? {
-            Record::Request(sealed) => {
-                workers.run(move || Request::open(&sealed, network).ok()?.plain()).await?
-            }
+            Record::Request(sealed) => Request::open(&sealed, opener).ok()?.plain()?,
             Record::Vetted { findings, attestations } => {
-                return recover_vetted(findings, attestations, network, workers).await;
+                return recover_vetted(findings, attestations, opener);
             }
             Record::Reading(sealed) => Command::Reading(sealed.open(network)?),
             Record::Ready(sealed) => Command::Ready(sealed.open(network)?),
@@ -67,30 +61,24 @@ impl Record {
     }
 }
 
-async fn recover_vetted(
+fn recover_vetted(
     findings: Vec<(SignedRequest, Finding)>,
     attestations: Vec<Sealed<Attestation>>,
-    network: NetworkId,
-    workers: &Workers,
+    opener: &Opener,
 ) -> Option<Vec<Command>> {
     if findings.len().max(attestations.len()) > MAX_GROUP {
         return None;
     }
-    let (requests, attestations) = futures::join!(
-        workers.map(findings, move |(sealed, finding)| {
-            Some((Request::open(&sealed, network).ok()?, finding))
-        }),
-        workers.map(attestations, move |sealed| sealed.open(network)),
-    );
     // One coordinator's bad signature must not spoil the verdicts of the others.
-    let attestations: Vec<Attestation> = attestations.into_iter().flatten().collect();
-    let command = |opened: Option<(Request, Finding)>| {
-        let (request, finding) = opened?;
+    let attestations: Vec<Attestation> =
+        attestations.into_iter().filter_map(|sealed| sealed.open(opener.network())).collect();
+    let command = |(sealed, finding): (SignedRequest, Finding)| {
+        let request = Request::open(&sealed, opener).ok()?;
         let subject = finding.subject(request.digest());
         let verdicts = attestations.iter().filter_map(|attestation| attestation.verdict(subject));
         request.vetted(finding, verdicts.collect())
     };
-    requests.into_iter().map(command).collect()
+    findings.into_iter().map(command).collect()
 }
 
 #[cfg(test)]
@@ -99,15 +87,14 @@ mod tests {
         Blob, BootId, Claim, Delivery, LeaseId, LeaseTime, ProofFinding, Timestamp, Workload,
     };
     use coppice_proof::{Address, Digest, ProofId};
-    use coppice_protocol::{Action, Key};
-    use futures::executor::block_on;
+    use coppice_protocol::{Action, Key, NetworkId};
 
     use super::*;
 
     const NETWORK: NetworkId = NetworkId(Digest::ZERO);
 
     fn recover(encoded: &[u8]) -> Option<Vec<Command>> {
-        block_on(Record::recover(encoded, NETWORK, &Workers::inline()))
+        Record::recover(encoded, &Opener::new(NETWORK))
     }
 
     fn lease() -> LeaseId {

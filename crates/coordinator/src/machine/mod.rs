@@ -10,6 +10,7 @@ mod workers;
 use std::sync::Arc;
 
 use coppice_market::BootId;
+use tokio::runtime::Handle;
 
 pub use self::network::{Lane, Network, Unreachable};
 pub(crate) use self::wall_clock::SystemClock;
@@ -29,8 +30,13 @@ pub struct Machine {
     pub disk: Disk,
     /// Tells the time of day.
     pub wall_clock: Arc<dyn WallClock>,
-    /// Recovers signers and hashes uploads. Neither the log nor the time at which a proof counts
-    /// as received may wait behind a backlog of checks.
+    /// Vets, stores and repairs. The runtime that starts the node is left to the log and the clock,
+    /// so that a backlog of proofs never makes a healthy coordinator look dead.
+    pub heavy_runtime: Handle,
+    /// Recovers the signers in the log.
+    pub log_workers: Workers,
+    /// Hashes uploads. The time at which a proof counts as received must not wait behind a backlog
+    /// of checks.
     pub quick_workers: Workers,
     /// Checks batches and proofs.
     pub check_workers: Workers,

@@ -1,22 +1,23 @@
-//! Threads that only clients' work runs on, so that no number of them delays a heartbeat of Raft.
+//! Threads for one kind of work, so that no amount of it delays a heartbeat of Raft.
 
-use std::{io, thread};
+use std::thread;
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::NodeError;
 
 /// Dropping it ends its tasks, and returns once they have let go of all that they held.
 pub(super) struct Apart(Option<Runtime>);
 
 impl Apart {
-    pub(super) fn new(threads: usize) -> io::Result<Apart> {
+    pub(super) fn new(name: &str, threads: usize) -> Result<Apart, NodeError> {
         let mut builder = Builder::new_multi_thread();
-        Ok(Apart(Some(
-            builder.worker_threads(threads).thread_name("clients").enable_all().build()?,
-        )))
+        let runtime = builder.worker_threads(threads).thread_name(name).enable_all().build();
+        Ok(Apart(Some(runtime.map_err(NodeError::Threads)?)))
     }
 
-    pub(super) fn runtime(&self) -> &Runtime {
-        self.0.as_ref().expect("it is taken only when dropped")
+    pub(super) fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("it is taken only when dropped").handle()
     }
 }
 

@@ -27,6 +27,7 @@ use crate::{Config, Machine, Node, NodeError, Settings};
 /// When a coordinator dies, thousands of its provers knock at once.
 const LISTEN_BACKLOG: u32 = 8_192;
 const MAX_CLIENT_THREADS: usize = 8;
+const MAX_HEAVY_THREADS: usize = 4;
 /// Enough to recover 200,000 signatures a second.
 const MAX_QUICK_THREADS: usize = 8;
 const MAX_CHECK_THREADS: usize = 16;
@@ -49,20 +50,20 @@ pub async fn run(
 ) -> Result<(), NodeError> {
     let genesis = GenesisFile::load(&config.genesis)?;
     let certificate = Certificate::new(&key);
-    let machine = machine(&config, &genesis, key.address(), certificate.clone()).await?;
+    let heavy = Apart::new("heavy", cores().div_ceil(2).min(MAX_HEAVY_THREADS))?;
+    let machine = machine(&config, &genesis, key.address(), certificate.clone(), &heavy).await?;
     data_dir::publish(&config.data_dir, &certificate)?;
     let tls = clients::acceptor(&certificate, config.tls.as_ref())?;
     let limits = config.limits.fit_open_files();
-    let apart =
-        Apart::new(cores().div_ceil(2).min(MAX_CLIENT_THREADS)).map_err(NodeError::Runtime)?;
-    let clients = listen(config.listen, apart.runtime().handle())?;
+    let apart = Apart::new("clients", cores().div_ceil(2).min(MAX_CLIENT_THREADS))?;
+    let clients = listen(config.listen, apart.handle())?;
     let peers = listen(config.peer_listen, &Handle::current())?;
     let Config { retention, snapshot_after_bytes, trust_disk, .. } = config;
     let settings = Settings { retention, snapshot_after_bytes, trust_disk };
     let node = Node::start(genesis, key, settings, machine).await?;
     tracing::info!(clients = %config.listen, peers = %config.peer_listen, limits.connections, "listening");
 
-    apart.runtime().spawn(clients::serve(node.clone(), clients, tls, limits));
+    apart.handle().spawn(clients::serve(node.clone(), clients, tls, limits));
     let leave = async {
         shutdown.await;
         node.leave().await;
@@ -70,7 +71,7 @@ pub async fn run(
     let result = tokio::select! {
         () = leave => Ok(()),
         failure = node.failed() => Err(failure),
-        never = peers::serve(node.clone(), peers, certificate) => match never {},
+        never = peers::serve(node.clone(), peers, certificate, heavy.handle()) => match never {},
     };
     node.stop().await;
     result
@@ -81,8 +82,11 @@ async fn machine(
     genesis: &GenesisFile,
     address: Address,
     certificate: Certificate,
+    heavy: &Apart,
 ) -> Result<Machine, NodeError> {
-    let network = Arc::new(Dialler::new(certificate, config.peers.clone())?);
+    let heavy_runtime = heavy.handle().clone();
+    let pool = |name, most| Workers::pool(name, cores().clamp(2, most)).map_err(NodeError::Threads);
+    let network = Arc::new(Dialler::new(certificate, config.peers.clone(), heavy_runtime.clone())?);
     let log_disk = data_dir::open_log(&config.data_dir, genesis.id(), address).await?;
     Ok(Machine {
         boot: BootId(rand::random()),
@@ -90,8 +94,10 @@ async fn machine(
         log_disk,
         disk: data_dir::open_storage(&config.data_dir).await?,
         wall_clock: Arc::new(SystemClock { offset_file: config.clock_offset_file.clone() }),
-        quick_workers: Workers::pool("quick", cores().clamp(2, MAX_QUICK_THREADS))?,
-        check_workers: Workers::pool("check", cores().clamp(2, MAX_CHECK_THREADS))?,
+        heavy_runtime,
+        log_workers: pool("log", MAX_QUICK_THREADS)?,
+        quick_workers: pool("quick", MAX_QUICK_THREADS)?,
+        check_workers: pool("check", MAX_CHECK_THREADS)?,
     })
 }
 

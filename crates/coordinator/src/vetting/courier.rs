@@ -13,6 +13,9 @@ use crate::codec;
 use crate::machine::Lane;
 use crate::peers::Peers;
 
+/// How long a coordinator is given to report on a group. One that is merely backlogged will, and to
+/// give up sooner would waste its work. A client does not wait for this, but tries elsewhere.
+pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 /// The most that may be on its way to one peer in one lane.
 const CAPACITY_BYTES: usize = 64 << 20;
 /// What the smallest group counts as, which bounds the number of calls as well.
@@ -23,11 +26,6 @@ pub(super) struct Courier {
     peer: Address,
     lane: Lane,
     capacity: Arc<Semaphore>,
-}
-
-/// How long a coordinator is given to report on a group.
-pub(super) fn patience(lane: Lane) -> Duration {
-    Duration::from_secs(if lane == Lane::Bulk { 30 } else { 5 })
 }
 
 /// The couriers of one lane.
@@ -67,7 +65,7 @@ impl Courier {
             () = reports.closed() => return,
         };
         let call = self.peers.call(self.peer, self.lane, message);
-        if let Ok(Ok(answer)) = tokio::time::timeout(patience(self.lane), call).await
+        if let Ok(Ok(answer)) = tokio::time::timeout(PATIENCE, call).await
             && let Some(report) = codec::decode::<Report>(&[], &answer)
             && report.attestation.fits_a_record()
         {

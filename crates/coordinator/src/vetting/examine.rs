@@ -8,9 +8,9 @@ use coppice_market::{
     BatchFinding, BatchTask, LeaseTime, Preview, ProofFinding, Refusal, Timestamp,
 };
 use coppice_proof::{CheckError, Systems, Task, Transactions};
-use coppice_protocol::{NetworkId, SignedRequest};
+use coppice_protocol::{Opener, SignedRequest};
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::holdings::Docket;
 use super::{Case, Checker, Opinion, Parcel, Report};
@@ -21,6 +21,10 @@ use crate::{Node, codec};
 
 /// How long a coordinator that is behind holds a group while it catches up.
 const CATCH_UP: Duration = Duration::from_secs(2);
+/// The longest that a copy waits for the original's check, and then for its commit. The original's
+/// gateway may have died.
+const COPY_PATIENCE: Duration = Duration::from_secs(10);
+const COMMIT_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What this node's market makes of one case.
 enum Standing {
@@ -39,9 +43,9 @@ impl Node {
         if cases.len() > MAX_GROUP {
             return None;
         }
-        let network = self.network;
+        let opener = self.opener.clone();
         let cases =
-            self.quick_workers.map(cases, move |(sealed, bytes)| open(sealed, bytes, network));
+            self.quick_workers.map(cases, move |(sealed, bytes)| open(sealed, bytes, &opener));
         let cases: Vec<_> = cases.await.into_iter().collect::<Option<_>>()?;
         timeout(CATCH_UP, self.replica.reached(applied)).await.ok()?;
         Some(codec::encode(&[], &self.examine(&cases).await?))
@@ -66,6 +70,21 @@ impl Node {
         let attestation =
             Attestation { coordinator: self.address(), boot: self.boot, expires_at, subjects };
         Some(Report { opinions, attestation: Sealed::new(&self.key, self.network, attestation) })
+    }
+
+    /// Waits a while if `request` is a copy of one whose check is queued here, and says if it was.
+    ///
+    /// Clients resend when checks are slow. Sending every copy to every coordinator would slow them
+    /// further, and the original will most likely be in the log by the time that it could be vetted.
+    pub(crate) async fn give_way_to_original(&self, request: &Request) -> bool {
+        let docket = self.replica.holdings.lock().docket(request);
+        let Some(docket) = docket.filter(|docket| docket.turn.try_lock().is_err()) else {
+            return false;
+        };
+        if timeout(COPY_PATIENCE, async { drop(docket.turn.lock().await) }).await.is_ok() {
+            sleep(COMMIT_PATIENCE).await;
+        }
+        true
     }
 
     /// Each case's standing, and when verdicts on them will expire.
@@ -106,18 +125,23 @@ impl Node {
 
     /// The check is seen through even if its caller gives up, so that a resend finds it done.
     async fn check_once(&self, terms: Terms, bytes: Bytes, docket: Arc<Docket>) -> Option<Opinion> {
+        let turn = docket.turn.clone().lock_owned().await;
         if let Some(opinion) = docket.opinion() {
             return Some(opinion);
         }
         let (systems, checker) = (self.systems.clone(), self.checker.clone());
         let check = move || check(&systems, &checker, terms, bytes);
-        self.checker.run(move || docket.form_opinion(check)).await
+        let in_turn = move || {
+            let _turn = turn;
+            docket.form_opinion(check)
+        };
+        self.checker.run(in_turn).await
     }
 }
 
 /// A gateway's word is not enough to have bytes checked or stored: their owner must have signed.
-fn open(sealed: SignedRequest, bytes: Bytes, network: NetworkId) -> Option<Arc<Case>> {
-    let request = Request::open(&sealed, network).ok()?;
+fn open(sealed: SignedRequest, bytes: Bytes, opener: &Opener) -> Option<Arc<Case>> {
+    let request = Request::open(&sealed, opener).ok()?;
     let content = Content::new(bytes);
     (request.blob() == Some(content.blob())).then(|| Arc::new(Case { sealed, request, content }))
 }

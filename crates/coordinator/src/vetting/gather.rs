@@ -24,7 +24,9 @@ const GROUP_BYTES: u64 = 2 << 20;
 const MAX_BATCHES: usize = 8;
 /// The next group sets out once a majority has reported on the last, or after this long. Whatever
 /// arrives meanwhile shares its signatures and syncs, so groups grow with the load.
-const SPACING: Duration = Duration::from_millis(10);
+const SPACING: Duration = Duration::from_millis(25);
+/// How long the rest are given once a majority has reported, which shows that there is no backlog.
+const SPARE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How vetting ended.
 pub(crate) enum Ruling {
@@ -99,7 +101,7 @@ impl Node {
             }
             let reports = self.send_out(&group, couriers.to(&self.colleagues()));
             let (quorate, has_quorum) = oneshot::channel();
-            self.tasks.spawn(self.clone().gather(group, lane, reports, quorate));
+            self.tasks.spawn(self.clone().gather(group, reports, quorate));
             let _ = timeout(SPACING, has_quorum).await;
         }
     }
@@ -132,19 +134,20 @@ impl Node {
     async fn gather(
         self: Arc<Self>,
         group: Vec<Waiting>,
-        lane: Lane,
         mut reports: mpsc::Receiver<(Address, Report)>,
         quorate: oneshot::Sender<()>,
     ) {
         let mut tally = Tally::new(self.replica.market().membership().quorum());
         let mut open: Vec<_> = group.into_iter().enumerate().collect();
-        let deadline = Instant::now() + courier::patience(lane);
+        let mut deadline = Instant::now() + courier::PATIENCE;
         let mut quorate = Some(quorate);
         while !open.is_empty()
             && let Ok(Some((author, report))) = timeout_at(deadline, reports.recv()).await
         {
             tally.add(author, report);
-            quorate.take_if(|_| tally.is_quorate());
+            if quorate.take_if(|_| tally.is_quorate()).is_some() {
+                deadline = Instant::now() + SPARE_PATIENCE;
+            }
             let is_settled =
                 |(place, waiting): &mut (_, Waiting)| tally.is_settled(*place, waiting.spare);
             self.settle(open.extract_if(.., is_settled).collect(), &tally);

@@ -45,6 +45,9 @@ pub(crate) struct Docket {
     /// Clients resend when answers are slow. If that cost another check, a network that was short
     /// of CPU would spend it all on repeats.
     opinion: Mutex<Option<Opinion>>,
+    /// Held while its check is queued or running. A resend that queued for itself would wait out
+    /// the whole backlog again, only to find the work done.
+    pub(super) turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Docket {
@@ -67,7 +70,8 @@ impl Docket {
 
 impl Holding {
     fn new(charge: u64, received_at: LeaseTime, expires_at: Timestamp) -> Holding {
-        let docket = Arc::new(Docket { received_at, opinion: Mutex::default() });
+        let docket =
+            Arc::new(Docket { received_at, opinion: Mutex::default(), turn: Arc::default() });
         Holding { charge, expires_at, punctual_for: None, docket }
     }
 }
@@ -91,6 +95,12 @@ impl Holdings {
         let holding = Holding::new(blob.size.max(LEAST_CHARGE), market.lease_time(), expires_at);
         let account = self.accounts.entry(request.account()).or_default();
         account.add(request.digest(), holding, self.limit)
+    }
+
+    /// What is remembered of a request that is still held.
+    pub(super) fn docket(&self, request: &Request) -> Option<Arc<Docket>> {
+        let account = self.accounts.get(&request.account())?;
+        Some(account.holdings.get(&request.digest())?.docket.clone())
     }
 
     /// Holds a case whose bytes have arrived and match their name.

@@ -106,7 +106,7 @@ async fn the_evidence_of_a_forgery_outlives_every_disk_that_first_held_it() {
 
     let report = cluster.client().slash(lease).await.unwrap();
     assert_eq!(report.proof, Some(FORGERY));
-    let accusers = accusers(&report, cluster.genesis().id()).await;
+    let accusers = accusers(&report, cluster.genesis().id());
     let members = cluster.genesis().coordinators.iter();
     assert!(members.filter(|member| accusers.contains(&member.address)).count() >= 2);
 }

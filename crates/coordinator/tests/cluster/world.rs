@@ -132,7 +132,10 @@ async fn rewards(node: &Client) -> Vec<LeaseId> {
             from += 1;
             match (entry.reason, entry.to) {
                 (Reason::Reward(lease), _) => rewards.push(lease),
-                (Reason::Slash(lease), Pot::Burnt) => panic!("{lease} was honest, and slashed"),
+                (Reason::Slash(lease), Pot::Burnt) => {
+                    let report = node.slash(lease).await.unwrap();
+                    panic!("{lease} was honest, and slashed: {:?}", report.slash.evidence)
+                }
                 _ => {}
             }
         }

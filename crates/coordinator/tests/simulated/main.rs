@@ -5,6 +5,7 @@
 mod divergence;
 mod membership;
 mod network;
+mod overload;
 mod rogue;
 mod silence;
 mod stage;

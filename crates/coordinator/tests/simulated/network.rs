@@ -22,6 +22,8 @@ pub(crate) enum Manner {
     Sound,
     /// It takes two seconds over them.
     Slow,
+    /// It answers twelve seconds after they arrive.
+    Backlogged,
     /// It takes them and never answers.
     Frozen,
     /// It answers before anyone else can, with a signature that is worth nothing.
@@ -109,6 +111,11 @@ impl Plug {
             (Manner::Slow, Lane::Proofs) => {
                 sleep(Duration::from_secs(2)).await;
                 node.answer_peer(self.owner, message).await
+            }
+            (Manner::Backlogged, Lane::Proofs) => {
+                let answer = node.answer_peer(self.owner, message).await;
+                sleep(Duration::from_secs(12)).await;
+                answer
             }
             (Manner::QuickAndFalse, Lane::Proofs) => {
                 let mut report = node.answer_peer(self.owner, message).await?.to_vec();

@@ -16,6 +16,7 @@ use coppice_protocol::{Action, ApiError, GenesisFile, Key, Member, ProofUpload, 
 use coppice_testbed::{FUNDS, MemoryDisk, eventually};
 use futures::future::join_all;
 use futures::stream;
+use tokio::runtime::Handle;
 
 use crate::network::{Links, Manner, Plug, Tamper};
 
@@ -37,6 +38,8 @@ pub(crate) struct Stage {
     pub(crate) disks: Vec<MemoryDisk>,
     pub(crate) network: Arc<Links>,
     pub(crate) operator: Key,
+    /// That of the nodes that boot from now on.
+    pub(crate) heavy_runtime: Handle,
     genesis: GenesisFile,
     log_disks: Vec<SimulatedDisk>,
     boots: u64,
@@ -77,6 +80,7 @@ impl Stage {
             genesis,
             log_disks: Vec::new(),
             boots: 0,
+            heavy_runtime: Handle::current(),
         };
         for number in 0..size {
             stage.start(number).await;
@@ -130,6 +134,8 @@ impl Stage {
             log_disk: self.log_disks[number].open(),
             disk: self.disks[number].open(),
             wall_clock: Arc::new(Noon),
+            heavy_runtime: self.heavy_runtime.clone(),
+            log_workers: Workers::inline(),
             quick_workers: Workers::inline(),
             check_workers: Workers::inline(),
         };

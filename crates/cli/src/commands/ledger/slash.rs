@@ -23,11 +23,10 @@ pub(crate) async fn run(Arguments { lease, network }: Arguments, output: Output)
     let client = network.client()?;
     let (report, genesis) = (client.slash(lease).await?, client.genesis().await?);
     let membership = client.membership().await?;
-    let grounds =
-        check_slash(&report, &genesis, &membership).await.map(describe).map_err(|error| {
-            let message = format!("the evidence does not hold: {error:#}; tell the coordinators");
-            Failure::new(Exit::Failed, "bad_evidence", message)
-        })?;
+    let grounds = check_slash(&report, &genesis, &membership).map(describe).map_err(|error| {
+        let message = format!("the evidence does not hold: {error:#}; tell the coordinators");
+        Failure::new(Exit::Failed, "bad_evidence", message)
+    })?;
 
     let Slash { prover, amount, time, .. } = report.slash;
     let mut table = Table::default();

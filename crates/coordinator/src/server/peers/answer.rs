@@ -13,11 +13,14 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::sign::SingleCertAndKey;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Request, Response, Status};
 
 use super::generated::peer_server::{Peer, PeerServer};
-use super::{MAX_MESSAGE_BYTES, WINDOW_BYTES};
+use super::{HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES};
 use crate::machine::Unreachable;
 use crate::server::door::{self, Visitor};
 use crate::{Limits, Node};
@@ -34,13 +37,14 @@ pub(in crate::server) async fn serve(
     node: Arc<Node>,
     listener: TcpListener,
     own: Certificate,
+    heavy: &Handle,
 ) -> Infallible {
     let peers = node.peers.clone();
     let verifier = Verifier::new(move |holder| peers.may_connect(holder));
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
     let tls = TlsAcceptor::from(Arc::new(tls));
     door::keep(door::arrivals(listener), LIMITS, |visitor, socket| {
-        attend(node.clone(), tls.clone(), visitor, socket)
+        attend(node.clone(), tls.clone(), heavy.clone(), visitor, socket)
     })
     .await
 }
@@ -48,6 +52,7 @@ pub(in crate::server) async fn serve(
 async fn attend(
     node: Arc<Node>,
     tls: TlsAcceptor,
+    heavy: Handle,
     visitor: Arc<Visitor>,
     socket: TcpStream,
 ) -> Option<()> {
@@ -57,7 +62,13 @@ async fn attend(
     visitor.promote(sender);
     // A lane may be silent for hours. Pings tell whether it is alive.
     let _never_idle = visitor.hold(1);
-    let service = PeerServer::new(Line { node, sender });
+    let is_heavy = stream.get_ref().1.server_name() == Some(HEAVY_NAME);
+    let runtime = if is_heavy { heavy } else { Handle::current() };
+    AbortOnDropHandle::new(runtime.spawn(converse(stream, Line { node, sender }))).await.ok()?
+}
+
+async fn converse(stream: TlsStream<TcpStream>, line: Line) -> Option<()> {
+    let service = PeerServer::new(line);
     let service = TowerToHyperService::new(service.max_decoding_message_size(MAX_MESSAGE_BYTES));
     http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())

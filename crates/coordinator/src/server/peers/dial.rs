@@ -12,12 +12,13 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio_rustls::TlsConnector;
 use tonic::Response;
 use tonic::transport::{Channel, Endpoint};
 
 use super::generated::peer_client::PeerClient;
-use super::{MAX_MESSAGE_BYTES, WINDOW_BYTES};
+use super::{HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES};
 use crate::NodeError;
 use crate::machine::{Lane, Network, Unreachable};
 
@@ -31,6 +32,8 @@ pub(in crate::server) struct Dialler {
     /// The places that the config gives, which count for more than the membership's.
     overrides: BTreeMap<Address, String>,
     routes: Mutex<BTreeMap<Address, Route>>,
+    urgent: Handle,
+    heavy: Handle,
 }
 
 struct Route {
@@ -42,13 +45,20 @@ impl Dialler {
     pub(in crate::server) fn new(
         certificate: Certificate,
         overrides: BTreeMap<Address, String>,
+        heavy: Handle,
     ) -> Result<Dialler, NodeError> {
         for (&peer, place) in &overrides {
             if place.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
                 return Err(NodeError::BadPeerAddress { peer, place: place.clone() });
             }
         }
-        Ok(Dialler { certificate, overrides, routes: Mutex::default() })
+        Ok(Dialler {
+            certificate,
+            overrides,
+            routes: Mutex::default(),
+            urgent: Handle::current(),
+            heavy,
+        })
     }
 
     fn client(&self, peer: Address, lane: Lane) -> Option<PeerClient<Channel>> {
@@ -65,6 +75,12 @@ impl Dialler {
             Lane::Proofs => Duration::from_secs(3),
             Lane::Bulk => Duration::from_secs(10),
         };
+        let (runtime, name) = match lane {
+            Lane::Control | Lane::Log => (&self.urgent, SERVER_NAME),
+            Lane::Proofs | Lane::Bulk => (&self.heavy, HEAVY_NAME),
+        };
+        // The connection's tasks stay on the runtime where it is made, whoever calls through it.
+        let _inside = runtime.enter();
         let verifier = Verifier::new(move |holder| holder == peer);
         let tls = TlsConnector::from(Arc::new(tls::client(verifier, Some(&self.certificate))));
         let connector = tower::service_fn(move |_| {
@@ -72,7 +88,7 @@ impl Dialler {
             async move {
                 let socket = TcpStream::connect(place).await?;
                 socket.set_nodelay(true)?;
-                let name = ServerName::try_from(SERVER_NAME).expect("a well-formed name");
+                let name = ServerName::try_from(name).expect("a well-formed name");
                 tls.connect(name, socket).await.map(TokioIo::new)
             }
         });

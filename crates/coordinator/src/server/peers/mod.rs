@@ -14,6 +14,9 @@ mod generated {
     include!(concat!(env!("OUT_DIR"), "/coppice.peer.Peer.rs"));
 }
 
+/// The server name by which a dialler says that a connection will carry proofs or bulk. Both ends
+/// keep those on the [heavy runtime](crate::Machine::heavy_runtime).
+const HEAVY_NAME: &str = "heavy.coordinator.coppice.invalid";
 /// Room for the largest batch that any genesis file allows, and the rest of its group.
 const MAX_MESSAGE_BYTES: usize = MAX_RESPONSE_BYTES + (8 << 20);
 /// Enough to keep a fast link between distant sites full.
