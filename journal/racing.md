@@ -94,5 +94,7 @@ and the market did not cause it.
 ## Left open
 
 - A prover several times slower than the fleet loses every race, and earns nothing while faster ones
-  are idle. With speeds of 0.1 to 1, a fifth of 900 provers were never paid.
+  are idle. With speeds of 0.1 to 1, 145 of 900 provers were never paid. Giving such a prover a merge
+  that has time for it cut that to 60, and a half-speed newcomer's longest wait for its first reward
+  from 14 minutes to one, at no cost on `stragglers` (1.199 against 1.200, twenty seeds).
 - An unknown fleet with speeds spread tenfold takes its first few batches to learn.

@@ -7,7 +7,8 @@
 //! | one leaf in eight | a newcomer, or whoever has been passed over for longest: a *trial* |
 //! | another leaf in eight | one of the reserve, which would earn too little from races alone |
 //! | any other leaf | the best outside the reserve |
-//! | a merge with time to spare | the slowest that is not much worse than usual |
+//! | a merge with time for it | one that has only ever lost races, being slower than the fleet |
+//! | any other merge with time to spare | the slowest that is not much worse than usual |
 //! | a merge in a hurry, or a job's second offer | the best of all |
 //! | any later offer | the best of a few drawn by lot |
 
@@ -62,6 +63,13 @@ impl Candidates<'_> {
         {
             return Choice::Trial(prover);
         }
+        if attempt == 0
+            && !position.is_leaf()
+            && let Some(prover) = self.pool.best_unpaid()
+            && self.has_time_for(position, self.score(prover))
+        {
+            return Choice::Trial(prover);
+        }
         let Some(best) = self.best() else { return Choice::Nobody };
         let limit = self.worst_worth_having();
         let is_good = |prover: &Address| self.score(*prover) <= limit;
@@ -74,10 +82,10 @@ impl Candidates<'_> {
                 self.pool.idle_in_reserve(lots.draw()).filter(is_good).or_else(thrifty)
             }
             0 if position.is_leaf() => thrifty(),
-            0 if self.has_time_for(position, 20) => {
+            0 if self.has_time_for(position, timing.usual.scaled(2, 1)) => {
                 self.pool.slowest_within(timing.usual.scaled(5, 4)).or_else(thrifty)
             }
-            0 if self.has_time_for(position, 15) => thrifty(),
+            0 if self.has_time_for(position, timing.usual.scaled(3, 2)) => thrifty(),
             0 | 1 => None,
             _ => self.best_by_lot(lots).filter(is_good),
         };
@@ -122,14 +130,13 @@ impl Candidates<'_> {
         }
     }
 
-    /// Whether so many tenths of the job's usual time fit before its last call. The budget's easing
+    /// Whether the job could be done at `pace` before its last call. The budget's easing
     /// is left out: it is there to save races, and a slow prover saves none.
-    fn has_time_for(&self, position: Position, tenths: u64) -> bool {
+    fn has_time_for(&self, position: Position, pace: Pace) -> bool {
         let Candidates { market, batch, .. } = self;
-        let timing = market.timing(batch);
-        let usual =
-            timing.expected(timing.usual, market.rules.time_for(batch.manifest.work(position)));
-        market.lease_time() + usual.scaled(tenths, 10) < market.last_call(batch, position, 0)
+        let reference = market.rules.time_for(batch.manifest.work(position));
+        let done_at = market.lease_time() + market.timing(batch).expected(pace, reference);
+        done_at < market.last_call(batch, position, 0)
     }
 
     fn is_fresh(&self, prover: Address) -> bool {

@@ -129,5 +129,5 @@ fn listing(prover: &Prover, rules: &Rules, ticket: u64) -> Listing {
         None => Trial::First { joined_at: prover.joined_at },
         Some(at) => Trial::Later { owed_at: at + wait },
     };
-    Listing { score, ticket, trial }
+    Listing { score, ticket, trial, is_unpaid: !prover.record.is_new() && prover.tally.won == 0 }
 }

@@ -16,6 +16,8 @@ pub(super) struct Listing {
     /// Drawn anew at each listing, so that no choice of address buys a better chance.
     pub ticket: u64,
     pub trial: Trial,
+    /// Whether it has delivered a valid proof and yet never won a job.
+    pub is_unpaid: bool,
 }
 
 /// A prover's turn for a leaf, whatever its score.
@@ -39,6 +41,7 @@ pub(super) struct Pool {
     /// The best few, kept back for jobs that cannot wait. All of them rank above all the `rest`.
     reserve: BTreeSet<Rank>,
     rest: BTreeSet<Rank>,
+    unpaid: BTreeSet<Rank>,
     untried: BTreeSet<(u64, Address)>,
     by_ticket: BTreeSet<(u64, Address)>,
     by_trial: BTreeSet<(Trial, u64, Address)>,
@@ -50,8 +53,10 @@ impl Pool {
     }
 
     pub(super) fn insert(&mut self, address: Address, listing: Listing) {
-        let Listing { score, ticket, trial } = listing;
-        match score.map(|score| (score, ticket, address)) {
+        let Listing { score, ticket, trial, is_unpaid } = listing;
+        let rank = score.map(|score| (score, ticket, address));
+        self.unpaid.extend(rank.filter(|_| is_unpaid));
+        match rank {
             Some(rank) if self.reserve.last() > Some(&rank) => self.reserve.insert(rank),
             Some(rank) => self.rest.insert(rank),
             None => self.untried.insert((ticket, address)),
@@ -62,9 +67,10 @@ impl Pool {
     }
 
     pub(super) fn remove(&mut self, address: Address) {
-        let Some(Listing { score, ticket, trial }) = self.listings.remove(&address) else {
+        let Some(Listing { score, ticket, trial, .. }) = self.listings.remove(&address) else {
             return;
         };
+        self.unpaid.remove(&(score.unwrap_or_default(), ticket, address));
         match score.map(|score| (score, ticket, address)) {
             Some(rank) => self.reserve.remove(&rank) || self.rest.remove(&rank),
             None => self.untried.remove(&(ticket, address)),
@@ -117,6 +123,10 @@ impl Pool {
 
     pub(super) fn slowest_within(&self, limit: Pace) -> Option<Address> {
         self.rest.range(..(limit, 0, Address::ZERO)).next_back().map(|rank| rank.2)
+    }
+
+    pub(super) fn best_unpaid(&self) -> Option<Address> {
+        self.unpaid.first().map(|rank| rank.2)
     }
 
     pub(super) fn untried(&self) -> impl Iterator<Item = Address> {
