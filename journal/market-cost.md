@@ -19,7 +19,10 @@ index in the market is an ordered map, and nothing in `apply` walks the fleet or
 down to cache misses, but did not measure that. The backlog costs nothing.
 
 One walk had crept in: drawing a prover from the reserve by its place. We expected it to dominate at
-100,000 provers, and it was 0.9 µs of 11.3. It now draws by score.
+100,000 provers, and it was 0.9 µs of 11.3. Drawing by score instead (3694e60, which the table
+measures) looked equivalent and was not: scores crowd at the slow end of the reserve, those provers
+got too few leaves, and in `calm` slowing down paid 20 to 50% on each of eight seeds. An economics
+test caught it. The walk is back, with a bound of 1,024 steps.
 
 Hash maps would be quicker, but their order differs between replicas, and at 4 µs the market is far
 below the cost of checking one signature.

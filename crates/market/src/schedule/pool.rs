@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::pace::Pace;
 use crate::LeaseTime;
 
+const LONGEST_WALK: u64 = 1_024;
+
 /// A prover's place in each index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Listing {
@@ -103,13 +105,11 @@ impl Pool {
         score.is_some_and(|score| self.reserve.contains(&(score, ticket, address)))
     }
 
-    /// One of the reserve, but not from the best quarter of its scores, which races keep busy. The
-    /// draw picks a score and not a place, which would take a walk along the whole reserve.
+    /// One of the reserve, but not of its best quarter, which races keep busy. The walk to it is
+    /// bounded, which leaves out more than that quarter in a fleet of over 20,000.
     pub(super) fn idle_in_reserve(&self, draw: u64) -> Option<Address> {
-        let (best, mut score) = (self.reserve.first()?.0, self.reserve.last()?.0);
-        score.approach(best, draw % 768, 1_024);
-        let next = self.reserve.range((score, draw, Address::ZERO)..).next();
-        next.or(self.reserve.last()).map(|rank| rank.2)
+        let idle = (self.reserve.len() as u64 * 3 / 4).min(LONGEST_WALK);
+        self.reserve.iter().nth_back(draw.checked_rem(idle)? as usize).map(|rank| rank.2)
     }
 
     pub(super) fn best_first(&self) -> impl Iterator<Item = Address> {
