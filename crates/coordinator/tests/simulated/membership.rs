@@ -56,27 +56,30 @@ async fn replace_the_leader(cut_after: Duration, victims: fn(usize) -> Vec<usize
 
     let mut acknowledged = Vec::new();
     let (agreed_at, mut victims) = (Instant::now(), victims(leader));
+    let mut rebooting = false;
     while !stage.has_changed() {
         assert!(
             agreed_at.elapsed() < Duration::from_secs(30),
             "stuck after a cut at {cut_after:?}"
         );
         if agreed_at.elapsed() >= cut_after {
+            rebooting |= victims.contains(&gateway);
             stage.cut_power(&std::mem::take(&mut victims)).await;
         }
+        rebooting &= !stage.nodes[gateway].status().ready;
+        let is_learning = || stage.nodes[gateway].local_membership().stage() == Some(Learning);
+        let was_learning = is_learning();
         stage.behave(slow, Manner::MissesProofs);
-        if stage.nodes[gateway].local_membership().stage() == Some(Learning) {
-            stage.behave(NEWCOMER, Manner::MissesProofs);
-        } else {
-            stage.behave(NEWCOMER, Manner::Sound);
-        }
+        stage.behave(NEWCOMER, if was_learning { Manner::MissesProofs } else { Manner::Sound });
         if agreed_at.elapsed() >= DELIVERY_INTERVAL * acknowledged.len() as u32
             && let Some(lease) = leases.get(acknowledged.len())
         {
             let proof = proof_for(lease);
             match stage.deliver(gateway, &prover, lease.lease, proof.clone()).await {
                 Ok(_) => acknowledged.push(Blob::of(&proof)),
-                Err(error) => assert!(error.retryable, "{error}"),
+                // A change that goes joint meanwhile needs a node that this proof cannot reach.
+                Err(error) if error.retryable && (rebooting || was_learning && !is_learning()) => {}
+                Err(error) => panic!("{error}, after a cut at {cut_after:?}"),
             }
         }
         sleep(Duration::from_millis(10)).await;
