@@ -60,10 +60,13 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// Takes these steps, from a start at which node 2 leads.
+    /// Takes these steps, from a start at which node 2 leads. Each must be one that a search tries.
     fn replay(&self, steps: Vec<Step>) -> World {
         let start = World::settled(self.shape, 2, self.budget);
-        steps.into_iter().try_fold(start, |world, step| self.next_state(&world, step)).unwrap()
+        steps.into_iter().fold(start, |world, step| {
+            let next = self.next_steps(&world).into_iter().find(|(tried, _)| *tried == step);
+            next.unwrap_or_else(|| panic!("{step:?} is not possible")).1
+        })
     }
 }
 
@@ -150,6 +153,13 @@ fn one_round_of_probes_misses_an_entry_that_moves() {
     let cluster =
         Cluster { design: Design::OneRound, shape: THREE, budget: TWO_LOST_DISKS_AND_A_CRASH };
     assert!(cluster.replay(steps.concat()).violated);
+
+    // A short search would not notice the real gate going back to one round, so it is shown the same
+    // entry on the move. The leader that crashes between its answers must be asked afresh.
+    let cluster = Cluster { design: Design::Real, ..cluster };
+    let moving = vec![replicate(2, 1), probe(0), Recovery(RecoveryStep::Crash(2)), probe(0)];
+    let world = cluster.replay([steps[0].clone(), moving].concat());
+    assert_eq!(cluster.next_state(&world, probe(0)), None, "the survey must not end");
 }
 
 /// An earlier gate asked only the members of the memberships that were reported to it. The search
