@@ -57,8 +57,10 @@ impl fmt::Display for Gate {
         match self {
             Self::WaitingFor(nodes) if nodes.is_empty() => write!(f, "asking the other nodes"),
             Self::WaitingFor(nodes) => write!(f, "waiting for a leader, or for {}", list(nodes)),
+            // Every newcomer is here for a while, and must not be tempted to found a second cluster.
             Self::TooManyEmpty(nodes) => {
-                write!(f, "too many disks are empty ({}): never founded, or lost", list(nodes))
+                let advice = "only a brand-new network is founded";
+                write!(f, "waiting for more members with data (empty: {}); {advice}", list(nodes))
             }
             Self::CatchingUp(index) => write!(f, "catching up to entry {index}"),
             Self::Open => write!(f, "open"),
