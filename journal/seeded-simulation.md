@@ -66,3 +66,9 @@ simulated operator now writes that when it swaps a disk.
 
 TLS, real files and fjall, thread pools, and any shortage of CPU or bandwidth: work takes no
 simulated time. Nodes fail but do not lie. Drills and `coordinator/tests` cover those.
+
+## The first 10,000 seeds
+
+One failed, and in the simulation itself. In seed 6900 a change of members left no node that could
+be spared, and the wipe that was due had no victim. It now strikes a node that already lacks data,
+so the fault still happens.

@@ -56,8 +56,11 @@ impl Strike<'_> {
 
     /// A node that may lose its data now. If the limit has been reached, one that already has.
     pub(super) fn spare_node(&mut self) -> usize {
-        let spare = self.line_up().into_iter().find(|node| self.world.can_spare(*node));
-        spare.expect("a node that has lost its data can lose it again")
+        let nodes = self.line_up();
+        let spare = nodes.iter().find(|&&node| self.world.can_spare(node));
+        // A change of members can lower the limit beneath the losses that have already happened.
+        let lacking = || nodes.iter().find(|&&node| !self.world.host(node).has_everything());
+        *spare.or_else(lacking).expect("if nobody lacks anything, anybody can be spared")
     }
 
     pub(super) fn each(&self, nodes: &[usize], mut change: impl FnMut(&mut Host)) {
