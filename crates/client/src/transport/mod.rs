@@ -5,19 +5,20 @@
 //! which is whichever last proved quicker than the one before. A client that is away from home
 //! looks in now and then, and moves back when it can, so load evens out again after a failure.
 //!
-//! `race` is one call, and `follow` is one stream. All time is tokio's, and all randomness comes
-//! from the seed, so a client can run in a simulation.
+//! `race` is one call, `follow` is one stream, and `spare` spreads a busy client's calls. All time
+//! is tokio's, and all randomness comes from the seed, so a client can run in a simulation.
 
 mod canvass;
 mod dial;
 mod follow;
 mod pace;
 mod race;
+mod spare;
 #[cfg(test)]
 mod tests;
 mod trust;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use coppice_protocol::{
     ApiError, MAX_RESPONSE_BYTES, NodeStatus, RpcUrl, Wire,
@@ -75,6 +76,10 @@ struct State {
     serial: Option<u64>,
     channels: Vec<Option<Channel>>,
     preferred: Index,
+    /// Chosen when the last spare let a call down.
+    spare: Option<Index>,
+    /// How many unanswered calls started at each coordinator.
+    waiting: BTreeMap<Index, usize>,
     /// When to look at home next. Set while away.
     look_home_at: Option<Instant>,
     pace: Pace,
@@ -95,6 +100,8 @@ impl Transport {
         let state = State {
             channels: vec![None; urls.len()],
             preferred: round[0],
+            spare: None,
+            waiting: BTreeMap::new(),
             look_home_at: None,
             pace: Pace::default(),
             random,
@@ -183,8 +190,7 @@ impl Transport {
         self.prefer(index, self.after(index)[0]);
     }
 
-    /// Moves the preference, unless another call has already, and hangs up on the rest so that a
-    /// client holds one connection. What is under way on the others runs to its end.
+    /// Moves the preference, unless another call has already, and stops using `from` as the spare.
     fn prefer(&self, from: Index, to: Index) {
         let mut state = self.state.lock();
         if state.preferred == from && from != to {
@@ -193,9 +199,10 @@ impl Transport {
             state.look_home_at =
                 (to != state.round[0]).then(|| Instant::now() + state.jitter(HOMESICKNESS));
         }
-        let preferred = state.preferred;
-        let others = state.channels.iter_mut().enumerate().filter(|(index, _)| *index != preferred);
-        others.for_each(|(_, channel)| *channel = None);
+        if from != to {
+            state.replace_spare(from);
+        }
+        state.hang_up();
     }
 
     /// Takes the coordinators at `members` into the round, and those at `gone` out of it. Each

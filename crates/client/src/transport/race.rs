@@ -57,7 +57,8 @@ impl Transport {
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
-        let mut race = Race::new(self, size);
+        let ticket = self.ticket();
+        let mut race = Race::new(self, ticket.index, size);
         let mut attempts = FuturesUnordered::new();
         loop {
             if let Some(index) = race.start_next()? {
@@ -104,8 +105,8 @@ struct Race<'a> {
 }
 
 impl<'a> Race<'a> {
-    fn new(transport: &'a Arc<Transport>, size: usize) -> Self {
-        let (started, first) = (Instant::now(), transport.preferred());
+    fn new(transport: &'a Transport, first: Index, size: usize) -> Self {
+        let started = Instant::now();
         Self {
             transport,
             size,

@@ -70,6 +70,29 @@ async fn a_frozen_coordinator_costs_half_a_second_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_client_goes_on_being_answered_when_its_coordinator_freezes() {
+    let transport = transport(0);
+    let frozen = futures::future::join_all((0..3).map(|_| race(&transport, &[Freeze, Fail])));
+    let later = async {
+        sleep(Duration::from_millis(20)).await;
+        race(&transport, &[AnswerAfter(10)]).await
+    };
+    let (_, later) = tokio::join!(frozen, later);
+    assert_ne!(later.winner, Ok(0));
+    assert_eq!(later.attempts, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_lets_a_call_down_is_replaced() {
+    let transport = transport(0);
+    let _crowd = [(); 3].map(|()| transport.ticket());
+    let spare = transport.ticket().index;
+    race(&transport, &[Freeze, AnswerAfter(10)]).await;
+    assert!(![0, spare].contains(&transport.ticket().index));
+    assert_eq!(transport.preferred(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn dead_coordinators_cost_no_time() {
     let outcome = race(&transport(0), &[Fail, Fail, AnswerAfter(10)]).await;
     assert_eq!((outcome.attempts, outcome.millis), (3, 10));

@@ -1,0 +1,68 @@
+//! A busy client keeps calls going at two coordinators.
+//!
+//! With all its calls at one, it would hear nothing from when that one froze until its first hedge
+//! was answered, over a connection that had yet to be made. So once a few calls are waiting at the
+//! preferred coordinator, each new one starts there or at a *spare*, whichever has fewer. One that
+//! has stopped answering soon has more. A client that makes a call or two at a time never does this,
+//! and holds one connection.
+
+use std::sync::Arc;
+
+use super::{Index, State, Transport};
+
+/// How many calls wait at the preferred coordinator before any starts at the spare.
+const CROWD: usize = 3;
+
+/// Counts a call against the coordinator that it started at, until it is dropped.
+pub(super) struct Ticket {
+    transport: Arc<Transport>,
+    pub(super) index: Index,
+}
+
+impl Transport {
+    /// Chooses where a call starts.
+    pub(super) fn ticket(self: &Arc<Self>) -> Ticket {
+        let preferred = self.preferred();
+        let mut state = self.state.lock();
+        let waiting = |index| state.waiting.get(&index).copied().unwrap_or(0);
+        let spare = state.spare().filter(|&spare| waiting(preferred) > waiting(spare));
+        let index = spare.filter(|_| waiting(preferred) >= CROWD).unwrap_or(preferred);
+        *state.waiting.entry(index).or_default() += 1;
+        Ticket { transport: Arc::clone(self), index }
+    }
+}
+
+impl State {
+    /// Any coordinator but the preferred one, and the same for as long as it serves.
+    fn spare(&self) -> Option<Index> {
+        let round = self.round.iter().copied();
+        let usable = |index: &Index| *index != self.preferred && self.round.contains(index);
+        self.spare.into_iter().chain(round).find(usable)
+    }
+
+    /// Takes the next spare of the round, if `index` is the present one.
+    pub(super) fn replace_spare(&mut self, index: Index) {
+        if self.spare() == Some(index) {
+            let round = self.round.iter().chain(&self.round).copied();
+            let mut later = round.skip_while(|&other| other != index).skip(1);
+            self.spare = later.find(|&other| other != self.preferred);
+        }
+    }
+
+    /// Hangs up on all but the preferred coordinator, and the spare if calls are waiting there.
+    /// What is under way on the others runs to its end.
+    pub(super) fn hang_up(&mut self) {
+        let spare = self.spare().filter(|spare| self.waiting.get(spare) > Some(&0));
+        for (index, channel) in self.channels.iter_mut().enumerate() {
+            if index != self.preferred && Some(index) != spare {
+                *channel = None;
+            }
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        *self.transport.state.lock().waiting.entry(self.index).or_default() -= 1;
+    }
+}
