@@ -6,8 +6,9 @@ These were decided by argument, not measurement.
 elsewhere promptly. Raft's view of who leads would do most of that, but says nothing of a node that
 hears the leader and cannot be heard, or that is far behind. A reading that has been applied here
 proves the whole loop, and that the market knows this boot, without which no verdict counts. After
-1.5 s without one (longer under load: see `overload.md`), requests fail and streams end. One second was the first thought, but an election
-takes about that long, and every prover would have reconnected on each change of leader. Safety
+2.5 s without one (longer under load: see `overload.md`), requests fail and streams end. One second
+was the first thought, but an election takes about that long, and every prover would have reconnected
+on each change of leader. Even 1.5 s was too little: see `failover.md`. Safety
 never rests on this: reads and refusals pass a barrier.
 
 **A "yes" needs no barrier, and a "no" does.** What a node has applied is committed, so a receipt or

@@ -14,9 +14,9 @@ use tokio::time::{self, Instant, MissedTickBehavior};
 use crate::Node;
 use crate::log::{Record, Sealed};
 
-/// How long a reading may stay uncommitted before clients are sent elsewhere. An election fits in
-/// it, so the loss of a leader does not make every prover reconnect.
-const LEAST_PATIENCE: Duration = Duration::from_millis(1_500);
+/// How long a reading may stay uncommitted before clients are sent elsewhere. An election and the
+/// backlog behind it fit with room to spare, or the loss of a leader would hang up on every prover.
+const LEAST_PATIENCE: Duration = Duration::from_millis(2_500);
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 

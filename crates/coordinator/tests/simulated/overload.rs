@@ -1,8 +1,11 @@
 //! Heavy load costs time, and neither the leader nor work that has been done.
 
+use std::time::Duration;
+
 use coppice_coordinator::machine::Lane;
 use coppice_testbed::eventually;
 use tokio::runtime::Builder;
+use tokio::time::sleep;
 
 use crate::network::Manner;
 use crate::stage::{Stage, proof_for};
@@ -30,4 +33,17 @@ async fn verdicts_that_waited_in_a_backlog_are_not_thrown_away() {
     stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
 
     assert_eq!(stage.network.traffic()[&Lane::Proofs].0, 4, "the proof went to each peer once");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_keeps_its_clients_for_as_long_as_a_failover_may_take() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    sleep(Duration::from_secs(5)).await;
+    let follower = stage.follower();
+    stage.behave(follower, Manner::CutOff);
+
+    sleep(Duration::from_secs(2)).await;
+    assert!(stage.nodes[follower].status().ready);
+    sleep(Duration::from_secs(1)).await;
+    assert!(!stage.nodes[follower].status().ready);
 }
