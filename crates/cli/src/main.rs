@@ -22,6 +22,10 @@ use crate::commands::Command;
 use crate::failure::Failure;
 use crate::output::Output;
 
+/// With glibc's allocator, a busy coordinator holds nearly three times the memory that it uses.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const AFTER_HELP: &str = "\
 To try it, run `coppice dev` in one terminal. It prints what to type in another.
 

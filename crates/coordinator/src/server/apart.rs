@@ -6,13 +6,17 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::NodeError;
 
+/// A batch's provers all ask for their inputs at once. Unbounded, that starts hundreds of threads,
+/// each with a stack and a heap of its own, and reads no faster.
+const DISK_THREADS: usize = 16;
+
 /// Dropping it ends its tasks, and returns once they have let go of all that they held.
 pub(super) struct Apart(Option<Runtime>);
 
 impl Apart {
     pub(super) fn new(name: &str, threads: usize) -> Result<Apart, NodeError> {
         let mut builder = Builder::new_multi_thread();
-        let runtime = builder.worker_threads(threads).thread_name(name).enable_all().build();
+        let runtime = builder.worker_threads(threads).max_blocking_threads(DISK_THREADS).thread_name(name).enable_all().build();
         Ok(Apart(Some(runtime.map_err(NodeError::Threads)?)))
     }
 
