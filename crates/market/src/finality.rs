@@ -1,5 +1,7 @@
 //! Batches become final in order, late on time, and forgotten when nothing needs them.
 
+use std::sync::Arc;
+
 use coppice_proof::{BatchId, RollupName};
 
 use crate::{BatchChange, Event, Finality, Market, Pot, ProvedBatch, Reason, RollupEvent};
@@ -11,6 +13,7 @@ impl Market {
             let rollup = self.rollups.get_mut(name);
             let Some(batch) = rollup.batches.get_mut(&rollup.next_final) else { return };
             let Some(root) = batch.proof(batch.depth().root()) else { return };
+            let batch = Arc::make_mut(batch);
             rollup.next_final = rollup.next_final.next();
 
             let (id, operator) = (batch.id(), rollup.operator);

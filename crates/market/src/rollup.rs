@@ -1,6 +1,7 @@
 //! Rollups and their open batches.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use coppice_proof::{Address, BatchId, JobId, RollupName, Sequence, State};
 use serde::{Deserialize, Serialize};
@@ -19,8 +20,9 @@ pub(crate) struct Rollup {
     pub state: State,
     pub next_cursor: u64,
     pub timing: Timing,
-    /// Batches that are not final, and final ones on which a lease is still binding.
-    pub batches: BTreeMap<Sequence, Batch>,
+    /// Batches that are not final, and final ones on which a lease is still binding. Copies of
+    /// the market share each until it changes, so that taking one hardly holds up the log.
+    pub batches: BTreeMap<Sequence, Arc<Batch>>,
 }
 
 impl Rollup {
@@ -61,7 +63,7 @@ impl Rollups {
     }
 
     pub(crate) fn find_batch(&self, id: BatchId) -> Option<&Batch> {
-        self.0.get(&id.rollup)?.batches.get(&id.sequence)
+        self.0.get(&id.rollup)?.batches.get(&id.sequence).map(Arc::as_ref)
     }
 
     pub(crate) fn get(&self, name: RollupName) -> &Rollup {
@@ -78,7 +80,7 @@ impl Rollups {
 
     pub(crate) fn batch_mut(&mut self, id: BatchId) -> &mut Batch {
         let batch = self.get_mut(id.rollup).batches.get_mut(&id.sequence);
-        batch.expect("a batch stays until its last lease has ended")
+        Arc::make_mut(batch.expect("a batch stays until its last lease has ended"))
     }
 
     pub(crate) fn contest_mut(&mut self, job: JobId) -> &mut Contest {

@@ -84,7 +84,7 @@ impl Market {
             finality: None,
         };
         let leaves = profile.depth.leaves();
-        rollup.batches.insert(id.sequence, Batch::new(record, profile, manifest));
+        rollup.batches.insert(id.sequence, Batch::new(record, profile, manifest).into());
         rollup.next_sequence = id.sequence.next();
         rollup.state = end;
 

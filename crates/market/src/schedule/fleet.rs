@@ -1,6 +1,7 @@
 //! Every prover, and the pools of those that could take a job now.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,8 @@ const PATIENCE: Span = Span::seconds(60);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fleet {
-    provers: BTreeMap<Address, Prover>,
+    /// Copies of the market share each until it changes.
+    provers: BTreeMap<Address, Arc<Prover>>,
     systems: BTreeMap<SystemName, (Pool, Totals)>,
     totals: Totals,
     pub lots: Lots,
@@ -53,7 +55,7 @@ impl Fleet {
     }
 
     pub(crate) fn find(&self, address: Address) -> Option<&Prover> {
-        self.provers.get(&address)
+        self.provers.get(&address).map(Arc::as_ref)
     }
 
     pub(crate) fn get(&self, address: Address) -> &Prover {
@@ -97,7 +99,7 @@ impl Fleet {
         rules: &Rules,
         change: impl FnOnce(&mut Prover),
     ) {
-        let prover = self.provers.entry(address).or_default();
+        let prover = Arc::make_mut(self.provers.entry(address).or_default());
         self.totals.count(prover, u64::strict_sub);
         for system in &prover.systems {
             let (pool, totals) = self.systems.get_mut(system).expect("announced systems are known");
