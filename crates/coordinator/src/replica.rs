@@ -24,6 +24,10 @@ use crate::vetting::Holdings;
 use crate::work::Switchboard;
 
 const SNAPSHOT_FORMAT: &[u8] = b"Coppice market v1\n";
+/// Up to this much of the log is recovered in place, which takes under a millisecond. Raft hands
+/// over a short backlog an entry at a time, and on a busy machine a trip to the workers for each
+/// takes as long as the next needs to arrive.
+const LIGHT_BYTES: usize = 4 << 10;
 
 /// The market, and all that must move in step with it. Lock the market before anything else.
 pub(crate) struct Replica {
@@ -147,7 +151,11 @@ pub(crate) struct Applier {
 }
 
 impl Applier {
-    fn recover(&self, entry: Committed) -> impl Future<Output = (u64, Vec<Recovered>)> + use<> {
+    fn recover(
+        &self,
+        entry: Committed,
+        is_light: bool,
+    ) -> impl Future<Output = (u64, Vec<Recovered>)> + use<> {
         let Committed { index, origin, commands: records } = entry;
         let (opener, workers) = (self.opener.clone(), self.workers.clone());
         let recover = move |encoded: Bytes| {
@@ -157,7 +165,12 @@ impl Applier {
             }
             Recovered { encoded, commands: commands.unwrap_or_default() }
         };
-        async move { (index.0, workers.map(records, recover).await) }
+        async move {
+            if is_light {
+                return (index.0, records.into_iter().map(recover).collect());
+            }
+            (index.0, workers.map(records, recover).await)
+        }
     }
 }
 
@@ -178,9 +191,11 @@ impl StateMachine for Applier {
 
     async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<Vec<Outcome>>, BoxError> {
         self.storage.room().await?;
+        let records = entries.iter().flat_map(|entry| &entry.commands);
+        let is_light = records.map(Bytes::len).sum::<usize>() <= LIGHT_BYTES;
         // Later entries are recovered while earlier ones are applied.
         let mut entries: FuturesOrdered<_> =
-            entries.into_iter().map(|it| self.recover(it)).collect();
+            entries.into_iter().map(|it| self.recover(it, is_light)).collect();
         let mut outcomes = Vec::new();
         while let Some((index, records)) = entries.next().await {
             check_version(&self.replica.market())?;

@@ -16,7 +16,12 @@ pub(super) struct Apart(Option<Runtime>);
 impl Apart {
     pub(super) fn new(name: &str, threads: usize) -> Result<Apart, NodeError> {
         let mut builder = Builder::new_multi_thread();
-        let runtime = builder.worker_threads(threads).max_blocking_threads(DISK_THREADS).thread_name(name).enable_all().build();
+        let runtime = builder
+            .worker_threads(threads)
+            .max_blocking_threads(DISK_THREADS)
+            .thread_name(name)
+            .enable_all()
+            .build();
         Ok(Apart(Some(runtime.map_err(NodeError::Threads)?)))
     }
 
