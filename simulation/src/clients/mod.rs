@@ -3,10 +3,11 @@
 pub(crate) mod administrator;
 pub(crate) mod transfers;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use coppice_client::{Client, Dial};
 use coppice_lab::clock::Clock;
 use coppice_lab::drill::Auditor;
@@ -15,6 +16,8 @@ use coppice_lab::observation::{Fact, Observation};
 use coppice_lab::operator::Operation;
 use coppice_lab::recorder::Recorder;
 use coppice_proof::{BatchId, Digest, Sequence};
+use coppice_protocol::LedgerQuery;
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
@@ -76,6 +79,7 @@ impl Play {
             biased;
             Some(Ok(Err(error))) = provers.join_next() => return Err(error.context("a prover failed")),
             Err(error) = auditor.follow() => return Err(error.context("the auditor failed")),
+            Err(error) = follow_the_ledger(&readers[0]) => return Err(error),
             traded = self.trade(&readers) => traded?,
         }
         provers.shutdown().await;
@@ -117,6 +121,16 @@ impl Play {
             self.recorder.record(Fact::ProofChecked { batch, result });
         }
         Ok(())
+    }
+}
+
+/// One stream, kept through every fault. The auditor reads pages, and so never resumes one.
+async fn follow_the_ledger(client: &Client) -> Result<Infallible> {
+    let (mut entries, mut due) = (client.follow_ledger(LedgerQuery::default()), 0);
+    loop {
+        let serial = entries.try_next().await?.context("the ledger's stream ended")?.serial;
+        ensure!(serial == due, "the ledger's stream gave entry {serial} in place of {due}");
+        due += 1;
     }
 }
 
