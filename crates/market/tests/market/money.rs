@@ -97,3 +97,19 @@ fn a_genesis_in_which_no_lease_would_have_a_bond_is_refused() {
     genesis.rules.minimum_stake = Amount(10);
     assert_eq!(genesis.validate(), Ok(()));
 }
+
+#[test]
+fn the_loser_of_a_race_is_not_paid_though_the_escrow_still_has_money() {
+    let mut world = World::new(Policy::Duplicate, 1);
+    [ADA, BEN].into_iter().for_each(|prover| world.join(prover, 2));
+    world.submit(kestrel(0)).unwrap();
+    let [loser, winner] = [ADA, BEN].map(|prover| world.assignments(prover).remove(0));
+    assert_eq!(loser.lease.job, winner.lease.job);
+    world.claim(&loser).unwrap();
+    world.claim(&winner).unwrap();
+    world.wait(loser.time_allowed - Span(1));
+    world.deliver(&winner).unwrap();
+
+    assert_eq!(world.deliver(&loser), Ok(Receipt::Delivered(LeaseOutcome::Discharged)));
+    assert_eq!(world.market.account(ADA).balance, FUNDS - STAKE);
+}

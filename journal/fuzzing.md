@@ -1,0 +1,45 @@
+# Fuzzing on stable Rust, through public seams
+
+**The problem.** Every decoder and `Market::apply` must survive any input. `cargo xtask check` may
+need only stable Rust and gcc, and most decoders are private to a running node.
+
+**The engine.** cargo-fuzz and bolero both want a tool installed, and rebuild every dependency with
+their flags. Neither was tried. rustc's coverage counters are stable, so `fuzz/instrument` adds them to
+our own crates alone, and `libfuzzer-sys` is an optional dependency. postcard and prost are generic, so
+much of their code is compiled into our crates and counted too. The TOML parser gives no guidance.
+
+**The way in.** A feature that exports private decoders would be unified into builds of the whole
+workspace. Instead three real coordinators play one story, and the targets damage what it recorded.
+The price is speed, and that `fuzz/` knows where a peer message keeps its topic.
+
+## What was run
+
+`cargo xtask fuzz`'s program, about an hour of fuzzer time at the lowest priority, on a machine with
+a load average mostly over 240. That is a first pass: coverage was still growing in the slow targets.
+
+| target | inputs | target | inputs | target | inputs | target | inputs |
+|---|---|---|---|---|---|---|---|
+| `transactions` | 229,130 | `genesis` | 69,333 | `request` | 39,059 | `market` | 8,453 |
+| `scenario` | 186,158 | `record` | 64,067 | `snapshot` | 33,260 | `storage` | 6,454 |
+| `final_proof` | 93,855 | `proof` | 56,936 | `protobuf` | 25,702 | `log_files` | 548 |
+| `raft` | 87,996 | `config` | 47,561 | `keystore` | 15,453 | `peers` | 139 |
+
+An input to `market` is a whole run, of up to 1,000 bytes of choices. The scheduler's arithmetic held
+against works, times, prices and rules up to `u64::MAX`.
+
+## Bugs found
+
+None came from the guided runs. The fixed inputs found two, and reading for the targets found one.
+
+- **The boot gate could spin.** It skipped its pause whenever the set of peers that answered had
+  changed, so a peer that answered every other probe kept it probing flat out. It now skips the pause
+  only for a new answer. Test: `a_peer_that_comes_and_goes_does_not_make_the_gate_spin`.
+- **Leases without bonds.** A `minimum_stake` under 10 passed validation, and rounded every bond down
+  to nothing. Test: `a_genesis_in_which_no_lease_would_have_a_bond_is_refused`.
+- **A keystore could abort the process** by asking scrypt for 4 TB. The fuzzer missed it because its
+  seed had `r` of 1, for which scrypt itself refuses a large `n`. The seed now has 8.
+  Test: `a_damaged_keystore_is_an_error_and_not_a_panic`.
+
+**A wrong guess.** `peers` tripped assertions inside openraft, and we read its replication code for a
+bug. The fault was ours: messages had gained a version byte, so the target was garbling Raft, and
+`raft` was passing with no seeds at all. Both now fail loudly if that happens again.
