@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_lab::bench::{self, Figures, Options};
+use coppice_lab::bench::{self, DiskFigures, Figures, Options};
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -20,7 +20,7 @@ pub(crate) struct Arguments {
     /// How long to measure for, after five seconds of warm-up
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
-    /// Pad each proof to this size
+    /// Pad each proof to this size, and also measure what the disk alone allows
     #[arg(long, value_name = "B", default_value_t = 0, value_parser = proof_bytes())]
     proof_bytes: u32,
 }
@@ -45,16 +45,23 @@ pub(crate) fn run(arguments: &Arguments, output: Output) -> Outcome {
 
 fn describe(figures: &Figures) -> String {
     let Figures { jobs_per_s, ack_ms, seconds, proofs_checked, .. } = figures;
+    let disk = figures.disk.map(|DiskFigures { disk_mb_per_s, disk_jobs_per_s, disk_share }| {
+        format!(
+            "\ndisk alone      {disk_mb_per_s} MB/s, or {disk_jobs_per_s} jobs/s, of which {:.0}% was reached",
+            disk_share * 100.0
+        )
+    });
     format!(
         "throughput      {jobs_per_s} jobs/s over {seconds} s\n\
          acknowledgement {} ms at the median, {} ms at p99\n\
          coordinators    {} us of CPU a job together, {} MiB resident in the largest\n\
          load generator  {} us of CPU a job\n\
-         final proofs    {proofs_checked}, all valid",
+         final proofs    {proofs_checked}, all valid{}",
         ack_ms.p50,
         ack_ms.p99,
         figures.coordinator_cpu_us_per_job,
         figures.coordinator_rss_mb,
         figures.load_cpu_us_per_job,
+        disk.unwrap_or_default(),
     )
 }

@@ -8,6 +8,7 @@
 //!
 //! Later versions are timed against this one, so the load and the meaning of each figure are fixed.
 
+mod disk;
 mod meter;
 mod tally;
 
@@ -24,6 +25,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+pub use disk::DiskFigures;
 use meter::Meter;
 pub use tally::Latency;
 use tally::Tally;
@@ -75,15 +77,30 @@ pub struct Figures {
     pub proof_bytes: u32,
     /// The final proofs that passed the offline check, which is all of them, warm-up included.
     pub proofs_checked: u64,
+    /// If proofs were padded: the better of two measurements, one before the run and one after.
+    #[serde(flatten)]
+    pub disk: Option<DiskFigures>,
 }
 
 /// Saturates a fresh cluster, and fails unless every batch ends with a valid final proof.
 pub async fn run(options: &Options) -> Result<Figures> {
     let mut scenario = Scenario::parse(LOAD, Overrides::default())?;
     scenario.work.proof_bytes = options.proof_bytes;
+    let writers = scenario.coordinators;
+    let bandwidth_before = match options.proof_bytes {
+        0 => None,
+        _ => Some(disk::bandwidth(writers).await?),
+    };
     let directory = RunDirectory::new("bench")?;
     let figures = measure(&Stage::new(scenario, Pace::REAL), options, directory.path()).await;
-    Ok(directory.keep_on_error(figures)?.0)
+    let mut figures = directory.keep_on_error(figures)?.0;
+    if let Some(before) = bandwidth_before {
+        // A bad moment for the disk must not flatter the coordinators.
+        let best = disk::bandwidth(writers).await?.max(before);
+        let bytes_per_job = writers as f64 * f64::from(options.proof_bytes);
+        figures.disk = Some(DiskFigures::new(best, bytes_per_job, figures.jobs_per_s));
+    }
+    Ok(figures)
 }
 
 async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<Figures> {
@@ -128,6 +145,7 @@ async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<F
         seconds: options.duration.as_secs(),
         proof_bytes: options.proof_bytes,
         proofs_checked: tally.proofs_checked,
+        disk: None,
     })
 }
 
