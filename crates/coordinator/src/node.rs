@@ -263,6 +263,7 @@ impl Node {
                 Needs {
                     now: market.now(),
                     blobs: market.open_blobs().map(|(_, blob)| blob).collect(),
+                    vouched: self.replica.holdings.lock().vouched(market.now()),
                 }
             })
         };

@@ -39,6 +39,8 @@ pub struct Platter {
 struct Segment {
     bytes: Vec<u8>,
     synced: usize,
+    /// The length of each, by its start.
+    holes: BTreeMap<u64, usize>,
 }
 
 impl MemoryDisk {
@@ -70,7 +72,7 @@ impl Platter {
     /// Unsynced rows vanish. Of a segment's unsynced end, the second half turns to zeros.
     pub fn cut_power(&mut self) {
         self.rows = self.synced_rows.clone();
-        for Segment { bytes, synced } in self.segments.values_mut() {
+        for Segment { bytes, synced, .. } in self.segments.values_mut() {
             let torn_from = synced.midpoint(bytes.len());
             bytes[torn_from..].fill(0);
             *synced = bytes.len();
@@ -95,7 +97,8 @@ impl Platter {
 
     /// The room that segments take.
     pub fn segment_bytes(&self) -> usize {
-        self.segments.values().map(|segment| segment.bytes.len()).sum()
+        let room = |segment: &Segment| segment.bytes.len() - segment.holes.values().sum::<usize>();
+        self.segments.values().map(room).sum()
     }
 }
 
@@ -141,6 +144,16 @@ impl Segments for MemoryDisk {
         let segment = disk.segments.get(&segment).ok_or(io::ErrorKind::NotFound)?;
         let bytes = segment.bytes.get(range.start as usize..range.end as usize);
         Ok(Bytes::copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?))
+    }
+
+    async fn punch(&self, segment: SegmentId, holes: Vec<Range<u64>>) -> io::Result<()> {
+        let mut disk = self.0.lock();
+        let segment = disk.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
+        for Range { start, end } in holes {
+            segment.bytes[start as usize..end as usize].fill(0);
+            segment.holes.insert(start, (end - start) as usize);
+        }
+        Ok(())
     }
 
     async fn remove(&self, segment: SegmentId) -> io::Result<()> {

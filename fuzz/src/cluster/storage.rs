@@ -58,7 +58,8 @@ async fn open(disk: Disk, peer: Option<Arc<Storage>>) -> Option<Arc<Storage>> {
     let opened = Storage::open(disk, settings, Arc::new(Neighbour(peer)), Workers::inline()).await;
     let (storage, upkeep) = opened.ok()?;
     storage.skip_to(RECORDING.story.applied);
-    tokio::spawn(upkeep.run(|| Some(Needs { now: NOON, blobs: blobs().map(Blob::of).collect() })));
+    let needs = Needs { now: NOON, blobs: blobs().map(Blob::of).collect(), vouched: Vec::new() };
+    tokio::spawn(upkeep.run(move || Some(needs.clone())));
     Some(storage)
 }
 

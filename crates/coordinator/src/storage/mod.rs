@@ -128,7 +128,7 @@ impl Storage {
     }
 
     /// Returns once the bytes would survive a power cut. They stay at least until `keep_until`,
-    /// which for bytes that a verdict will vouch for is that verdict's expiry.
+    /// and from then on for as long as the [`Needs`] name them.
     pub async fn put(&self, content: Content, keep_until: Timestamp) -> Result<(), Stopped> {
         self.blobs.put(content, keep_until).await
     }

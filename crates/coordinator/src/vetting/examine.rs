@@ -55,10 +55,9 @@ impl Node {
     pub(super) async fn examine(&self, cases: &[Arc<Case>]) -> Option<Report> {
         // A verdict counts only once the market knows of this boot.
         timeout(CATCH_UP, self.until_in_service_is(true)).await.ok()?;
-        let (standings, expires_at) = self.appraise(cases);
+        let (standings, now) = self.appraise(cases);
         let examined = cases.iter().zip(standings);
-        let examined =
-            examined.map(|(case, standing)| self.examine_one(case, standing, expires_at));
+        let examined = examined.map(|(case, standing)| self.examine_one(case, standing, now));
 
         let (mut opinions, mut subjects) = (Vec::new(), Vec::new());
         for (case, examined) in cases.iter().zip(join_all(examined).await) {
@@ -67,6 +66,7 @@ impl Node {
             }
             opinions.push(examined.map_or(Opinion::Abstain, |(opinion, _)| opinion));
         }
+        let expires_at = now + self.genesis.rules.verdict_lifetime;
         let attestation =
             Attestation { coordinator: self.address(), boot: self.boot, expires_at, subjects };
         Some(Report { opinions, attestation: Sealed::new(&self.key, self.network, attestation) })
@@ -87,7 +87,7 @@ impl Node {
         true
     }
 
-    /// Each case's standing, and when verdicts on them will expire.
+    /// Each case's standing, and the market's time as it stood so.
     fn appraise(&self, cases: &[Arc<Case>]) -> (Vec<Standing>, Timestamp) {
         let market = self.replica.market();
         let mut holdings = self.replica.holdings.lock();
@@ -98,16 +98,17 @@ impl Node {
             Ok(Preview::Answered(_)) | Err(Refusal::Forgotten) => Standing::Settled,
             Err(_) => Standing::Unwanted,
         };
-        (cases.iter().map(standing).collect(), market.now() + market.rules().verdict_lifetime)
+        (cases.iter().map(standing).collect(), market.now())
     }
 
     async fn examine_one(
         &self,
         case: &Case,
         standing: Standing,
-        expires_at: Timestamp,
+        appraised_at: Timestamp,
     ) -> Option<(Opinion, LeaseTime)> {
-        let store = || self.storage.put(case.content.clone(), expires_at);
+        // A sweep that goes by any later time has seen the holding, or the market's own need.
+        let store = || self.storage.put(case.content.clone(), appraised_at);
         match standing {
             Standing::Open(terms, docket) => {
                 let check = self.check_once(terms, case.content.bytes().clone(), docket.clone());

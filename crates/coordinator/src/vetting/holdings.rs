@@ -2,6 +2,9 @@
 //!
 //! One lease or one place in the backlog would otherwise let an account fill every disk, by
 //! sending different bytes again and again.
+//!
+//! A holding is also what keeps those bytes on the disk. It ends when no verdict on its request can
+//! count any more: the verdicts have expired, or the log has accepted the request.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,6 +35,8 @@ struct Account {
 struct Holding {
     charge: u64,
     expires_at: Timestamp,
+    /// The digest of its bytes, once they have arrived.
+    arrived: Option<Digest>,
     /// The lease and its expiry, if this is a proof whose bytes were here before then.
     punctual_for: Option<(LeaseId, LeaseTime)>,
     docket: Arc<Docket>,
@@ -72,7 +77,7 @@ impl Holding {
     fn new(charge: u64, received_at: LeaseTime, expires_at: Timestamp) -> Holding {
         let docket =
             Arc::new(Docket { received_at, opinion: Mutex::default(), turn: Arc::default() });
-        Holding { charge, expires_at, punctual_for: None, docket }
+        Holding { charge, expires_at, arrived: None, punctual_for: None, docket }
     }
 }
 
@@ -106,12 +111,13 @@ impl Holdings {
     /// Holds a case whose bytes have arrived and match their name.
     pub(super) fn admit(&mut self, case: &Case, market: &Market) -> Option<Arc<Docket>> {
         let docket = self.hold(&case.request, case.content.blob(), market)?;
+        let account = self.accounts.get_mut(&case.request.account())?;
+        let holding = account.holdings.get_mut(&case.request.digest())?;
+        holding.arrived = Some(case.content.blob().digest);
         if let Request::Deliver(signed) = &case.request
             && let Some(Assignment { lease, expires_at: Some(expiry), .. }) =
                 market.assignment(signed.request.lease)
         {
-            let holding =
-                self.accounts.get_mut(&signed.account)?.holdings.get_mut(&signed.digest)?;
             holding.punctual_for = Some((lease, expiry));
         }
         Some(docket)
@@ -121,13 +127,21 @@ impl Holdings {
     /// just until it is checked: by then its gateway may have given up, and the resend takes time.
     pub(crate) fn cleared_until(&self, market: &Market) -> LeaseTime {
         let now = market.lease_time();
-        let holdings = self.accounts.values().flat_map(|account| account.holdings.values());
-        let expiries = holdings.filter_map(|holding| {
+        let expiries = self.all().filter_map(|holding| {
             let (lease, expiry) = holding.punctual_for?;
             (expiry < now && market.awaits_slash(lease) && !holding.docket.is_forgery())
                 .then_some(expiry)
         });
         expiries.fold(now, LeaseTime::min)
+    }
+
+    /// See [`crate::storage::Needs::vouched`].
+    pub(crate) fn vouched(&self, now: Timestamp) -> Vec<Digest> {
+        self.all().filter(|held| held.expires_at >= now).filter_map(|held| held.arrived).collect()
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Holding> {
+        self.accounts.values().flat_map(|account| account.holdings.values())
     }
 
     /// The log has accepted the request, so the market answers for its bytes from now on.

@@ -188,8 +188,16 @@ impl Stage {
     }
 
     pub(crate) async fn submit(&self, key: &Key, data: Bytes) -> Result<Receipt, ApiError> {
-        let submission =
-            Submission { batch: first_batch(), data: Blob::of(&data), sealed_at: Noon.now() };
+        self.submit_as(first_batch(), key, data).await
+    }
+
+    pub(crate) async fn submit_as(
+        &self,
+        batch: BatchId,
+        key: &Key,
+        data: Bytes,
+    ) -> Result<Receipt, ApiError> {
+        let submission = Submission { batch, data: Blob::of(&data), sealed_at: Noon.now() };
         self.nodes[0].submit_batch(self.sign(key, submission), stream::iter([Ok(data)])).await
     }
 

@@ -5,12 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
 use coppice_market::{LeaseOutcome, Receipt, RefusalCode, Span};
+use coppice_proof::{BatchId, Sequence};
 use coppice_protocol::{ApiError, ErrorCode, Key};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::network::Manner;
-use crate::stage::{PROOF_BYTES, Stage, proof_for};
+use crate::stage::{PROOF_BYTES, Stage, first_batch, proof_for};
 
 fn has_won(answer: &Result<Receipt, ApiError>) -> bool {
     matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. })))
@@ -146,6 +147,23 @@ async fn an_account_cannot_pile_up_bytes_that_never_commit() {
     sleep(Duration::from_secs(10)).await;
     assert_eq!(stage.stored(), [0; 3]);
     assert_eq!(junk(5).await, ErrorCode::Unprovable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bytes_outlive_their_batch_only_for_a_verdict_that_could_still_count() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    // Long enough that each node knows why it holds what it does.
+    sleep(Duration::from_secs(5)).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let junk = Bytes::from(vec![7; 4 * PROOF_BYTES as usize]);
+    assert!(has_won(&stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await));
+    let next = BatchId { sequence: Sequence(1), ..first_batch() };
+    let refusal = stage.submit_as(next, &stage.operator, junk.clone()).await.unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::Unprovable);
+
+    sleep(Duration::from_secs(20)).await;
+    let only_the_junk = junk.len()..junk.len() + PROOF_BYTES as usize / 4;
+    assert!(stage.stored().iter().all(|bytes| only_the_junk.contains(bytes)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -118,6 +118,28 @@ async fn a_restart_forgets_no_verdict_and_keeps_nothing_for_ever() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_blob_gives_its_space_back_at_once_and_harms_no_neighbour() {
+    let mut world = World::of(1).await;
+    world.until_whole(0).await;
+    let proof = |seed| noise(seed, 250_000);
+    for seed in 0..5 {
+        world.vet(&[0], &proof(seed)).await;
+    }
+    world.need(&[1, 3].map(|seed| Blob::of(&proof(seed))));
+    wait(VERDICT_LIFETIME + 3).await;
+    assert!((500_000..530_000).contains(&world.blob_bytes(0)));
+
+    // A restart finds the headers of the dead, and must not take them for copies.
+    world.restart(0).await;
+    assert!(world.node(0).read(Blob::of(&proof(2))).await.is_err());
+    world.vet(&[0], &proof(0)).await;
+    world.restart(0).await;
+    for seed in [0, 1, 3] {
+        assert_eq!(world.node(0).read(Blob::of(&proof(seed))).await, Ok(proof(seed)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_needed_blob_does_not_keep_its_whole_segment() {
     let mut world = World::of(1).await;
     for seed in 0..100 {

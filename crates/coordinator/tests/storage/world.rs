@@ -78,7 +78,13 @@ impl World {
         let opened = Storage::open(disk, settings, link, Workers::inline()).await;
         let (storage, upkeep) = opened.expect("the disk works");
         let (needed, began) = (self.needed.clone(), self.began);
-        let needs = move || Some(Needs { now: time_since(began), blobs: needed.lock().clone() });
+        let needs = move || {
+            Some(Needs {
+                now: time_since(began),
+                blobs: needed.lock().clone(),
+                vouched: Vec::new(),
+            })
+        };
         self.upkeeps.insert(node, tokio::spawn(upkeep.run(needs)));
         self.network.lock().insert(address(node), (storage, Conduct::Answers));
     }

@@ -1,12 +1,15 @@
 //! Where each blob is, and how long it must stay. No I/O.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+};
 
 use coppice_market::{Span, Timestamp};
 use coppice_proof::Digest;
 
-use super::format::stored_length;
-use crate::storage::disk::SegmentId;
+use super::format::{HEADER_BYTES, stored_length};
+use crate::storage::{Needs, disk::SegmentId};
 
 /// A blob outlives the last need of it by this much, so a reader that has just learnt its digest
 /// still finds it.
@@ -15,12 +18,26 @@ const SLACK: Span = Span::seconds(10);
 /// Blobs written together mostly die together, so waiting usually saves the copy.
 const SWEEPS_BEFORE_COMPACTION: u32 = 30;
 
+/// A hole is made of whole blocks, so that punching it never rewrites a neighbour's bytes.
+const BLOCK_BYTES: u64 = 4 << 10;
+/// A shorter hole is not worth its system call.
+const LEAST_HOLE_BYTES: u64 = 32 << 10;
+
 /// Where a blob's header starts, and the blob's length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     pub(super) segment: SegmentId,
     pub(super) offset: u64,
     pub(super) length: u32,
+}
+
+impl Place {
+    /// What can be punched out once the blob is dead. Its header stays, to lead a restart to the next.
+    fn hole(self) -> Option<Range<u64>> {
+        let start = (self.offset + HEADER_BYTES as u64).next_multiple_of(BLOCK_BYTES);
+        let end = (self.offset + stored_length(self.length)) / BLOCK_BYTES * BLOCK_BYTES;
+        (start + LEAST_HOLE_BYTES <= end).then_some(start..end)
+    }
 }
 
 struct Entry {
@@ -44,6 +61,8 @@ struct Usage {
 #[derive(Default)]
 pub(super) struct Litter {
     pub(super) empty_segments: Vec<SegmentId>,
+    /// Where long blobs have died in the other segments.
+    pub(super) holes: BTreeMap<SegmentId, Vec<Range<u64>>>,
     /// The few blobs that keep a segment from being empty.
     pub(super) stragglers: Vec<Digest>,
 }
@@ -135,21 +154,28 @@ impl Index {
         }
     }
 
-    /// Forgets every blob that is not `needed` and whose time has passed.
-    pub(super) fn sweep(&mut self, now: Timestamp, needed: impl Iterator<Item = Digest>) -> Litter {
+    /// Forgets every blob that is not needed and whose time has passed.
+    pub(super) fn sweep(&mut self, needs: &Needs) -> Litter {
+        let now = needs.now;
         self.swept_at = now;
-        self.keep_for(needed, SLACK);
+        self.keep_for(needs.blobs.iter().map(|blob| blob.digest), SLACK);
+        self.keep_for(needs.vouched.iter().copied(), Span::ZERO);
+        let mut holes = BTreeMap::<_, Vec<_>>::new();
         let expired = |_: &Digest, entry: &mut Entry| !entry.is_inherited && entry.keep_until < now;
         for (_, Entry { place, .. }) in self.entries.extract_if(expired) {
             let usage = self.segments.get_mut(&place.segment).expect("a live segment is listed");
             usage.live -= stored_length(place.length);
+            if let Some(hole) = place.hole() {
+                holes.entry(place.segment).or_default().push(hole);
+            }
         }
         if self.entries.len() < self.entries.capacity() / 4 {
             self.entries.shrink_to_fit();
         }
         let empty = self.segments.extract_if(.., |_, usage| usage.is_sealed && usage.live == 0);
         let empty_segments = empty.map(|(segment, _)| segment).collect();
-        Litter { empty_segments, stragglers: self.stragglers() }
+        holes.retain(|segment, _| self.segments.contains_key(segment));
+        Litter { empty_segments, holes, stragglers: self.stragglers() }
     }
 
     /// The blobs of the oldest segment that has long been more than half dead.

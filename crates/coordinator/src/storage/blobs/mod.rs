@@ -3,8 +3,9 @@
 //! Blobs are appended to segments, many to a sync, and found through an index in memory that a
 //! restart rebuilds from their headers. Nothing on disk records a deletion. Instead a periodic
 //! sweep is told what is still needed, forgets the rest once its time has passed, and removes the
-//! segments that this leaves empty. A blob that fails its checksum is forgotten on the spot, after
-//! which it is simply missing, and repair fetches it like any other.
+//! segments that this leaves empty. In the others it punches a hole for each long blob. A blob that
+//! fails its checksum is forgotten on the spot, after which it is simply missing, and repair fetches
+//! it like any other. To a restart, a blob with a hole in it is just such a blob.
 
 mod cache;
 mod format;
@@ -28,7 +29,7 @@ use self::{
     writer::{Append, Writer},
 };
 use super::{
-    Stopped,
+    Needs, Stopped,
     disk::{DiskFailure, Segments, is_damage},
 };
 
@@ -174,11 +175,16 @@ impl Blobs {
         self.index.lock().release_inherited(until);
     }
 
-    /// Deletes what is neither `needed` nor promised beyond `now`, and gives the space back.
-    pub(super) async fn sweep(&self, now: Timestamp, needed: &[Blob]) -> Result<(), DiskFailure> {
-        let litter = self.index.lock().sweep(now, needed.iter().map(|blob| blob.digest));
+    /// Deletes what is neither needed nor promised for longer, and gives the space back.
+    pub(super) async fn sweep(&self, needs: &Needs) -> Result<(), DiskFailure> {
+        let litter = self.index.lock().sweep(needs);
         for segment in litter.empty_segments {
             self.disk.remove(segment).await.map_err(DiskFailure::during("remove a segment"))?;
+        }
+        for (segment, holes) in litter.holes {
+            if let Err(error) = self.disk.punch(segment, holes).await {
+                tracing::debug!(%error, "space will come back only with the whole segment");
+            }
         }
         let move_to_new_segment = |digest| async move {
             if let Some(bytes) = self.read_from_disk(digest, WHOLE).await {

@@ -118,6 +118,15 @@ impl Segments for SegmentFiles {
         .await
     }
 
+    async fn punch(&self, segment: SegmentId, holes: Vec<Range<u64>>) -> io::Result<()> {
+        let path = self.path(segment);
+        blocking(move || {
+            let file = File::options().write(true).open(path)?;
+            holes.into_iter().try_for_each(|hole| punch(&file, hole))
+        })
+        .await
+    }
+
     async fn remove(&self, segment: SegmentId) -> io::Result<()> {
         self.open.lock().pop(&segment);
         let path = self.path(segment);
@@ -127,6 +136,18 @@ impl Segments for SegmentFiles {
         })
         .await
     }
+}
+
+#[cfg(target_os = "linux")]
+fn punch(file: &File, hole: Range<u64>) -> io::Result<()> {
+    use nix::fcntl::{FallocateFlags, fallocate};
+    let mode = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+    Ok(fallocate(file, mode, hole.start.cast_signed(), (hole.end - hole.start).cast_signed())?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn punch(_: &File, _: Range<u64>) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {

@@ -30,6 +30,9 @@ pub trait Segments: Send + Sync {
     /// Reads exactly `range`, or fails.
     async fn read(&self, segment: SegmentId, range: Range<u64>) -> io::Result<Bytes>;
 
+    /// Gives back the space of `holes`, if the file system can, after which they may read as zeros.
+    async fn punch(&self, segment: SegmentId, holes: Vec<Range<u64>>) -> io::Result<()>;
+
     /// Gives a segment's space back. A power cut may undo this.
     async fn remove(&self, segment: SegmentId) -> io::Result<()>;
 }

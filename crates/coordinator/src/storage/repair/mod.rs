@@ -14,6 +14,7 @@ mod survey;
 use std::{collections::BTreeSet, future::pending, sync::Arc};
 
 use coppice_market::{Blob, Timestamp};
+use coppice_proof::Digest;
 use futures::future::BoxFuture;
 use tokio::task::JoinSet;
 
@@ -28,6 +29,8 @@ pub struct Needs {
     pub now: Timestamp,
     /// The data and accepted proofs of every batch that is not closed.
     pub blobs: Vec<Blob>,
+    /// What this node's verdicts vouch for, if they have neither expired nor done their work.
+    pub vouched: Vec<Digest>,
 }
 
 /// How far this node has come since it last lost track of why it holds its blobs.

@@ -21,15 +21,15 @@ impl Storage {
         loop {
             let skips = self.repair.lock().skips;
             // The market is read before the pins, since blobs pass from the one to the other.
-            let Some(Needs { now, mut blobs }) = needs() else {
+            let Some(mut needs) = needs() else {
                 self.repair.lock().absences = None;
                 sleep(SURVEY_INTERVAL / 10).await;
                 continue;
             };
-            self.note_absences(skips, &blobs);
-            blobs.extend(self.pins.lock().values().flat_map(|pin| &pin.blobs));
-            self.release_inherited(now);
-            self.blobs.sweep(now, &blobs).await?;
+            self.note_absences(skips, &needs.blobs);
+            needs.blobs.extend(self.pins.lock().values().flat_map(|pin| &pin.blobs));
+            self.release_inherited(needs.now);
+            self.blobs.sweep(&needs).await?;
             let health = self.health();
             match (mem::replace(&mut was_whole, health.is_whole()), health.is_whole()) {
                 (false, true) => tracing::info!("this node's data is whole"),
