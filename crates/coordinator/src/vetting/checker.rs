@@ -12,6 +12,10 @@ use crate::machine::Workers;
 
 /// About how many checks the mean looks back over. One that lost its core barely moves it.
 const MEMORY: u32 = 256;
+/// It is not worth risking a delay to spare checks that are cheaper than this.
+const COSTLY: Duration = Duration::from_millis(2);
+/// A node that has queued no check for this long has time for one more.
+const LULL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(crate) struct Checker {
@@ -24,6 +28,8 @@ struct Meter {
     /// When each check that waits for a thread was queued, by its ticket.
     waiting: BTreeMap<u64, Instant>,
     next_ticket: u64,
+    last_queued: Option<Instant>,
+    /// What a proof costs this node, counting those that it is spared.
     mean: Duration,
     samples: u32,
 }
@@ -54,6 +60,16 @@ impl Checker {
         result
     }
 
+    /// Learns that others' checks of a proof were enough.
+    pub(super) fn note_spared(&self) {
+        self.meter.lock().learn(Duration::ZERO);
+    }
+
+    /// Whether this node is kept busy by costly checks, and would rather leave some to others.
+    pub(super) fn is_pressed(&self) -> bool {
+        self.meter.lock().is_pressed()
+    }
+
     /// See [`coppice_market::Workload::checks_per_second`].
     pub(crate) fn checks_per_second(&self, rules: &Rules) -> u32 {
         self.meter.lock().rate(self.workers.threads(), rules.check_backlog_limit().into())
@@ -63,6 +79,7 @@ impl Checker {
 impl Meter {
     fn enqueue(&mut self) -> u64 {
         self.next_ticket += 1;
+        self.last_queued = Some(Instant::now());
         self.waiting.insert(self.next_ticket, Instant::now());
         self.next_ticket
     }
@@ -70,6 +87,10 @@ impl Meter {
     fn learn(&mut self, took: Duration) {
         self.samples = MEMORY.min(self.samples + 1);
         self.mean = (self.mean * (self.samples - 1) + took) / self.samples;
+    }
+
+    fn is_pressed(&self) -> bool {
+        self.mean >= COSTLY && self.last_queued.is_some_and(|at| at.elapsed() < LULL)
     }
 
     fn rate(&self, threads: usize, backlog_limit: Duration) -> u32 {
@@ -87,6 +108,18 @@ mod tests {
     use super::*;
 
     const LIMIT: Duration = Duration::from_secs(4);
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_stream_of_costly_checks_is_pressing() {
+        let mut meter = Meter::default();
+        meter.enqueue();
+        meter.learn(COSTLY / 2);
+        assert!(!meter.is_pressed());
+        meter.learn(COSTLY * 2);
+        assert!(meter.is_pressed());
+        tokio::time::advance(LULL).await;
+        assert!(!meter.is_pressed());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_rate_follows_the_checks_and_is_zero_during_a_backlog() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_proof::Address;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::Semaphore;
 
 use super::Report;
 use crate::codec;
@@ -53,23 +53,23 @@ impl Couriers {
 }
 
 impl Courier {
-    /// Delivers a group, and passes the peer's report on to whoever still listens to `reports`.
+    pub(super) fn peer(&self) -> Address {
+        self.peer
+    }
+
+    /// Delivers a group, and brings the peer's report back.
     ///
     /// A group that has set out is seen through, so that the peer has the bytes too. One that is
-    /// still waiting for room when the others have settled it is dropped, and left to repair.
-    pub(super) async fn deliver(self, message: Bytes, reports: mpsc::Sender<(Address, Report)>) {
+    /// still waiting for room when the others have `settled` it is dropped, and left to repair.
+    pub(super) async fn deliver(self, message: Bytes, settled: impl Future) -> Option<Report> {
         let size = message.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
         let _room = tokio::select! {
             biased;
             room = self.capacity.acquire_many(size) => room,
-            () = reports.closed() => return,
+            _ = settled => return None,
         };
         let call = self.peers.call(self.peer, self.lane, message);
-        if let Ok(Ok(answer)) = tokio::time::timeout(PATIENCE, call).await
-            && let Some(report) = codec::decode::<Report>(&[], &answer)
-            && report.attestation.fits_a_record()
-        {
-            let _ = reports.try_send((self.peer, report));
-        }
+        let answer = tokio::time::timeout(PATIENCE, call).await.ok()?.ok()?;
+        codec::decode::<Report>(&[], &answer).filter(|report| report.attestation.fits_a_record())
     }
 }

@@ -25,6 +25,8 @@ const CATCH_UP: Duration = Duration::from_secs(2);
 /// gateway may have died.
 const COPY_PATIENCE: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a coordinator that stands by gives those on duty to get a proof into the log.
+const STANDBY_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What this node's market makes of one case.
 enum Standing {
@@ -38,7 +40,7 @@ enum Standing {
 impl Node {
     /// Examines a group that another coordinator sent.
     pub(crate) async fn answer_parcel(&self, encoded: Bytes) -> Option<Bytes> {
-        let Parcel { applied, cases } = codec::decode(&[], &encoded)?;
+        let Parcel { applied, cases, on_duty } = codec::decode(&[], &encoded)?;
         drop(encoded);
         if cases.len() > MAX_GROUP {
             return None;
@@ -48,16 +50,18 @@ impl Node {
             self.quick_workers.map(cases, move |(sealed, bytes)| open(sealed, bytes, &opener));
         let cases: Vec<_> = cases.await.into_iter().collect::<Option<_>>()?;
         timeout(CATCH_UP, self.replica.reached(applied)).await.ok()?;
-        Some(codec::encode(&[], &self.examine(&cases).await?))
+        Some(codec::encode(&[], &self.examine(&cases, on_duty.contains(&self.address())).await?))
     }
 
     /// Checks and stores what the market wants of `cases`, and signs for it.
-    pub(super) async fn examine(&self, cases: &[Arc<Case>]) -> Option<Report> {
+    pub(super) async fn examine(&self, cases: &[Arc<Case>], is_on_duty: bool) -> Option<Report> {
         // A verdict counts only once the market knows of this boot.
         timeout(CATCH_UP, self.until_in_service_is(true)).await.ok()?;
         let (standings, now) = self.appraise(cases);
+        let stands_by = !is_on_duty && self.checker.is_pressed();
         let examined = cases.iter().zip(standings);
-        let examined = examined.map(|(case, standing)| self.examine_one(case, standing, now));
+        let examined =
+            examined.map(|(case, standing)| self.examine_one(case, standing, now, stands_by));
 
         let (mut opinions, mut subjects) = (Vec::new(), Vec::new());
         for (case, examined) in cases.iter().zip(join_all(examined).await) {
@@ -106,12 +110,14 @@ impl Node {
         case: &Case,
         standing: Standing,
         appraised_at: Timestamp,
+        stands_by: bool,
     ) -> Option<(Opinion, LeaseTime)> {
         // A sweep that goes by any later time has seen the holding, or the market's own need.
         let store = || self.storage.put(case.content.clone(), appraised_at);
         match standing {
             Standing::Open(terms, docket) => {
-                let check = self.check_once(terms, case.content.bytes().clone(), docket.clone());
+                let bytes = case.content.bytes().clone();
+                let check = self.check_once(terms, bytes, docket.clone(), stands_by);
                 let (opinion, stored) = futures::join!(check, store());
                 stored.ok().and(opinion).map(|opinion| (opinion, docket.received_at))
             }
@@ -124,17 +130,31 @@ impl Node {
         }
     }
 
-    /// The check is seen through even if its caller gives up, so that a resend finds it done.
-    async fn check_once(&self, terms: Terms, bytes: Bytes, docket: Arc<Docket>) -> Option<Opinion> {
+    /// The check is seen through even if its caller gives up, so that a resend finds it done. But
+    /// if the log has accepted the request by the time that its turn comes, it is left out.
+    async fn check_once(
+        &self,
+        terms: Terms,
+        bytes: Bytes,
+        docket: Arc<Docket>,
+        stands_by: bool,
+    ) -> Option<Opinion> {
         let turn = docket.turn.clone().lock_owned().await;
         if let Some(opinion) = docket.opinion() {
             return Some(opinion);
+        }
+        if stands_by
+            && matches!(terms, Terms::Proof(_))
+            && timeout(STANDBY_PATIENCE, docket.accepted.cancelled()).await.is_ok()
+        {
+            self.checker.note_spared();
+            return None;
         }
         let (systems, checker) = (self.systems.clone(), self.checker.clone());
         let check = move || check(&systems, &checker, terms, bytes);
         let in_turn = move || {
             let _turn = turn;
-            docket.form_opinion(check)
+            if docket.accepted.is_cancelled() { None } else { docket.form_opinion(check) }
         };
         self.checker.run(in_turn).await
     }

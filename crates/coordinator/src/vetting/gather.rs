@@ -1,5 +1,6 @@
 //! The gateway's side of vetting: forms groups, gathers reports, and puts the result in the log.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::courier::{self, Courier, Couriers};
+use super::rota::{Duty, Rota};
 use super::tally::{Consensus, Tally};
 use super::{Case, Parcel, Report};
 use crate::Node;
@@ -89,6 +91,7 @@ impl Node {
         most: usize,
     ) {
         let mut couriers = Couriers::new(self.peers.clone(), lane);
+        let mut rota = Rota::default();
         while let Some(first) = queue.recv().await {
             let mut size = first.case.content.blob().size;
             let mut group = vec![first];
@@ -99,7 +102,8 @@ impl Node {
                 size += next.case.content.blob().size;
                 group.push(next);
             }
-            let reports = self.send_out(&group, couriers.to(&self.colleagues()));
+            let duties = rota.assign(&self.replica.market().membership().quorum());
+            let reports = self.send_out(&group, couriers.to(&self.colleagues()), duties);
             let (quorate, has_quorum) = oneshot::channel();
             self.tasks.spawn(self.clone().gather(group, reports, quorate));
             let _ = timeout(SPACING, has_quorum).await;
@@ -111,21 +115,23 @@ impl Node {
         self: &Arc<Self>,
         group: &[Waiting],
         couriers: Vec<Courier>,
+        mut duties: BTreeMap<Address, Duty>,
     ) -> mpsc::Receiver<(Address, Report)> {
         let (sender, reports) = mpsc::channel(couriers.len() + 1);
         let cases: Vec<_> = group.iter().map(|waiting| waiting.case.clone()).collect();
         let packed = cases.iter().map(|case| (case.sealed.clone(), case.content.bytes().clone()));
-        let parcel = Parcel { applied: self.replica.applied(), cases: packed.collect() };
+        let on_duty = duties.keys().copied().collect();
+        let parcel = Parcel { applied: self.replica.applied(), cases: packed.collect(), on_duty };
         let message = self.peers.message(Topic::Vet, &parcel);
         for courier in couriers {
-            self.tasks.spawn(courier.deliver(message.clone(), sender.clone()));
+            let (peer, message, listener) = (courier.peer(), message.clone(), sender.clone());
+            let report = async move { courier.deliver(message, listener.closed()).await };
+            self.tasks.spawn(pass_on(peer, report, duties.remove(&peer), sender.clone()));
         }
-        let node = self.clone();
-        self.tasks.spawn(async move {
-            if let Some(report) = node.examine(&cases).await {
-                let _ = sender.try_send((node.address(), report));
-            }
-        });
+        let (node, duty) = (self.clone(), duties.remove(&self.address()));
+        let is_on_duty = duty.is_some();
+        let report = async move { node.examine(&cases, is_on_duty).await };
+        self.tasks.spawn(pass_on(self.address(), report, duty, sender));
         reports
     }
 
@@ -183,6 +189,23 @@ impl Node {
             }
             Err(error) => group.into_iter().for_each(|waiting| waiting.answer(Err(error.clone()))),
         }
+    }
+}
+
+/// Passes a report on to whoever still listens to `reports`, and ends its author's duty.
+async fn pass_on(
+    author: Address,
+    report: impl Future<Output = Option<Report>>,
+    duty: Option<Duty>,
+    reports: mpsc::Sender<(Address, Report)>,
+) {
+    match (report.await, duty) {
+        (Some(report), _) => _ = reports.try_send((author, report)),
+        (None, Some(duty)) => {
+            drop(reports);
+            duty.fail().await;
+        }
+        (None, None) => {}
     }
 }
 

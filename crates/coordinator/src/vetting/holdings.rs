@@ -12,6 +12,7 @@ use std::sync::Arc;
 use coppice_market::{Assignment, Blob, LeaseId, LeaseTime, Market, Rules, Timestamp};
 use coppice_proof::{Address, Digest};
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use super::{Case, Opinion};
 use crate::log::Finding;
@@ -53,6 +54,8 @@ pub(crate) struct Docket {
     /// Held while its check is queued or running. A resend that queued for itself would wait out
     /// the whole backlog again, only to find the work done.
     pub(super) turn: Arc<tokio::sync::Mutex<()>>,
+    /// Fires when the log has accepted the request, which makes its check needless.
+    pub(super) accepted: CancellationToken,
 }
 
 impl Docket {
@@ -75,8 +78,12 @@ impl Docket {
 
 impl Holding {
     fn new(charge: u64, received_at: LeaseTime, expires_at: Timestamp) -> Holding {
-        let docket =
-            Arc::new(Docket { received_at, opinion: Mutex::default(), turn: Arc::default() });
+        let docket = Arc::new(Docket {
+            received_at,
+            opinion: Mutex::default(),
+            turn: Arc::default(),
+            accepted: CancellationToken::new(),
+        });
         Holding { charge, expires_at, arrived: None, punctual_for: None, docket }
     }
 }
@@ -146,8 +153,11 @@ impl Holdings {
 
     /// The log has accepted the request, so the market answers for its bytes from now on.
     pub(crate) fn release(&mut self, account: Address, request: Digest) {
-        if let Some(account) = self.accounts.get_mut(&account) {
-            account.charged -= account.holdings.remove(&request).map_or(0, |held| held.charge);
+        if let Some(account) = self.accounts.get_mut(&account)
+            && let Some(held) = account.holdings.remove(&request)
+        {
+            account.charged -= held.charge;
+            held.docket.accepted.cancel();
         }
     }
 

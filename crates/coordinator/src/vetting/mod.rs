@@ -8,6 +8,10 @@
 //! 3. As soon as a majority agree on a request ([`tally`]), the request, the finding and their
 //!    attestations go into the log. Nobody waits for the rest.
 //!
+//! Everyone stores every proof, but a majority's checks are enough. So the gateway names one
+//! ([`rota`]). The others, if they are busy with costly checks, stand by: they check only what the
+//! log has not accepted a moment later.
+//!
 //! A coordinator that is behind, overloaded or unable to check says nothing. It never says "bad".
 //! Its readings tell the market how much it can check ([`checker`]), and which slashes must wait.
 
@@ -16,9 +20,11 @@ mod courier;
 mod examine;
 mod gather;
 mod holdings;
+mod rota;
 mod tally;
 
 use bytes::Bytes;
+use coppice_proof::Address;
 use coppice_protocol::SignedRequest;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +48,8 @@ struct Parcel {
     /// How much of the log the gateway had applied when it found these requests worth vetting.
     applied: u64,
     cases: Vec<(SignedRequest, Bytes)>,
+    /// Who is asked to check without delay.
+    on_duty: Vec<Address>,
 }
 
 /// One coordinator's answer to a group.
