@@ -34,6 +34,7 @@ mod batch;
 mod clock;
 mod command;
 mod commands;
+mod congestion;
 mod consistency;
 mod event;
 mod finality;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::account::Account;
 use crate::clock::Clock;
+use crate::congestion::Congestion;
 use crate::ledger::Ledger;
 use crate::rollup::Rollups;
 use crate::schedule::{Fleet, Queue};
@@ -29,6 +30,7 @@ pub struct Market {
     pub(crate) rollups: Rollups,
     pub(crate) fleet: Fleet,
     pub(crate) queue: Queue,
+    pub(crate) congestion: Congestion,
     pub(crate) pacer: Pacer,
     /// When each job with open leases next needs a look.
     pub(crate) alarms: BTreeSet<(LeaseTime, JobId)>,
@@ -59,6 +61,7 @@ impl Market {
             rollups: Rollups::default(),
             fleet: Fleet::new(genesis.systems.iter().copied()),
             queue: Queue::default(),
+            congestion: Congestion::default(),
             pacer: Pacer::default(),
             alarms: BTreeSet::new(),
             deadlines: BTreeSet::new(),

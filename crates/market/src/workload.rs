@@ -67,7 +67,9 @@ impl Market {
 
     /// Whether a lease that is past its slash delay may yet be saved by a proof that came in time.
     pub(crate) fn may_yet_be_saved(&self, term: Term) -> bool {
-        self.pacer.majority.cleared_until <= term.expires_at
-            && self.clock.lease_time() < term.expires_at + self.rules.longest_slash_delay()
+        let now = self.clock.lease_time();
+        let is_awaited = now < term.expires_at + self.congestion.grace(now);
+        (is_awaited || self.pacer.majority.cleared_until <= term.expires_at)
+            && now < term.expires_at + self.rules.longest_slash_delay()
     }
 }

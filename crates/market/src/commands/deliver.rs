@@ -41,7 +41,8 @@ impl Market {
         self.clock.check_majority(&verdicts)?;
         if let (Phase::Expired(term), Some(_)) = (phase, finding.valid) {
             // It takes a majority to call a proof late, so no one coordinator can cost a bond.
-            let late = verdicts.iter().filter(|verdict| verdict.received_at >= term.expires_at);
+            let cut_off = term.expires_at + self.congestion.grace(self.clock.lease_time());
+            let late = verdicts.iter().filter(|verdict| verdict.received_at >= cut_off);
             if self.clock.check_majority(late).is_ok() {
                 return Err(Refusal::LeaseExpired(id));
             }

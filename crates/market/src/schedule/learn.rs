@@ -33,6 +33,7 @@ impl Market {
 
     pub(crate) fn learn_from_claim(&mut self, id: LeaseId) {
         let delay = self.clock.lease_time() - self.lease_mut(id).offered_at;
+        self.congestion.claimed_after(delay, self.clock.lease_time(), &self.rules);
         let tick = self.rules.reading_interval;
         self.timing_mut(id.job).claimed_after(delay, tick);
     }

@@ -208,3 +208,28 @@ fn a_choked_market_still_allows_a_quick_prover_time_for_slow_coordinators() {
     });
     assert_eq!(allowed.min(), Some(Rules::default().lease_allowance));
 }
+
+#[test]
+fn while_every_claim_is_slow_a_proof_that_was_stuck_on_its_way_is_not_slashed() {
+    let mut world = World::new(Policy::Race, 8);
+    world.join(ADA, 2);
+    world.submit(kestrel(0)).unwrap();
+    let [stuck, stalled] = &world.assignments(ADA)[..] else { panic!("Ada has two slots") };
+    world.claim(stuck).unwrap();
+    world.claim(stalled).unwrap();
+    world.announce(ADA, 0).unwrap();
+
+    // Shortly before those two expire, hundreds of claims each take nearly two seconds.
+    world.wait(stuck.time_allowed - Span::seconds(2));
+    world.submit(kestrel(1)).unwrap();
+    world.submit(kestrel(2)).unwrap();
+    world.join(BEN, 768);
+    world.wait(Span(1_900));
+    world.assignments(BEN).iter().for_each(|offer| _ = world.claim(offer).unwrap());
+
+    world.wait(Span::seconds(5));
+    assert_eq!(world.market.assignment(stuck.lease), None, "it has expired");
+    assert!(matches!(world.deliver(stuck), Ok(Receipt::Delivered(_))));
+    world.wait(Span::seconds(60));
+    assert!(matches!(world.outcome(stalled), Some(LeaseOutcome::Expired { .. })));
+}

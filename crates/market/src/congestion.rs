@@ -1,0 +1,43 @@
+//! Patience with expired leases while everybody is struggling to get through.
+//!
+//! A proof that is stuck in a queue on its way to an overloaded coordinator has been sent in time,
+//! but nobody can vouch for that. What the market can see is that claims are slow too. While they
+//! are, and for a while afterwards, a valid proof is taken some way past its expiry. The job itself
+//! waits for none of this: it is reissued at expiry as usual.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LeaseTime, Rules, Span};
+
+/// How many claims the mean is taken over.
+const MEMORY: u64 = 256;
+/// How much longer than the mean claim the unluckiest delivery may take.
+const TAIL: u64 = 20;
+/// For how long the grace lingers, as a multiple of itself. A stuck proof arrives last of all.
+const LINGER: u64 = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Congestion {
+    /// The mean time from an offer to its claim, times [`MEMORY`].
+    total_delay: Span,
+    /// When the grace will have shrunk to nothing.
+    clears_at: LeaseTime,
+}
+
+impl Congestion {
+    /// A claim counts as no more than twice the mean and a tick, so a few slow provers move little.
+    pub(crate) fn claimed_after(&mut self, delay: Span, now: LeaseTime, rules: &Rules) {
+        let mean = self.total_delay.scaled(1, MEMORY);
+        let credible = mean.scaled(2, 1) + rules.reading_interval;
+        self.total_delay = (self.total_delay - mean) + delay.min(credible);
+
+        let uncovered = mean.scaled(TAIL, 1) - rules.lease_allowance;
+        let grace = uncovered.min(rules.longest_slash_delay().scaled(1, 2));
+        self.clears_at = self.clears_at.max(now + grace.scaled(LINGER, 1));
+    }
+
+    /// How far past its expiry a proof may now arrive. Usually not at all.
+    pub(crate) fn grace(&self, now: LeaseTime) -> Span {
+        (self.clears_at - now).scaled(1, LINGER)
+    }
+}
