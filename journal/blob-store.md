@@ -32,7 +32,7 @@ drops the rest once its time has passed. That time is the market's own, read fro
 it is past a verdict's expiry, the verdict has either been applied or will be refused. After a restart
 or a snapshot a node no longer knows why it holds a blob, so it keeps them all until its history is
 whole. In a drill that stored 6.5 MB a second, the blobs levelled off at 420 to 530 MB a node, which is
-the 60 s for which a verdict lives plus a segment or two.
+the 60 s for which a verdict lives plus a segment or two. [Big proofs](big-proofs.md) later shortened both.
 
 **Traps**, each with a test in `crates/coordinator/tests/storage/blobs.rs`:
 
