@@ -63,3 +63,17 @@ No wrong answer. Three things would have misled a newcomer:
 | The rogue hints at offers too | Stricter: more hints, and the same bound |
 | The daemon's tests use cleartext | As strict, as they must alter bytes on the way. `tests/cluster` runs the daemon over TLS |
 | The floods moved away from `tests/cluster`, where honest provers had been slashed | **This hid a real fault:** slow coordinators shrank short leases to about a second. `37613e9` fixed it, with a test. Run side by side again, all 32 and 13 tests passed (once; load average 245). A prover starved for over 10 s would still be slashed, fairly, and fail them |
+
+A second reader, who wrote none of the code or the tests, then went through these:
+
+| change | finding |
+|---|---|
+| The sweep's two excuses (`4f78424`) | Stricter than what it replaced. An excused error must still be retryable, the proof is sent again, and the count of synced copies is untouched |
+| The gate's replay (`29e4a69`) | Stricter. The old assertion stands, every step must be legal, and the last one can be refused only by the real gate's own `conclude` |
+| The simulation finds a victim when none can be spared (`0b65bf1`) | As strict. Only a case that panicked in the harness differs, the random draws are the same, and the fault still strikes |
+| The simulated operator names the members at each disk swap | **Kinder than the manual was.** It names all of them, after a rollback too. The manual asked for one, for an empty disk, and only if no founder was left. The manual now asks for what is simulated. No promise is checked less, but no seed now has a wiped node find later members from its genesis file alone |
+| The first power-cut run passed only with `--clock-error 10ms` | **Sound, and blind for those milliseconds.** Stamps 0.3 to 1.5 ms apart say nothing on clocks 8 ms apart. The flag moves only provers' requests earlier, so a claim granted within 10 ms of a win (18 with the skew) would be missed, and so would an expiry that much too early. Money, order and durability are judged as before. The market cannot grant such a claim: the command that accepts a proof also ends the job's offers and takes it from the queue. Runs on one clock still allow nothing |
+
+The same reader found no lost data or wrong answer in the last changes to the code (`44bf6e5`,
+`4a4c517`, `4933ff8`, `aa36e7a`), by reading. Standing by is the least tested of them: its rota and its
+trigger have unit tests, but it needs checks of 2 ms, and in the seeded simulation they take no time.
