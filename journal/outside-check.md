@@ -31,18 +31,20 @@ an hour slow, and a minute of random faults on two nodes at a time.
 | `07d0f3c` | 46 | 22,087 | 351 (7) | 7,665 | 1,412 | 25 | 0 |
 | `f854b92` | 25 | 19,711 | 281 (24) | 8,071 | 1,139 | 46 | 0 |
 | `f854b92` again | 40 | 21,575 | 351 (7) | 7,649 | 1,442 | 32 | 0 |
+| `aa36e7a`, after the last fixes | 47 | 23,138 | 373 (7) | 8,923 | 1,545 | 29 | 0 |
+| in all | 171 | 106,686 | 1,633 (52) | 37,759 | 6,726 | 159 | 0 |
 
-The load average was 170 to 490 on 32 cores, so no timing is judged but deadlines. Only the 2 s
-window was ever missed, and only cheats were slashed. Over the 22 s outage the lease clock moved
-1.1 to 1.9 s.
+The load average was 170 to 490 on 32 cores (about 20 in the last run), so no timing is judged but
+deadlines. Only the 2 s window was ever missed, and only cheats were slashed. Over the 22 s outage
+the lease clock moved 1.1 to 1.9 s.
 
 **It can fail.** Each run ends by doctoring its record in 20 ways, such as a lost transfer, a job
 paid twice and a stale read, and each must break the right promise. A real binary built with
 `mutants/stale-read.toml` gave 425 violations. It also showed a hole in the checker, since closed: a
 false `nonce_gap` stopped the run instead of being judged.
 
-**Not covered:** power cuts, lying coordinators, floods, fairness, scale, and a valid proof delivered
-at the edge of its lease. The checker cannot make a proof.
+**Not covered:** power cuts, lying coordinators, floods, fairness, scale, the limit on live leases,
+costly checks, and a valid proof delivered at or past the edge of its lease. The checker cannot make a proof.
 
 ## What it found
 
