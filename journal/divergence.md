@@ -30,5 +30,5 @@ peer that differs earns a warning and nothing more.
 follower: in a payment, in an announcement that causes no event, and in a snapshot.
 
 **Left.** A node serves for up to 5 s on a silently wrong state before the next checkpoint. Holding
-every restart until one had passed would have added as much to every recovery. What the clone costs
-with 20,000 provers has not been measured.
+every restart until one had passed would have added as much to every recovery. For what the clone costs
+with 20,000 provers, see `scale.md`.

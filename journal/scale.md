@@ -1,0 +1,105 @@
+# 20,000 provers on five machines
+
+**Problem.** `scale.toml` had only been simulated. On five coordinators of 8 cores it must meet its
+`[expect]` in real time, with each coordinator under 2 GB and status reads under 100 ms at p99. No
+batch may be late when a third of the fleet drops off and returns, or when a wiped node rejoins.
+
+**Hardware.** Eleven virtual machines, each with 8 AMD EPYC cores and 32 GB: five coordinators, and
+six for the provers and rollups. Their traffic goes through tunnels that use their own cores, a
+round trip takes 2 to 3 ms, and an fsync under 1. Such machines can differ in speed by a factor of
+2. The scenario's 30 ms lies between clients and coordinators only. Every setting is the default.
+
+```sh
+coppice drill prepare scenarios/scale.toml --hosts ash,elm,fir,oak,yew --shares 6 --out plan
+COPPICE_PASSWORD=coppice coppice node --config plan/node-K/node.toml    # on each coordinator
+coppice drill share plan K --out K.history --provers-per-process 100    # on each of the others
+coppice drill check *.history --faults faults.txt --clock-error 20ms    # clocks were up to 26 ms apart
+time coppice batch status hot-1/0 --rpc-url "$URLS"                     # ten times a second
+```
+
+The leader gets `kill -9` at 5 min, and is started again a minute later. A third of the fleet drops
+off by `kill -STOP` of every prover process on two machines, and returns 45 s later by `kill -CONT`,
+when the coordinators have closed its connections. A wipe is `kill -9`, `rm -r` of the data, and a
+start 2 s later. Memory is `VmHWM`. A status read is timed as a whole command, with the start of the
+process and its TLS handshake (about 14 ms when idle), but without the scenario's 30 ms.
+
+## What still falls short
+
+- **Status reads missed in one run of three**: 181 ms at p99, in the run with three faults in seven
+  minutes. About two thirds of its slow reads came in the half-minutes of the fleet's return, the
+  wipe and the leader's death. Its median was also 10 ms higher from the start, with the same program.
+- **Elsewhere their margin is thin.** Nearly 0.8% take over 100 ms, so the p99 only just holds. A
+  third of those fall around the leader's death. Most others come in short bursts of up to 550 ms,
+  whose cause I did not find. A reader 30 ms away would have a p99 of 100 to 110 ms.
+- **A restarted node needs more disk**: 3.0 to 4.0 GB for a minute or so, against 2.0. It keeps what
+  it finds until it knows what is needed.
+- A node that is catching up often warns that "no peer could supply some blobs", and is whole
+  seconds later. They probably belong to batches that have just closed; I did not check.
+- Each column below is one run. None has `aa36e7a`, which changes when an expired lease is slashed.
+
+## Results
+
+| | as written | with a cut and a wipe | the same, earlier |
+|---|---|---|---|
+| commit | `4a4c517` | `4a4c517` | `f854b92` with this page's changes (the last on restarted nodes only) and timing logs |
+| sealing | 10 min | 7 min | 10 min |
+| `[expect]` and every promise | hold | hold | hold |
+| batches on time, none refused | 2,003 of 2,003 | 1,403 of 1,403 | 2,003 of 2,003 |
+| seal to final, p99 and worst | 43.5, 46.1 s | 59.1, 65.5 s | 59.6, 65.3 s |
+| stretch at p99 (at most 1.7) | 1.04 | 1.41 | 1.42 |
+| extra work (at most 10%) | 5.2% | 5.8% | 5.6% |
+| writes paused by the leader's death | 1.24 s | 1.11 s | 1.16 s |
+| and by the cut, and by the wipe | | 0.08, 0.06 s | 0.60, 0.05 s |
+| wiped node in service, and whole | | 9, 27 s | 4, 29 s |
+| memory of the largest coordinator | 1,134 MiB | 1,162 MiB | 1,182 MiB |
+| status of a final batch: p50, p99, worst | 22, 79, 1,330 ms | 32, **181**, 1,258 ms | 22, 76, 1,291 ms |
+| status of an open batch | 26, 70, 1,027 ms | | |
+
+At 1,700 jobs a second a coordinator uses 2.1 to 3.2 cores, and its machine 4 to 5.4. It held at
+most 6,537 files.
+
+## Memory: 2.2 GB, of which 0.7 was in use
+
+A first run of 100 s made every batch final. But at `7277a75` memory passed 2 GB in three minutes.
+I suspected the connections' buffers. One run gave each coordinator another allocator, through
+`LD_PRELOAD`, and one of them a heap profile.
+
+| allocator | peak after 2 min | after 6 min |
+|---|---|---|
+| glibc | 1,859 MiB | 2,189, though restarted meanwhile |
+| glibc, `MALLOC_ARENA_MAX=4` | 1,061 | 1,145 at 5 min |
+| jemalloc 5.3 | 1,019 | 1,275 |
+| mimalloc 2.0 | 1,327 | 2,001 |
+| **mimalloc 3, and a bound on threads** (a later run) | about 950 | 1,135 |
+
+Only 679 MiB was live, half of it for connections. The process had 300 to 500 threads, since each
+read of the disk that finds no idle thread starts one, and a batch's 256 provers ask for their
+inputs together. Each thread's heap then keeps what was freed. With 16 such threads to a runtime
+there are 77 in all. jemalloc needs more than a C compiler to build, and capping glibc's arenas needs
+`unsafe` or the operator's help. I did not measure the bound without the new allocator.
+
+## Status reads: 520 ms at p99
+
+The worst reads clustered at 520 ms, which is a client's hedge after 500: one coordinator at a time
+was far behind in applying the log, and a linearizable read waits for that. The leader of that run,
+slowed further by its heap profile, even left service every 30 s and shed its provers. Three changes
+followed. The first two were measured together, and gave 85 ms.
+
+1. Raft got threads of its own, and the workers stopped spinning: see `overload.md`.
+2. The market is copied under its lock for each checkpoint and snapshot. Copies now share batches and
+   provers until they change. In the first four minutes afterwards, no entry was logged as taking
+   over 15 ms for a copy. I had not timed it before.
+3. openraft merges entries for the state machine only once 1,024 are waiting, and 680 came each
+   second. So a short backlog was worked off an entry at a time, each with its own trip to the
+   workers. Up to 4 kB is now recovered in place. This rests on reading openraft's source: no gain
+   shows in the p99, which was 76 ms with it on two nodes for part of a run, and 79 with it on all.
+
+## Wrong guesses
+
+- *20,000 provers staking and connecting at once.* It is over in about 10 s, in one term, though status
+  reads took up to 1.9 s meanwhile at `7277a75`.
+- *Second opinions on ended leases.* They make about 300 handshakes a second on each node. That is
+  affordable, so the daemon's protection stays as it is.
+- *Retransmissions*, about one for each connection. They are the kernel's probes for a lost tail,
+  and nearly all were answered as duplicates.
+- *Retention.* The default of 30 s levels off at 2 GB.
