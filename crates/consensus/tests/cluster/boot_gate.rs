@@ -34,7 +34,7 @@ fn empty_disks_never_make_a_cluster() {
 }
 
 #[test]
-fn a_new_cluster_starts_when_its_last_founder_does() {
+fn a_new_network_starts_when_its_last_founder_does() {
     simulate(async {
         let mut cluster = Cluster::new(3, LAN, 0);
         for id in 1..=3 {

@@ -1,6 +1,7 @@
 //! The shipped scenarios meet their `[expect]`. `docs/racing.md` has them on ten seeds each.
 
 use coppice_market::{BatchChange, Rules};
+use rayon::prelude::*;
 
 use super::*;
 use crate::scenario::tests::shared;
@@ -19,7 +20,11 @@ meets_its_expectations!(calm, stragglers, heavy, sabotage, storm, bare_majority,
 
 #[test]
 fn a_flooding_rollup_makes_only_itself_late() {
-    let run = conditions(&shared("overload"), &Rules::default());
+    (1..=10).into_par_iter().for_each(only_the_flood_is_late);
+}
+
+fn only_the_flood_is_late(seed: u64) {
+    let run = conditions(&Scenario { seed, ..shared("overload") }, &Rules::default());
     let mut late_though_sealed_early = Vec::new();
     play(&run, |observations| {
         for Observation { fact, .. } in observations {
