@@ -56,3 +56,16 @@ A job is three calls and two notices, each with its own system calls and wake-up
 Carrying claims, inputs and deliveries on the work stream would avoid most of that, and is the next
 thing to try. The load is a closed loop of 1,200 slots, so the p99 falls only as throughput rises:
 100 ms needs about 11,300 jobs/s.
+
+## At `aa36e7a`
+
+`coppice bench --seconds 15 --json`, three runs each, in turn, on an idle machine of 32 cores.
+
+| | jobs/s | p50 ms | p99 ms | coordinators' CPU a job | largest coordinator |
+|---|---|---|---|---|---|
+| baseline | 5,496, 5,693, 5,175 | 110 to 119 | 200 to 211 | 3.50 to 3.82 ms | 315 to 334 MB |
+| `aa36e7a` | 7,100, 7,130, 7,194 | 82 to 83 | 207 to 212 | 2.57 to 2.59 ms | 434 to 450 MB |
+
+That is 30% more jobs than the baseline, with no better p99 and a third more memory. It is also worse
+than the 7,524 and 150 ms above. The kept second connection went, and the spare coordinator and
+mimalloc came, in between; which of them costs the p99 has not been measured.

@@ -1,0 +1,56 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, the choice, and the
+wrong guesses. Each was written at the time, so later entries may overtake earlier figures.
+
+## The main job
+
+- [Racing: a last call for each job, inside a budget](racing.md)
+- [Attacking the market's money and records](economics.md)
+- [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md)
+- [A wrong slash: proofs that cannot get through at all](congestion.md)
+- [The market forgets settled work, and history answers for it](market-memory.md)
+- [What a command costs the market](market-cost.md)
+
+## Proofs, clients and the command line
+
+- [The stand-in proof](stand-in-proofs.md)
+- [What a client signs, and how errors travel](signed-requests.md)
+- [The client hedges, and does not time out and retry](client-hedging.md)
+- [The prover daemon](prover-daemon.md)
+- [The command line, and the dev network](command-line.md)
+
+## Coordinators
+
+- [The boot gate asks everybody twice](boot-gate.md)
+- [Batching, pipelining and failover in the replicated log](consensus-speed.md)
+- [The coordinator's shell: one pulse, one lock, four lanes](coordinator-shell.md)
+- [Vetting: groups that size themselves, and whom to wait for](vetting.md)
+- [Blobs go in append-only segments, and nothing on disk records a deletion](blob-store.md)
+- [History is one chapter for each log entry](history-and-repair.md)
+- [Changing the coordinators](membership.md)
+- [Noticing that a replica has gone wrong](divergence.md)
+- [What one lying coordinator could still do](lying-coordinators.md)
+- [TLS with no certificate authority](tls.md)
+- [Stake, not address, tells a prover from a flood](hostile-port.md)
+
+## Finding out whether it holds
+
+- [The checker folds a history into stories, and forgets the settled ones](history-checker.md)
+- [The simulator runs the real market and models the rest](simulator.md)
+- [Drills break real processes from user space](drills.md)
+- [A drill's shares meet in the ledger](shares.md)
+- [Whole coordinators in a seeded simulation](seeded-simulation.md)
+- [Fuzzing on stable Rust, through public seams](fuzzing.md)
+- [Can the tests fail? Fifteen planted bugs](planted-bugs.md)
+- [Real power cuts, partitions and full disks](power-cuts.md)
+- [Failover under load, and two things that made it slow](failover.md)
+- [A check from outside](outside-check.md)
+
+## Speed and scale
+
+- [The baseline](baseline.md)
+- [Overload must cost time, and not the leader](overload.md)
+- [Throughput on one machine: 7,500 jobs a second, and what is in the way](throughput.md)
+- [20,000 provers on five machines](scale.md)
+- [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md)
