@@ -119,6 +119,7 @@ impl World {
         let manifest = Manifest {
             start: rollup.state,
             leaves: vec![leaf; 256],
+            merges: Vec::new(),
             transaction_count: 1,
             leaf_work: Work(10_000),
             merge_work: Work(4_000),

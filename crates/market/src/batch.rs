@@ -165,7 +165,7 @@ impl Batch {
         let Some([left, right]) = position.children() else {
             return Some(self.manifest.leaf_statement(self.id(), position.index));
         };
-        let merged = Statement::merge(&self.proved(left)?.0, &self.proved(right)?.0);
+        let merged = self.manifest.merge_statement(&self.proved(left)?.0, &self.proved(right)?.0);
         Some(merged.expect("siblings from one manifest always chain"))
     }
 

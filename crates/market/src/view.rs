@@ -208,6 +208,6 @@ impl BatchTask {
     pub(crate) fn matches(&self, finding: &BatchFinding) -> bool {
         finding.profile == self.profile
             && finding.manifest.start == self.start
-            && finding.manifest.leaves.len() == usize::from(self.profile.depth.leaves())
+            && finding.manifest.fits(self.profile.depth)
     }
 }

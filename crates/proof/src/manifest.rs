@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Digest, Position, State, Statement, Work};
+use crate::{BatchId, Depth, Digest, Mismatch, Position, State, Statement, Work};
 
 /// A batch as its proof system describes it on admission.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,6 +13,9 @@ pub struct Manifest {
     pub start: State,
     /// Every leaf, from the left. In a small batch some have no transactions.
     pub leaves: Vec<Leaf>,
+    /// The commitment to each merge's transactions, in the order of [`Depth::positions`], for a
+    /// system whose circuits have a hash of their own. Empty if [`Statement::merge`]'s will do.
+    pub merges: Vec<Digest>,
     /// How many transactions the batch has.
     pub transaction_count: u32,
     /// What one leaf takes to prove.
@@ -44,6 +47,23 @@ impl Manifest {
         }
     }
 
+    /// What the merge of two of this batch's jobs has to prove.
+    pub fn merge_statement(
+        &self,
+        left: &Statement,
+        right: &Statement,
+    ) -> Result<Statement, Mismatch> {
+        let merged = Statement::merge(left, right)?;
+        let transactions = self.commitment(merged.job.position).unwrap_or(merged.transactions);
+        Ok(Statement { transactions, ..merged })
+    }
+
+    /// Whether it describes a tree of `depth`.
+    pub fn fits(&self, depth: Depth) -> bool {
+        let leaves = usize::from(depth.leaves());
+        self.leaves.len() == leaves && (self.merges.is_empty() || self.merges.len() == leaves - 1)
+    }
+
     /// The bytes of the batch's encoding that leaf `index` proves. Panics if there is no such leaf.
     pub fn input_range(&self, index: u16) -> Range<usize> {
         let start = self.left_of(index).map_or(0, |left| left.input_end);
@@ -65,7 +85,44 @@ impl Manifest {
         if position.is_leaf() { self.leaf_work } else { self.merge_work }
     }
 
+    fn commitment(&self, merge: Position) -> Option<Digest> {
+        let depth = Depth::new(self.leaves.len().checked_ilog2()?.try_into().ok()?)?;
+        self.merges.get(depth.slot(merge)?.checked_sub(self.leaves.len())?).copied()
+    }
+
     fn left_of(&self, index: u16) -> Option<&Leaf> {
         index.checked_sub(1).map(|left| &self.leaves[usize::from(left)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_merge_takes_the_systems_own_commitment_if_there_is_one() {
+        let (batch, start) = ("kestrel/0".parse().unwrap(), State(Digest::ZERO));
+        let mut manifest = Manifest {
+            start,
+            leaves: vec![Leaf { transactions: Digest::ZERO, after: start, input_end: 0 }; 4],
+            merges: Vec::new(),
+            transaction_count: 1,
+            leaf_work: Work(1),
+            merge_work: Work(1),
+        };
+        let [a, b, c, d] = [0, 1, 2, 3].map(|index| manifest.leaf_statement(batch, index));
+        assert_eq!(manifest.merge_statement(&a, &b), Statement::merge(&a, &b));
+
+        manifest.merges = vec![Digest([1; 32]), Digest([2; 32]), Digest([3; 32])];
+        let left = manifest.merge_statement(&a, &b).unwrap();
+        let right = manifest.merge_statement(&c, &d).unwrap();
+        let root = manifest.merge_statement(&left, &right).unwrap();
+        assert_eq!(manifest.merges, [left, right, root].map(|merge| merge.transactions));
+        assert_eq!(manifest.merge_statement(&b, &c), Err(Mismatch::Position));
+
+        let depth = Depth::new(2).unwrap();
+        assert!(manifest.fits(depth));
+        manifest.merges.pop();
+        assert!(!manifest.fits(depth));
     }
 }

@@ -32,7 +32,8 @@ pub enum Mismatch {
 }
 
 impl Statement {
-    /// The statement that follows from those of a merge's two children.
+    /// The statement that follows from those of a merge's two children, with a BLAKE3 commitment.
+    /// [`Manifest::merge_statement`](crate::Manifest::merge_statement) serves every proof system.
     pub fn merge(left: &Self, right: &Self) -> Result<Self, Mismatch> {
         let parent = left.job.position.parent();
         if left.job.batch != right.job.batch {

@@ -91,8 +91,14 @@ impl Clients {
         let data = Blob::of(batch.to_string().as_bytes());
         let leaf = Leaf { transactions: data.digest, after: State(data.digest), input_end: 0 };
         let leaves = vec![leaf; profile.depth.leaves().into()];
-        let manifest =
-            Manifest { start: rollup.state, leaves, transaction_count: 1, leaf_work, merge_work };
+        let manifest = Manifest {
+            start: rollup.state,
+            leaves,
+            merges: Vec::new(),
+            transaction_count: 1,
+            leaf_work,
+            merge_work,
+        };
         let submission = Submission { batch, data, sealed_at: self.market().now() };
         Vetted {
             signed: signed(rollup.operator, submission),

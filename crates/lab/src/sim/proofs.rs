@@ -27,7 +27,14 @@ pub(super) fn describe(
         Leaf { transactions, after: state, input_end: index.into() }
     });
     let StandInSettings { leaf_work, merge_work, .. } = *settings;
-    Manifest { start, leaves: leaves.collect(), transaction_count, leaf_work, merge_work }
+    Manifest {
+        start,
+        leaves: leaves.collect(),
+        merges: Vec::new(),
+        transaction_count,
+        leaf_work,
+        merge_work,
+    }
 }
 
 /// Checks every accepted proof against the checker's own `manifest`, and returns the root's id.

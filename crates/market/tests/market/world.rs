@@ -156,6 +156,7 @@ impl World {
         let manifest = Manifest {
             start: rollup.state,
             leaves: (0..profile.depth.leaves()).map(leaf).collect(),
+            merges: Vec::new(),
             transaction_count: 1,
             leaf_work: LEAF,
             merge_work: MERGE,

@@ -86,7 +86,7 @@ impl ProofSystem for StandIn {
             Leaf { transactions: digest, after: state, input_end }
         });
         let (leaves, transaction_count) = (leaves.collect(), transactions.count());
-        Ok(Manifest { start, leaves, transaction_count, leaf_work, merge_work })
+        Ok(Manifest { start, leaves, merges: Vec::new(), transaction_count, leaf_work, merge_work })
     }
 
     fn prove_leaf(
