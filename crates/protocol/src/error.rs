@@ -4,6 +4,7 @@ use std::{collections::HashMap, fmt};
 
 use coppice_market::{Blob, Refusal, RefusalCode, Span};
 use coppice_proof::{Address, BatchId, CheckError, InvalidTransactions};
+use tonic::codegen::http::StatusCode;
 use tonic::{Code, Status};
 use tonic_types::{ErrorDetails, StatusExt};
 
@@ -55,6 +56,20 @@ impl ErrorCode {
         match self {
             Self::Refused(code) => code.into(),
             code => code.into(),
+        }
+    }
+
+    /// The nearest HTTP status.
+    pub fn http(self) -> StatusCode {
+        match self.grpc() {
+            _ if self == Self::Pruned => StatusCode::GONE,
+            Code::InvalidArgument => StatusCode::BAD_REQUEST,
+            Code::Unauthenticated | Code::PermissionDenied => StatusCode::FORBIDDEN,
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::AlreadyExists | Code::FailedPrecondition => StatusCode::CONFLICT,
+            Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
+            Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::INTERNAL_SERVER_ERROR,
         }
     }
 

@@ -7,6 +7,7 @@
 
 mod error;
 mod genesis;
+pub mod json;
 mod key;
 pub mod keystore;
 mod membership;
@@ -35,6 +36,9 @@ pub use work::{Heartbeat, Hello, JobInputs, Notice, Welcome, WorkReport};
 #[allow(missing_docs, clippy::large_enum_variant, clippy::too_many_lines, reason = "generated")]
 pub mod proto {
     tonic::include_proto!("coppice.v1");
+
+    /// The schema itself, comments and all, as an encoded `FileDescriptorSet`.
+    pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }
 
 /// The longest that a response stream stays silent while its coordinator is well.

@@ -7,6 +7,7 @@ mod host;
 mod links;
 mod membership;
 mod memory_disk;
+mod web;
 
 use std::fs;
 use std::path::Path;

@@ -5,6 +5,7 @@ mod clients;
 mod data_dir;
 mod door;
 mod peers;
+mod web;
 
 use std::net::SocketAddr;
 use std::num::NonZero;

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod failover;
+mod http;
 mod proving;
 mod repeats;
 mod scene;

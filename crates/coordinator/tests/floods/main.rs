@@ -117,3 +117,13 @@ async fn announcements_without_end_from_one_stake() {
 async fn batches_that_are_promised_and_trickled() {
     withstand_and_cut_off(Attack::Hoard, 12).await;
 }
+
+#[tokio::test]
+async fn headers_that_never_end() {
+    withstand_and_cut_off(Attack::SlowHeaders, 16).await;
+}
+
+#[tokio::test]
+async fn json_without_end() {
+    withstand(Attack::Scrape, 4).await;
+}

@@ -4,6 +4,7 @@ mod calls;
 mod frames;
 mod line;
 mod sockets;
+mod web;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -51,6 +52,10 @@ pub enum Attack {
     StakedSpam,
     /// Registers a rollup, declares batches of the largest size, and trickles them in.
     Hoard,
+    /// Never ends the head of an HTTP/1.1 request.
+    SlowHeaders,
+    /// Asks for the ledger as JSON, as fast as the socket takes requests.
+    Scrape,
 }
 
 impl Attack {
@@ -69,6 +74,8 @@ impl Attack {
             Attack::Slowloris => frames::dribble(plot, victim).await,
             Attack::DeafReader => frames::never_read(plot, victim).await,
             Attack::Hoard => frames::hoard(plot, victim).await,
+            Attack::SlowHeaders => web::drip_headers(plot, victim).await,
+            Attack::Scrape => web::scrape(plot, victim).await,
             Attack::HugeMessages => calls::send_huge_messages(plot, victim).await,
             Attack::FreeKeys => calls::announce_free_keys(plot, victim).await,
             Attack::Faucet => calls::drain_faucet(plot, victim).await,

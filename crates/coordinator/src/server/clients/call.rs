@@ -3,11 +3,13 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use axum::Router;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
 use coppice_protocol::{ApiError, SignedRequest};
 use hyper::body::Incoming;
-use hyper::{Request, Response};
+use hyper::header::CONTENT_TYPE;
+use hyper::{Request, Response, Version};
 use prost::encoding::decode_varint;
 use tonic::Status;
 use tonic::body::Body;
@@ -16,6 +18,7 @@ use tower::ServiceExt;
 use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 use super::outflow::Outflow;
 use super::service::Service;
+use super::{health, reflection};
 use crate::server::door::{CALL, Class};
 
 /// About what a call in progress keeps in memory, apart from its messages.
@@ -30,16 +33,35 @@ const REQUEST_KEY: u64 = 0x0a;
 /// The call is charged before anything is awaited, so resetting it saves the caller nothing.
 pub(super) fn answer(
     service: Arc<Service>,
+    web: &Router,
     request: Request<Incoming>,
-) -> impl Future<Output = Result<Response<Outflow>, Infallible>> {
+) -> impl Future<Output = Result<Response<Outflow>, Infallible>> + use<> {
+    let web = (!is_grpc(&request)).then(|| web.clone());
     let visitor = service.visitor.clone();
     let (debt, hold) = (visitor.charge(CALL), visitor.hold(CALL_MEMORY));
     async move {
         debt.await;
-        let response = route(service, request).await;
-        let response = response.unwrap_or_else(|error| Status::from(error).into_http());
+        let refuse = |error| Status::from(error).into_http();
+        let response = match web {
+            Some(web) => Box::pin(browse(web, service, request)).await,
+            None => route(service, request).await.unwrap_or_else(refuse),
+        };
         Ok(response.map(|body| Outflow::new(body, visitor, hold)))
     }
+}
+
+fn is_grpc(request: &Request<Incoming>) -> bool {
+    let kind = request.headers().get(CONTENT_TYPE);
+    request.version() == Version::HTTP_2
+        && kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
+}
+
+/// The web only reads, so a request's body is dropped unread.
+async fn browse(web: Router, service: Arc<Service>, request: Request<Incoming>) -> Response<Body> {
+    let mut request = request.map(|_| Body::empty());
+    request.extensions_mut().insert(service);
+    let Ok(response) = web.oneshot(request).await;
+    response.map(Body::new)
 }
 
 async fn route(
@@ -49,6 +71,14 @@ async fn route(
     let (head, body) = request.into_parts();
     let (genesis, visitor) = (service.node.genesis(), service.visitor.clone());
     let (limit, intake) = match head.uri.path().rsplit('/').next() {
+        Some("Check" | "Watch") => {
+            let request = Request::from_parts(head, Intake::timed(body, visitor));
+            return Ok(health::answer(service.node.clone(), request).await);
+        }
+        Some("ServerReflectionInfo") => {
+            let request = Request::from_parts(head, Intake::endless(body, visitor));
+            return Ok(reflection::answer(request).await);
+        }
         Some("Work") => {
             let leases = genesis.rules.max_slots as usize * LEASE_BYTES;
             (SMALL_MESSAGE_BYTES + leases, Intake::endless(body, visitor))

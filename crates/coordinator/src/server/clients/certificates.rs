@@ -22,7 +22,9 @@ pub(in crate::server) fn acceptor(
         load(files).map_err(|cause| NodeError::Certificate(files.clone(), cause.to_string()))
     });
     let choice = Choice { own: own.key(), issued: issued.transpose()? };
-    Ok(Arc::new(tls::server(Arc::new(NoClientAuth), Arc::new(choice))).into())
+    let mut config = tls::server(Arc::new(NoClientAuth), Arc::new(choice));
+    config.alpn_protocols.push(b"http/1.1".into());
+    Ok(Arc::new(config).into())
 }
 
 fn load(files: &TlsFiles) -> Result<Arc<CertifiedKey>, Box<dyn Error>> {

@@ -27,7 +27,7 @@ const OFFER_CREDIT: u64 = 32 * CALL;
 const LOG_COST: u64 = 4 * CALL;
 
 /// The service, as one connection has it.
-pub(super) struct Service {
+pub(in crate::server) struct Service {
     pub(super) node: Arc<Node>,
     pub(super) visitor: Arc<Visitor>,
 }

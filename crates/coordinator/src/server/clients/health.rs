@@ -1,0 +1,69 @@
+//! gRPC's standard health service, by which a balancer learns whether a coordinator can serve.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use coppice_protocol::proto::coordinator_server::SERVICE_NAME;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use tonic::body::Body;
+use tonic::{Request, Response, Status};
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_server::{Health, HealthServer};
+use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
+use tower::ServiceExt;
+
+use super::intake::{Intake, SMALL_MESSAGE_BYTES};
+use crate::Node;
+
+pub(super) async fn answer(
+    node: Arc<Node>,
+    request: hyper::Request<Intake>,
+) -> hyper::Response<Body> {
+    let server = HealthServer::new(Readiness(node)).max_decoding_message_size(SMALL_MESSAGE_BYTES);
+    let Ok(response) = server.oneshot(request).await;
+    response
+}
+
+struct Readiness(Arc<Node>);
+
+#[async_trait]
+impl Health for Readiness {
+    type WatchStream = BoxStream<'static, Result<HealthCheckResponse, Status>>;
+
+    async fn check(
+        &self,
+        query: Request<HealthCheckRequest>,
+    ) -> Result<Response<HealthCheckResponse>, Status> {
+        match is_about_us(query) {
+            true => Ok(Response::new(report(self.0.is_in_service()))),
+            false => Err(Status::not_found(format!("the only service here is {SERVICE_NAME}"))),
+        }
+    }
+
+    async fn watch(
+        &self,
+        query: Request<HealthCheckRequest>,
+    ) -> Result<Response<Self::WatchStream>, Status> {
+        if !is_about_us(query) {
+            let unknown = HealthCheckResponse { status: ServingStatus::ServiceUnknown.into() };
+            return Ok(Response::new(stream::iter([Ok(unknown)]).chain(stream::pending()).boxed()));
+        }
+        let now = self.0.is_in_service();
+        let changes = stream::unfold((self.0.clone(), !now), |(node, next)| async move {
+            node.until_in_service_is(next).await;
+            Some((next, (node, !next)))
+        });
+        Ok(Response::new(stream::iter([now]).chain(changes).map(report).map(Ok).boxed()))
+    }
+}
+
+/// The empty name stands for the server as a whole.
+fn is_about_us(query: Request<HealthCheckRequest>) -> bool {
+    ["", SERVICE_NAME].contains(&query.get_ref().service.as_str())
+}
+
+fn report(is_ready: bool) -> HealthCheckResponse {
+    let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
+    HealthCheckResponse { status: status.into() }
+}

@@ -1,0 +1,107 @@
+//! The gRPC reads again, as JSON under `/v1`.
+//!
+//! There is no second schema and no second implementation. A URL is made into the method's request,
+//! the connection's own gRPC service answers it, and [`json`] spells out whatever comes back. So a
+//! new read needs only a line in [`READS`].
+
+mod call;
+mod events;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::http::header::X_CONTENT_TYPE_OPTIONS;
+use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_DISPOSITION};
+use axum::middleware::map_response;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use coppice_protocol::json::{self, Spelt};
+use coppice_protocol::proto::FinalProof;
+use prost_reflect::MethodDescriptor;
+
+use self::Form::{Events, Object, ProofFile};
+use self::call::Call;
+use self::events::Cursor;
+use super::Failure;
+use crate::Node;
+
+/// The path, the method and the form of each read. A name in braces is a field of the method's
+/// request, and any other field may be given in the query string.
+#[rustfmt::skip]
+const READS: &[(&str, &str, Form)] = &[
+    ("/v1/network", "GetNetwork", Object),
+    ("/v1/node", "GetNodeStatus", Object),
+    ("/v1/market", "GetMarket", Object),
+    ("/v1/membership", "GetMembership", Object),
+    ("/v1/accounts/{address}", "GetAccount", Object),
+    ("/v1/provers/{address}", "GetProver", Object),
+    ("/v1/ledger", "GetLedger", Object),
+    ("/v1/ledger/events", "FollowLedger", Events(Cursor { items: "entries", id: "serial", from: "from" })),
+    ("/v1/rollups", "ListRollups", Object),
+    ("/v1/rollups/{name}", "GetRollup", Object),
+    ("/v1/rollups/{rollup}/events", "WatchRollup", Events(Cursor { items: "events", id: "cursor", from: "cursor" })),
+    ("/v1/batches/{rollup}/{sequence}", "GetBatch", Object),
+    ("/v1/batches/{rollup}/{sequence}/proof", "GetFinalProof", ProofFile),
+    ("/v1/jobs/{rollup}/{sequence}/{level}/{index}/inputs", "GetInputs", Object),
+    ("/v1/slashes/{rollup}/{sequence}/{level}/{index}/{attempt}", "GetSlash", Object),
+];
+
+/// How a method's answer is given.
+#[derive(Clone, Copy)]
+enum Form {
+    Object,
+    Events(Cursor),
+    ProofFile,
+}
+
+pub(super) fn routes() -> Router<Arc<Node>> {
+    let index: BTreeMap<_, _> = READS.iter().map(|(path, method, _)| (*path, *method)).collect();
+    let mut routes = Router::new().route("/v1", get(Json(index)));
+    for &(path, name, form) in READS {
+        let method = json::method(name).expect("every read is a method of the schema");
+        routes = routes.route(path, get(move |call| answer(method, form, call)));
+    }
+    routes.route_layer(map_response(label))
+}
+
+async fn answer(method: MethodDescriptor, form: Form, call: Call) -> Result<Response, Failure> {
+    Ok(match form {
+        Object => Json(Spelt(&call.ask(&method).await?)).into_response(),
+        Events(cursor) => events::follow(&method, cursor, call).await?,
+        ProofFile => {
+            let disposition = format!("attachment; filename=\"{}.proof\"", call.file_name());
+            let proof = call.ask(&method).await?.transcode_to::<FinalProof>();
+            let proof = proof.expect("the method gives a final proof").bytes;
+            ([(CONTENT_DISPOSITION, disposition)], proof).into_response()
+        }
+    })
+}
+
+/// Everything here is public, so any page may read it. A cache would make a read stale.
+async fn label(response: Response) -> impl IntoResponse {
+    let labels = [
+        (ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
+        (CACHE_CONTROL, "no-store"),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    (labels, response)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_method_that_only_reads_has_a_path_and_the_documents_give_it() {
+        let writes = ["Send", "SubmitBatch", "Work", "Deliver"];
+        for method in json::service().methods() {
+            let has_path = READS.iter().any(|(_, name, _)| *name == method.name());
+            assert_ne!(has_path, writes.contains(&method.name()), "{}", method.name());
+        }
+        let documents = include_str!("../../../../../../docs/api/http.md");
+        for (path, ..) in READS {
+            assert!(documents.contains(&format!("`{path}`")), "docs/api/http.md lacks {path}");
+        }
+    }
+}

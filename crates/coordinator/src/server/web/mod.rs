@@ -1,0 +1,26 @@
+//! What the public port answers when a request is not gRPC: for curl, browsers and probes.
+//!
+//! Each module here adds its routes to one [`router`]. They all stand behind the door, which has
+//! charged for a request before it arrives and charges for the answer as it leaves. Nothing here
+//! writes, and a request comes with no body.
+
+mod api;
+mod failure;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::Uri;
+use coppice_protocol::{ApiError, ErrorCode};
+
+use self::failure::Failure;
+use crate::Node;
+
+pub(super) fn router(node: Arc<Node>) -> Router {
+    Router::new().merge(api::routes()).fallback(nothing_here).with_state(node)
+}
+
+async fn nothing_here(uri: Uri) -> Failure {
+    let message = format!("there is nothing at {}; /v1 lists what there is", uri.path());
+    ApiError::new(ErrorCode::NotFound, message).into()
+}

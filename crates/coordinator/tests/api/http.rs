@@ -1,0 +1,212 @@
+//! The reads and streams as curl meets them.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use coppice_proof::Sequence;
+use coppice_protocol::tls::{self, SERVER_NAME, Verifier};
+use coppice_testbed::{Cluster, FUNDS, eventually};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use serde_json::{Value, json};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::scene::{NODES, START, Scene, transactions};
+
+const LAST_REQUEST: &[u8] = b"GET /v1/node HTTP/1.1\r\nhost: oak\r\nconnection: close\r\n\r\n";
+
+async fn read(cluster: &Cluster, path: &str) -> (u16, Value) {
+    let answer = cluster.get(0, path).await;
+    assert_eq!(answer.headers()["content-type"], "application/json", "{path}");
+    (answer.status().as_u16(), serde_json::from_slice(answer.body()).expect("JSON"))
+}
+
+/// A stream of server-sent events, and what has come of the next.
+struct Events(Incoming, Vec<u8>);
+
+impl Events {
+    async fn open(cluster: &Cluster, node: usize, path: &str, last: Option<u64>) -> Events {
+        let last = last.map(|id| id.to_string()).unwrap_or_default();
+        let headers = [("accept", "text/event-stream"), ("last-event-id", &last)];
+        let answer = cluster.begin_get(node, path, &headers).await;
+        assert_eq!(answer.status(), 200);
+        assert_eq!(answer.headers()["content-type"], "text/event-stream");
+        Events(answer.into_body(), Vec::new())
+    }
+
+    /// The first line and the data of the next event that is not a pulse.
+    async fn next(&mut self) -> Result<(String, Value)> {
+        loop {
+            while let Some(end) = memchr::memmem::find(&self.1, b"\n\n") {
+                let event = String::from_utf8(self.1.drain(..end + 2).collect())?;
+                if let Some((first, data)) = event.split_once("\ndata: ") {
+                    return Ok((first.into(), serde_json::from_str(data)?));
+                }
+            }
+            let frame = self.0.frame().await.context("the stream has ended")??;
+            self.1.extend(frame.into_data().unwrap_or_default());
+        }
+    }
+
+    /// Reads on until `seen` has every `field` below `end`, or as many others.
+    async fn read_into(&mut self, seen: &mut Vec<u64>, field: &str, end: u64) -> Result<()> {
+        while (seen.len() as u64) < end {
+            let (first, data) = self.next().await?;
+            let number = data[field].as_str().context("a cursor")?;
+            assert_eq!(first, format!("id: {number}"));
+            seen.push(number.parse()?);
+        }
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_batch_can_be_followed_to_its_proof_in_json() -> Result<()> {
+    let (mut scene, data) = (Scene::start().await?, transactions("json"));
+    scene.operator.submit(&data).await?;
+    let (prover, offer) = (scene.prover.account(), scene.offer().await?);
+    let stake = scene.cluster.genesis().rules.minimum_stake;
+    let ok = async |scene: &Scene, path: &str| {
+        let (status, answer) = read(&scene.cluster, path).await;
+        assert_eq!(status, 200, "{path}: {answer}");
+        answer
+    };
+
+    let account = json!({
+        "next_nonce": "2",
+        "balance": (FUNDS - stake).0.to_string(),
+        "stake": stake.0.to_string(),
+        "bonded": offer.bond.0.to_string(),
+        "unbonding": "0",
+        "withdrawable_at": "0",
+        "hot_key": null,
+    });
+    assert_eq!(ok(&scene, &format!("/v1/accounts/{prover}")).await, account);
+    let view = ok(&scene, &format!("/v1/provers/{prover}")).await;
+    assert_eq!((&view["standing"], &view["slots"]), (&json!("STANDING_BUSY"), &json!(1)));
+    assert_eq!(view["assignments"][0]["task"]["prover"], prover.to_string());
+    let page = ok(&scene, &format!("/v1/ledger?account={prover}&limit=1")).await;
+    assert_eq!(page["entries"].as_array().map(Vec::len), Some(1));
+    assert_eq!(page["entries"][0]["from"], json!({ "mint": {} }));
+    let inputs = ok(&scene, "/v1/jobs/kestrel/0/0/1/inputs").await;
+    assert_eq!(inputs, json!({ "leaf": "0x000000066a736f6e2032000000066a736f6e2033" }));
+    assert_eq!(ok(&scene, "/v1/rollups?after=kestrel").await, json!({ "rollups": [] }));
+    assert_eq!(ok(&scene, "/v1/rollups/%6bestrel").await["next_sequence"], "1");
+    assert_eq!(ok(&scene, "/v1/network").await["id"], scene.cluster.genesis().id().to_string());
+    assert_eq!(ok(&scene, "/v1").await["/v1/market"], "GetMarket");
+    for path in ["/v1/node", "/v1/market", "/v1/membership", "/v1/membership?local=true"] {
+        ok(&scene, path).await;
+    }
+
+    scene.win_jobs(3).await?;
+    let proof = scene.operator.verified_proof(Sequence(0), START, &data).await?;
+    let batch = ok(&scene, "/v1/batches/kestrel/0").await;
+    assert_eq!(batch["record"]["admission"]["end"], proof.end.to_string());
+    let download = scene.cluster.get(1, "/v1/batches/kestrel/0/proof").await;
+    assert_eq!(download.body(), &proof.bytes);
+    let name = &download.headers()["content-disposition"];
+    assert_eq!(name, r#"attachment; filename="kestrel-0.proof""#);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_error_has_its_stable_code_and_a_fitting_status() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&transactions("open")).await?;
+    for (path, status, code) in [
+        ("/v1/rollups/heron", 404, "unknown_rollup"),
+        ("/v1/rollups/heron/events", 404, "unknown_rollup"),
+        ("/v1/batches/kestrel/1", 404, "not_found"),
+        ("/v1/slashes/kestrel/0/0/0/0", 404, "not_found"),
+        ("/v1/batches/kestrel/0/proof", 409, "not_final"),
+        ("/v1/batches/kestrel/first", 400, "malformed"),
+        ("/v1/jobs/kestrel/0/300/0/inputs", 400, "malformed"),
+        ("/v1/accounts/0x1234", 400, "malformed"),
+        ("/v1/rollups/%ff", 400, "malformed"),
+        ("/v1/ledger?form=7", 400, "malformed"),
+        ("/v1/weather", 404, "not_found"),
+    ] {
+        let (actual, answer) = read(&scene.cluster, path).await;
+        assert_eq!((actual, &answer["error"]["code"]), (status, &json!(code)), "{path}");
+        assert_eq!(answer["error"]["retryable"], false);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn events_resume_on_another_node_with_no_gap_and_no_repeat() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let (mut cursors, mut serials) = (Vec::new(), Vec::new());
+    for node in 0..NODES {
+        let (path, last) = ("/v1/rollups/kestrel/events?cursor=0", cursors.last().copied());
+        let mut events = Events::open(&scene.cluster, node, path, last).await;
+        let path = format!("/v1/ledger/events?from={}", serials.len());
+        let mut ledger = Events::open(&scene.cluster, node, &path, None).await;
+
+        scene.operator.submit(&transactions(&format!("through {node}"))).await?;
+        events.read_into(&mut cursors, "cursor", 2 * node as u64 + 1).await?;
+        let written = scene.client.market().await?.supply.next_serial;
+        ledger.read_into(&mut serials, "serial", written).await?;
+
+        scene.cluster.kill(node);
+        scene.win_jobs(3).await?;
+        scene.cluster.restart(node);
+        scene.cluster.ready().await;
+    }
+    assert_eq!(cursors, [0, 1, 2, 3, 4]);
+    assert_eq!(serials, Vec::from_iter(0..serials.len() as u64));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_without_a_majority_says_so_in_a_way_that_brings_browsers_back() -> Result<()> {
+    let Scene { mut cluster, .. } = Scene::start().await?;
+    let path = "/v1/rollups/kestrel/events";
+    let early = Events::open(&cluster, 0, path, None).await;
+    (1..NODES).for_each(|node| cluster.kill(node));
+    let is_out = async || (read(&cluster, "/v1/node").await.1["ready"] == false).then_some(());
+    eventually("the node to give up", is_out).await;
+
+    for mut events in [early, Events::open(&cluster, 0, path, None).await] {
+        let (first, data) = events.next().await?;
+        assert_eq!((&*first, &data["error"]["retryable"]), ("event: failure", &json!(true)));
+        assert!(events.next().await.is_err());
+    }
+    for path in [path, "/v1/market"] {
+        let (status, answer) = read(&cluster, path).await;
+        assert_eq!((status, &answer["error"]["code"]), (503, &json!("unavailable")));
+    }
+    Ok(())
+}
+
+async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, request: &[u8]) -> String {
+    let mut answer = Vec::new();
+    let _ = stream.write_all(request).await;
+    let _ = stream.read_to_end(&mut answer).await;
+    String::from_utf8_lossy(&answer).into()
+}
+
+#[tokio::test]
+async fn the_port_speaks_http_1_in_tls_and_bounds_what_it_is_sent() -> Result<()> {
+    let mut cluster = Cluster::start(1).await;
+    let port = cluster.config(0).listen.port();
+    let connect = || TcpStream::connect((Ipv4Addr::LOCALHOST, port));
+
+    let mut config = tls::client(Verifier::new(|_| true), None);
+    config.alpn_protocols = vec![b"http/1.1".into()];
+    let connector = TlsConnector::from(Arc::new(config));
+    let secure = connector.connect(SERVER_NAME.try_into()?, connect().await?).await?;
+    assert!(exchange(secure, LAST_REQUEST).await.starts_with("HTTP/1.1 200"));
+
+    let long_head = format!("GET /v1/node HTTP/1.1\r\ncookie: {}\r\n\r\n", "z".repeat(200_000));
+    assert!(!exchange(connect().await?, long_head.as_bytes()).await.contains("200 OK"));
+    let endless_body = b"POST /v1/node HTTP/1.1\r\ncontent-length: 9000000000\r\n\r\nzzz";
+    assert!(exchange(connect().await?, endless_body).await.starts_with("HTTP/1.1 405"));
+    let grpc = b"POST /coppice.v1.Coordinator/GetNetwork HTTP/1.1\r\nconnection: close\r\n\
+                 content-type: application/grpc\r\ncontent-length: 5\r\n\r\n\0\0\0\0\0";
+    assert!(exchange(connect().await?, grpc).await.starts_with("HTTP/1.1 40"));
+    Ok(())
+}
