@@ -55,6 +55,12 @@ macro_rules! fixed_bytes {
             }
         }
 
+        impl From<$name> for bytes::Bytes {
+            fn from(value: $name) -> Self {
+                Self::copy_from_slice(&value.0)
+            }
+        }
+
         impl FromStr for $name {
             type Err = InvalidHex;
 

@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, fmt, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Manifest, Position, Profile, ProofId, State, SystemName, Task, Transactions};
+use crate::{
+    BatchId, Digest, Manifest, Position, Profile, ProofId, State, SystemName, Task, Transactions,
+};
 
 /// A way to prove statements and to check the proofs.
 ///
@@ -14,6 +16,9 @@ use crate::{BatchId, Manifest, Position, Profile, ProofId, State, SystemName, Ta
 pub trait ProofSystem: fmt::Debug + Send + Sync {
     /// The name by which rollups choose this system.
     fn name(&self) -> SystemName;
+
+    /// Commits to what passes a check: a hash of the verifying keys. The genesis file pins it.
+    fn identity(&self) -> Digest;
 
     /// Whether a rollup may register `profile`.
     fn validate(&self, profile: &Profile) -> Result<(), CheckError>;
@@ -47,12 +52,37 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     /// Checks that `proof` is the work that `task` asks for.
     fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError>;
 
-    /// What [`ProofSystem::assemble`] needs of a batch's accepted proofs.
-    fn parts(&self, profile: &Profile) -> Vec<Part>;
+    /// Zero for a recursive system, whose final proof is the root's proof. Otherwise the final
+    /// proof is this many bytes from the start of every job's proof, in the order of
+    /// [`Depth::positions`](crate::Depth::positions).
+    ///
+    /// It is a constant, so that a backend that is down never holds up a batch that is proved.
+    fn seal_bytes(&self) -> u32 {
+        0
+    }
 
-    /// Builds a batch's final proof from the bytes of its [parts](ProofSystem::parts), in that
-    /// order. A whole proof may stand where only a prefix was asked for.
-    fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError>;
+    /// What a batch's final proof needs of its accepted proofs.
+    fn parts(&self, profile: &Profile) -> Vec<Part> {
+        let depth = profile.depth;
+        match self.seal_bytes() as usize {
+            0 => vec![Part { position: depth.root(), prefix: usize::MAX }],
+            prefix => depth.positions().map(|position| Part { position, prefix }).collect(),
+        }
+    }
+
+    /// Builds a batch's final proof from the bytes of its parts, in their order. A whole proof may
+    /// stand where only a prefix was asked for.
+    fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
+        let length = self.seal_bytes() as usize;
+        if let (0, [root]) = (length, parts) {
+            return Ok(root.clone());
+        }
+        let seals: Option<Vec<_>> = parts.iter().map(|part| part.get(..length)).collect();
+        seals
+            .filter(|seals| length > 0 && seals.len() == profile.depth.jobs())
+            .map(|seals| seals.concat().into())
+            .ok_or_else(|| CheckError::rejected("a final proof needs each of its parts"))
+    }
 
     /// Checks that `proof` covers exactly `transactions`, run from `start`, and returns the state
     /// after them. Every argument but `proof` must come from the checker's own records.

@@ -25,8 +25,8 @@ use puzzle::{Puzzle, SEAL_BYTES, Seal};
 pub use settings::{StandInConfig, StandInSettings};
 
 use crate::{
-    BatchId, Cancelled, CheckError, Digest, Leaf, Manifest, Part, Profile, Proof, ProofId,
-    ProofSystem, ProveError, State, Statement, SystemName, Task, Transactions,
+    BatchId, Cancelled, CheckError, Digest, Leaf, Manifest, Profile, Proof, ProofId, ProofSystem,
+    ProveError, State, Statement, SystemName, Task, Transactions,
 };
 
 /// The stand-in proof system, as one network has configured it.
@@ -65,6 +65,10 @@ impl StandIn {
 impl ProofSystem for StandIn {
     fn name(&self) -> SystemName {
         name()
+    }
+
+    fn identity(&self) -> Digest {
+        Digest::of_value("stand-in", &self.config)
     }
 
     fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
@@ -133,16 +137,8 @@ impl ProofSystem for StandIn {
         Ok(id)
     }
 
-    fn parts(&self, profile: &Profile) -> Vec<Part> {
-        profile.depth.positions().map(|position| Part { position, prefix: SEAL_BYTES }).collect()
-    }
-
-    fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
-        let seals: Option<Vec<_>> = parts.iter().map(|part| part.get(..SEAL_BYTES)).collect();
-        seals
-            .filter(|seals| seals.len() == profile.depth.jobs())
-            .map(|seals| seals.concat().into())
-            .ok_or_else(|| CheckError::rejected("a final proof needs the seal of every job"))
+    fn seal_bytes(&self) -> u32 {
+        SEAL_BYTES as u32
     }
 
     fn check_final(

@@ -113,11 +113,8 @@ impl ProofSystem for Faulty {
     fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
         self.0.check(task, proof)
     }
-    fn parts(&self, profile: &Profile) -> Vec<Part> {
-        self.0.parts(profile)
-    }
-    fn assemble(&self, profile: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
-        self.0.assemble(profile, parts)
+    fn identity(&self) -> Digest {
+        self.0.identity()
     }
     fn check_final(
         &self,

@@ -1,0 +1,149 @@
+//! Between messages and the types that they stand for. A message that stands for nothing is an
+//! error that names its bad field.
+
+use std::str::FromStr;
+
+use bytes::Bytes;
+use coppice_proof::{
+    BatchId, Depth, Digest, Leaf, Manifest, Position, Profile, Proof, ProofId, Sequence, Settings,
+    State, Statement, Task, Work,
+};
+
+use crate::wire;
+
+/// A digest or an address.
+pub(crate) fn fixed<T: for<'a> TryFrom<&'a [u8]>>(field: &str, bytes: &[u8]) -> Result<T, String> {
+    T::try_from(bytes).map_err(|_| format!("`{field}` cannot have {} bytes", bytes.len()))
+}
+
+/// A rollup's name or a system's.
+pub(crate) fn name<T: FromStr>(field: &str, text: &str) -> Result<T, String> {
+    text.parse().map_err(|_| format!("`{field}` is not a name"))
+}
+
+fn narrow<T: TryFrom<u32>>(field: &str, number: u32) -> Result<T, String> {
+    number.try_into().map_err(|_| format!("`{field}` cannot be {number}"))
+}
+
+impl From<&Profile> for wire::Profile {
+    fn from(profile: &Profile) -> Self {
+        Self {
+            system: profile.system.to_string(),
+            depth: profile.depth.get().into(),
+            settings: Bytes::copy_from_slice(profile.settings.as_bytes()),
+        }
+    }
+}
+
+impl TryFrom<wire::Profile> for Profile {
+    type Error = String;
+
+    fn try_from(profile: wire::Profile) -> Result<Self, String> {
+        Ok(Self {
+            system: name("system", &profile.system)?,
+            depth: Depth::new(narrow("depth", profile.depth)?).ok_or("`depth` is too great")?,
+            settings: Settings::new(&profile.settings).map_err(|error| error.to_string())?,
+        })
+    }
+}
+
+impl From<&Task> for wire::Task {
+    fn from(task: &Task) -> Self {
+        let Statement { job, transactions, before, after } = task.statement;
+        Self {
+            profile: Some((&task.profile).into()),
+            rollup: job.batch.rollup.to_string(),
+            sequence: job.batch.sequence.0,
+            level: job.position.level.into(),
+            index: job.position.index.into(),
+            transactions: transactions.into(),
+            before: before.0.into(),
+            after: after.0.into(),
+            children: task.children.iter().flatten().map(|child| child.0.into()).collect(),
+            prover: task.prover.into(),
+        }
+    }
+}
+
+impl TryFrom<wire::Task> for Task {
+    type Error = String;
+
+    fn try_from(task: wire::Task) -> Result<Self, String> {
+        let batch =
+            BatchId { rollup: name("rollup", &task.rollup)?, sequence: Sequence(task.sequence) };
+        let position =
+            Position { level: narrow("level", task.level)?, index: narrow("index", task.index)? };
+        let statement = Statement {
+            job: batch.job(position),
+            transactions: fixed("transactions", &task.transactions)?,
+            before: State(fixed("before", &task.before)?),
+            after: State(fixed("after", &task.after)?),
+        };
+        let child = |id: &Bytes| fixed::<Digest>("children", id).map(ProofId);
+        let children = match task.children.as_slice() {
+            [] => None,
+            [left, right] => Some([child(left)?, child(right)?]),
+            _ => return Err("a task has two `children` or none".into()),
+        };
+        let profile = task.profile.unwrap_or_default().try_into()?;
+        Ok(Self { profile, statement, children, prover: fixed("prover", &task.prover)? })
+    }
+}
+
+impl From<&Proof> for wire::Proof {
+    fn from(proof: &Proof) -> Self {
+        Self { task: Some((&proof.task).into()), bytes: proof.bytes.clone() }
+    }
+}
+
+impl TryFrom<wire::Proof> for Proof {
+    type Error = String;
+
+    fn try_from(proof: wire::Proof) -> Result<Self, String> {
+        Ok(Self { task: proof.task.unwrap_or_default().try_into()?, bytes: proof.bytes })
+    }
+}
+
+impl From<Manifest> for wire::Manifest {
+    fn from(manifest: Manifest) -> Self {
+        let leaf = |leaf: Leaf| wire::Leaf {
+            transactions: leaf.transactions.into(),
+            after: leaf.after.0.into(),
+            input_end: leaf.input_end,
+        };
+        Self {
+            start: manifest.start.0.into(),
+            leaves: manifest.leaves.into_iter().map(leaf).collect(),
+            merges: manifest.merges.into_iter().map(Bytes::from).collect(),
+            transaction_count: manifest.transaction_count,
+            leaf_work_ms: manifest.leaf_work.0,
+            merge_work_ms: manifest.merge_work.0,
+        }
+    }
+}
+
+impl TryFrom<wire::Manifest> for Manifest {
+    type Error = String;
+
+    fn try_from(manifest: wire::Manifest) -> Result<Self, String> {
+        let leaf = |leaf: wire::Leaf| {
+            Ok(Leaf {
+                transactions: fixed("transactions", &leaf.transactions)?,
+                after: State(fixed("after", &leaf.after)?),
+                input_end: leaf.input_end,
+            })
+        };
+        Ok(Self {
+            start: State(fixed("start", &manifest.start)?),
+            leaves: manifest.leaves.into_iter().map(leaf).collect::<Result<_, String>>()?,
+            merges: manifest
+                .merges
+                .iter()
+                .map(|it| fixed("merges", it))
+                .collect::<Result<_, _>>()?,
+            transaction_count: manifest.transaction_count,
+            leaf_work: Work(manifest.leaf_work_ms),
+            merge_work: Work(manifest.merge_work_ms),
+        })
+    }
+}
