@@ -28,6 +28,7 @@
 
 mod client;
 mod error;
+mod lists;
 mod membership;
 mod operator;
 mod read;

@@ -1,7 +1,7 @@
 //! Reads. Each reflects every write that was acknowledged before it began.
 
 use bytes::Bytes;
-use coppice_market::{AccountView, BatchView, LeaseId, ProverView, RollupView};
+use coppice_market::{AccountView, BatchView, LeaseId, ProverReport, ProverView, RollupView};
 use coppice_proof::{Address, BatchId, JobId, RollupName};
 use coppice_protocol::{
     ApiError, ErrorCode, JobInputs, LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport,
@@ -51,6 +51,11 @@ impl Client {
             decode(stub.get_prover(tonic::Request::new(address.to_wire())).await?.into_inner())
         };
         self.transport.canvass(count, ask).await
+    }
+
+    /// An account's stake and record as a prover, and why it is or is not getting work.
+    pub async fn prover_report(&self, address: Address) -> Result<ProverReport, Error> {
+        call!(self, get_prover_report, address).await
     }
 
     /// A registered rollup.

@@ -11,6 +11,7 @@ use coppice_protocol::{GenesisFile, Key, NetworkId, NodeStatus, Opener};
 use tokio::sync::{Mutex, Semaphore, SetOnce, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::gateway::RollCall;
 use crate::log::Log;
 use crate::machine::Workers;
 use crate::peers::{self, Peers, contacts};
@@ -55,6 +56,7 @@ pub struct Node {
     pub(crate) quick_workers: Workers,
     pub(crate) checker: Checker,
     pub(crate) tasks: Tasks,
+    pub(crate) roll_call: RollCall,
     in_service: watch::Sender<bool>,
     is_leaving: AtomicBool,
     divergence: SetOnce<Divergence>,
@@ -139,6 +141,7 @@ impl Node {
             quick_workers,
             checker: Checker::new(check_workers),
             tasks: Tasks::new(heavy_runtime),
+            roll_call: RollCall::default(),
             in_service: watch::Sender::new(false),
             is_leaving: AtomicBool::new(false),
             divergence: SetOnce::new(),

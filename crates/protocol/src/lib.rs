@@ -5,6 +5,7 @@
 //! at the last moment. A write travels as a [`SignedRequest`], made with a [`Key`] for the one
 //! network that a [`GenesisFile`] describes. Whatever goes wrong comes back as an [`ApiError`].
 
+mod cluster;
 mod error;
 mod genesis;
 pub mod json;
@@ -12,22 +13,27 @@ mod key;
 pub mod keystore;
 mod membership;
 mod opener;
+mod page;
 mod read;
 mod request;
 pub mod tls;
+mod tree;
 mod url;
 mod wire;
 mod work;
 
 use std::time::Duration;
 
+pub use cluster::{Cluster, MemberStatus};
 pub use coppice_market::Member;
 pub use error::{ApiError, ErrorCode};
 pub use genesis::{GenesisFile, GenesisFileError};
 pub use key::{InvalidKey, InvalidSignature, Key, NetworkId, Purpose, Signature};
 pub use opener::Opener;
+pub use page::{BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
 pub use read::{LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport, WatchQuery};
 pub use request::{Action, BatchPiece, ProofUpload, SignedRequest};
+pub use tree::{AttemptPage, AttemptsQuery, TreeUpdate};
 pub use url::{InvalidUrl, RpcUrl, Security};
 pub use wire::{Malformed, Wire};
 pub use work::{Heartbeat, Hello, JobInputs, Notice, Welcome, WorkReport};
@@ -46,6 +52,9 @@ pub const PULSE: Duration = Duration::from_secs(1);
 
 /// The most items in a page, or in one message of a stream.
 pub const MAX_PAGE: usize = 1_000;
+
+/// The most items in a page that runs from the newest backwards.
+pub const SHORT_PAGE: usize = 50;
 
 /// The largest chunk of a batch's data.
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;

@@ -5,6 +5,7 @@ use coppice_market::{Entry, Headroom, LeaseTime, Slash, Supply, Timestamp};
 use coppice_proof::{Address, RollupName};
 use serde::{Deserialize, Serialize};
 
+use crate::page::page_size;
 use crate::{MAX_PAGE, NetworkId};
 
 /// One coordinator's view of itself, which may be out of date.
@@ -64,7 +65,7 @@ pub struct LedgerQuery {
 impl LedgerQuery {
     /// How many entries a page may hold.
     pub fn page_size(&self) -> usize {
-        if self.limit == 0 { MAX_PAGE } else { MAX_PAGE.min(self.limit as usize) }
+        page_size(self.limit, MAX_PAGE)
     }
 }
 

@@ -49,6 +49,18 @@ const READERS: &[fn(&[u8])] = &[
     read_as::<proto::JobId, JobId>,
     read_as::<proto::JobInputs, JobInputs>,
     read_as::<proto::ProofUpload, ProofUpload>,
+    read_as::<proto::Cluster, Cluster>,
+    read_as::<proto::RecentQuery, RecentQuery>,
+    read_as::<proto::EntryPage, EntryPage>,
+    read_as::<proto::SlashPage, SlashPage>,
+    read_as::<proto::BatchesQuery, BatchesQuery>,
+    read_as::<proto::TreeUpdate, TreeUpdate>,
+    read_as::<proto::AttemptsQuery, AttemptsQuery>,
+    read_as::<proto::AttemptPage, AttemptPage>,
+    read_as::<proto::ProverReport, ProverReport>,
+    read_as::<proto::ProversQuery, ProversQuery>,
+    read_as::<proto::ProverPage, ProverPage>,
+    read_as::<proto::BatchPage, Vec<BatchView>>,
 ];
 
 pub(crate) fn messages(input: &[u8]) {

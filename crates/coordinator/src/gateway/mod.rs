@@ -3,14 +3,18 @@
 //! What this node has applied is committed, so an answer found here is true, but it may be old.
 //! Reads therefore pass a barrier first, and so does every "no": a client takes a refusal as final.
 
+mod cluster;
 mod follow;
+mod lists;
 mod reads;
 mod standing;
+mod tree;
 mod writes;
 
 use coppice_protocol::ApiError;
 use futures::stream::BoxStream;
 
+pub(crate) use self::cluster::RollCall;
 use crate::Node;
 use crate::storage::Unavailable;
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use coppice_market::{
     AccountView, BatchView, Child, Evidence, Inputs, LeaseId, LevelProgress, Market, Membership,
-    ProverView, Refusal, RollupView,
+    ProverReport, ProverView, Refusal, RollupView,
 };
 use coppice_proof::{Address, BatchId, Depth, JobId, Proof, RollupName};
 use coppice_protocol::{
@@ -52,6 +52,11 @@ impl Node {
         prover.ok_or_else(|| ApiError::not_found(format!("prover {address}")))
     }
 
+    /// An account's stake and record, and why it is or is not getting work.
+    pub async fn prover_report(&self, address: Address) -> Result<ProverReport, ApiError> {
+        self.consult(|market| market.prover_report(address)).await
+    }
+
     /// One rollup.
     pub async fn rollup(&self, name: RollupName) -> Result<RollupView, ApiError> {
         Ok(self.consult(|market| market.rollup(name)).await?.ok_or(Refusal::UnknownRollup(name))?)
@@ -65,12 +70,20 @@ impl Node {
 
     /// A batch's progress.
     pub async fn batch(&self, id: BatchId) -> Result<BatchView, ApiError> {
-        let (open, rollup) =
-            self.consult(|market| (market.batch(id), rollup_of(market, id))).await?;
-        if let Some(batch) = open {
+        let rollup = self.consult(|market| rollup_of(market, id)).await??;
+        self.accepted_batch(id, rollup.registration.profile.depth).await
+    }
+
+    /// The same as far as this node has applied the log, for a batch that it has seen accepted.
+    pub(super) async fn accepted_batch(
+        &self,
+        id: BatchId,
+        depth: Depth,
+    ) -> Result<BatchView, ApiError> {
+        if let Some(batch) = self.replica.market().batch(id) {
             return Ok(batch);
         }
-        let levels = all_proved(rollup?.registration.profile.depth);
+        let levels = all_proved(depth);
         let record = self.storage.batch(id).await?.ok_or_else(missing_from_history)?;
         Ok(BatchView { record, levels, estimate: None })
     }
@@ -140,7 +153,7 @@ impl Node {
 }
 
 /// The rollup of a batch that has been accepted.
-fn rollup_of(market: &Market, batch: BatchId) -> Result<RollupView, ApiError> {
+pub(super) fn rollup_of(market: &Market, batch: BatchId) -> Result<RollupView, ApiError> {
     let rollup = market.rollup(batch.rollup).ok_or(Refusal::UnknownRollup(batch.rollup))?;
     let is_accepted = batch.sequence < rollup.next_sequence;
     is_accepted.then_some(rollup).ok_or_else(|| ApiError::not_found(format!("batch {batch}")))
@@ -159,6 +172,6 @@ fn all_proved(depth: Depth) -> Vec<LevelProgress> {
     widths.map(|jobs| LevelProgress { jobs, leased: 0, proved: jobs }).collect()
 }
 
-fn missing_from_history() -> ApiError {
+pub(super) fn missing_from_history() -> ApiError {
     ApiError::unavailable("this node's history lacks the answer")
 }

@@ -34,6 +34,7 @@ pub(crate) enum Topic {
     Digest,
     Roster,
     Standing,
+    RollCall,
 }
 
 /// The coordinators, as one of them sees them.
@@ -210,6 +211,7 @@ impl Node {
             _ if !self.peers.may_connect(sender) => return Err(outsider()),
             Topic::Roster => Some(self.answer_roster()),
             Topic::Standing => Some(self.answer_standing(sender)),
+            Topic::RollCall => Some(self.answer_roll_call()),
             _ if self.peers.id_of(sender).is_none() => return Err(outsider()),
             Topic::Consensus => Some(self.log.handle(node_id(sender), body).await),
             Topic::Vet => self.answer_parcel(body).await,

@@ -5,6 +5,7 @@
 mod bad_input;
 mod failover;
 mod http;
+mod looking_around;
 mod proving;
 mod repeats;
 mod scene;

@@ -7,6 +7,7 @@
 mod alarm;
 mod end;
 mod offer;
+pub(crate) mod open;
 pub(crate) mod terms;
 
 use bytes::Bytes;

@@ -62,6 +62,15 @@ impl Fleet {
         &self.provers[&address]
     }
 
+    /// How many provers have ever announced themselves.
+    pub(super) fn size(&self) -> u64 {
+        self.provers.len() as u64
+    }
+
+    pub(super) fn starting_at(&self, first: Address) -> impl Iterator<Item = (Address, &Prover)> {
+        self.provers.range(first..).map(|(&address, prover)| (address, prover.as_ref()))
+    }
+
     pub(crate) fn totals(&self) -> Totals {
         self.totals
     }

@@ -7,6 +7,7 @@
 //! - `race` says when a job wants another prover, within the rollup's `budget`.
 //! - `queue` says which job goes first, `choose` which prover gets it, and `times` for how long.
 //! - `learn` keeps each prover's `record` and each rollup's `timing`, on which all of that rests.
+//! - `report` and `outlook` tell a prover what has been measured, and what follows from it.
 //!
 //! Nothing here is told how long a proof takes or how provers behave. It is all measured, so the
 //! constants are ratios, and the same ones serve proofs of a second and of five minutes.
@@ -17,11 +18,13 @@ mod estimate;
 mod fleet;
 mod learn;
 mod lots;
+mod outlook;
 mod pace;
 mod pool;
 mod queue;
 mod race;
 mod record;
+mod report;
 mod times;
 mod timing;
 
@@ -29,9 +32,11 @@ use coppice_proof::{Address, JobId, SystemName};
 
 use self::choose::Choice;
 pub(crate) use self::fleet::Fleet;
+pub use self::outlook::Outlook;
 pub(crate) use self::queue::Queue;
 pub(crate) use self::race::Aim;
 pub(crate) use self::record::Record;
+pub use self::report::{Performance, ProverPage, ProverReport, ProverSummary};
 pub(crate) use self::times::Times;
 pub(crate) use self::timing::Timing;
 use crate::batch::Batch;

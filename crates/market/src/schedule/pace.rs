@@ -23,6 +23,10 @@ impl Pace {
         Pace(scale(self.0, numerator, denominator))
     }
 
+    pub(super) fn thousandths(self) -> u64 {
+        scale(self.0, 1_000, Pace::REFERENCE.0)
+    }
+
     /// How long a job takes at this pace.
     pub(super) fn over(self, reference: Span) -> Span {
         reference.scaled(self.0, Pace::REFERENCE.0)

@@ -105,6 +105,10 @@ impl Pool {
         score.is_some_and(|score| self.reserve.contains(&(score, ticket, address)))
     }
 
+    pub(super) fn trial_of(&self, address: Address) -> Trial {
+        self.listings[&address].trial
+    }
+
     /// One of the reserve, but not of its best quarter, which races keep busy. The walk to it is
     /// bounded, which leaves out more than that quarter in a fleet of over 20,000.
     pub(super) fn idle_in_reserve(&self, draw: u64) -> Option<Address> {

@@ -67,6 +67,16 @@ impl Record {
         is_tried.then(|| self.pace.scaled(CERTAIN + penalty + unproven, CERTAIN))
     }
 
+    /// Roughly, the chance that it delivers its next job on time, in thousandths.
+    pub(super) fn reliability(&self) -> u64 {
+        CERTAIN - self.doubt
+    }
+
+    /// Whether its misses are counting against its score.
+    pub(super) fn is_doubted(&self) -> bool {
+        self.doubt > FORGIVEN || (self.is_new() && self.doubt > 0)
+    }
+
     /// Learns from a valid proof. A job so small that its time is mostly the network's `overhead`
     /// says little about the prover, and counts for so little that a flood of them moves nothing.
     pub(super) fn timed(&mut self, taken: Span, reference: Span, overhead: Span) {

@@ -7,11 +7,7 @@ use coppice_proof::{
 };
 
 use super::{Malformed, Wire, field, macros::*, present};
-use crate::{
-    Action, BatchPiece, GenesisFile, Heartbeat, Hello, JobInputs, LedgerPage, LedgerQuery,
-    MarketStatus, NodeStatus, Notice, ProofUpload, SignedRequest, SlashReport, WatchQuery, Welcome,
-    WorkReport, proto, request::Request,
-};
+use crate::{request::Request, *};
 
 structs! {
     // proof.proto
@@ -74,6 +70,25 @@ structs! {
     SlashReport { slash, proof, verdicts }
     Slash { lease, prover, amount, time, evidence }
 
+    // tree.proto
+    TreeUpdate { status, time, lease_time, open, ended, more, critical_path }
+    OpenLease { lease, prover, phase, offered_at, due_at, term, reward, bond }
+    AttemptsQuery { job, from }
+    AttemptPage { lease_time, open, ended, next }
+
+    // fleet.proto
+    ProverReport { account, prover, performance, outlook, explanation, lease_time }
+    Performance { system, pace, usual_pace, reliability }
+    ProversQuery { from, limit }
+    ProverPage { provers, next, total }
+    ProverSummary { address, standing, slots, busy_slots, stake, tally, performance }
+
+    // recent.proto
+    BatchesQuery { rollup, before, limit }
+    RecentQuery { account, before, limit }
+    EntryPage { entries, next }
+    SlashPage { slashes, next }
+
     // membership.proto
     Member { address, rpc_url, peer }
     Proposal { serial, version, members }
@@ -87,6 +102,8 @@ structs! {
 
     // network.proto
     NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing }
+    Cluster { members, seen_by }
+    MemberStatus { member, status, catching_up, lag, last_reading }
     MarketStatus { time, lease_time, headroom, supply }
     Headroom { provers, slots, busy_slots, waiting_jobs, open_batches }
     Supply { next_serial, minted, held, escrowed, burnt }
@@ -123,6 +140,11 @@ enums! {
     Stage { Learning, Joint }
     BatchChange { Admitted, Late, Final }
     Standing { Ready, Busy, Stopped, Paused, ShortOfStake }
+    OpenPhase { Offered, Lapsed, Held, Silent, Overdue, Expired }
+    Outlook {
+        NotStarted, ShortOfStake, Stopped, Paused, NoDemand, HeldBack, Distrusted, Outpaced,
+        OnTrial, InReserve, InLine, Busy
+    }
 }
 
 wrapped! {
@@ -133,6 +155,7 @@ wrapped! {
     Option<RollupName> as RollupsQuery.after;
     Vec<RollupView> as RollupPage.rollups;
     Vec<RollupEvent> as RollupEvents.events;
+    Vec<BatchView> as BatchPage.batches;
     Bytes as FinalProof.bytes;
     Vec<Notice> as WorkUpdate.notices;
 }

@@ -8,10 +8,10 @@ use async_trait::async_trait;
 use coppice_market::Receipt;
 use coppice_protocol::proto::coordinator_server::Coordinator;
 use coppice_protocol::{
-    ApiError, BatchPiece, Malformed, Notice, SignedRequest, Wire, WorkReport, proto,
+    ApiError, BatchPiece, Malformed, Notice, SHORT_PAGE, SignedRequest, Wire, WorkReport, proto,
 };
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::server::door::{CALL, Class, Visitor};
@@ -25,6 +25,8 @@ const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 const OFFER_CREDIT: u64 = 32 * CALL;
 /// What an order or an announcement costs on top of its call, for the work of every coordinator.
 const LOG_COST: u64 = 4 * CALL;
+/// What finding one record in history costs, on top of its bytes.
+const LOOKUP_COST: u64 = CALL;
 
 /// The service, as one connection has it.
 pub(in crate::server) struct Service {
@@ -40,6 +42,12 @@ impl Service {
         {
             self.visitor.promote(account);
         }
+    }
+
+    /// Does a `read` that looks up a short page of records one by one.
+    async fn list<T>(&self, read: impl Future<Output = T>) -> T {
+        self.visitor.charge(SHORT_PAGE as u64 * LOOKUP_COST).await;
+        self.visitor.long_read(read).await
     }
 }
 
@@ -78,6 +86,7 @@ async fn greeting<T>(
 impl Coordinator for Service {
     type FollowLedgerStream = Answers<proto::LedgerPage>;
     type WatchRollupStream = Answers<proto::RollupEvents>;
+    type WatchTreeStream = Answers<proto::TreeUpdate>;
     type WorkStream = Answers<proto::WorkUpdate>;
 
     async fn get_network(&self, _: Request<()>) -> Answer<proto::Network> {
@@ -86,6 +95,10 @@ impl Coordinator for Service {
 
     async fn get_node_status(&self, _: Request<()>) -> Answer<proto::NodeStatus> {
         give(self.node.status())
+    }
+
+    async fn get_cluster(&self, _: Request<()>) -> Answer<proto::Cluster> {
+        give(self.node.cluster().await)
     }
 
     async fn get_market(&self, _: Request<()>) -> Answer<proto::MarketStatus> {
@@ -123,6 +136,14 @@ impl Coordinator for Service {
         query: Request<proto::LedgerQuery>,
     ) -> Answer<Self::FollowLedgerStream> {
         give_each(self.node.follow_ledger(take(query)?).await?)
+    }
+
+    async fn list_entries(&self, query: Request<proto::RecentQuery>) -> Answer<proto::EntryPage> {
+        give(self.list(self.node.recent_entries(take(query)?)).await?)
+    }
+
+    async fn list_slashes(&self, query: Request<proto::RecentQuery>) -> Answer<proto::SlashPage> {
+        give(self.list(self.node.recent_slashes(take(query)?)).await?)
     }
 
     async fn get_slash(&self, lease: Request<proto::LeaseId>) -> Answer<proto::SlashReport> {
@@ -167,6 +188,26 @@ impl Coordinator for Service {
         give(self.node.batch(take(batch)?).await?)
     }
 
+    async fn list_batches(&self, query: Request<proto::BatchesQuery>) -> Answer<proto::BatchPage> {
+        give(self.list(self.node.recent_batches(take(query)?)).await?)
+    }
+
+    async fn watch_tree(&self, batch: Request<proto::BatchId>) -> Answer<Self::WatchTreeStream> {
+        let visitor = self.visitor.clone();
+        let updates = self.node.watch_tree(take(batch)?).await?.and_then(move |update| {
+            let lookups = update.ended.len() as u64 + 1;
+            visitor.charge(lookups * LOOKUP_COST).map(|()| Ok(update))
+        });
+        give_each(updates.boxed())
+    }
+
+    async fn list_attempts(
+        &self,
+        query: Request<proto::AttemptsQuery>,
+    ) -> Answer<proto::AttemptPage> {
+        give(self.list(self.node.attempts(take(query)?)).await?)
+    }
+
     async fn watch_rollup(
         &self,
         query: Request<proto::WatchQuery>,
@@ -180,6 +221,17 @@ impl Coordinator for Service {
 
     async fn get_prover(&self, query: Request<proto::AccountQuery>) -> Answer<proto::Prover> {
         give(self.visitor.long_read(self.node.prover(take(query)?)).await?)
+    }
+
+    async fn get_prover_report(
+        &self,
+        query: Request<proto::AccountQuery>,
+    ) -> Answer<proto::ProverReport> {
+        give(self.visitor.long_read(self.node.prover_report(take(query)?)).await?)
+    }
+
+    async fn list_provers(&self, query: Request<proto::ProversQuery>) -> Answer<proto::ProverPage> {
+        give(self.visitor.long_read(self.node.provers(take(query)?)).await?)
     }
 
     async fn work(

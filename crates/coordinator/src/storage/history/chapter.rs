@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use coppice_market::{
-    BatchChange, Blob, Entry, Event, Evidence, LeaseRecord, OrderRecord, ProvedBatch, RollupEvent,
-    Slash,
+    BatchChange, Blob, Entry, Event, Evidence, LeaseRecord, OrderRecord, Pot, ProvedBatch, Reason,
+    RollupEvent, Slash,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,18 +88,26 @@ impl Chapter {
 impl Record {
     /// The topics under which it is found, with its position in each.
     pub(super) fn topics(&self) -> impl Iterator<Item = (Topic, u64)> + use<> {
-        let alone = |topic| [Some((topic, 0)), None, None];
+        let alone = |topic| [Some((topic, 0)), None, None, None];
         let topics = match self {
             Record::Entry(entry) => {
                 let [from, to] =
                     [entry.from, entry.to].map(|pot| pot.account().map(Topic::Account));
-                [Some(Topic::Ledger), from, to].map(|topic| Some((topic?, entry.serial)))
+                let [slashes, own_slashes] = match (entry.from, entry.reason) {
+                    (Pot::Stake(prover), Reason::Slash(_)) => {
+                        [None, Some(prover)].map(|whose| Some(Topic::Slashes(whose)))
+                    }
+                    _ => [None; 2],
+                };
+                // A slash is burnt, so it goes to no account.
+                [Some(Topic::Ledger), from, to.or(slashes), own_slashes]
+                    .map(|topic| Some((topic?, entry.serial)))
             }
             Record::Rollup(event) => {
                 let batch = event.batch.admission.batch;
                 let finality =
                     (event.change == BatchChange::Final).then_some((Topic::Finality(batch), 0));
-                [Some((Topic::Rollup(batch.rollup), event.cursor)), finality, None]
+                [Some((Topic::Rollup(batch.rollup), event.cursor)), finality, None, None]
             }
             Record::Order(order) => alone(Topic::Order(order.account, order.nonce)),
             Record::Proved(proved) => alone(Topic::Finality(proved.batch)),

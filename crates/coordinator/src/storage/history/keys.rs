@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::archive::Keepsake;
 
-/// What a reader can ask about. The first three are series, numbered by serial or cursor. Each of
-/// the others is in one chapter, at position 0.
+/// What a reader can ask about. The first three and the last are series, numbered by serial or
+/// cursor. Each of the others is in one chapter, at position 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::storage) enum Topic {
     Ledger,
@@ -20,6 +20,8 @@ pub(in crate::storage) enum Topic {
     Slash(LeaseId),
     /// A final batch's accepted proofs, and then the event that made it final.
     Finality(BatchId),
+    /// The first ledger entry of each slash, of every prover or of one. A series, by serial.
+    Slashes(Option<Address>),
 }
 
 /// A row's key. The order of these variants, and of [`Topic`]'s, is part of the format.

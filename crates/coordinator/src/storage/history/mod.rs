@@ -16,6 +16,7 @@ mod copies;
 mod coverage;
 mod keys;
 mod queries;
+mod recent;
 mod search;
 mod writer;
 

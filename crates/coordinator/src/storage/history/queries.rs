@@ -19,11 +19,20 @@ impl Storage {
         account: Option<Address>,
         limit: usize,
     ) -> Result<Vec<Entry>, Unavailable> {
+        self.entries(account.map_or(Topic::Ledger, Topic::Account), from, limit).await
+    }
+
+    pub(super) async fn entries(
+        &self,
+        topic: Topic,
+        from: u64,
+        limit: usize,
+    ) -> Result<Vec<Entry>, Unavailable> {
         let pick = |record| match record {
             Record::Entry(entry) => Some((entry.serial, entry)),
             _ => None,
         };
-        self.series(account.map_or(Topic::Ledger, Topic::Account), from, limit, pick).await
+        self.series(topic, from, limit, pick).await
     }
 
     /// A rollup's first `limit` events from the cursor `from`.

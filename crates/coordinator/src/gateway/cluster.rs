@@ -1,0 +1,85 @@
+//! How the other coordinators are doing, by their own account.
+//!
+//! They are asked only when a reader wants to know, and at most twice a second however many do.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_consensus::Gate;
+use coppice_market::Member;
+use coppice_protocol::{Cluster, MemberStatus, NodeStatus};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::machine::Lane;
+use crate::peers::Topic;
+use crate::{Node, codec};
+
+const FRESH_FOR: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(1);
+/// An honest answer is a few hundred bytes. A longer one would be passed on to every reader.
+const MOST_ANSWER_BYTES: usize = 4 << 10;
+
+/// The last roll call, and when it ended.
+#[derive(Default)]
+pub(crate) struct RollCall(Mutex<Option<(Instant, Cluster)>>);
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    status: NodeStatus,
+    catching_up: Option<String>,
+}
+
+impl Node {
+    /// Every member's condition, which needs no majority.
+    pub async fn cluster(&self) -> Cluster {
+        let mut last = self.roll_call.0.lock().await;
+        if let Some((_, cluster)) = last.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
+            return cluster.clone();
+        }
+        let cluster = self.call_the_roll().await;
+        *last = Some((Instant::now(), cluster.clone()));
+        cluster
+    }
+
+    async fn call_the_roll(&self) -> Cluster {
+        let members: Vec<Member> = self.replica.market().membership().enrolled().cloned().collect();
+        let answers = join_all(members.iter().map(|member| self.ask_after(member))).await;
+        let furthest = answers.iter().flatten().map(|answer| answer.status.applied).max();
+        let market = self.replica.market();
+        let describe = |(member, answer): (Member, Option<Answer>)| {
+            let (status, catching_up) = answer.map(|it| (it.status, it.catching_up)).unzip();
+            MemberStatus {
+                lag: status.as_ref().zip(furthest).map(|(it, furthest)| furthest - it.applied),
+                last_reading: market.coordinator(member.address).unwrap_or_default().time,
+                catching_up: catching_up.flatten(),
+                status,
+                member,
+            }
+        };
+        let members = members.into_iter().zip(answers).map(describe).collect();
+        Cluster { members, seen_by: self.address() }
+    }
+
+    async fn ask_after(&self, member: &Member) -> Option<Answer> {
+        if member.address == self.address() {
+            return Some(self.own_answer());
+        }
+        let question = self.peers.message(Topic::RollCall, &());
+        let call = self.peers.call(member.address, Lane::Control, question);
+        let answer = timeout(PATIENCE, call).await.ok()?.ok()?;
+        (answer.len() <= MOST_ANSWER_BYTES).then(|| codec::decode(&[], &answer))?
+    }
+
+    pub(crate) fn answer_roll_call(&self) -> Bytes {
+        codec::encode(&[], &self.own_answer())
+    }
+
+    fn own_answer(&self) -> Answer {
+        let gate = self.log.status().borrow().gate.clone();
+        let catching_up = (gate != Gate::Open).then(|| gate.to_string());
+        Answer { status: self.status(), catching_up }
+    }
+}

@@ -1,0 +1,62 @@
+//! Short pages for people who are looking around.
+
+use coppice_market::{BatchView, Entry, ProverPage, Reason};
+use coppice_proof::{Address, BatchId, Sequence};
+use coppice_protocol::{ApiError, BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
+
+use super::reads::missing_from_history;
+use crate::Node;
+
+impl Node {
+    /// A page of provers, in order of address.
+    pub async fn provers(&self, query: ProversQuery) -> Result<ProverPage, ApiError> {
+        let from = query.from.unwrap_or(Address::ZERO);
+        self.consult(|market| market.provers(from, query.page_size())).await
+    }
+
+    /// A page of a rollup's batches, newest first. The log moves on between one and the next.
+    pub async fn recent_batches(&self, query: BatchesQuery) -> Result<Vec<BatchView>, ApiError> {
+        let rollup = self.rollup(query.rollup).await?;
+        let end = rollup.next_sequence.min(query.before.unwrap_or(rollup.next_sequence));
+        let mut batches = Vec::new();
+        for sequence in (0..end.0).rev().take(query.page_size()).map(Sequence) {
+            let id = BatchId { rollup: query.rollup, sequence };
+            batches.push(self.accepted_batch(id, rollup.registration.profile.depth).await?);
+        }
+        Ok(batches)
+    }
+
+    /// A page of the ledger, newest first.
+    pub async fn recent_entries(&self, query: RecentQuery) -> Result<EntryPage, ApiError> {
+        let (before, size) = (self.end_of(query).await?, query.page_size());
+        let mut entries = self.storage.recent_entries(query.account, before, size + 1).await?;
+        let next = cut(&mut entries, size);
+        Ok(EntryPage { entries, next })
+    }
+
+    /// A page of slashes, newest first.
+    pub async fn recent_slashes(&self, query: RecentQuery) -> Result<SlashPage, ApiError> {
+        let (before, size) = (self.end_of(query).await?, query.page_size());
+        let mut entries = self.storage.recent_slashes(query.account, before, size + 1).await?;
+        let next = cut(&mut entries, size);
+        let mut slashes = Vec::new();
+        for entry in entries {
+            let Reason::Slash(lease) = entry.reason else { return Err(missing_from_history()) };
+            slashes.push(self.storage.slash(lease).await?.ok_or_else(missing_from_history)?.slash);
+        }
+        Ok(SlashPage { slashes, next })
+    }
+
+    async fn end_of(&self, query: RecentQuery) -> Result<u64, ApiError> {
+        self.serve(self.barrier()).await?;
+        let end = *self.replica.next_serial.borrow();
+        Ok(end.min(query.before.unwrap_or(end)))
+    }
+}
+
+/// Cuts `entries` down to a page, and says where the next one starts if any were left over.
+fn cut(entries: &mut Vec<Entry>, size: usize) -> Option<u64> {
+    let next = entries.get(size).map(|entry| entry.serial + 1);
+    entries.truncate(size);
+    next
+}

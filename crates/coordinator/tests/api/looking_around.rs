@@ -1,0 +1,153 @@
+//! The reads behind the explorer: trees, attempts, reports and lists.
+
+use anyhow::Result;
+use coppice_market::{Entry, LeaseOutcome, OpenPhase, Outlook};
+use coppice_proof::{Address, Position, Sequence};
+use coppice_protocol::proto::coordinator_client::CoordinatorClient;
+use coppice_protocol::{
+    AttemptsQuery, BatchesQuery, LedgerQuery, ProversQuery, RecentQuery, TreeUpdate, Wire, proto,
+};
+use coppice_testbed::eventually;
+use futures::{StreamExt, TryStreamExt};
+
+use crate::scene::{NODES, Scene, batch, kestrel, transactions};
+
+async fn watch_tree(
+    scene: &Scene,
+) -> Result<impl futures::Stream<Item = Result<TreeUpdate>> + use<>> {
+    let mut stub = CoordinatorClient::connect(scene.cluster.cleartext_urls().remove(0)).await?;
+    let query: proto::BatchId = batch(0).to_wire();
+    let updates = stub.watch_tree(query).await?.into_inner();
+    Ok(updates.map(|update| Ok(TreeUpdate::from_wire(update?)?)))
+}
+
+/// Forges the job in hand, and stakes again what that cost.
+async fn forge(scene: &mut Scene) -> Result<coppice_market::LeaseId> {
+    let lease = scene.offer().await?.lease;
+    scene.prover.claim(lease).await?;
+    let LeaseOutcome::Forged { slashed } = scene.prover.deliver(lease, "junk".into()).await? else {
+        panic!("junk proves nothing")
+    };
+    let report = scene.client.prover_report(scene.prover.account()).await?;
+    assert_eq!(report.outlook, Outlook::ShortOfStake, "{}", report.explanation);
+    scene.prover.order(coppice_market::Instruction::Stake(slashed)).await?;
+    Ok(lease)
+}
+
+#[tokio::test]
+async fn a_tree_reads_the_same_as_it_fills_in_and_from_history() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&transactions("first")).await?;
+    let mut live = Box::pin(watch_tree(&scene).await?);
+    let offer = scene.offer().await?;
+    let first = live.try_next().await?.expect("the stream starts with how things stand");
+    assert_eq!(
+        Vec::from_iter(first.open.iter().map(|it| (it.lease, it.phase))),
+        [(offer.lease, OpenPhase::Offered)]
+    );
+
+    let forged = forge(&mut scene).await?;
+    scene.win_jobs(3).await?;
+    let updates: Vec<_> = live.try_collect().await?;
+    let mut told: Vec<_> = updates.iter().flat_map(|update| update.ended.clone()).collect();
+    told.sort_by_key(|record| record.lease);
+    assert_eq!(told.len(), 4, "three wins and a forgery, each told once");
+
+    let [past] = &watch_tree(&scene).await?.try_collect::<Vec<_>>().await?[..] else {
+        panic!("a closed batch takes one message")
+    };
+    assert_eq!((&past.ended, past.open.len()), (&told, 0));
+    assert_eq!(past.critical_path, updates.last().expect("it ended").critical_path);
+    let [root, leaf] = past.critical_path[..] else { panic!("the tree has two levels") };
+    let won_last =
+        told.iter().filter(|it| it.lease.job.position.is_leaf()).map(|it| it.ended_at).max();
+    assert_eq!(root, Position { level: 1, index: 0 });
+    assert!(told.iter().any(|it| it.lease.job.position == leaf && Some(it.ended_at) == won_last));
+
+    let page = scene.client.attempts(AttemptsQuery { job: forged.job, from: 0 }).await?;
+    let outcomes: Vec<_> = page.ended.iter().map(|record| record.outcome).collect();
+    assert!(matches!(outcomes[..], [LeaseOutcome::Forged { .. }, LeaseOutcome::Won { .. }]));
+    assert_eq!(page.next, None);
+    let nowhere = AttemptsQuery { job: batch(0).job(Position::leaf(2)), from: 0 };
+    assert_eq!(scene.client.attempts(nowhere).await.unwrap_err().code(), "not_found");
+    Ok(())
+}
+
+#[tokio::test]
+async fn lists_run_backwards_a_page_at_a_time_and_leave_nothing_out() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&transactions("first")).await?;
+    scene.operator.submit(&transactions("second")).await?;
+    let forged = [forge(&mut scene).await?, forge(&mut scene).await?];
+    scene.win_jobs(6).await?;
+    let (client, prover) = (&scene.client, scene.prover.account());
+
+    for account in [None, Some(prover), Some(Address::ZERO)] {
+        let forwards = client.ledger(LedgerQuery { account, ..LedgerQuery::default() }).await?;
+        let (mut backwards, mut before) = (Vec::<Entry>::new(), Some(u64::MAX));
+        while before.is_some() {
+            let page = client.recent_entries(RecentQuery { account, before, limit: 3 }).await?;
+            backwards.extend(page.entries);
+            before = page.next;
+        }
+        backwards.reverse();
+        assert_eq!(backwards, forwards.entries);
+    }
+
+    for account in [None, Some(prover)] {
+        let query = RecentQuery { account, before: None, limit: 1 };
+        let newest = client.recent_slashes(query).await?;
+        let oldest = client.recent_slashes(RecentQuery { before: newest.next, ..query }).await?;
+        assert_eq!(
+            ([oldest.slashes[0].lease, newest.slashes[0].lease], oldest.next),
+            (forged, None)
+        );
+    }
+    let blameless = RecentQuery { account: Some(scene.owner.account()), ..RecentQuery::default() };
+    assert_eq!(client.recent_slashes(blameless).await?.slashes, []);
+
+    let query = BatchesQuery { rollup: kestrel().name, before: None, limit: 0 };
+    let batches = [client.batch(batch(1)).await?, client.batch(batch(0)).await?];
+    assert_eq!(client.recent_batches(query).await?, batches);
+    let earlier = BatchesQuery { before: Some(Sequence(1)), ..query };
+    assert_eq!(client.recent_batches(earlier).await?, batches[1..]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_prover_is_told_why_it_has_no_work() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let (client, prover) = (scene.client.clone(), scene.prover.account());
+    let outlook = async |address| client.prover_report(address).await.map(|it| it.outlook);
+    assert_eq!(outlook(scene.owner.account()).await?, Outlook::ShortOfStake);
+    assert_eq!(outlook(prover).await?, Outlook::NoDemand);
+
+    scene.operator.submit(&transactions("first")).await?;
+    scene.offer().await?;
+    assert_eq!(outlook(prover).await?, Outlook::Busy);
+    scene.win_jobs(3).await?;
+    scene.prover.announce(0, vec![kestrel().profile.system]).await?;
+    assert_eq!(outlook(prover).await?, Outlook::Stopped);
+
+    let page = client.provers(ProversQuery::default()).await?;
+    assert_eq!((page.total, page.next, page.provers[0].address), (1, None, prover));
+    assert_eq!(page.provers[0].tally.won, 3);
+    assert!(page.provers[0].performance[0].pace.is_some());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_coordinator_without_a_majority_still_says_who_is_missing() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let client = scene.cluster.client_of(0);
+    let answering = async |count| {
+        let members = client.cluster().await.ok()?.members;
+        assert_eq!(members.len(), NODES);
+        (members.iter().filter(|member| member.lag.is_some()).count() == count).then_some(())
+    };
+    eventually("everybody to answer", async || answering(NODES).await).await;
+    scene.cluster.kill(1);
+    scene.cluster.kill(2);
+    eventually("two to be missed", async || answering(1).await).await;
+    Ok(())
+}

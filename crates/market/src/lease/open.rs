@@ -1,0 +1,99 @@
+//! Offers and leases that have not ended, as onlookers see them.
+
+use coppice_proof::{Address, BatchId, JobId};
+use serde::{Deserialize, Serialize};
+
+use super::{Lease, Phase};
+use crate::batch::Batch;
+use crate::{Amount, LeaseId, LeaseTime, Market, Term};
+
+/// What the market knows of the attempts at one job. Those that are not open are in history.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Attempts {
+    /// How many offers it has had.
+    pub count: u32,
+    /// Those that have not ended, oldest first.
+    pub open: Vec<OpenLease>,
+}
+
+/// An offer or lease that has not ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenLease {
+    /// Which one.
+    pub lease: LeaseId,
+    /// Whose.
+    pub prover: Address,
+    /// How it stands.
+    pub phase: OpenPhase,
+    /// When it was offered.
+    pub offered_at: LeaseTime,
+    /// From when the job may be raced.
+    pub due_at: LeaseTime,
+    /// Set once it has been claimed.
+    pub term: Option<Term>,
+    /// What winning pays.
+    pub reward: Amount,
+    /// What expiry costs.
+    pub bond: Amount,
+}
+
+/// How an [`OpenLease`] stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OpenPhase {
+    /// It waits for its claim.
+    Offered,
+    /// It was not claimed in time. A late claim may yet succeed.
+    Lapsed,
+    /// It was claimed, and nothing looks wrong.
+    Held,
+    /// Its prover's heartbeats have stopped naming it.
+    Silent,
+    /// It is past due.
+    Overdue,
+    /// It is past expiry, and its slash has not settled yet.
+    Expired,
+}
+
+impl Market {
+    /// The attempts at a job, until its batch is closed.
+    pub fn attempts(&self, job: JobId) -> Option<Attempts> {
+        Some(attempts(self.rollups.find_batch(job.batch)?, job))
+    }
+
+    /// The same for each job of a batch, in the order of [`coppice_proof::Depth::positions`].
+    pub fn tree(&self, id: BatchId) -> Option<Vec<Attempts>> {
+        let batch = self.rollups.find_batch(id)?;
+        Some(batch.depth().positions().map(|position| attempts(batch, id.job(position))).collect())
+    }
+}
+
+fn attempts(batch: &Batch, job: JobId) -> Attempts {
+    batch.contest(job.position).map_or_else(Attempts::default, |contest| Attempts {
+        count: contest.next_attempt,
+        open: contest.leases.iter().map(|lease| view(job, lease)).collect(),
+    })
+}
+
+fn view(job: JobId, lease: &Lease) -> OpenLease {
+    let Lease { attempt, prover, offered_at, due_at, reward, bond, .. } = *lease;
+    let phase = match lease.phase {
+        Phase::Offered => OpenPhase::Offered,
+        Phase::Lapsed => OpenPhase::Lapsed,
+        Phase::Held(_) if lease.overdue => OpenPhase::Overdue,
+        Phase::Held(_) if lease.hinted_by.is_some() => OpenPhase::Silent,
+        Phase::Held(_) => OpenPhase::Held,
+        Phase::Expired(_) => OpenPhase::Expired,
+    };
+    let term = lease.phase.term();
+    OpenLease {
+        lease: LeaseId { job, attempt },
+        prover,
+        phase,
+        offered_at,
+        due_at,
+        term,
+        reward,
+        bond,
+    }
+}
