@@ -53,9 +53,6 @@ pub const PULSE: Duration = Duration::from_secs(1);
 /// The most items in a page, or in one message of a stream.
 pub const MAX_PAGE: usize = 1_000;
 
-/// The most items in a page that runs from the newest backwards.
-pub const SHORT_PAGE: usize = 50;
-
 /// The largest chunk of a batch's data.
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
 

@@ -4,8 +4,8 @@ use coppice_market::{Entry, Slash};
 use coppice_proof::{Address, RollupName, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::SHORT_PAGE;
-
+/// Each item of a list that runs backwards is looked up by itself.
+const SHORT_PAGE: usize = 50;
 const PROVERS_PER_PAGE: usize = 100;
 
 /// A limit of zero asks for the `most` that a page may hold.

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use coppice_market::Receipt;
 use coppice_protocol::proto::coordinator_server::Coordinator;
 use coppice_protocol::{
-    ApiError, BatchPiece, Malformed, Notice, SHORT_PAGE, SignedRequest, Wire, WorkReport, proto,
+    ApiError, BatchPiece, Malformed, Notice, SignedRequest, Wire, WorkReport, proto,
 };
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
@@ -44,10 +44,15 @@ impl Service {
         }
     }
 
-    /// Does a `read` that looks up a short page of records one by one.
-    async fn list<T>(&self, read: impl Future<Output = T>) -> T {
-        self.visitor.charge(SHORT_PAGE as u64 * LOOKUP_COST).await;
-        self.visitor.long_read(read).await
+    /// Does a `read` that looks up records one by one, and charges for as many as `count` finds.
+    async fn list<T>(
+        &self,
+        read: impl Future<Output = Result<T, ApiError>>,
+        count: impl FnOnce(&T) -> usize,
+    ) -> Result<T, ApiError> {
+        let page = self.visitor.long_read(read).await?;
+        self.visitor.charge(count(&page) as u64 * LOOKUP_COST).await;
+        Ok(page)
     }
 }
 
@@ -139,11 +144,14 @@ impl Coordinator for Service {
     }
 
     async fn list_entries(&self, query: Request<proto::RecentQuery>) -> Answer<proto::EntryPage> {
-        give(self.list(self.node.recent_entries(take(query)?)).await?)
+        give(self.list(self.node.recent_entries(take(query)?), |page| page.entries.len()).await?)
     }
 
     async fn list_slashes(&self, query: Request<proto::RecentQuery>) -> Answer<proto::SlashPage> {
-        give(self.list(self.node.recent_slashes(take(query)?)).await?)
+        give(
+            self.list(self.node.recent_slashes(take(query)?), |page| 2 * page.slashes.len())
+                .await?,
+        )
     }
 
     async fn get_slash(&self, lease: Request<proto::LeaseId>) -> Answer<proto::SlashReport> {
@@ -189,7 +197,7 @@ impl Coordinator for Service {
     }
 
     async fn list_batches(&self, query: Request<proto::BatchesQuery>) -> Answer<proto::BatchPage> {
-        give(self.list(self.node.recent_batches(take(query)?)).await?)
+        give(self.list(self.node.recent_batches(take(query)?), Vec::len).await?)
     }
 
     async fn watch_tree(&self, batch: Request<proto::BatchId>) -> Answer<Self::WatchTreeStream> {
@@ -205,7 +213,7 @@ impl Coordinator for Service {
         &self,
         query: Request<proto::AttemptsQuery>,
     ) -> Answer<proto::AttemptPage> {
-        give(self.list(self.node.attempts(take(query)?)).await?)
+        give(self.list(self.node.attempts(take(query)?), |page| page.ended.len()).await?)
     }
 
     async fn watch_rollup(

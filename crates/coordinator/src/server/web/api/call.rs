@@ -28,9 +28,10 @@ impl<S: Send + Sync> FromRequestParts<S> for Call {
     type Rejection = Failure;
 
     async fn from_request_parts(head: &mut Parts, state: &S) -> Result<Call, Failure> {
-        let Query::<Vec<_>>(mut fields) = Query::try_from_uri(&head.uri).map_err(Malformed::new)?;
         let path = Path::<Vec<_>>::from_request_parts(head, state).await;
-        fields.extend(path.map_err(Malformed::new)?.0);
+        let mut fields = path.map_err(Malformed::new)?.0;
+        // The query comes last, since no browser will send a rollup named `..` in a path.
+        fields.extend(Query::<Vec<_>>::try_from_uri(&head.uri).map_err(Malformed::new)?.0);
         let service = head.extensions.remove().expect("every request brings its connection's");
         Ok(Call { service, headers: std::mem::take(&mut head.headers), fields })
     }

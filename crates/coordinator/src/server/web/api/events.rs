@@ -41,9 +41,22 @@ pub(super) async fn follow(
         let next = next.ok_or_else(|| Malformed::new("Last-Event-ID is not an event's id"))?;
         call.fields.push((cursor.from.into(), next.to_string()));
     }
+    relay(method, call, move |page| cursor.events(page)).await
+}
+
+/// One event, with no id, for a whole message.
+pub(super) fn whole(message: &DynamicMessage) -> String {
+    format!("data: {}\n\n", Spelt(message))
+}
+
+pub(super) async fn relay(
+    method: &MethodDescriptor,
+    call: Call,
+    events: impl Fn(&DynamicMessage) -> String + Send + 'static,
+) -> Result<Response, ApiError> {
     let is_event_source = call.headers.get(ACCEPT).is_some_and(|kind| kind == EVENT_STREAM);
     match call.open(method).await {
-        Ok(pages) => Ok(respond(pages.map_ok(move |page| cursor.events(&page)).err_into())),
+        Ok(pages) => Ok(respond(pages.map_ok(move |page| events(&page)).err_into())),
         // A browser gives up for good on any status but 200, yet comes back after a stream's end.
         Err(error) if error.retryable && is_event_source => Ok(respond(stream::iter([Err(error)]))),
         Err(error) => Err(error),

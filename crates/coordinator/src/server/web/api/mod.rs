@@ -20,7 +20,7 @@ use coppice_protocol::json::{self, Spelt};
 use coppice_protocol::proto::FinalProof;
 use prost_reflect::MethodDescriptor;
 
-use self::Form::{Events, Object, ProofFile};
+use self::Form::{Events, Messages, Object, ProofFile};
 use self::call::Call;
 use self::events::Cursor;
 use super::Failure;
@@ -32,18 +32,26 @@ use crate::Node;
 const READS: &[(&str, &str, Form)] = &[
     ("/v1/network", "GetNetwork", Object),
     ("/v1/node", "GetNodeStatus", Object),
+    ("/v1/cluster", "GetCluster", Object),
     ("/v1/market", "GetMarket", Object),
     ("/v1/membership", "GetMembership", Object),
     ("/v1/accounts/{address}", "GetAccount", Object),
+    ("/v1/provers", "ListProvers", Object),
     ("/v1/provers/{address}", "GetProver", Object),
+    ("/v1/provers/{address}/report", "GetProverReport", Object),
     ("/v1/ledger", "GetLedger", Object),
+    ("/v1/ledger/recent", "ListEntries", Object),
     ("/v1/ledger/events", "FollowLedger", Events(Cursor { items: "entries", id: "serial", from: "from" })),
     ("/v1/rollups", "ListRollups", Object),
     ("/v1/rollups/{name}", "GetRollup", Object),
     ("/v1/rollups/{rollup}/events", "WatchRollup", Events(Cursor { items: "events", id: "cursor", from: "cursor" })),
+    ("/v1/batches/{rollup}", "ListBatches", Object),
     ("/v1/batches/{rollup}/{sequence}", "GetBatch", Object),
+    ("/v1/batches/{rollup}/{sequence}/tree", "WatchTree", Messages),
     ("/v1/batches/{rollup}/{sequence}/proof", "GetFinalProof", ProofFile),
+    ("/v1/jobs/{rollup}/{sequence}/{level}/{index}", "ListAttempts", Object),
     ("/v1/jobs/{rollup}/{sequence}/{level}/{index}/inputs", "GetInputs", Object),
+    ("/v1/slashes", "ListSlashes", Object),
     ("/v1/slashes/{rollup}/{sequence}/{level}/{index}/{attempt}", "GetSlash", Object),
 ];
 
@@ -52,6 +60,8 @@ const READS: &[(&str, &str, Form)] = &[
 enum Form {
     Object,
     Events(Cursor),
+    /// An event for each message of a stream that has no cursor.
+    Messages,
     ProofFile,
 }
 
@@ -69,6 +79,7 @@ async fn answer(method: MethodDescriptor, form: Form, call: Call) -> Result<Resp
     Ok(match form {
         Object => Json(Spelt(&call.ask(&method).await?)).into_response(),
         Events(cursor) => events::follow(&method, cursor, call).await?,
+        Messages => events::relay(&method, call, events::whole).await?,
         ProofFile => {
             let disposition = format!("attachment; filename=\"{}.proof\"", call.file_name());
             let proof = call.ask(&method).await?.transcode_to::<FinalProof>();
