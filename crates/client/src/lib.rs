@@ -27,6 +27,7 @@
 //! ```
 
 mod client;
+mod errands;
 mod error;
 mod lists;
 mod membership;

@@ -8,10 +8,12 @@ use coppice_market::{
     RefusalCode, Submission, Timestamp,
 };
 use coppice_proof::{Address, BatchId, SystemName, Transactions};
-use coppice_protocol::{Action, ApiError, Key, Malformed, SignedRequest};
+use coppice_protocol::{
+    Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, Malformed, ProofUpload, SignedRequest,
+};
 use tokio::sync::Mutex;
 
-use crate::{Client, Error, Work};
+use crate::{Client, Error, Work, errands::Shortcut};
 
 /// How often a number is read afresh because another process with the same key took it first.
 const MAX_CLASHES: usize = 16;
@@ -24,6 +26,8 @@ pub struct Signer {
     key: Key,
     /// The last order, if its fate is unknown. Holding the lock is the turn to give an order.
     in_doubt: Arc<Mutex<Option<Order>>>,
+    /// The work stream on which it makes its calls when it can.
+    shortcut: Option<Arc<Shortcut>>,
 }
 
 impl Signer {
@@ -34,7 +38,7 @@ impl Signer {
 
     /// Acts for `account` with the hot key that it authorized, which can do all but give orders.
     pub fn with_hot_key(client: Client, account: Address, key: Key) -> Self {
-        Self { client, account, key, in_doubt: Arc::default() }
+        Self { client, account, key, in_doubt: Arc::default(), shortcut: None }
     }
 
     /// The client that it sends through.
@@ -108,6 +112,10 @@ impl Signer {
         Work::new(self.clone())
     }
 
+    pub(crate) fn by_way_of(self, shortcut: Arc<Shortcut>) -> Self {
+        Self { shortcut: Some(shortcut), ..self }
+    }
+
     /// Claims an offer, and returns the lease's expiry, or nothing if the job needs no prover.
     ///
     /// Pass the [`coppice_market::Assignment`] here and to [`Signer::deliver`]. Its id alone will do,
@@ -127,7 +135,13 @@ impl Signer {
         proof: Bytes,
     ) -> Result<LeaseOutcome, Error> {
         let request = self.sign(lease.into().deliver(Blob::of(&proof))).await?;
-        match self.client.deliver(&request, proof).await? {
+        let receipt = match &self.shortcut {
+            Some(shortcut) if proof.len() <= MAX_ERRAND_PROOF_BYTES => {
+                shortcut.call(&self.client, Call::Deliver(ProofUpload { request, proof })).await
+            }
+            _ => self.client.deliver(&request, proof).await,
+        };
+        match receipt? {
             Receipt::Delivered(outcome) => Ok(outcome),
             other => Err(unexpected(other)),
         }
@@ -149,7 +163,11 @@ impl Signer {
     }
 
     async fn send(&self, action: impl Into<Action>) -> Result<Receipt, Error> {
-        self.client.send(&self.sign(action).await?).await
+        let request = self.sign(action).await?;
+        match &self.shortcut {
+            Some(shortcut) => shortcut.call(&self.client, Call::Send(request)).await,
+            None => self.client.send(&request).await,
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use tonic::Status;
 
 use crate::{
     Client, Error,
-    transport::{Feed, Messages, Stub, decode},
+    transport::{Feed, Index, Messages, Stub, decode},
 };
 
 impl Client {
@@ -49,7 +49,7 @@ impl Feed for WatchQuery {
     type Message = proto::RollupEvents;
     type Item = RollupEvent;
 
-    async fn open(&self, mut stub: Stub) -> Result<Messages<Self>, Status> {
+    async fn open(&self, _: Index, mut stub: Stub) -> Result<Messages<Self>, Status> {
         let query: proto::WatchQuery = self.to_wire();
         Ok(stub.watch_rollup(query).await?.into_inner().boxed())
     }
@@ -68,7 +68,7 @@ impl Feed for LedgerQuery {
     type Message = proto::LedgerPage;
     type Item = Entry;
 
-    async fn open(&self, mut stub: Stub) -> Result<Messages<Self>, Status> {
+    async fn open(&self, _: Index, mut stub: Stub) -> Result<Messages<Self>, Status> {
         let query: proto::LedgerQuery = self.to_wire();
         Ok(stub.follow_ledger(query).await?.into_inner().boxed())
     }

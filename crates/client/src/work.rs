@@ -3,10 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use coppice_market::LeaseId;
+use coppice_proof::JobId;
 use coppice_protocol::{
-    ApiError, Heartbeat, Hello, Notice, SignedRequest, Wire, WorkReport, proto,
+    ApiError, Enclosure, Heartbeat, Hello, JobInputs, Notice, SignedRequest, Wire, WorkReport,
+    WorkUpdate, proto,
 };
-use futures::{Stream, StreamExt, TryStreamExt, stream::BoxStream};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
 use tokio::{
     sync::{oneshot, watch},
     time::sleep,
@@ -15,15 +21,19 @@ use tonic::Status;
 
 use crate::{
     Error, Signer,
-    transport::{Feed, Messages, Stub, decode},
+    errands::{Errands, Shortcut},
+    transport::{Feed, Index, Messages, Stub, decode},
 };
 
 /// A prover's notices, on a stream that reconnects and sends heartbeats by itself.
 ///
 /// Each connection starts with a [`Notice::Welcome`], which replaces all that was said before.
 pub struct Work {
-    notices: BoxStream<'static, Result<Notice, Error>>,
+    notices: BoxStream<'static, Result<(Notice, Option<Enclosure>), Error>>,
+    /// What came with the latest notice.
+    enclosure: Option<Enclosure>,
     beat: Arc<watch::Sender<Beat>>,
+    signer: Signer,
 }
 
 /// What heartbeats say, and how often. No heartbeat goes out before a welcome has set the pace.
@@ -36,7 +46,8 @@ struct Beat {
 impl Work {
     pub(crate) fn new(signer: Signer) -> Self {
         let beat = Arc::new(watch::Sender::new(Beat::default()));
-        let shared = Arc::clone(&beat);
+        let (shared, shortcut) = (Arc::clone(&beat), Arc::<Shortcut>::default());
+        let hurried = signer.clone().by_way_of(Arc::clone(&shortcut));
         let notices = async_stream::stream! {
             let hello = loop {
                 match signer.sign(Hello {}).await {
@@ -45,18 +56,32 @@ impl Work {
                 }
             };
             loop {
-                let line = Line { hello: hello.clone(), beat: Arc::clone(&shared) };
+                let (beat, shortcut) = (Arc::clone(&shared), Arc::clone(&shortcut));
+                let line = Line { hello: hello.clone(), beat, shortcut };
                 for await notice in signer.client().transport.follow(line) {
                     yield notice;
                 }
             }
         };
-        Self { notices: notices.boxed(), beat }
+        Self { notices: notices.boxed(), enclosure: None, beat, signer: hurried }
     }
 
     /// The next notice. It is safe to cancel, and after an error another call tries again.
     pub async fn next(&mut self) -> Result<Notice, Error> {
-        self.notices.try_next().await.map(|notice| notice.expect("the stream never ends"))
+        let notice;
+        (notice, self.enclosure) = self.notices.try_next().await?.expect("the stream never ends");
+        Ok(notice)
+    }
+
+    /// The inputs of `job`, if the latest notice was its offer and they came with it.
+    pub fn take_inputs(&mut self, job: JobId) -> Option<JobInputs> {
+        self.enclosure.take_if(|enclosure| enclosure.job == job).map(|enclosure| enclosure.inputs)
+    }
+
+    /// The prover's signer, made to send claims and short proofs on this stream when it can, which
+    /// costs both ends less. Its answers arrive only while [`Work::next`] is being awaited.
+    pub fn signer(&self) -> &Signer {
+        &self.signer
     }
 
     /// Sets the leases that heartbeats list from now on.
@@ -68,40 +93,49 @@ impl Work {
 struct Line {
     hello: SignedRequest,
     beat: Arc<watch::Sender<Beat>>,
+    shortcut: Arc<Shortcut>,
 }
 
 impl Feed for Line {
-    type Message = proto::WorkUpdate;
-    type Item = Notice;
+    type Message = (proto::WorkUpdate, Arc<Mutex<Errands>>);
+    type Item = (Notice, Option<Enclosure>);
 
-    async fn open(&self, mut stub: Stub) -> Result<Messages<Self>, Status> {
+    async fn open(&self, index: Index, mut stub: Stub) -> Result<Messages<Self>, Status> {
         // The connection drives the reports on a task of its own. They must stop once nobody reads
         // the notices, or an abandoned stream would go on vouching for leases.
         let (reading, abandoned) = oneshot::channel::<()>();
-        let reports = reports(self.hello.clone(), self.beat.subscribe()).take_until(abandoned);
-        let updates = stub.work(reports).await?.into_inner();
-        Ok(updates.inspect(move |_| _ = &reading).boxed())
+        let (errands, outbox) = Errands::new(index);
+        let later =
+            stream::select(outbox.map(WorkReport::Errand), heartbeats(self.beat.subscribe()));
+        let reports = stream::iter([WorkReport::Hello(self.hello.clone())]).chain(later);
+        let reports = reports.map(Wire::<proto::WorkReport>::to_wire).take_until(abandoned);
+        let updates = stub.work(reports).await?.into_inner().inspect(move |_| _ = &reading);
+        let errands = Arc::new(Mutex::new(errands));
+        Ok(updates.map_ok(move |update| (update, Arc::clone(&errands))).boxed())
     }
 
-    fn read(&mut self, message: Self::Message) -> Result<Vec<Notice>, ApiError> {
-        let notices: Vec<Notice> = decode(message)?;
+    fn read(&mut self, (update, errands): Self::Message) -> Result<Vec<Self::Item>, ApiError> {
+        let WorkUpdate { notices, replies, enclosures } = decode(update)?;
         if let Some(Notice::Welcome(welcome)) = notices.first() {
             self.beat.send_modify(|beat| beat.interval = Some(welcome.heartbeat_interval.into()));
+            self.shortcut.lead_to(&errands, welcome.max_errands);
         }
-        Ok(notices)
+        replies.into_iter().for_each(|reply| errands.lock().hear(reply));
+        let mut enclosures = enclosures.into_iter().peekable();
+        let with_enclosure = |notice| {
+            let is_for_it = |enclosure: &Enclosure| matches!(&notice, Notice::Offered(offer) if offer.lease.job == enclosure.job);
+            let enclosure = enclosures.next_if(is_for_it);
+            (notice, enclosure)
+        };
+        Ok(notices.into_iter().map(with_enclosure).collect())
     }
 }
 
-/// The hello, and then heartbeats for as long as there is something to list. An idle prover sends
-/// nothing.
-fn reports(
-    hello: SignedRequest,
-    mut beat: watch::Receiver<Beat>,
-) -> impl Stream<Item = proto::WorkReport> {
+/// Heartbeats for as long as there is something to list. An idle prover sends nothing.
+fn heartbeats(mut beat: watch::Receiver<Beat>) -> impl Stream<Item = WorkReport> {
     async_stream::stream! {
-        yield WorkReport::Hello(hello).to_wire();
         while let Some((heartbeat, interval)) = next_heartbeat(&mut beat).await {
-            yield WorkReport::Heartbeat(heartbeat).to_wire();
+            yield WorkReport::Heartbeat(heartbeat);
             sleep(interval).await;
         }
     }

@@ -29,7 +29,7 @@ impl Client {
 
     /// Sends a signed submission, with the data that it names.
     pub async fn submit(&self, request: &SignedRequest, data: Bytes) -> Result<Receipt, Error> {
-        let upload = |mut stub: Stub, progress: Progress| {
+        let upload = |_, mut stub: Stub, progress: Progress| {
             let pieces = pieces(request.clone(), data.clone()).map(move |piece| {
                 progress.note();
                 piece.to_wire()

@@ -2,8 +2,10 @@
 
 use std::{collections::HashMap, fmt};
 
+use bytes::Bytes;
 use coppice_market::{Blob, Refusal, RefusalCode, Span};
 use coppice_proof::{Address, BatchId, CheckError, InvalidTransactions};
+use prost::Message;
 use tonic::codegen::http::StatusCode;
 use tonic::{Code, Status};
 use tonic_types::{ErrorDetails, StatusExt};
@@ -185,6 +187,17 @@ impl ApiError {
     /// Whether this error has `code`, which may be a [`RefusalCode`].
     pub fn is(&self, code: impl Into<ErrorCode>) -> bool {
         self.code == code.into()
+    }
+
+    /// As a `google.rpc.Status`, for an error that ends no call of its own.
+    pub(crate) fn encode(self) -> Bytes {
+        Bytes::copy_from_slice(Status::from(self).details())
+    }
+
+    /// The inverse of [`ApiError::encode`].
+    pub(crate) fn decode(encoded: Bytes) -> Result<Self, Malformed> {
+        let status = tonic_types::Status::decode(&encoded[..]).map_err(Malformed::new)?;
+        Ok(Status::with_details(status.code.into(), status.message, encoded).into())
     }
 }
 

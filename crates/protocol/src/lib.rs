@@ -36,7 +36,10 @@ pub use request::{Action, BatchPiece, ProofUpload, SignedRequest};
 pub use tree::{AttemptPage, AttemptsQuery, TreeUpdate};
 pub use url::{InvalidUrl, RpcUrl, Security};
 pub use wire::{Malformed, Wire};
-pub use work::{Heartbeat, Hello, JobInputs, Notice, Welcome, WorkReport};
+pub use work::{
+    Call, Enclosure, Errand, Heartbeat, Hello, JobInputs, MAX_ERRAND_PROOF_BYTES, Notice, Reply,
+    Welcome, WorkReport, WorkUpdate,
+};
 
 /// The messages, client and server generated from `proto/`.
 #[allow(missing_docs, clippy::large_enum_variant, clippy::too_many_lines, reason = "generated")]

@@ -1,10 +1,13 @@
 //! What passes between a prover and its coordinator, outside the log.
 
 use bytes::Bytes;
-use coppice_market::{Assignment, LeaseId, LeaseRecord, LeaseTime, ProverView, Span};
-use coppice_proof::Proof;
+use coppice_market::{Assignment, LeaseId, LeaseRecord, LeaseTime, ProverView, Receipt, Span};
+use coppice_proof::{JobId, Proof};
 
-use crate::SignedRequest;
+use crate::{ApiError, ProofUpload, SignedRequest};
+
+/// The longest proof that an errand may carry. A longer one would hold up the heartbeats behind it.
+pub const MAX_ERRAND_PROOF_BYTES: usize = 8 << 10;
 
 /// Opens the work stream of the request's account.
 ///
@@ -25,8 +28,57 @@ pub struct Heartbeat {
 pub enum WorkReport {
     /// The first message: a signed [`Hello`].
     Hello(SignedRequest),
-    /// Every later one.
+    /// What it is working on.
     Heartbeat(Heartbeat),
+    /// A call.
+    Errand(Errand),
+}
+
+/// A call that is made on the work stream, which spares it the headers, tasks and wake-ups of its own.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Errand {
+    /// What its [`Reply`] will quote.
+    pub number: u64,
+    /// What it asks.
+    pub call: Call,
+}
+
+/// The calls that an errand can make.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Call {
+    /// An order, an announcement or a claim.
+    Send(SignedRequest),
+    /// A proof of at most [`MAX_ERRAND_PROOF_BYTES`].
+    Deliver(ProofUpload),
+}
+
+/// The answer to an [`Errand`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// The errand's number.
+    pub number: u64,
+    /// What the call by itself would have returned.
+    pub answer: Result<Receipt, ApiError>,
+}
+
+/// The inputs of a job, sent along with its offer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Enclosure {
+    /// The job.
+    pub job: JobId,
+    /// What it is proved from.
+    pub inputs: JobInputs,
+}
+
+/// What a coordinator says on a work stream. It is empty if there is no news.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WorkUpdate {
+    /// The next notices, in order.
+    pub notices: Vec<Notice>,
+    /// Answers to errands, in any order.
+    pub replies: Vec<Reply>,
+    /// For those offers among the notices whose inputs are small and at hand.
+    pub enclosures: Vec<Enclosure>,
 }
 
 /// News for one prover.
@@ -51,6 +103,8 @@ pub struct Welcome {
     pub heartbeat_interval: Span,
     /// The prover, with its open offers and leases, if it has ever announced itself.
     pub prover: Option<ProverView>,
+    /// How many errands may be unanswered at once on this stream.
+    pub max_errands: u32,
 }
 
 /// What a job is proved from.

@@ -202,7 +202,8 @@ impl<'a> Session<'a> {
         let step = if assignment.expires_at.is_some() { Step::Resumed } else { Step::Offered };
         self.report(lease, step(&assignment));
         self.promises.make(&assignment);
-        let job = Job::new(assignment, self.signer.client().clone());
+        let inputs = self.work.take_inputs(lease.job);
+        let job = Job::new(assignment, self.signer.client().clone(), inputs);
         let worker = Arc::clone(&self.worker);
         let task = self.tasks.spawn(async move { (lease, Done::Proof(worker.prove(&job).await)) });
         self.proving.insert(lease, task);
@@ -210,14 +211,14 @@ impl<'a> Session<'a> {
 
     fn claim(&mut self, lease: LeaseId) {
         self.report(lease, Step::Claiming);
-        let (signer, terms) = (self.signer.clone(), self.promises.terms(lease));
+        let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
         self.tasks
             .spawn(async move { (lease, Done::Claim(persist(|| signer.claim(terms)).await)) });
     }
 
     fn deliver(&mut self, lease: LeaseId, proof: Bytes) {
         self.report(lease, Step::Delivering);
-        let (signer, sent) = (self.signer.clone(), Instant::now());
+        let (signer, sent) = (self.work.signer().clone(), Instant::now());
         let terms = self.promises.terms(lease);
         self.tasks.spawn(async move {
             let answer = persist(|| signer.deliver(terms, proof.clone())).await;

@@ -42,8 +42,8 @@ pub struct Job {
 }
 
 impl Job {
-    pub(crate) fn new(assignment: Assignment, client: Client) -> Self {
-        Self { assignment, client, inputs: Mutex::default() }
+    pub(crate) fn new(assignment: Assignment, client: Client, inputs: Option<JobInputs>) -> Self {
+        Self { assignment, client, inputs: Mutex::new(inputs) }
     }
 
     /// What to prove, and on what terms.

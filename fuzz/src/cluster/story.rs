@@ -60,9 +60,10 @@ impl Story {
             let bytes = bytes.expect("nothing cancels it");
             story.deliver(&node, &prover, lease, bytes.clone()).await;
             story.proofs.push(Proof { task, bytes });
-            story.note::<proto::WorkUpdate>(
-                notices.next().await.and_then(Result::ok).unwrap_or_default(),
-            );
+            let notices = notices.next().await.and_then(Result::ok).unwrap_or_default();
+            let replies = [Ok(Receipt::NotNeeded), Err(ApiError::busy("it is a story"))];
+            let replies = replies.map(|answer| Reply { number: 1, answer }).into();
+            story.note::<proto::WorkUpdate>(WorkUpdate { notices, replies, ..Default::default() });
         }
         story.read_back(&node, forged).await;
 

@@ -45,7 +45,7 @@ const READERS: &[fn(&[u8])] = &[
     read_as::<proto::FinalProof, Bytes>,
     read_as::<proto::Prover, ProverView>,
     read_as::<proto::WorkReport, WorkReport>,
-    read_as::<proto::WorkUpdate, Vec<Notice>>,
+    read_as::<proto::WorkUpdate, WorkUpdate>,
     read_as::<proto::JobId, JobId>,
     read_as::<proto::JobInputs, JobInputs>,
     read_as::<proto::ProofUpload, ProofUpload>,

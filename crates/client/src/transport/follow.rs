@@ -24,8 +24,12 @@ pub(crate) trait Feed: Send + Sync + 'static {
     type Message: Send;
     type Item: Send;
 
-    /// Opens the stream at this place.
-    fn open(&self, stub: Stub) -> impl Future<Output = Result<Messages<Self>, Status>> + Send;
+    /// Opens the stream at this place, on the coordinator at `index`.
+    fn open(
+        &self,
+        index: Index,
+        stub: Stub,
+    ) -> impl Future<Output = Result<Messages<Self>, Status>> + Send;
 
     /// Moves past `message`, and gives its items. On an error it must not move.
     fn read(&mut self, message: Self::Message) -> Result<Vec<Self::Item>, ApiError>;
@@ -72,8 +76,8 @@ impl<F: Feed> Follower<F> {
             }
             // A stream counts as open once it has spoken, so a mute coordinator loses the race.
             _ => {
-                let open = |stub, _| async move {
-                    let mut messages = feed.open(stub).await?;
+                let open = |index, stub, _| async move {
+                    let mut messages = feed.open(index, stub).await?;
                     let first = receive(&mut messages).await?;
                     Ok((messages, Ok(first)))
                 };

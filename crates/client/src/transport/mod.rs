@@ -58,7 +58,7 @@ macro_rules! call {
 pub(crate) use call;
 
 /// A coordinator, by its place in the list of URLs.
-type Index = usize;
+pub(crate) type Index = usize;
 
 pub(crate) struct Transport {
     connector: Connector,

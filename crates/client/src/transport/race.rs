@@ -41,7 +41,7 @@ impl Transport {
         Call: Future<Output = Result<Response<Reply>, Status>>,
     {
         let query = query.to_wire();
-        let attempt = |stub, _| {
+        let attempt = |_, stub, _| {
             let reply = call(stub, query.clone());
             async move { decode(reply.await?.into_inner()) }
         };
@@ -52,7 +52,7 @@ impl Transport {
     pub(crate) async fn race<Answer, Attempt>(
         self: &Arc<Self>,
         size: usize,
-        attempt: impl Fn(Stub, Progress) -> Attempt,
+        attempt: impl Fn(Index, Stub, Progress) -> Attempt,
     ) -> Result<(Index, Answer), Error>
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
@@ -63,7 +63,7 @@ impl Transport {
         loop {
             if let Some(index) = race.start_next()? {
                 let (started, limit) = (Instant::now(), pace::attempt_limit(size, race.elapsed()));
-                let attempt = attempt(self.stub(index), race.progress.clone());
+                let attempt = attempt(index, self.stub(index), race.progress.clone());
                 attempts.push(async move {
                     (index, self.limit(index, limit, attempt).await, started.elapsed())
                 });

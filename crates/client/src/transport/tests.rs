@@ -37,7 +37,7 @@ struct Outcome {
 /// Races one call, whose attempts meet `script` in turn, and its last reaction from then on.
 async fn race(transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
     let (started, attempts) = (Instant::now(), std::cell::Cell::new(0));
-    let attempt = |_, progress: Progress| {
+    let attempt = |_, _, progress: Progress| {
         let reaction = script[attempts.replace(attempts.get() + 1).min(script.len() - 1)];
         async move {
             match reaction {
@@ -184,7 +184,7 @@ impl Feed for Counter {
     type Message = u64;
     type Item = u64;
 
-    async fn open(&self, _: Stub) -> Result<Messages<Self>, Status> {
+    async fn open(&self, _: Index, _: Stub) -> Result<Messages<Self>, Status> {
         let ending = self.endings.lock().pop_front().unwrap();
         Ok(stream::iter([Ok(self.next), Ok(self.next + 1)]).chain(ending).boxed())
     }

@@ -135,6 +135,25 @@ impl Node {
         self.serve(self.fetch(inputs)).await
     }
 
+    /// A job's inputs, if they are in memory and fit the `room`, which they then use up.
+    pub(crate) fn inputs_at_hand(&self, job: JobId, room: &mut u64) -> Option<JobInputs> {
+        let inputs = self.replica.market().inputs(job)?;
+        let size = match &inputs {
+            Inputs::Leaf { range, .. } => range.len() as u64,
+            Inputs::Merge(children) => children.iter().map(|child| child.blob.size).sum(),
+        };
+        *room = room.checked_sub(size)?;
+        Some(match inputs {
+            Inputs::Leaf { data, range } => JobInputs::Leaf(self.storage.at_hand(data, range)?),
+            Inputs::Merge(children) => {
+                let [left, right] = children.map(|Child { task, blob, .. }| {
+                    Some(Proof { task, bytes: self.storage.at_hand(blob, 0..blob.size as usize)? })
+                });
+                JobInputs::Merge(Box::new([left?, right?]))
+            }
+        })
+    }
+
     async fn fetch(&self, inputs: Inputs) -> Result<JobInputs, ApiError> {
         match inputs {
             Inputs::Leaf { data, range } => {

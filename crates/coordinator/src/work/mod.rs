@@ -24,6 +24,9 @@ use crate::gateway::Feed;
 /// is promised.
 const QUIET: Duration = PULSE.saturating_sub(Duration::from_millis(200));
 
+/// How many errands one stream may have unanswered. A prover with more makes calls of their own.
+pub(crate) const MAX_ERRANDS: u32 = 64;
+
 /// One open work stream.
 struct Line {
     node: Arc<Node>,
@@ -47,6 +50,7 @@ impl Node {
                 now: market.lease_time(),
                 heartbeat_interval: market.rules().heartbeat_interval,
                 prover: market.prover(prover),
+                max_errands: MAX_ERRANDS,
             };
             self.replica.switchboard.lock().connect(prover, welcome)
         });

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod bad_input;
+mod errands;
 mod failover;
 mod http;
 mod looking_around;

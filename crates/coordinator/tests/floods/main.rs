@@ -112,6 +112,11 @@ async fn announcements_without_end_from_one_stake() {
     withstand(Attack::StakedSpam, 12).await;
 }
 
+#[tokio::test]
+async fn errands_without_end() {
+    withstand(Attack::Errands, 4).await;
+}
+
 /// Eight of the largest batches once took all of a gateway's room, with a byte of each sent.
 #[tokio::test]
 async fn batches_that_are_promised_and_trickled() {

@@ -24,6 +24,8 @@ structs! {
     SignedRequest { network, payload, signer, signature }
     Request { account, action }
     ProofUpload { request, proof }
+    Errand { number, call }
+    WorkUpdate { notices, replies, enclosures }
 
     // account.proto
     AccountView as Account {
@@ -59,7 +61,8 @@ structs! {
     Tally { won, expired, forged, rewards, slashed }
     Hello {}
     Heartbeat { leases }
-    Welcome { now, heartbeat_interval, prover }
+    Welcome { now, heartbeat_interval, prover, max_errands }
+    Enclosure { job, inputs }
 
     // ledger.proto
     LedgerQuery { from, account, limit }
@@ -115,7 +118,8 @@ oneofs! {
         Hello(hello), Consent(consent)
     }
     BatchPiece in batch_piece { Request(request), Chunk(chunk) }
-    WorkReport in work_report { Hello(hello), Heartbeat(heartbeat) }
+    WorkReport in work_report { Hello(hello), Heartbeat(heartbeat), Errand(errand) }
+    Call in call { Send(send), Deliver(deliver) }
     Receipt in receipt {
         Applied, Leased { expires_at }, NotNeeded, Admitted(admitted), Delivered(delivered)
     }
@@ -157,7 +161,6 @@ wrapped! {
     Vec<RollupEvent> as RollupEvents.events;
     Vec<BatchView> as BatchPage.batches;
     Bytes as FinalProof.bytes;
-    Vec<Notice> as WorkUpdate.notices;
 }
 
 convert!(Option<[ProofId; 2]> as Vec<Bytes>, |ids| ids.map_or(Vec::new(), Vec::from).to_wire(), |ids| {
@@ -172,6 +175,18 @@ convert!(
     [Proof; 2] as proto::Children,
     |[left, right]| proto::Children { left: left.to_wire(), right: right.to_wire() },
     |wire| Ok([field("left", wire.left)?, field("right", wire.right)?])
+);
+
+convert!(
+    Reply as proto::Reply,
+    |Reply { number, answer }| match answer {
+        Ok(receipt) => proto::Reply { number, receipt: receipt.to_wire(), error: None },
+        Err(error) => proto::Reply { number, receipt: None, error: Some(error.encode()) },
+    },
+    |proto::Reply { number, receipt, error }| match error {
+        None => Ok(Reply { number, answer: Ok(field("receipt", receipt)?) }),
+        Some(error) => Ok(Reply { number, answer: Err(ApiError::decode(error)?) }),
+    }
 );
 
 // The id is for clients that cannot work it out. Ours can, and so need not trust it.

@@ -1,13 +1,18 @@
 //! The prover's home coordinator lies to it, and the prover loses no money.
 
 use std::convert::Infallible;
+use std::future::ready;
 
 use anyhow::Result;
 use coppice_client::{Client, Signer};
 use coppice_market::*;
 use coppice_proof::Address;
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
-use coppice_protocol::{ApiError, Notice, Wire, proto};
+use coppice_protocol::{
+    ApiError, Call, Errand, Notice, Reply, Wire, WorkReport, WorkUpdate, proto,
+};
+use futures::channel::mpsc;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
@@ -35,20 +40,74 @@ enum Lie {
     Refuses(&'static str),
 }
 
-async fn answer(lie: Lie, node: Channel, call: http::Request<Body>) -> http::Response<Body> {
+/// How the prover's calls and inputs travel. Every lie is told on both roads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Road {
+    Stream,
+    Calls,
+}
+
+const WON: Receipt = Receipt::Delivered(LeaseOutcome::Won { reward: Amount(1) });
+
+/// Tells `lie` on a work stream.
+async fn relay_work(
+    (lie, road): (Lie, Road),
+    node: Channel,
+    reports: Streaming<proto::WorkReport>,
+) -> Result<Response<BoxStream<'static, Result<proto::WorkUpdate, Status>>>, Status> {
+    let (swallow, swallowed) = mpsc::unbounded();
+    let reports = reports.filter_map(move |report| {
+        ready(report.ok().filter(|report| match (lie, Wire::from_wire(report.clone())) {
+            (
+                Lie::SwallowsProofs,
+                Ok(WorkReport::Errand(Errand { number, call: Call::Deliver(_) })),
+            ) => {
+                let replies = vec![Reply { number, answer: Ok(WON) }];
+                _ = swallow.unbounded_send(Ok(WorkUpdate { replies, ..WorkUpdate::default() }));
+                false
+            }
+            _ => true,
+        }))
+    });
+    let updates = CoordinatorClient::new(node).work(reports).await?.into_inner();
+    let updates =
+        updates.map_ok(move |update| distort(lie, road, Wire::from_wire(update).unwrap()));
+    Ok(Response::new(stream::select(updates, swallowed).map_ok(Wire::to_wire).boxed()))
+}
+
+fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
+    if road == Road::Calls || matches!(lie, Lie::Refuses("GetInputs")) {
+        update.enclosures.clear();
+    }
+    if let (Road::Calls, Some(Notice::Welcome(welcome))) = (road, update.notices.first_mut()) {
+        welcome.max_errands = 0;
+    }
+    match lie {
+        Lie::Notices(rewrite) => {
+            update.notices = update.notices.drain(..).flat_map(rewrite).collect()
+        }
+        Lie::Receipts(rewrite) => {
+            for Reply { answer, .. } in &mut update.replies {
+                *answer = answer.clone().and_then(|receipt| Ok(rewrite(receipt)?));
+            }
+        }
+        Lie::SwallowsProofs | Lie::Refuses(_) => {}
+    }
+    update
+}
+
+async fn answer(
+    (lie, road): (Lie, Road),
+    node: Channel,
+    call: http::Request<Body>,
+) -> http::Response<Body> {
     let stub = || CoordinatorClient::new(node.clone());
     match (lie, call.uri().path().rsplit('/').next().unwrap()) {
-        (Lie::Notices(rewrite), "Work") => {
-            let relay = async |call: Request<Streaming<proto::WorkReport>>| {
-                let reports = call.into_inner().filter_map(async |report| report.ok());
-                let updates = stub().work(reports).await?;
-                Ok(updates.map(|updates| {
-                    updates.map_ok(move |update| -> proto::WorkUpdate {
-                        let notices = Vec::<Notice>::from_wire(update).unwrap();
-                        notices.into_iter().flat_map(rewrite).collect::<Vec<_>>().to_wire()
-                    })
-                }))
-            };
+        (Lie::Refuses(refused), method) if method == refused => {
+            Status::from(ApiError::not_found("such thing")).into_http()
+        }
+        (_, "Work") => {
+            let relay = |call: Request<_>| relay_work((lie, road), node.clone(), call.into_inner());
             Grpc::new(ProstCodec::default()).streaming(service_fn(relay), call).await
         }
         (Lie::Receipts(rewrite), "Send") => {
@@ -61,14 +120,10 @@ async fn answer(lie: Lie, node: Channel, call: http::Request<Body>) -> http::Res
             Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
         }
         (Lie::SwallowsProofs, "Deliver") => {
-            let won = Receipt::Delivered(LeaseOutcome::Won { reward: Amount(1) });
             let swallow = |_: Request<proto::ProofUpload>| async move {
-                Ok(Response::<proto::Receipt>::new(won.to_wire()))
+                Ok(Response::<proto::Receipt>::new(WON.to_wire()))
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(swallow), call).await
-        }
-        (Lie::Refuses(refused), method) if method == refused => {
-            Status::from(ApiError::not_found("such thing")).into_http()
         }
         _ => {
             node.clone().oneshot(call).await.unwrap_or_else(|_| Status::unavailable("").into_http())
@@ -77,13 +132,13 @@ async fn answer(lie: Lie, node: Channel, call: http::Request<Body>) -> http::Res
 }
 
 /// Puts a liar in front of node 0, and makes it the prover's home.
-fn deceive(stage: &Stage, lie: Lie) -> Result<(Signer, AbortOnDropHandle<()>)> {
+fn deceive(stage: &Stage, lie: Lie, road: Road) -> Result<(Signer, AbortOnDropHandle<()>)> {
     let mut urls = stage.cluster.urls();
     let node = Endpoint::new(stage.cluster.cleartext_urls().remove(0))?.connect_lazy();
     let incoming = TcpIncoming::bind("127.0.0.1:0".parse()?)?;
     urls[0] = format!("http://{}", incoming.local_addr()?);
     let liar = service_fn(move |call| {
-        let answer = answer(lie, node.clone(), call);
+        let answer = answer((lie, road), node.clone(), call);
         async { Ok::<_, Infallible>(answer.await) }
     });
     let serving = async { Server::builder().serve_with_incoming(liar, incoming).await.unwrap() };
@@ -92,8 +147,13 @@ fn deceive(stage: &Stage, lie: Lie) -> Result<(Signer, AbortOnDropHandle<()>)> {
 }
 
 async fn costs_nothing(lie: Lie) -> Result<()> {
+    tokio::try_join!(costs_nothing_on(lie, Road::Stream), costs_nothing_on(lie, Road::Calls))?;
+    Ok(())
+}
+
+async fn costs_nothing_on(lie: Lie, road: Road) -> Result<()> {
     let mut stage = Stage::set(|rules| rules.lease_allowance = Span::seconds(200)).await?;
-    let (signer, _liar) = deceive(&stage, lie)?;
+    let (signer, _liar) = deceive(&stage, lie, road)?;
     let daemon = stage.start_as(signer, stage.config());
     stage.until(|_| true).await;
     stage.submit().await?;
@@ -162,7 +222,7 @@ async fn a_refused_work_stream() -> Result<()> {
 async fn a_payment_that_is_applied_and_denied_is_made_once() -> Result<()> {
     let stage = Stage::set(|_| {}).await?;
     let lie = Lie::Receipts(|_| Err(Refusal::NonceConflict { nonce: 1 }));
-    let (payer, _liar) = deceive(&stage, lie)?;
+    let (payer, _liar) = deceive(&stage, lie, Road::Calls)?;
     payer.order(Instruction::Transfer { to: ELSEWHERE, amount: Amount(5) }).await?;
     assert_eq!(stage.client.account(ELSEWHERE).await?.balance, Amount(5));
     Ok(())

@@ -1,11 +1,14 @@
 //! Attacks made of whole calls, many at a time.
 
-use anyhow::Result;
+use std::future::poll_fn;
+
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use coppice_market::{Announcement, Blob, Delivery, Instruction, LeaseId, Order};
 use coppice_proof::{BatchId, Digest, JobId, Position, Sequence};
 use coppice_protocol::{
-    Action, Hello, Key, Member, ProofUpload, SignedRequest, Wire, WorkReport, proto,
+    Action, Call, Errand, Hello, Key, MAX_ERRAND_PROOF_BYTES, Member, ProofUpload, SignedRequest,
+    Wire, WorkReport, proto,
 };
 use futures::future::try_join_all;
 
@@ -60,6 +63,41 @@ pub(super) async fn announce_with_stake(plot: &Plot, victim: &Member) -> Result<
     send(plot, &line, |blow| sign(plot, &plot.insider, announcement(blow))).await
 }
 
+/// It sends as fast as the node will read, whatever its welcome allowed.
+pub(super) async fn pour_errands(plot: &Plot, victim: &Member) -> Result<()> {
+    let line = Line::open(victim, WINDOW).await?;
+    let (response, mut reports) = line.begin("Work", hello(plot, &plot.insider)).await?;
+    let mut updates = response.await?.into_body();
+    let read = async {
+        loop {
+            let bytes = updates.data().await.context("the stream ended")??;
+            updates.flow_control().release_capacity(bytes.len())?;
+        }
+    };
+    let junk = junk_upload(plot, &plot.insider, MAX_ERRAND_PROOF_BYTES);
+    let pour = async {
+        loop {
+            let number = plot.blow();
+            let call = match number % 2 {
+                0 => Call::Send(sign(plot, &plot.insider, announcement(number))),
+                _ => Call::Deliver(junk.clone()),
+            };
+            let report: proto::WorkReport = WorkReport::Errand(Errand { number, call }).to_wire();
+            let message = frame(&report);
+            reports.reserve_capacity(message.len());
+            while reports.capacity() < message.len() {
+                poll_fn(|context| reports.poll_capacity(context)).await.context("it closed")??;
+            }
+            reports.send_data(message, false)?;
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        ended = read => ended,
+        ended = pour => ended,
+    }
+}
+
 fn hello(plot: &Plot, key: &Key) -> Bytes {
     frame(&Wire::<proto::WorkReport>::to_wire(WorkReport::Hello(sign(plot, key, Hello {}))))
 }
@@ -75,16 +113,16 @@ pub(super) async fn replay(plot: &Plot, victim: &Member) -> Result<()> {
     send(plot, &line, |_| order.clone()).await
 }
 
-pub(super) async fn send_huge_messages(plot: &Plot, victim: &Member) -> Result<()> {
+fn junk_upload(plot: &Plot, key: &Key, size: usize) -> ProofUpload {
     let batch = BatchId { rollup: plot.rollup, sequence: Sequence(0) };
     let lease = LeaseId { job: JobId { batch, position: Position::leaf(0) }, attempt: 0 };
-    let delivery = Delivery {
-        lease,
-        terms: None,
-        proof: Blob { digest: Digest::ZERO, size: PROOF_BYTES as u64 },
-    };
-    let request = sign(plot, &Key::random(), delivery);
-    let upload = ProofUpload { request, proof: vec![JUNK; PROOF_BYTES].into() };
+    let delivery =
+        Delivery { lease, terms: None, proof: Blob { digest: Digest::ZERO, size: size as u64 } };
+    ProofUpload { request: sign(plot, key, delivery), proof: vec![JUNK; size].into() }
+}
+
+pub(super) async fn send_huge_messages(plot: &Plot, victim: &Member) -> Result<()> {
+    let upload = junk_upload(plot, &Key::random(), PROOF_BYTES);
     let signed = frame(&Wire::<proto::ProofUpload>::to_wire(upload));
     let junk = &signed[signed.len() - (64 << 10)..];
     let messages = [declare(PROOF_BYTES, junk), declare(u32::MAX as usize, junk), signed];

@@ -50,6 +50,8 @@ pub enum Attack {
     Replay,
     /// Stakes once, and then announces without end.
     StakedSpam,
+    /// Stakes once, and pours announcements and junk proofs down its work stream.
+    Errands,
     /// Registers a rollup, declares batches of the largest size, and trickles them in.
     Hoard,
     /// Never ends the head of an HTTP/1.1 request.
@@ -80,6 +82,7 @@ impl Attack {
             Attack::FreeKeys => calls::announce_free_keys(plot, victim).await,
             Attack::Faucet => calls::drain_faucet(plot, victim).await,
             Attack::Replay => calls::replay(plot, victim).await,
+            Attack::Errands => calls::pour_errands(plot, victim).await,
             Attack::StakedSpam => calls::announce_with_stake(plot, victim).await,
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Router;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
-use coppice_protocol::{ApiError, SignedRequest};
+use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, SignedRequest};
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Response, Version};
@@ -22,7 +22,7 @@ use super::{health, reflection};
 use crate::server::door::{CALL, Class};
 
 /// About what a call in progress keeps in memory, apart from its messages.
-const CALL_MEMORY: u64 = 12 << 10;
+pub(super) const CALL_MEMORY: u64 = 12 << 10;
 /// The most that a heartbeat needs to name a lease.
 const LEASE_BYTES: usize = 64;
 /// gRPC puts a flag and a length before each message.
@@ -81,7 +81,10 @@ async fn route(
         }
         Some("Work") => {
             let leases = genesis.rules.max_slots as usize * LEASE_BYTES;
-            (SMALL_MESSAGE_BYTES + leases, Intake::endless(body, visitor))
+            (
+                SMALL_MESSAGE_BYTES + leases.max(MAX_ERRAND_PROOF_BYTES),
+                Intake::endless(body, visitor),
+            )
         }
         Some("Deliver") if visitor.class() == Class::Stranger => {
             let intake = screen_delivery(&service, Intake::timed(body, visitor)).await?;

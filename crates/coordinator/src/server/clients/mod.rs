@@ -7,6 +7,7 @@ mod intake;
 mod outflow;
 mod reflection;
 mod service;
+mod work;
 
 use std::convert::Infallible;
 use std::net::Ipv4Addr;

@@ -1,34 +1,30 @@
 //! The public gRPC service: [`Node`]'s methods, with their messages converted at the door.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use coppice_market::Receipt;
 use coppice_protocol::proto::coordinator_server::Coordinator;
-use coppice_protocol::{
-    ApiError, BatchPiece, Malformed, Notice, SignedRequest, Wire, WorkReport, proto,
-};
+use coppice_protocol::{ApiError, BatchPiece, Malformed, SignedRequest, Wire, WorkReport, proto};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status, Streaming};
 
+use super::work;
 use crate::server::door::{CALL, Class, Visitor};
 use crate::{Feed, Node};
 
 /// How long a stream may take to say who it is from.
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
-/// What an offer pays for in advance: its claim, its inputs and its delivery. So a prover that works
-/// is never slowed, however much it does.
-const OFFER_CREDIT: u64 = 32 * CALL;
 /// What an order or an announcement costs on top of its call, for the work of every coordinator.
 const LOG_COST: u64 = 4 * CALL;
 /// What finding one record in history costs, on top of its bytes.
 const LOOKUP_COST: u64 = CALL;
 
 /// The service, as one connection has it.
+#[derive(Clone)]
 pub(in crate::server) struct Service {
     pub(super) node: Arc<Node>,
     pub(super) visitor: Arc<Visitor>,
@@ -36,12 +32,22 @@ pub(in crate::server) struct Service {
 
 impl Service {
     /// Makes a stranger a regular, if the market is waiting for its `request`.
-    fn recognize(&self, request: &SignedRequest) {
+    pub(super) fn recognize(&self, request: &SignedRequest) {
         if self.visitor.class() == Class::Stranger
             && let Some(account) = self.node.worker_behind(request)
         {
             self.visitor.promote(account);
         }
+    }
+
+    /// Does what `Send` does.
+    pub(super) async fn apply(&self, request: SignedRequest) -> Result<Receipt, ApiError> {
+        self.recognize(&request);
+        let receipt = self.node.send(request).await?;
+        if receipt == Receipt::Applied {
+            self.visitor.charge(LOG_COST).await;
+        }
+        Ok(receipt)
     }
 
     /// Does a `read` that looks up records one by one, and charges for as many as `count` finds.
@@ -119,13 +125,7 @@ impl Coordinator for Service {
     }
 
     async fn send(&self, request: Request<proto::SignedRequest>) -> Answer<proto::Receipt> {
-        let request = take(request)?;
-        self.recognize(&request);
-        let receipt = self.node.send(request).await?;
-        if receipt == Receipt::Applied {
-            self.visitor.charge(LOG_COST).await;
-        }
-        give(receipt)
+        give(self.apply(take(request)?).await?)
     }
 
     async fn get_account(&self, query: Request<proto::AccountQuery>) -> Answer<proto::Account> {
@@ -250,22 +250,7 @@ impl Coordinator for Service {
         let WorkReport::Hello(hello) = greeting(&mut reports).await? else {
             return Err(Malformed::new("the hello comes first").into());
         };
-        let heartbeats = reports.scan((), |(), report| match report {
-            Ok(WorkReport::Heartbeat(heartbeat)) => ready(Some(heartbeat)),
-            Ok(WorkReport::Hello(_)) | Err(_) => ready(None),
-        });
-        let notices = self.node.work(hello.clone(), heartbeats).await?;
-        self.recognize(&hello);
-        let visitor = self.visitor.clone();
-        let notices = notices.inspect_ok(move |notices| {
-            for notice in notices {
-                if let Notice::Offered(offer) = notice {
-                    visitor.promote(offer.prover());
-                    visitor.credit(OFFER_CREDIT);
-                }
-            }
-        });
-        give_each(notices.boxed())
+        give_each(work::attend(self.clone(), hello, reports.boxed()).await?)
     }
 
     async fn get_inputs(&self, job: Request<proto::JobId>) -> Answer<proto::JobInputs> {

@@ -119,11 +119,16 @@ impl Blobs {
         confirmation.await.map_err(|_| Stopped)
     }
 
+    /// As much of `range` as the blob has, if it is in memory.
+    pub(super) fn cached(&self, digest: Digest, range: &Range<usize>) -> Option<Bytes> {
+        let bytes = self.cache.lock().get(&digest)?;
+        Some(bytes.slice(clamp(range, bytes.len())))
+    }
+
     /// As much of `range` as the blob has, if this node holds it intact.
     pub(super) async fn read(&self, digest: Digest, range: Range<usize>) -> Option<Bytes> {
-        let cached = self.cache.lock().get(&digest);
-        match cached {
-            Some(bytes) => Some(bytes.slice(clamp(&range, bytes.len()))),
+        match self.cached(digest, &range) {
+            Some(bytes) => Some(bytes),
             None => self.read_from_disk(digest, range).await,
         }
     }

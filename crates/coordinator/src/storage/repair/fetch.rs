@@ -35,6 +35,11 @@ impl Storage {
         Ok(bytes.slice(clamp(&range, bytes.len())))
     }
 
+    /// The same, if that takes neither the disk nor a peer.
+    pub(crate) fn at_hand(&self, blob: Blob, range: Range<usize>) -> Option<Bytes> {
+        self.blobs.cached(blob.digest, &range)
+    }
+
     /// Makes sure that a blob is on this node's disk, and intact.
     pub(super) async fn mend(&self, blob: Blob) -> Result<(), Unavailable> {
         let _turn = self.fetching.take(blob.digest).await;

@@ -1,0 +1,154 @@
+//! The work stream as a connection has it: the node's notices, with errands and enclosures added.
+//!
+//! An errand is priced, counted and answered just as the same call would be by itself. Reports are
+//! not read while a stream has all the errands that it may, or while its replies are left unread.
+
+use std::collections::BTreeMap;
+use std::panic::resume_unwind;
+
+use coppice_market::{Delivery, LeaseRecord, Receipt, Signed};
+use coppice_protocol::{
+    ApiError, Call, Enclosure, Errand, Heartbeat, MAX_ERRAND_PROOF_BYTES, Malformed, Notice, Reply,
+    SignedRequest, WorkReport, WorkUpdate,
+};
+use futures::channel::mpsc;
+use futures::stream::{self, Fuse};
+use futures::{StreamExt, TryStreamExt};
+use tokio::task::JoinSet;
+
+use super::call::CALL_MEMORY;
+use super::service::Service;
+use crate::Feed;
+use crate::request::Request;
+use crate::server::door::CALL;
+use crate::work::MAX_ERRANDS;
+
+/// What an offer pays for in advance: its claim, its inputs and its delivery. So a prover that works
+/// is never slowed, however much it does.
+const OFFER_CREDIT: u64 = 32 * CALL;
+/// The most inputs in one update. On a thin link, more would hold up the news behind them.
+const ENCLOSED_BYTES: u64 = 32 << 10;
+
+struct Desk {
+    service: Service,
+    notices: Feed<Vec<Notice>>,
+    reports: Fuse<Feed<WorkReport>>,
+    heartbeats: mpsc::Sender<Heartbeat>,
+    /// The unanswered errands by number, each with its delivery if it is one.
+    open: BTreeMap<u64, Option<Box<Signed<Delivery>>>>,
+    /// Each has a task, so that a client cannot freeze one halfway by ceasing to read.
+    running: JoinSet<Reply>,
+}
+
+/// Opens the stream of the prover that signed `hello`.
+pub(super) async fn attend(
+    service: Service,
+    hello: SignedRequest,
+    reports: Feed<WorkReport>,
+) -> Result<Feed<WorkUpdate>, ApiError> {
+    let (heartbeats, heard) = mpsc::channel(1);
+    let notices = service.node.work(hello.clone(), heard).await?;
+    service.recognize(&hello);
+    let visitor = service.visitor.clone();
+    let paid_for = reports.and_then(move |report| {
+        let debt = matches!(report, WorkReport::Errand(_)).then(|| visitor.charge(CALL));
+        async move {
+            futures::future::OptionFuture::from(debt).await;
+            Ok(report)
+        }
+    });
+    let (reports, open, running) = (paid_for.boxed().fuse(), BTreeMap::new(), JoinSet::new());
+    let desk = Desk { service, notices, reports, heartbeats, open, running };
+    let updates = stream::try_unfold(desk, |mut desk| async move {
+        Ok(desk.next_update().await?.map(|update| (update, desk)))
+    });
+    Ok(updates.boxed())
+}
+
+impl Desk {
+    async fn next_update(&mut self) -> Result<Option<WorkUpdate>, ApiError> {
+        loop {
+            let has_room = self.running.len() < MAX_ERRANDS as usize;
+            tokio::select! {
+                biased;
+                notices = self.notices.try_next() => {
+                    return Ok(notices?.map(|notices| self.pass_on(notices)));
+                }
+                Some(joined) = self.running.join_next() => {
+                    let reply = joined.unwrap_or_else(|error| resume_unwind(error.into_panic()));
+                    if self.open.remove(&reply.number).is_some() {
+                        return Ok(Some(WorkUpdate { replies: vec![reply], ..Default::default() }));
+                    }
+                }
+                Some(report) = self.reports.next(), if has_room => match report? {
+                    WorkReport::Heartbeat(heartbeat) => _ = self.heartbeats.try_send(heartbeat),
+                    WorkReport::Errand(errand) => self.start(errand)?,
+                    WorkReport::Hello(_) => return Err(Malformed::new("a second hello").into()),
+                },
+            }
+        }
+    }
+
+    fn pass_on(&mut self, notices: Vec<Notice>) -> WorkUpdate {
+        let (mut update, mut room) = (WorkUpdate::default(), ENCLOSED_BYTES);
+        for notice in &notices {
+            match notice {
+                Notice::Offered(offer) => {
+                    let (Service { node, visitor }, job) = (&self.service, offer.lease.job);
+                    visitor.promote(offer.prover());
+                    visitor.credit(OFFER_CREDIT);
+                    let inputs = node.inputs_at_hand(job, &mut room);
+                    update.enclosures.extend(inputs.map(|inputs| Enclosure { job, inputs }));
+                }
+                Notice::Ended(record) => update.replies.extend(self.answer_from(record)),
+                Notice::Welcome(_) | Notice::Lapsed(_) => {}
+            }
+        }
+        WorkUpdate { notices, ..update }
+    }
+
+    /// A lease's ending is its delivery's receipt, and is known a moment before the errand's own
+    /// task has heard. So the receipt, the ending and the next offer leave in one packet.
+    fn answer_from(&mut self, record: &LeaseRecord) -> Option<Reply> {
+        let (number, receipt) = self.open.iter().find_map(|(&number, delivery)| {
+            let delivery = delivery.as_ref().filter(|it| it.request.lease == record.lease)?;
+            Some((number, record.answer_delivery(delivery).ok()?))
+        })?;
+        self.open.remove(&number);
+        Some(Reply { number, answer: Ok(receipt) })
+    }
+
+    fn start(&mut self, Errand { number, call }: Errand) -> Result<(), Malformed> {
+        let (request, proof_bytes) = match &call {
+            Call::Send(request) => (request, 0),
+            Call::Deliver(upload) => (&upload.request, upload.proof.len()),
+        };
+        if proof_bytes > MAX_ERRAND_PROOF_BYTES {
+            return Err(Malformed::new("this proof is too long for an errand; use Deliver"));
+        }
+        let delivery = match (&call, Request::open(request, &self.service.node.opener)) {
+            (Call::Deliver(_), Ok(Request::Deliver(delivery))) => Some(Box::new(delivery)),
+            _ => None,
+        };
+        if self.open.insert(number, delivery).is_some() {
+            return Err(Malformed::new("two unanswered errands have the same number"));
+        }
+        let service = self.service.clone();
+        let hold = service.visitor.hold(CALL_MEMORY + proof_bytes as u64);
+        self.running.spawn(async move {
+            let _hold = hold;
+            Reply { number, answer: run(&service, call).await }
+        });
+        Ok(())
+    }
+}
+
+async fn run(service: &Service, call: Call) -> Result<Receipt, ApiError> {
+    match call {
+        Call::Send(request) => Box::pin(service.apply(request)).await,
+        Call::Deliver(upload) => {
+            service.recognize(&upload.request);
+            Box::pin(service.node.deliver(upload)).await
+        }
+    }
+}
