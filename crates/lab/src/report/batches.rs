@@ -23,7 +23,7 @@ pub struct Service {
     pub seal_to_final_s: Latency,
 }
 
-/// A distribution of times, in seconds. All zero if there were none.
+/// A distribution of times. All zero if there were none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Latency {
     /// The median.
@@ -81,7 +81,7 @@ fn share(part: f64, whole: u64) -> f64 {
 }
 
 /// By nearest rank, so each is a value that really occurred.
-fn percentiles<const N: usize>(mut values: Vec<f64>, percents: [usize; N]) -> [f64; N] {
+pub(super) fn percentiles<const N: usize>(mut values: Vec<f64>, percents: [usize; N]) -> [f64; N] {
     values.sort_by(f64::total_cmp);
     percents.map(|percent| {
         let rank = (values.len() * percent).div_ceil(100);

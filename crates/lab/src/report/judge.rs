@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::batches::{self, Service};
 use super::gaps::Gaps;
+use super::handover::Handovers;
 use super::provers::Payroll;
 use super::{Report, Run, expect};
 use crate::checker::{Checker, most_live_leases};
@@ -16,6 +17,7 @@ pub struct Judge {
     checker: Checker,
     payroll: Payroll,
     gaps: Gaps,
+    handovers: Handovers,
     wasted_work: Duration,
     redone_jobs: u64,
     most_live_leases: usize,
@@ -29,6 +31,7 @@ impl Judge {
             checker: Checker::new(),
             payroll: Payroll::default(),
             gaps: Gaps::default(),
+            handovers: Handovers::default(),
             wasted_work: Duration::ZERO,
             redone_jobs: 0,
             most_live_leases: 0,
@@ -39,6 +42,7 @@ impl Judge {
     pub fn observe(&mut self, observation: Observation) {
         self.checker.observe(&observation, &self.story);
         self.gaps.observe(&observation, &self.story);
+        self.handovers.observe(&observation);
         self.story.absorb(&observation);
         for job in self.story.take_settled_jobs() {
             self.review(&job);
@@ -50,7 +54,7 @@ impl Judge {
         for job in self.story.take_all_jobs() {
             self.review(&job);
         }
-        let Self { story, checker, payroll, gaps, wasted_work, .. } = self;
+        let Self { story, checker, payroll, gaps, handovers, wasted_work, .. } = self;
         let Run { scenario, rules, timeline, burn } = &story.run;
         let rollups = story.rollups.values().map(|rollup| (rollup, Service::of([rollup], &story)));
         let rollups: Vec<_> = rollups.collect();
@@ -75,6 +79,7 @@ impl Judge {
             },
             redone_jobs: self.redone_jobs,
             most_live_leases: self.most_live_leases,
+            delivery_to_offer_ms: handovers.finish(timeline.speedup),
             rollups: rollups
                 .into_iter()
                 .map(|(it, service)| (it.name.to_string(), service))
@@ -91,6 +96,7 @@ impl Judge {
     fn review(&mut self, job: &JobStory) {
         self.checker.review(job, &self.story);
         self.payroll.review(job);
+        self.handovers.settle(job.id);
         let losers = job.leases.iter().filter(|lease| lease.won_at().is_none());
         self.wasted_work += losers.map(|lease| lease.honest_work).sum::<Duration>();
         self.redone_jobs += u64::from(job.redone_by().is_some());

@@ -6,6 +6,7 @@
 mod batches;
 mod expect;
 mod gaps;
+mod handover;
 mod judge;
 mod provers;
 mod text;
@@ -49,6 +50,8 @@ pub struct Report {
     pub redone_jobs: u64,
     /// The most leases that one job certainly had at one moment.
     pub most_live_leases: usize,
+    /// From the sending of a merge's second child until its offer reached a prover, in real time.
+    pub delivery_to_offer_ms: Latency,
     /// How each rollup was served.
     pub rollups: BTreeMap<String, Service>,
     /// How each group of provers fared.

@@ -109,6 +109,25 @@ fn extra_work_is_what_honest_losers_spent() {
 }
 
 #[test]
+fn a_merge_waits_from_its_second_child_s_first_valid_proof_until_its_first_offer() {
+    let mut run = Transcript::new("", 2);
+    let (left, right) = (Position::leaf(0), Position::leaf(1));
+    let offered = Step::Offered { time_allowed: Span(1) };
+    for (at, position, step) in [
+        (1.0, right, Step::Delivering { valid: true }),
+        (2.0, left, Step::Delivering { valid: false }),
+        (3.0, left, Step::Delivering { valid: true }),
+        (3.25, left, Step::Delivering { valid: true }),
+        (3.5, left.parent(), offered),
+        (9.0, left.parent(), offered),
+    ] {
+        let lease = LeaseId { job: batch(0).job(position), attempt: 0 };
+        run.at(at, Fact::Lease { prover: Address::ZERO, lease, step });
+    }
+    assert_eq!(run.0.finish().delivery_to_offer_ms, Latency { p50: 250.0, p99: 250.0, max: 250.0 });
+}
+
+#[test]
 fn a_gap_counts_from_the_fault_until_thirty_seconds_after_it_in_real_time() {
     let fault = "[[faults]]\nat = '100s'\nduration = '10s'\nkind = 'pause'\ntarget = 'leader'";
     let mut run = Transcript::new(fault, 2);

@@ -22,6 +22,7 @@ impl Display for Report {
         }
         writeln!(out, "on time, worst rollup  {}", percent(self.on_time_worst))?;
         writeln!(out, "stretch, p99           {:.3}", self.stretch_p99)?;
+        writeln!(out, "delivery to offer, p99 {:.1} ms", self.delivery_to_offer_ms.p99)?;
         writeln!(out, "extra work             {}", percent(self.extra_work))?;
         writeln!(out, "jobs redone            {}\n", self.redone_jobs)?;
         for Violation { promise, evidence } in &self.violations {
