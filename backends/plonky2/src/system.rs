@@ -1,0 +1,164 @@
+//! The circuits, behind Coppice's [`ProofSystem`].
+
+use std::num::NonZeroUsize;
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use coppice_proof::{
+    BatchId, Cancelled, CheckError, Manifest, Part, Profile, Proof, ProofId, ProofSystem,
+    ProveError, State, SystemName, Task, Transactions,
+};
+
+use crate::batch::{self, Share};
+use crate::circuit::leaf::LeafCircuit;
+use crate::circuit::merge::MergeCircuit;
+use crate::circuit::{Circuit, Claim, Snark};
+use crate::keys::{LEVELS, key};
+use crate::{envelope, interrupt};
+
+/// The proof system. It builds each level's circuit when it first has to prove there, and keeps it.
+#[derive(Debug)]
+pub struct Plonky2 {
+    threads: NonZeroUsize,
+    leaf: OnceLock<LeafCircuit>,
+    merges: [OnceLock<MergeCircuit>; LEVELS - 1],
+}
+
+impl Plonky2 {
+    /// A system that gives each proof so many `threads`.
+    pub fn new(threads: NonZeroUsize) -> Self {
+        Self { threads, leaf: OnceLock::new(), merges: Default::default() }
+    }
+
+    pub(crate) fn leaf_circuit(&self) -> &LeafCircuit {
+        self.leaf.get_or_init(LeafCircuit::build)
+    }
+
+    pub(crate) fn merge_circuit(&self, level: u8) -> &MergeCircuit {
+        self.merges[usize::from(level - 1)].get_or_init(|| MergeCircuit::build(key(level - 1)))
+    }
+
+    /// The level of `task`, if its tree has such a job.
+    fn admit(&self, task: &Task) -> Result<u8, CheckError> {
+        self.validate(&task.profile)?;
+        let position = task.statement.job.position;
+        let slot = task.profile.depth.slot(position);
+        slot.map(|_| position.level).ok_or(CheckError::rejected("the tree has no such job"))
+    }
+
+    fn open(&self, task: &Task, proof: &[u8]) -> Result<Snark, CheckError> {
+        self.admit(task)?;
+        envelope::open(task, proof)
+    }
+}
+
+impl ProofSystem for Plonky2 {
+    fn name(&self) -> SystemName {
+        "plonky2".parse().expect("that is a name")
+    }
+
+    fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+        if profile.system != self.name() {
+            return Err(CheckError::rejected("this is not a profile for plonky2"));
+        }
+        if !profile.settings.as_bytes().is_empty() {
+            return Err(CheckError::rejected("plonky2 takes no settings"));
+        }
+        Ok(())
+    }
+
+    fn describe(
+        &self,
+        profile: &Profile,
+        start: State,
+        transactions: &Transactions,
+    ) -> Result<Manifest, CheckError> {
+        self.validate(profile)?;
+        batch::describe(profile.depth, start, transactions)
+    }
+
+    fn prove_leaf(
+        &self,
+        task: &Task,
+        input: &[u8],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        if self.admit(task)? != 0 {
+            return Err(CheckError::rejected("this job is not a leaf").into());
+        }
+        let (claim, share) = (Claim::of(task)?, Share::decode(Bytes::copy_from_slice(input))?);
+        interrupt::run(self.threads, cancelled, || {
+            let leaf = self.leaf_circuit();
+            ensure_pinned(&leaf.circuit, 0)?;
+            let proof = leaf.prove(claim, &share.transactions());
+            let refusal = CheckError::rejected("the transactions do not prove this statement");
+            Ok(envelope::wrap(task, &proof.map_err(|_| refusal)?))
+        })
+    }
+
+    fn merge(
+        &self,
+        task: &Task,
+        children: &[Proof; 2],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let (level, claim) = (self.admit(task)?, Claim::of(task)?);
+        // The circuit would refuse any others, but they might not even have the shape of its wires.
+        let [left, right] = children;
+        let positions = [left, right].map(|child| child.task.statement.job.position);
+        if task.statement.job.position.children() != Some(positions) {
+            return Err(CheckError::rejected("these are not this job's children").into());
+        }
+        let children = [self.open(&left.task, &left.bytes)?, self.open(&right.task, &right.bytes)?];
+        interrupt::run(self.threads, cancelled, || {
+            let merge = self.merge_circuit(level);
+            ensure_pinned(&merge.circuit, level)?;
+            let proof = merge.prove(claim, &children);
+            let refusal = CheckError::rejected("the children add up to another statement");
+            Ok(envelope::wrap(task, &proof.map_err(|_| refusal)?))
+        })
+    }
+
+    fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
+        self.open(task, proof)?;
+        Ok(Claim::of(task)?.id())
+    }
+
+    fn parts(&self, profile: &Profile) -> Vec<Part> {
+        vec![Part { position: profile.depth.root(), prefix: envelope::MOST_BYTES }]
+    }
+
+    fn assemble(&self, _: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
+        match parts {
+            [root] => Ok(root.clone()),
+            _ => Err(CheckError::rejected("a final proof is the root's proof, and nothing else")),
+        }
+    }
+
+    fn check_final(
+        &self,
+        profile: &Profile,
+        batch: BatchId,
+        start: State,
+        transactions: &Transactions,
+        proof: &[u8],
+    ) -> Result<State, CheckError> {
+        let header = envelope::header(proof);
+        let (prover, children) = header.ok_or(CheckError::rejected("the proof is too short"))?;
+        let manifest = self.describe(profile, start, transactions)?;
+        let statement = batch::root_statement(batch, profile.depth, &manifest);
+        let children = (!statement.job.position.is_leaf()).then_some(children);
+        self.open(&Task { profile: profile.clone(), statement, children, prover }, proof)?;
+        Ok(manifest.end())
+    }
+}
+
+/// A proof from any other circuit would be slashed as a forgery, so it is better not to make one.
+fn ensure_pinned(circuit: &Circuit, level: u8) -> Result<(), CheckError> {
+    if circuit.key() == *key(level) {
+        return Ok(());
+    }
+    Err(CheckError::Unavailable(format!(
+        "the circuit for level {level} is not the one in keys.bin"
+    )))
+}
