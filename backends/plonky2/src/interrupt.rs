@@ -32,7 +32,10 @@ pub(crate) fn run<T: Send>(
     cancelled: Cancelled<'_>,
     job: impl FnOnce() -> Result<T, CheckError> + Send,
 ) -> Result<T, ProveError> {
-    let stop = Arc::new(AtomicBool::new(cancelled()));
+    if cancelled() {
+        return Err(ProveError::Cancelled);
+    }
+    let stop = Arc::new(AtomicBool::new(false));
     let shared = Arc::clone(&stop);
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(threads.get())

@@ -27,7 +27,7 @@ pub(crate) fn key(level: u8) -> &'static Key {
 
 /// What a genesis file pins: the digest of every verifying key. Change the domain's number with
 /// anything else that checkers must agree on, such as the encodings or a job's work.
-pub fn identity() -> Digest {
+pub(crate) fn identity() -> Digest {
     Digest::of_value("coppice-plonky2 1", &PINNED)
 }
 

@@ -7,7 +7,7 @@ mod interrupt;
 mod keys;
 mod system;
 
-pub use keys::{derive_keys, identity};
+pub use keys::derive_keys;
 pub use system::Plonky2;
 
 #[cfg(test)]

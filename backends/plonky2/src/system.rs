@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Manifest, Part, Profile, Proof, ProofId, ProofSystem,
+    BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
     ProveError, State, SystemName, Task, Transactions,
 };
 
@@ -13,7 +13,7 @@ use crate::batch::{self, Share};
 use crate::circuit::leaf::LeafCircuit;
 use crate::circuit::merge::MergeCircuit;
 use crate::circuit::{Circuit, Claim, Snark};
-use crate::keys::{LEVELS, key};
+use crate::keys::{self, LEVELS, key};
 use crate::{envelope, interrupt};
 
 /// The proof system. It builds each level's circuit when it first has to prove there, and keeps it.
@@ -28,6 +28,14 @@ impl Plonky2 {
     /// A system that gives each proof so many `threads`.
     pub fn new(threads: NonZeroUsize) -> Self {
         Self { threads, leaf: OnceLock::new(), merges: Default::default() }
+    }
+
+    /// Builds the circuits that three jobs in four need, so that no lease pays for that.
+    pub fn warm_up(&self) -> Result<(), ProveError> {
+        interrupt::run(self.threads, &|| false, || {
+            ensure_pinned(&self.leaf_circuit().circuit, 0)?;
+            ensure_pinned(&self.merge_circuit(1).circuit, 1)
+        })
     }
 
     pub(crate) fn leaf_circuit(&self) -> &LeafCircuit {
@@ -55,6 +63,10 @@ impl Plonky2 {
 impl ProofSystem for Plonky2 {
     fn name(&self) -> SystemName {
         "plonky2".parse().expect("that is a name")
+    }
+
+    fn identity(&self) -> Digest {
+        keys::identity()
     }
 
     fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
@@ -122,17 +134,6 @@ impl ProofSystem for Plonky2 {
     fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
         self.open(task, proof)?;
         Ok(Claim::of(task)?.id())
-    }
-
-    fn parts(&self, profile: &Profile) -> Vec<Part> {
-        vec![Part { position: profile.depth.root(), prefix: envelope::MOST_BYTES }]
-    }
-
-    fn assemble(&self, _: &Profile, parts: &[Bytes]) -> Result<Bytes, CheckError> {
-        match parts {
-            [root] => Ok(root.clone()),
-            _ => Err(CheckError::rejected("a final proof is the root's proof, and nothing else")),
-        }
     }
 
     fn check_final(

@@ -66,7 +66,10 @@ fn assert_unmergeable(level: u8, left: &Snark, right: &Snark) {
 
 #[test]
 fn the_pinned_keys_are_those_of_the_circuits() {
-    assert!(derive_keys() == PINNED, "run `coppice-plonky2 keys > keys.bin`, and build again");
+    assert!(
+        derive_keys() == PINNED,
+        "run `coppice-plonky2 --derive-keys > keys.bin`, and build again"
+    );
 }
 
 #[test]
