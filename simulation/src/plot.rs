@@ -47,7 +47,8 @@ impl Plot {
         (scenario.seed, scenario.duration) = (seed.0, CHAOS);
         (scenario.network.rtt, scenario.network.jitter) = (4 * tick + 2 * sync_time, 2 * jitter);
         let mut stage = Stage::new(scenario, Pace::REAL);
-        stage.depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
+        let depth = Depth::new(draws.random_range(1..=3)).expect("that is not too deep");
+        stage.cast.rollups.iter_mut().for_each(|rollup| rollup.group.depth = depth);
 
         let key = |number| Key::from_seed(&seed.bytes("coordinator", number));
         let keys: Vec<_> = (0..size + SPARES).map(key).collect();

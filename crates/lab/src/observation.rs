@@ -10,7 +10,7 @@ use coppice_market::{
     AccountView, Admission, Entry, LeaseId, LeaseOutcome, LeaseTime, RollupEvent, Slash, Span,
     Timestamp,
 };
-use coppice_proof::{Address, BatchId, Digest, RollupName, Sequence};
+use coppice_proof::{Address, BatchId, Digest, RollupName, Sequence, SystemName};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,15 @@ pub enum Fact {
         next_sequence: Sequence,
         /// How many were said to be final.
         next_final: Sequence,
+    },
+    /// What a final proof that passed cost its reader.
+    ProofMeasured {
+        /// The proof system.
+        system: SystemName,
+        /// The proof's size.
+        bytes: u64,
+        /// How long the check against the transactions took, in real time.
+        check: Duration,
     },
     /// A reader fetched a final proof and checked it against its own copy of the transactions.
     ProofChecked {

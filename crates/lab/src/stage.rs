@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use coppice_market::{Amount, Registration, Rules};
-use coppice_proof::{Depth, StandInConfig, calibrate};
+use coppice_proof::{StandInConfig, calibrate};
 use coppice_protocol::{GenesisFile, Key};
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +40,6 @@ pub struct Stage {
     pub cast: Cast,
     /// How fast.
     pub pace: Pace,
-    /// How deep every batch's tree is: full, unless runs must be cheap.
-    pub depth: Depth,
     /// What one core of this machine does, if anything depends on it.
     pub(crate) hashes_per_second: u64,
 }
@@ -57,7 +55,7 @@ impl Stage {
 
     /// The same stage as on the machine that measured `hashes_per_second`.
     pub(crate) fn calibrated(scenario: Scenario, pace: Pace, hashes_per_second: u64) -> Self {
-        Self { cast: Cast::draw(&scenario), scenario, pace, depth: Depth::FULL, hashes_per_second }
+        Self { cast: Cast::draw(&scenario), scenario, pace, hashes_per_second }
     }
 
     /// A genesis, still without coordinators, that funds the cast. A prover gets its stake and
@@ -78,9 +76,7 @@ impl Stage {
     }
 
     pub(crate) fn registration(&self, rollup: &Rollup) -> Registration {
-        let mut registration = rollup.registration(self.pace.speedup, self.check_hashes());
-        registration.profile.depth = self.depth;
-        registration
+        rollup.registration(self.pace.speedup, self.check_hashes())
     }
 
     pub(crate) fn operator_key(&self, rollup: &Rollup) -> Key {

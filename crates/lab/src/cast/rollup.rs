@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use coppice_market::Registration;
-use coppice_proof::{Depth, Digest, RollupName, Sequence, StandInSettings, State, Work};
+use coppice_proof::{
+    Digest, Profile, RollupName, Sequence, Settings, StandInSettings, State, Work,
+};
 use rand::{Rng, RngCore};
 use serde::{Deserialize, Serialize};
 
@@ -74,22 +76,26 @@ impl Rollup {
     /// The terms on which it registers. Its window is in real time, and its work in the
     /// scenario's, which the market's rules convert.
     pub fn registration(&self, speedup: u32, check_hashes: u64) -> Registration {
+        let RollupGroup { system, depth, .. } = self.group;
+        let padded = StandInSettings { check_hashes, ..self.settings() }.profile(depth);
+        let plain = Profile { system, depth, settings: Settings::default() };
         Registration {
             name: self.name,
-            profile: StandInSettings { check_hashes, ..self.settings() }.profile(Depth::FULL),
+            profile: if system == padded.system { padded } else { plain },
             start: State(Digest::ZERO),
             window: (self.group.window / speedup).into(),
             backlog_limit: self.group.backlog_limit,
         }
     }
 
-    /// One leaf and eight merges in a row at speed 1, against which stretch is measured.
+    /// One leaf and a merge for each level, in a row at speed 1, against which stretch is measured.
     pub fn critical_path(&self) -> Duration {
-        self.leaf + 8 * self.merge
+        self.leaf + u32::from(self.group.depth.get()) * self.merge
     }
 
     /// One attempt at every job of a batch, at speed 1.
     pub fn work_per_batch(&self) -> Duration {
-        256 * self.leaf + 255 * self.merge
+        let leaves = u32::from(self.group.depth.leaves());
+        leaves * self.leaf + (leaves - 1) * self.merge
     }
 }

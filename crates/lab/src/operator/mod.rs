@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coppice_client::{Client, Error, Signer};
-use coppice_market::{Instruction, RefusalCode, Registration, RollupEvent};
-use coppice_proof::{BatchId, Digest, ProofSystem, Sequence, State, Transactions};
+use coppice_market::{Blob, Instruction, RefusalCode, Registration, RollupEvent};
+use coppice_proof::{BatchId, ProofSystem, Sequence, State, Transactions};
 use futures::stream::BoxStream;
 
 use crate::cast::{Operator, Rollup};
@@ -27,6 +27,15 @@ pub struct Operation {
     first: Sequence,
     /// The first of its events that those runs did not cause.
     first_cursor: u64,
+}
+
+/// A final proof that passed.
+pub(crate) struct Checked {
+    pub(crate) proof: Blob,
+    /// The state after its batch.
+    pub(crate) end: State,
+    /// In real time.
+    pub(crate) took: Duration,
 }
 
 impl Operation {
@@ -95,14 +104,14 @@ impl Operation {
     }
 
     /// Fetches a final proof and checks it offline against the operator's own transactions and
-    /// starting state. Gives the proof's digest and the state after the batch.
+    /// starting state.
     pub(crate) async fn check(
         &self,
         client: &Client,
         sequence: Sequence,
         start: State,
         clock: Clock,
-    ) -> Result<(Digest, State)> {
+    ) -> Result<Checked> {
         let batch = self.batch(sequence);
         let proof = client.final_proof(batch).await?;
         let (system, rollup) = (Arc::clone(&self.system), self.rollup.clone());
@@ -110,10 +119,10 @@ impl Operation {
         clock
             .compute(move || {
                 let transactions = transactions(&rollup, sequence)?;
-                Ok((
-                    Digest::of(&proof),
-                    system.check_final(&profile, batch, start, &transactions, &proof)?,
-                ))
+                let began = clock.now();
+                let end = system.check_final(&profile, batch, start, &transactions, &proof)?;
+                let took = clock.real(clock.now().saturating_sub(began));
+                Ok(Checked { proof: Blob::of(&proof), end, took })
             })
             .await
     }

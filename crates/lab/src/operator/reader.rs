@@ -15,7 +15,7 @@ use futures::StreamExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Operation;
+use super::{Checked, Operation};
 use crate::observation::Fact;
 use crate::recorder::Recorder;
 
@@ -95,7 +95,11 @@ impl Operation {
         let admission = event.batch.admission;
         let (result, end) = match self.check(client, event.sequence(), start, recorder.clock).await
         {
-            Ok((digest, end)) => (Ok(digest), end),
+            Ok(Checked { proof, end, took }) => {
+                let system = self.registration.profile.system;
+                recorder.record(Fact::ProofMeasured { system, bytes: proof.size, check: took });
+                (Ok(proof.digest), end)
+            }
             // Going on from the network's word keeps one bad proof from condemning all the rest.
             Err(error) => (Err(format!("{error:#}")), admission.end),
         };

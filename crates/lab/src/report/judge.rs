@@ -1,12 +1,13 @@
 //! Turns a stream of observations into a report.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::batches::{self, Service};
 use super::gaps::Gaps;
 use super::handover::Handovers;
 use super::provers::Payroll;
-use super::{Report, Run, expect};
+use super::{ProofCost, Report, Run, expect, proofs};
 use crate::checker::{Checker, most_live_leases};
 use crate::observation::Observation;
 use crate::story::{JobStory, Story};
@@ -18,6 +19,7 @@ pub struct Judge {
     payroll: Payroll,
     gaps: Gaps,
     handovers: Handovers,
+    final_proofs: BTreeMap<String, ProofCost>,
     wasted_work: Duration,
     redone_jobs: u64,
     most_live_leases: usize,
@@ -32,6 +34,7 @@ impl Judge {
             payroll: Payroll::default(),
             gaps: Gaps::default(),
             handovers: Handovers::default(),
+            final_proofs: BTreeMap::new(),
             wasted_work: Duration::ZERO,
             redone_jobs: 0,
             most_live_leases: 0,
@@ -43,6 +46,7 @@ impl Judge {
         self.checker.observe(&observation, &self.story);
         self.gaps.observe(&observation, &self.story);
         self.handovers.observe(&observation);
+        proofs::observe(&mut self.final_proofs, &observation);
         self.story.absorb(&observation);
         for job in self.story.take_settled_jobs() {
             self.review(&job);
@@ -85,6 +89,7 @@ impl Judge {
                 .map(|(it, service)| (it.name.to_string(), service))
                 .collect(),
             provers: payroll.by_group(&story),
+            final_proofs: self.final_proofs,
             faults: gaps.finish(&story),
             violations: checker.conclude(&story),
             unmet: Vec::new(),

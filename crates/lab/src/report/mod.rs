@@ -8,6 +8,7 @@ mod expect;
 mod gaps;
 mod handover;
 mod judge;
+mod proofs;
 mod provers;
 mod text;
 
@@ -20,6 +21,7 @@ pub use batches::{Latency, Service};
 pub use expect::Unmet;
 pub use gaps::FaultReport;
 pub use judge::Judge;
+pub use proofs::ProofCost;
 pub use provers::Earnings;
 pub(crate) use text::write_table;
 
@@ -56,6 +58,8 @@ pub struct Report {
     pub rollups: BTreeMap<String, Service>,
     /// How each group of provers fared.
     pub provers: BTreeMap<String, Earnings>,
+    /// What each proof system's final proofs cost to read. A simulation makes none.
+    pub final_proofs: BTreeMap<String, ProofCost>,
     /// The faults that struck before the run ended.
     pub faults: Vec<FaultReport>,
     /// The broken promises.

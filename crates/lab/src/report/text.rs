@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Earnings, FaultReport, Latency, Report, Service, Unmet, Violation};
+use super::{Earnings, FaultReport, Latency, ProofCost, Report, Service, Unmet, Violation};
 
 /// With more rollups than this, only the worst served are listed. `--json` has them all.
 const MOST_ROLLUPS_LISTED: usize = 12;
@@ -14,6 +14,7 @@ impl Display for Report {
         writeln!(out, "seed {seed}, {policy} policy, speedup {speedup}, proving time {proving}\n")?;
         self.write_rollups(out)?;
         self.write_provers(out)?;
+        self.write_proofs(out)?;
         for FaultReport { kind, at_s, longest_gap_s } in &self.faults {
             writeln!(out, "{kind} at {at_s} s: writes paused for at most {longest_gap_s:.2} s")?;
         }
@@ -64,6 +65,16 @@ impl Report {
         let headings =
             [heading, "accepted", "final", "late", "refused", "on time", "p50", "p99", "max"];
         write_table(out, &headings, rows)
+    }
+
+    fn write_proofs(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        if self.final_proofs.is_empty() {
+            return Ok(());
+        }
+        let rows = self.final_proofs.iter().map(|(system, ProofCost { bytes, check_ms })| {
+            vec![system.clone(), bytes.to_string(), format!("{check_ms:.1} ms")]
+        });
+        write_table(out, &["final proofs", "bytes", "check"], rows)
     }
 
     fn write_provers(&self, out: &mut Formatter<'_>) -> fmt::Result {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_proof::Depth;
+use coppice_proof::{Depth, StandIn, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::one;
@@ -41,6 +41,12 @@ pub struct RollupGroup {
     /// Multiplies proving times, and so the fee.
     #[serde(default = "one")]
     pub weight: f64,
+    /// The levels of merges in each batch's tree.
+    #[serde(default = "full")]
+    pub depth: Depth,
+    /// The proof system. Only a drill that is given its backend can play any but the stand-in.
+    #[serde(default = "stand_in")]
+    pub system: SystemName,
 }
 
 impl RollupGroup {
@@ -104,6 +110,9 @@ pub struct ProverGroup {
     /// The highest level at which it misbehaves.
     #[serde(default = "root_level")]
     pub max_level: u8,
+    /// The proof system that it runs.
+    #[serde(default = "stand_in")]
+    pub system: SystemName,
 }
 
 impl ProverGroup {
@@ -116,6 +125,14 @@ impl ProverGroup {
 
 fn reference_speed() -> [f64; 2] {
     [1.0, 1.0]
+}
+
+fn stand_in() -> SystemName {
+    StandIn::NAME.parse().expect("the stand-in's name is a name")
+}
+
+fn full() -> Depth {
+    Depth::FULL
 }
 
 fn root_level() -> u8 {

@@ -7,7 +7,7 @@ use coppice_market::{
     Admission, Amount, BatchChange, BatchFinding, Blob, Command, Instruction, Preview, ProvedBatch,
     Receipt, Refusal, Registration, RollupEvent, Rules, Signed, Submission, Vetted,
 };
-use coppice_proof::{Address, BatchId, Depth, Digest, Manifest, Sequence, StandInSettings, State};
+use coppice_proof::{Address, BatchId, Digest, Manifest, Sequence, StandInSettings, State};
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
@@ -58,7 +58,8 @@ impl SimulatedRollup {
 
     /// Enough to register, and to pay for every batch.
     pub(super) fn funds(&self, rules: &Rules) -> Amount {
-        let fee = rules.fee(Depth::FULL, self.settings.leaf_work, self.settings.merge_work);
+        let fee =
+            rules.fee(self.rollup.group.depth, self.settings.leaf_work, self.settings.merge_work);
         rules.registration_fee + fee.scaled(self.rollup.seals().count() as u64, 1)
     }
 
@@ -70,14 +71,18 @@ impl SimulatedRollup {
         u64::from(self.rollup.group.transactions) * TRANSACTION_BYTES
     }
 
+    pub(super) fn leaf_bytes(&self) -> u64 {
+        self.batch_bytes() / u64::from(self.rollup.group.depth.leaves())
+    }
+
     fn data(&self, sequence: Sequence) -> Blob {
         let digest = Digest::of_value("transactions", &(self.account, sequence));
         Blob { digest, size: self.batch_bytes() }
     }
 
     fn describe(&self, sequence: Sequence, start: State) -> Manifest {
-        let count = self.rollup.group.transactions;
-        proofs::describe(&self.settings, start, self.data(sequence).digest, count)
+        let (depth, count) = (self.rollup.group.depth, self.rollup.group.transactions);
+        proofs::describe(&self.settings, depth, start, self.data(sequence).digest, count)
     }
 
     fn pending(&mut self) -> (Duration, Submission) {

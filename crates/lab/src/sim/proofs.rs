@@ -16,12 +16,13 @@ pub(super) fn system() -> SystemName {
 /// Describes the batch whose transactions have the digest `data`.
 pub(super) fn describe(
     settings: &StandInSettings,
+    depth: Depth,
     start: State,
     data: Digest,
     transaction_count: u32,
 ) -> Manifest {
     let mut state = start;
-    let leaves = (0..Depth::FULL.leaves()).map(|index| {
+    let leaves = (0..depth.leaves()).map(|index| {
         let transactions = Digest::of_value("leaf", &(data, index));
         state = State(Digest::of_value("state", &(state, transactions)));
         Leaf { transactions, after: state, input_end: index.into() }
@@ -75,6 +76,6 @@ impl World<'_> {
             return 2 * self.proof_bytes();
         }
         let rollup = &self.rollups[self.rollup_numbers[&job.batch.rollup]];
-        rollup.batch_bytes() / u64::from(Depth::FULL.leaves())
+        rollup.leaf_bytes()
     }
 }
