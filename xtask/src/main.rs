@@ -23,6 +23,9 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test and some sim
 /// How many seeds of the simulation every check runs.
 const SEEDS_PER_CHECK: u32 = 200;
 
+/// Programs that some tests drive if they are there, and what those tests are about.
+const OPTIONAL_PROGRAMS: [(&str, &str); 1] = [("promtool", "the alerts and the dashboard")];
+
 fn main() -> Result<()> {
     let root = root();
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -46,6 +49,11 @@ fn check(root: &Path) -> Result<()> {
     cargo(root, "test --workspace --locked --no-fail-fast")?;
     simulate(root, &format!("--seeds {SEEDS_PER_CHECK}"))?;
     eprintln!("==> every check passed");
+    for (program, subject) in OPTIONAL_PROGRAMS {
+        if Command::new(program).arg("--version").output().is_err() {
+            eprintln!("    but {subject} went untested, since {program} is not installed");
+        }
+    }
     Ok(())
 }
 

@@ -76,6 +76,7 @@ impl Node {
                 committed.await;
             }
             patience.learn(started.elapsed());
+            self.replica.activity.note_commit(started.elapsed());
             let has_time = self.replica.market().now() > Timestamp::default();
             self.set_in_service(has_time);
         }

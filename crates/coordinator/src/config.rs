@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use coppice_market::Member;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
@@ -121,6 +122,16 @@ impl Config {
         Ok(config)
     }
 
+    /// The text of a new coordinator's file, in which every setting is explained. It expects the
+    /// keystore at `key.json` and the genesis file at `genesis.toml`, beside it.
+    pub fn template(listen: SocketAddr, peer_listen: SocketAddr, peers: &[Member]) -> String {
+        let text = include_str!("node.toml")
+            .replace("{listen}", &listen.to_string())
+            .replace("{peer_listen}", &peer_listen.to_string());
+        let lines = peers.iter().map(|it| format!("\"{}\" = \"{}\"\n", it.address, it.peer));
+        text + &lines.collect::<String>()
+    }
+
     /// The text of the config file. Panics if a path is not UTF-8.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a config's paths are UTF-8")
@@ -151,6 +162,31 @@ mod tests {
         let (folder, loaded) = load(&example().to_toml());
         let (data_dir, genesis) = (folder.join("data"), folder.join("genesis"));
         assert_eq!(loaded.unwrap(), Config { data_dir, genesis, ..example() });
+    }
+
+    fn template() -> String {
+        Config::template(example().listen, example().peer_listen, &[])
+    }
+
+    #[test]
+    fn the_template_shows_the_true_defaults() {
+        let uncommented =
+            template().replace("\n# ", "\n## ").replace("\n#\n", "\n").replace("\n#", "\n");
+        let [given, spelt_out] =
+            [template(), uncommented].map(|it| toml::from_str::<Config>(&it).unwrap());
+        assert_eq!(Config { clock_offset_file: None, tls: None, ..spelt_out }, given);
+    }
+
+    #[test]
+    fn the_template_explains_every_setting() {
+        let complaint = toml::from_str::<Config>("unknown = 1").unwrap_err();
+        for setting in complaint.message().split('`').skip(3).step_by(2) {
+            let forms = [format!("{setting} = "), format!("[{setting}]")];
+            assert!(
+                forms.iter().any(|form| template().contains(form)),
+                "node.toml lacks {setting}"
+            );
+        }
     }
 
     #[test]

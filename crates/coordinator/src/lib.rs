@@ -24,6 +24,7 @@ mod limits;
 pub mod log;
 pub mod machine;
 mod membership;
+mod metrics;
 mod node;
 mod peers;
 mod replica;

@@ -19,6 +19,7 @@ use crate::codec;
 use crate::divergence::Trail;
 use crate::log::{Outcome, Record};
 use crate::machine::Workers;
+use crate::metrics::Activity;
 use crate::storage::{Chapter, Storage};
 use crate::vetting::Holdings;
 use crate::work::Switchboard;
@@ -35,6 +36,7 @@ pub(crate) struct Replica {
     pub(crate) switchboard: Mutex<Switchboard>,
     pub(crate) holdings: Mutex<Holdings>,
     pub(crate) trail: Mutex<Trail>,
+    pub(crate) activity: Activity,
     /// The index of the last entry that the market has seen.
     applied: watch::Sender<u64>,
     /// The serial that the next ledger entry will carry.
@@ -54,6 +56,7 @@ impl Replica {
             switchboard: Mutex::new(Switchboard::new(&genesis.rules)),
             holdings: Mutex::new(Holdings::new(&genesis.rules)),
             trail: Mutex::default(),
+            activity: Activity::new(),
             applied: watch::Sender::new(0),
             next_serial: watch::Sender::new(market.supply().next_serial),
             rollup_news: watch::Sender::new(0),
@@ -90,6 +93,7 @@ impl Replica {
         storage.record(index, chapter);
         self.trail.lock().extend(index, before, &market, &events);
         self.tell(index, &events);
+        self.activity.note(&events);
         outcomes
     }
 

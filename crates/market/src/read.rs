@@ -89,6 +89,12 @@ impl Market {
         self.rollups.iter().map(rollup_view)
     }
 
+    /// The deadline of a rollup's oldest batch that is not final, if it has one.
+    pub fn next_deadline(&self, rollup: &RollupView) -> Option<Timestamp> {
+        let oldest = BatchId { rollup: rollup.registration.name, sequence: rollup.next_final };
+        Some(self.rollups.find_batch(oldest)?.record.admission.deadline)
+    }
+
     /// A batch's progress. Once it has been closed, only history knows it.
     pub fn batch(&self, id: BatchId) -> Option<BatchView> {
         let batch = self.rollups.find_batch(id)?;

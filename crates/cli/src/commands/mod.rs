@@ -92,7 +92,7 @@ impl Command {
             Self::Ledger(command) => block_on(command.run(output)),
             Self::Audit(arguments) => block_on(audit::run(arguments, output)),
             Self::Genesis(command) => block_on(command.run(output)),
-            Self::Node(arguments) => block_on(node::run(arguments)),
+            Self::Node(arguments) => block_on(node::run(arguments, output)),
             Self::Coordinator(command) => block_on(command.run(output)),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Completions(arguments) => completions::run(&arguments, output),

@@ -4,6 +4,7 @@ use coppice_coordinator::{Config, NodeError};
 
 use crate::failure::Outcome;
 use crate::options::NodeOptions;
+use crate::output::Output;
 use crate::runtime::StopSignals;
 
 const EXAMPLES: &str = "\
@@ -11,8 +12,8 @@ The node stops cleanly on SIGTERM or Ctrl-C, and carries on when it is started a
 network, see `coppice genesis --help` first, and to join one, `coppice coordinator --help`.
 
 Examples:
-  coppice node --genesis genesis.toml --data-dir data --account north
-  coppice node --config node.toml --password-file /etc/coppice/password";
+  coppice node --config north/node.toml --password-file /etc/coppice/password
+  coppice node --genesis genesis.toml --data-dir data --account north";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -21,12 +22,19 @@ pub(crate) struct Arguments {
     /// wait for it. Acknowledged writes are lost if a disk in that majority is old
     #[arg(long)]
     trust_disk: bool,
+    /// Print the settings that flags, variables and the file add up to, and do not start
+    #[arg(long)]
+    print_config: bool,
     #[command(flatten)]
     node: NodeOptions,
 }
 
-pub(crate) async fn run(arguments: Arguments) -> Outcome {
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let (config, key) = arguments.node.load()?;
+    if arguments.print_config {
+        output.print(&config, config.to_toml());
+        return Ok(());
+    }
     let config = Config { trust_disk: arguments.trust_disk, ..config };
     let mut signals = StopSignals::listen()?;
     match coppice_coordinator::run(config, key, signals.next()).await {

@@ -12,7 +12,8 @@ use coppice_market::Span;
 
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use network::NetworkOptions;
-pub(crate) use node::NodeOptions;
+pub(crate) use node::{NodeOptions, bind_address};
+pub(crate) use password::PasswordOptions;
 pub(crate) use profile::ProfileOptions;
 pub(crate) use signer::{OrderOptions, SignerOptions};
 pub(crate) use transactions::Format;

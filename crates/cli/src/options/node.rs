@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use coppice_coordinator::{Config, TlsFiles};
 use coppice_proof::Address;
@@ -12,7 +13,7 @@ use crate::failure::{Failure, Outcome};
 
 #[derive(clap::Args)]
 pub(crate) struct NodeOptions {
-    /// A TOML file of the settings below, with `key` for the keystore; flags override it
+    /// The config file, as `coppice coordinator init` writes it. Flags and variables override it
     #[arg(long, env = "COPPICE_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// The network's genesis file
@@ -29,6 +30,10 @@ pub(crate) struct NodeOptions {
     /// Where the other coordinators connect [default: as the genesis file says]
     #[arg(long, env = "COPPICE_PEER_LISTEN", value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
+    /// How long a final batch's data and inner proofs are kept [default: 30s]
+    #[arg(long, env = "COPPICE_RETENTION", value_name = "TIME")]
+    #[arg(value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
     /// A coordinator to dial at this place; may be repeated. On an empty disk, a node needs one
     /// present member unless a founder is still one
     #[arg(long, value_name = "ADDRESS,HOST:PORT", value_parser = parse_peer)]
@@ -60,6 +65,7 @@ impl NodeOptions {
             data_dir: self.data_dir.unwrap_or(base.data_dir),
             listen: self.listen.unwrap_or(base.listen),
             peer_listen: self.peer_listen.unwrap_or(base.peer_listen),
+            retention: self.retention.unwrap_or(base.retention),
             peers: base.peers.into_iter().chain(self.peer).collect(),
             ..base
         };
@@ -91,7 +97,7 @@ fn parse_peer(text: &str) -> Result<(Address, String), String> {
 
 /// A loopback endpoint stays private. Any other may be a name or lie behind NAT, so it is served
 /// on every interface.
-fn bind_address(endpoint: &str) -> SocketAddr {
+pub(crate) fn bind_address(endpoint: &str) -> SocketAddr {
     let endpoint = endpoint.replace("localhost:", "127.0.0.1:");
     let port = endpoint.rsplit(':').next().and_then(|port| port.parse().ok());
     let port = port.expect("a valid genesis file gives every port");

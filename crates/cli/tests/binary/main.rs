@@ -1,9 +1,11 @@
 //! The `coppice` binary, run as a user runs it, against real coordinators in their own processes.
 #![cfg(test)]
 
+mod ceremony;
 mod coordinator;
 #[cfg(target_os = "linux")]
 mod dev;
+mod monitoring;
 mod network;
 mod offline;
 mod operator;

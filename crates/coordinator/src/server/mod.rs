@@ -4,6 +4,7 @@ mod apart;
 mod clients;
 mod data_dir;
 mod door;
+mod host;
 mod peers;
 mod web;
 
@@ -20,6 +21,7 @@ use tokio::runtime::Handle;
 
 use self::apart::Apart;
 pub use self::clients::serve_connections;
+use self::host::Host;
 use self::peers::Dialler;
 use crate::machine::{SystemClock, Workers};
 use crate::peers::check_founder;
@@ -64,7 +66,9 @@ pub async fn run(
     let node = Node::start(genesis, key, settings, machine).await?;
     tracing::info!(clients = %config.listen, peers = %config.peer_listen, limits.connections, "listening");
 
-    apart.handle().spawn(clients::serve(node.clone(), clients, tls, limits));
+    let probes =
+        coppice_telemetry::routes(Arc::new(Host { node: node.clone(), data_dir: config.data_dir }));
+    apart.handle().spawn(clients::serve(node.clone(), clients, tls, limits, probes));
     let leave = async {
         shutdown.await;
         node.leave().await;

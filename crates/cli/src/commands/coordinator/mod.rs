@@ -3,6 +3,7 @@
 mod add;
 mod cancel;
 mod consent;
+mod init;
 mod list;
 mod remove;
 mod replace;
@@ -13,19 +14,18 @@ use crate::output::Output;
 const EXAMPLES: &str = "\
 A change needs the consent of a majority of the present coordinators. Each of them runs the same
 command, with the key of its own node, within a day of the others. To replace west with east:
-  1. East makes a key, and starts a node on an empty directory, naming any present member:
-       coppice wallet new east
-       coppice genesis show > genesis.toml
-       coppice node --genesis genesis.toml --data-dir data --account east \\
-         --listen 0.0.0.0:7400 --peer-listen 0.0.0.0:7500 --peer 0x5aAe..,north.example.org:7500
+  1. East makes a key and a config file, sends its card to the others, and starts its node:
+       coppice coordinator init east --join --host east.example.org
+       coppice node --config east/node.toml
   2. Each coordinator consents:
-       coppice coordinator replace 0xWest.. 0xEast..,east.example.org:7400,east.example.org:7500 \\
-         --account north --wait
+       coppice coordinator replace 0xWest.. EASTS_CARD --keystore north/key.json --wait
   3. East catches up, takes over, and west stops by itself.";
 
 #[derive(clap::Subcommand)]
 #[command(after_help = EXAMPLES)]
 pub(crate) enum Command {
+    /// Make a new coordinator's key and commented config file
+    Init(init::Arguments),
     /// Show the coordinators, and any change that is proposed or under way
     List(list::Arguments),
     /// Consent to adding coordinators
@@ -41,6 +41,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
+            Self::Init(arguments) => init::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
             Self::Add(arguments) => add::run(arguments, output).await,
             Self::Remove(arguments) => remove::run(arguments, output).await,

@@ -26,8 +26,8 @@ pub(crate) struct Arguments {
     /// What people will call the network
     #[arg(long)]
     name: String,
-    /// A coordinator: its key's address, where clients reach it, and where its peers do. Repeat it
-    /// for each; an odd number is best
+    /// A coordinator's card: its key's address, where clients reach it, and where its peers do.
+    /// Repeat it for each; an odd number is best
     #[arg(long, required = true, value_name = "ADDRESS,HOST:PORT,HOST:PORT")]
     #[arg(value_parser = parse_member)]
     coordinator: Vec<Member>,

@@ -49,8 +49,9 @@ pub(super) async fn serve(
     listener: TcpListener,
     tls: TlsAcceptor,
     limits: Limits,
+    probes: Router,
 ) -> Infallible {
-    let web = web::router(node.clone());
+    let web = web::router(node.clone()).merge(probes);
     door::keep(door::arrivals(listener), limits, |visitor, socket| {
         attend(Service { node: node.clone(), visitor }, web.clone(), tls.clone(), socket)
     })

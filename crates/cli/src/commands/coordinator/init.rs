@@ -1,0 +1,94 @@
+//! `coppice coordinator init`
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use coppice_coordinator::Config;
+use coppice_protocol::{Key, Member};
+use serde_json::json;
+
+use crate::failure::{Failure, Outcome};
+use crate::options::{NetworkOptions, PasswordOptions, bind_address};
+use crate::output::Output;
+
+const EXAMPLES: &str = "\
+It prints the coordinator's card: one public line, which is all that the others need of it.
+
+Examples:
+  coppice coordinator init north --host north.example.org
+  coppice coordinator init east --host east.example.org --join --rpc-url https://0x5aAe..@north:7400";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    /// The folder to make, for key.json, node.toml, genesis.toml and the data
+    #[arg(value_name = "DIR")]
+    folder: PathBuf,
+    /// The name or IP address at which everyone else reaches this machine
+    #[arg(long)]
+    host: String,
+    /// The port for clients
+    #[arg(long, default_value_t = 7400)]
+    port: u16,
+    /// The port for the other coordinators
+    #[arg(long, value_name = "PORT", default_value_t = 7500)]
+    peer_port: u16,
+    /// Prepare to join a running network: fetch its genesis file and its members
+    #[arg(long)]
+    join: bool,
+    #[command(flatten)]
+    password: PasswordOptions,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let Arguments { folder, host, port, peer_port, join, password, network } = arguments;
+    let (key, public, peer) =
+        (Key::random(), format!("{host}:{port}"), format!("{host}:{peer_port}"));
+    let address = key.address();
+    let member = Member { address, rpc_url: format!("https://{public}"), peer: peer.clone() };
+    Member::check_list(&[member]).map_err(|_| {
+        Failure::bad_input("usage", "give --host a bare name or address, with IPv6 in brackets")
+    })?;
+
+    // Whatever may fail for want of an answer comes first, so that the command can be run again.
+    let (mut genesis, mut members) = (None, Vec::new());
+    if join {
+        let client = network.client()?;
+        genesis = Some(client.genesis().await?);
+        members = client.membership().await?.present().members.clone();
+    }
+    fs::create_dir_all(&folder).map_err(|error| Failure::unwritable(&folder, &error))?;
+    password.lock(&folder.join("key.json"), &key)?;
+    let (config, copy) = (folder.join("node.toml"), folder.join("genesis.toml"));
+    create(&config, &Config::template(bind_address(&public), bind_address(&peer), &members))?;
+    if let Some(genesis) = genesis {
+        create(&copy, &genesis.to_toml())?;
+    }
+
+    let (card, config, copy) =
+        (format!("{address},{public},{peer}"), config.display(), copy.display());
+    let next = if join {
+        format!(
+            "Send the card to the present coordinators, for `coppice coordinator add` or `replace`.\n\
+             Meanwhile, start the node. It waits to be let in:\n  coppice node --config {config}"
+        )
+    } else {
+        format!(
+            "Send the card to whoever runs `coppice genesis new`, and save their file as {copy}.\n\
+             Then:\n  coppice genesis found --config {config} --network ID"
+        )
+    };
+    if !output.json {
+        output.note(&(), format!("Wrote {config}, and a key beside it. Back the key up.\n{next}"));
+    }
+    output.print(&json!({ "address": address, "card": card, "config": config.to_string() }), &card);
+    Ok(())
+}
+
+fn create(path: &Path, text: &str) -> Outcome {
+    let written = File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes()));
+    written.map_err(|error| Failure::unwritable(path, &error))
+}

@@ -1,0 +1,112 @@
+//! Whoever is on call, with the rules and the dashboard in `deploy/` and a real Prometheus.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use coppice_lab::cluster::PortBlock;
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::network::Network;
+use crate::user::{Terminal, User, eventually};
+
+fn shipped(file: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy").join(file)
+}
+
+fn place(url: &str) -> &str {
+    url.trim_start_matches("https://")
+}
+
+struct Prometheus {
+    _server: Terminal,
+    admin: User,
+    port: PortBlock,
+}
+
+impl Prometheus {
+    /// CI installs it. Elsewhere, `cargo xtask check` says that it is missing.
+    fn is_installed() -> bool {
+        let is_installed = User::new().attempt("promtool --version").status.success();
+        assert!(is_installed || env::var_os("CI").is_none(), "CI must install Prometheus");
+        is_installed
+    }
+
+    /// Runs the shipped config, but scrapes more often and knows these hosts.
+    fn watch(network: &Network) -> Self {
+        let (admin, port) = (User::new(), PortBlock::reserve(1).unwrap());
+        let places: Vec<_> = network.urls.iter().map(|url| place(url)).collect();
+        let config = fs::read_to_string(shipped("prometheus/prometheus.yml")).unwrap();
+        let config = config
+            .replace("5s", "1s")
+            .replace("alerts.yml", shipped("prometheus/alerts.yml").to_str().unwrap())
+            .replace(r#"["north:7400", "east:7400", "south:7400"]"#, &format!("{places:?}"))
+            .replace(r#"["prover:7600"]"#, "[]");
+        admin.write("prometheus.yml", config);
+        let flags = "--config.file prometheus.yml --storage.tsdb.path data --web.listen-address";
+        let server = admin.start(&format!("prometheus {flags} 127.0.0.1:{}", port.first()));
+        Self { _server: server, admin, port }
+    }
+
+    #[track_caller]
+    fn await_series(&self, query: &str) {
+        eventually(&format!("there is {query}"), || self.has(query));
+    }
+
+    fn has(&self, query: &str) -> bool {
+        let server = format!("http://127.0.0.1:{}", self.port.first());
+        let answer = self.admin.attempt(&format!("promtool query instant {server} '{query}'"));
+        !answer.stdout.trim_ascii().is_empty()
+    }
+}
+
+fn firing(alert: &str) -> String {
+    format!(r#"ALERTS{{alertname=~"{alert}", alertstate="firing"}}"#)
+}
+
+fn dashboard_queries() -> Vec<String> {
+    let text = fs::read_to_string(shipped("grafana/coppice.json")).unwrap();
+    let dashboard: Value = serde_json::from_str(&text.replace("$__rate_interval", "1m")).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    let targets = panels.iter().filter_map(|panel| panel["targets"].as_array()).flatten();
+    targets.map(|target| target["expr"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_coordinator_without_a_majority_is_alive_and_not_ready() {
+    let mut network = Network::start(3);
+    let (user, node) = (User::new(), place(&network.urls[0]).to_owned());
+    let probe = |path| user.attempt(&format!("curl -s -w %{{http_code}} {node}/{path}")).stdout;
+    eventually("it is ready", || probe("readyz") == b"ready\n200");
+
+    network.nodes.truncate(1);
+    eventually("it is not ready", || probe("readyz").ends_with(b"503"));
+    assert_eq!(probe("healthz"), b"alive\n200");
+}
+
+#[test]
+fn prometheus_fills_the_dashboard_and_raises_the_alarms_of_a_bad_night() {
+    if !Prometheus::is_installed() {
+        return;
+    }
+    let mut network = Network::start(3);
+    let prometheus = Prometheus::watch(&network);
+    let ((mut prover, _owner), operator) = (network.prover(), network.newcomer());
+    operator
+        .run(&format!("promtool test rules {}", shipped("prometheus/alerts-test.yml").display()));
+    operator.run("coppice rollup register calm --depth 2; seq 10 > batch.txt");
+    operator.run("coppice batch submit --rollup calm --wait batch.txt");
+    prometheus.await_series("min(coppice_seal_to_final_seconds_count) == 1");
+    assert!(!prometheus.has(&firing("CoppiceDeadlineAtRisk|CoppiceBatchLate")));
+
+    prover.stop(Signal::SIGTERM);
+    operator.run("coppice rollup register hurried --depth 2 --window 10s");
+    operator.run("coppice batch submit --rollup hurried batch.txt");
+    dashboard_queries().iter().for_each(|query| prometheus.await_series(query));
+    for alert in ["CoppiceDeadlineAtRisk", "CoppiceBatchLate", "CoppiceNoProvers"] {
+        prometheus.await_series(&firing(alert));
+    }
+
+    network.nodes.truncate(1);
+    prometheus.await_series(&firing("CoppiceNoQuorum"));
+}

@@ -1,0 +1,116 @@
+//! Counts of what has happened while this node was in service.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use coppice_market::{BatchChange, Event, LeaseOutcome, RollupEvent};
+use coppice_telemetry::{Counter, Histogram, Scrape};
+
+use super::seconds;
+
+const BATCH_SECONDS: [f64; 14] =
+    [5., 10., 20., 30., 40., 45., 50., 60., 90., 120., 180., 300., 600., 1800.];
+const LOG_SECONDS: [f64; 11] = [0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 2., 5.];
+
+const CHANGES: [&str; 3] = ["admitted", "late", "final"];
+const OUTCOMES: [&str; 6] = ["won", "discharged", "cancelled", "lapsed", "expired", "forged"];
+
+pub(crate) struct Activity {
+    /// A node that replays the log must not count, and alert on, old events a second time.
+    is_counting: AtomicBool,
+    batches: [Counter; CHANGES.len()],
+    leases: [Counter; OUTCOMES.len()],
+    offers: Counter,
+    rewards: Counter,
+    slashed: Counter,
+    seal_to_final: Histogram,
+    commit: Histogram,
+}
+
+impl Activity {
+    pub(crate) fn new() -> Activity {
+        Activity {
+            is_counting: AtomicBool::new(false),
+            batches: Default::default(),
+            leases: Default::default(),
+            offers: Counter::default(),
+            rewards: Counter::default(),
+            slashed: Counter::default(),
+            seal_to_final: Histogram::new(BATCH_SECONDS),
+            commit: Histogram::new(LOG_SECONDS),
+        }
+    }
+
+    /// Says how long a reading of the clock took to go through the log. The first ends the replay.
+    pub(crate) fn note_commit(&self, took: Duration) {
+        if self.is_counting.swap(true, Ordering::Relaxed) {
+            self.commit.observe(took.as_secs_f64());
+        }
+    }
+
+    pub(crate) fn note(&self, events: &[Event]) {
+        if !self.is_counting.load(Ordering::Relaxed) {
+            return;
+        }
+        for event in events {
+            match event {
+                Event::Offered(_) => _ = self.offers.inc(),
+                Event::Ended(record) => self.note_ending(record.outcome),
+                Event::Rollup(event) => self.note_batch(event),
+                _ => {}
+            }
+        }
+    }
+
+    fn note_ending(&self, outcome: LeaseOutcome) {
+        let [won, discharged, cancelled, lapsed, expired, forged] = &self.leases;
+        match outcome {
+            LeaseOutcome::Won { reward } => {
+                self.rewards.inc_by(reward.0);
+                won.inc()
+            }
+            LeaseOutcome::Discharged => discharged.inc(),
+            LeaseOutcome::Cancelled => cancelled.inc(),
+            LeaseOutcome::Lapsed => lapsed.inc(),
+            LeaseOutcome::Expired { slashed } => {
+                self.slashed.inc_by(slashed.0);
+                expired.inc()
+            }
+            LeaseOutcome::Forged { slashed } => {
+                self.slashed.inc_by(slashed.0);
+                forged.inc()
+            }
+        };
+    }
+
+    fn note_batch(&self, event: &RollupEvent) {
+        let [admitted, late, finalized] = &self.batches;
+        match event.change {
+            BatchChange::Admitted => admitted.inc(),
+            BatchChange::Late => late.inc(),
+            BatchChange::Final => {
+                self.seal_to_final.observe(seconds(event.time - event.batch.sealed_at));
+                finalized.inc()
+            }
+        };
+    }
+
+    pub(super) fn measure(&self, scrape: &mut Scrape) {
+        let batches = CHANGES.into_iter().zip(self.batches.iter().map(Counter::get));
+        let leases = OUTCOMES.into_iter().zip(self.leases.iter().map(Counter::get));
+        scrape.counters("coppice_batches", "Batches, by what happened to them", "change", batches);
+        scrape.counters(
+            "coppice_leases",
+            "Offers and leases, by how they ended",
+            "outcome",
+            leases,
+        );
+        scrape.counter("coppice_offers", "Offers made, races included", self.offers.get() as f64);
+        scrape.counter("coppice_rewards", "Money paid to provers", self.rewards.get() as f64);
+        scrape.counter("coppice_slashed", "Stake burnt", self.slashed.get() as f64);
+        let help = "From a batch's seal to its finality";
+        scrape.histogram("coppice_seal_to_final_seconds", help, &self.seal_to_final);
+        let help = "From proposing a record to applying it, which includes a majority's fsync";
+        scrape.histogram("coppice_commit_seconds", help, &self.commit);
+    }
+}

@@ -1,0 +1,68 @@
+//! What a coordinator tells Prometheus. `deploy/prometheus` has alerts on it.
+//!
+//! Every replica counts the same events, so take the `max` over coordinators, never the `sum`. No
+//! metric is labelled by prover, and only so many by rollup, since anyone may register those.
+
+mod activity;
+mod deadlines;
+
+use coppice_consensus::Gate;
+use coppice_market::{Headroom, Market, Span};
+use coppice_telemetry::{Monitored, Scrape};
+
+pub(crate) use self::activity::Activity;
+use crate::Node;
+
+impl Monitored for Node {
+    fn readiness(&self) -> Result<(), String> {
+        match &self.log.status().borrow().gate {
+            _ if self.is_in_service() => Ok(()),
+            Gate::Open => Err("out of touch with the majority, or stopping".into()),
+            closed => Err(closed.to_string()),
+        }
+    }
+
+    fn measure(&self, scrape: &mut Scrape) {
+        self.measure_condition(scrape);
+        self.replica.activity.measure(scrape);
+        // A market that is out of date would raise alarms about batches that are long final.
+        if self.is_in_service() {
+            let market = self.replica.market();
+            measure_headroom(&market, scrape);
+            deadlines::measure(&market, scrape);
+        }
+    }
+}
+
+impl Node {
+    fn measure_condition(&self, scrape: &mut Scrape) {
+        let status = self.status();
+        let is_leader = status.leader == Some(status.coordinator);
+        scrape.flag("coppice_ready", "It is caught up, and hears a majority", status.ready);
+        scrape.flag("coppice_leader", "It leads the log", is_leader);
+        scrape.flag(
+            "coppice_repairing",
+            "It lacks a copy of something",
+            status.repairing.is_some(),
+        );
+        scrape.gauge("coppice_term", "Rises with every election", status.term as f64);
+        scrape.gauge("coppice_applied_index", "The last log entry applied", status.applied as f64);
+    }
+}
+
+fn measure_headroom(market: &Market, scrape: &mut Scrape) {
+    let Headroom { provers, slots, busy_slots, waiting_jobs, open_batches } = market.headroom();
+    for (name, help, count) in [
+        ("coppice_provers", "Provers that hold a job or could be offered one", provers),
+        ("coppice_slots", "Their slots", slots),
+        ("coppice_busy_slots", "The slots that are taken", busy_slots),
+        ("coppice_waiting_jobs", "Jobs that could start, and wait for a prover", waiting_jobs),
+        ("coppice_open_batches", "Batches accepted and not yet final", open_batches),
+    ] {
+        scrape.gauge(name, help, count as f64);
+    }
+}
+
+fn seconds(span: Span) -> f64 {
+    span.0 as f64 / 1000.0
+}

@@ -1,0 +1,47 @@
+# promtool test rules alerts-test.yml
+#
+# The alerts that take too long to provoke on a live cluster, and a quiet network that raises none.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy network is silent
+    interval: 1m
+    input_series:
+      - { series: 'up{job="coppice-coordinator"}', values: 1x90 }
+      - { series: coppice_ready, values: 1x90 }
+      - { series: coppice_repairing, values: 1x5 0x85 }
+      - { series: coppice_term, values: 1x40 2x50 }
+      - { series: coppice_provers, values: 600x90 }
+      - { series: coppice_slots, values: 600x90 }
+      - { series: coppice_busy_slots, values: 400x90 }
+      - { series: 'coppice_batches_total{change="late"}', values: 0x90 }
+      - { series: 'coppice_backlog{rollup="tern"}', values: 2x90 }
+      - { series: 'coppice_backlog_limit{rollup="tern"}', values: 20x90 }
+      - { series: 'coppice_window_seconds{rollup="tern"}', values: 600x90 }
+      - { series: 'coppice_deadline_slack_seconds{rollup="tern"}', values: 550x90 }
+      - { series: coppice_disk_size_bytes, values: 1000000x90 }
+      - { series: coppice_disk_free_bytes, values: 400000-10x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 90m, exp_samples: [] }
+
+  - name: slow troubles are noticed
+    interval: 1m
+    input_series:
+      - { series: coppice_repairing, values: 1x90 }
+      - { series: coppice_term, values: 1+1x90 }
+      - { series: coppice_slots, values: 600x90 }
+      - { series: coppice_busy_slots, values: 500x90 }
+      - { series: 'coppice_backlog{rollup="tern"}', values: 17x90 }
+      - { series: 'coppice_backlog_limit{rollup="tern"}', values: 20x90 }
+      - { series: coppice_disk_size_bytes, values: 1000000x90 }
+      - { series: coppice_disk_free_bytes, values: 400000-500x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="CoppiceRepairStuck"}', value: 1 }
+          - { labels: '{alertname="CoppiceLeaderFlapping"}', value: 1 }
+          - { labels: '{alertname="CoppiceFleetShort"}', value: 1 }
+          - { labels: '{alertname="CoppiceBacklogFilling"}', value: 1 }
+          - { labels: '{alertname="CoppiceDiskFilling"}', value: 1 }

@@ -1,0 +1,84 @@
+# docs/runbook.md has a section for each of these.
+# Every coordinator reports the same market, hence `max` and `min`, and never `sum`.
+groups:
+  - name: coppice-network
+    rules:
+      - alert: CoppiceNoQuorum
+        # A coordinator is ready only while a majority hears it, so one is enough to know.
+        expr: |
+          count(up{job="coppice-coordinator"}) unless count(coppice_ready == 1)
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: No coordinator is in touch with a majority, so nothing is being acknowledged.
+
+      - alert: CoppiceNoProvers
+        expr: max(coppice_provers) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No prover can be offered a job.
+
+      - alert: CoppiceDeadlineAtRisk
+        expr: |
+          min by (rollup) (coppice_deadline_slack_seconds)
+            < 0.2 * max by (rollup) (coppice_window_seconds)
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.rollup }} has under a fifth of its window to spare.'
+
+      - alert: CoppiceBatchLate
+        expr: max(increase(coppice_batches_total{change="late"}[5m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A batch has missed its deadline. It goes on proving.
+
+      - alert: CoppiceBacklogFilling
+        expr: |
+          max by (rollup) (coppice_backlog) > 1
+            and max by (rollup) (coppice_backlog / coppice_backlog_limit) >= 0.8
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.rollup }} is near the backlog at which its batches are refused.'
+
+      - alert: CoppiceFleetShort
+        expr: |
+          max(avg_over_time(coppice_busy_slots[10m]) / avg_over_time(coppice_slots[10m])) > 0.75
+        for: 10m
+        labels: { severity: warn }
+        annotations:
+          summary: The fleet is over three quarters busy, beyond which deadlines are not promised.
+
+  - name: coppice-coordinator
+    rules:
+      - alert: CoppiceDiskFilling
+        expr: |
+          coppice_disk_free_bytes < 0.1 * coppice_disk_size_bytes
+            or (coppice_disk_free_bytes < 0.5 * coppice_disk_size_bytes
+              and predict_linear(coppice_disk_free_bytes[1h], 24 * 3600) < 0)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.instance }} has a tenth of its disk left, or will fill it within a day.'
+
+      - alert: CoppiceCoordinatorDown
+        expr: up{job="coppice-coordinator"} == 0 or coppice_ready == 0
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} is not serving, so the network can bear one failure fewer.'
+
+      - alert: CoppiceRepairStuck
+        expr: coppice_repairing == 1
+        for: 30m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} still lacks some data. Do not wipe or remove another node.'
+
+      - alert: CoppiceLeaderFlapping
+        expr: max(changes(coppice_term[10m])) > 3
+        labels: { severity: warn }
+        annotations:
+          summary: There were more than three elections in ten minutes.

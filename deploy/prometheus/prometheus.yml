@@ -1,0 +1,18 @@
+# Scrapes a network's coordinators and your own provers. Put your own hosts in the two lists.
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  # The alerts count a majority among these, so list every coordinator, and only one network's.
+  - job_name: coppice-coordinator
+    static_configs:
+      - targets: ["north:7400", "east:7400", "south:7400"]
+
+  # What `coppice prover run --metrics-listen` was given.
+  - job_name: coppice-prover
+    static_configs:
+      - targets: ["prover:7600"]
