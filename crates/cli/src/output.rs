@@ -3,9 +3,11 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::builder::FalseyValueParser;
 use clap::{Args, FromArgMatches};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use serde_json::json;
 
@@ -37,6 +39,17 @@ impl Output {
     pub(crate) fn note(self, data: &impl Serialize, text: impl Display) {
         // A closed stderr is no reason to abandon the work that it tells of.
         let _ = writeln!(io::stderr(), "{}", self.render(data, text));
+    }
+
+    /// Shows a person at a terminal that work goes on, until it is dropped.
+    pub(crate) fn spinner(self, doing: &'static str) -> ProgressBar {
+        if self.json {
+            return ProgressBar::hidden();
+        }
+        let style = ProgressStyle::with_template("{spinner} {msg}, {elapsed}");
+        let spinner = ProgressBar::new_spinner().with_style(style.expect("the template is valid"));
+        spinner.enable_steady_tick(Duration::from_millis(100));
+        spinner.with_message(doing).with_finish(ProgressFinish::AndClear)
     }
 
     fn render(self, data: &impl Serialize, text: impl Display) -> String {

@@ -13,6 +13,7 @@ mod lab_provers;
 mod ledger;
 mod node;
 mod prover;
+mod report_options;
 mod rollup;
 mod scenario_options;
 mod sim;

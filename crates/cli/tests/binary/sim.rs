@@ -42,6 +42,21 @@ fn a_missed_limit_fails_and_still_prints_the_report() {
 }
 
 #[test]
+fn an_operator_learns_how_many_provers_its_window_needs() {
+    let user = user_with("");
+    // Each batch is 767 s of work, and one is sealed every 10 s.
+    let sizing = &user.json(&format!("{SIM} --size-fleet --html report.html"))["sizing"];
+    assert_eq!([&sizing["enough"], &sizing["recommended"]], [77, 103]);
+    let page = user.read("report.html");
+    assert!(page.contains("Plan for 103 provers."));
+    assert_eq!(page.matches("<svg").count(), 3);
+
+    user.write("scenario.toml", SCENARIO.replace("10m", "5s"));
+    let printed = user.attempt(&format!("{SIM} --size-fleet")).stdout;
+    assert!(String::from_utf8(printed).unwrap().contains("No fleet tried"));
+}
+
+#[test]
 fn a_bad_file_names_its_key() {
     let user = user_with("on_tim = 1");
     assert!(user.fails(SIM, BAD_INPUT, "bad_scenario").contains("`on_tim`"));

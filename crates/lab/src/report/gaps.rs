@@ -16,6 +16,8 @@ pub struct FaultReport {
     pub kind: FaultKind,
     /// When the scenario starts it.
     pub at_s: f64,
+    /// How long the scenario keeps it up.
+    pub duration_s: f64,
     /// The longest that the probe went without an acknowledgement, from the fault's start until
     /// 30 s after its end, in real seconds.
     pub longest_gap_s: f64,
@@ -43,9 +45,11 @@ impl Gaps {
         }
         let reports = story.weather.outbreaks.iter().map(|outbreak| {
             let longest = self.longest.get(&outbreak.fault).copied().unwrap_or_default();
+            let fault = &story.run.scenario.faults[outbreak.fault];
             FaultReport {
                 kind: outbreak.kind,
-                at_s: story.run.scenario.faults[outbreak.fault].at.as_secs_f64(),
+                at_s: fault.at.as_secs_f64(),
+                duration_s: fault.duration.as_secs_f64(),
                 longest_gap_s: (longest / story.run.timeline.speedup).as_millis() as f64 / 1000.0,
             }
         });

@@ -7,7 +7,7 @@ use super::batches::{self, Service};
 use super::gaps::Gaps;
 use super::handover::Handovers;
 use super::provers::Payroll;
-use super::{ProofCost, Report, Run, expect, proofs};
+use super::{Course, ProofCost, Report, Run, expect, proofs};
 use crate::checker::{Checker, most_live_leases};
 use crate::observation::Observation;
 use crate::story::{JobStory, Story};
@@ -20,6 +20,7 @@ pub struct Judge {
     gaps: Gaps,
     handovers: Handovers,
     final_proofs: BTreeMap<String, ProofCost>,
+    course: Course,
     wasted_work: Duration,
     redone_jobs: u64,
     most_live_leases: usize,
@@ -35,6 +36,7 @@ impl Judge {
             gaps: Gaps::default(),
             handovers: Handovers::default(),
             final_proofs: BTreeMap::new(),
+            course: Course::default(),
             wasted_work: Duration::ZERO,
             redone_jobs: 0,
             most_live_leases: 0,
@@ -58,7 +60,7 @@ impl Judge {
         for job in self.story.take_all_jobs() {
             self.review(&job);
         }
-        let Self { story, checker, payroll, gaps, handovers, wasted_work, .. } = self;
+        let Self { story, checker, payroll, gaps, course, handovers, wasted_work, .. } = self;
         let Run { scenario, rules, timeline, burn } = &story.run;
         let rollups = story.rollups.values().map(|rollup| (rollup, Service::of([rollup], &story)));
         let rollups: Vec<_> = rollups.collect();
@@ -93,6 +95,7 @@ impl Judge {
             faults: gaps.finish(&story),
             violations: checker.conclude(&story),
             unmet: Vec::new(),
+            course: course.finish(&story),
         };
         report.unmet = expect::unmet(&scenario.expect, &report);
         report
@@ -102,6 +105,7 @@ impl Judge {
         self.checker.review(job, &self.story);
         self.payroll.review(job);
         self.handovers.settle(job.id);
+        self.course.review(job);
         let losers = job.leases.iter().filter(|lease| lease.won_at().is_none());
         self.wasted_work += losers.map(|lease| lease.honest_work).sum::<Duration>();
         self.redone_jobs += u64::from(job.redone_by().is_some());

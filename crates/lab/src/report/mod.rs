@@ -4,6 +4,7 @@
 //! giving the [`Report`], with the history checker's findings in it.
 
 mod batches;
+mod course;
 mod expect;
 mod gaps;
 mod handover;
@@ -18,12 +19,13 @@ use coppice_market::Policy;
 use serde::Serialize;
 
 pub use batches::{Latency, Service};
+pub use course::{Course, Passage};
 pub use expect::Unmet;
 pub use gaps::FaultReport;
 pub use judge::Judge;
 pub use proofs::ProofCost;
 pub use provers::Earnings;
-pub(crate) use text::write_table;
+pub(crate) use text::{Table, percent, write_table};
 
 pub use crate::checker::Violation;
 pub use crate::story::Run;
@@ -66,6 +68,9 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// The limits in `[expect]` that were missed.
     pub unmet: Vec<Unmet>,
+    /// How it all unfolded.
+    #[serde(skip)]
+    pub course: Course,
 }
 
 impl Report {

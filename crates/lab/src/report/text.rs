@@ -9,15 +9,12 @@ const MOST_ROLLUPS_LISTED: usize = 12;
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let Self { seed, policy, speedup, .. } = self;
-        let proving = if self.burn { "burnt in full" } else { "mostly waited out" };
-        writeln!(out, "seed {seed}, {policy} policy, speedup {speedup}, proving time {proving}\n")?;
-        self.write_rollups(out)?;
-        self.write_provers(out)?;
-        self.write_proofs(out)?;
-        for FaultReport { kind, at_s, longest_gap_s } in &self.faults {
-            writeln!(out, "{kind} at {at_s} s: writes paused for at most {longest_gap_s:.2} s")?;
+        writeln!(out, "{}\n", self.conditions())?;
+        for Table { headings, rows } in [self.rollup_table(), self.prover_table()] {
+            write_table(out, &headings, rows.into_iter())?;
         }
+        self.write_proofs(out)?;
+        self.faults.iter().try_for_each(|fault| writeln!(out, "{fault}"))?;
         if !self.faults.is_empty() {
             writeln!(out)?;
         }
@@ -26,24 +23,47 @@ impl Display for Report {
         writeln!(out, "delivery to offer, p99 {:.1} ms", self.delivery_to_offer_ms.p99)?;
         writeln!(out, "extra work             {}", percent(self.extra_work))?;
         writeln!(out, "jobs redone            {}\n", self.redone_jobs)?;
-        for Violation { promise, evidence } in &self.violations {
-            writeln!(out, "BROKEN {promise}: {evidence}")?;
-        }
-        for Unmet { key, limit, got } in &self.unmet {
-            writeln!(out, "MISSED {key} = {limit}: got {got:.4}")?;
-        }
-        match (self.violations.is_empty(), self.unmet.is_empty()) {
-            (true, true) => writeln!(out, "Passed: no promise was broken, and [expect] holds."),
-            (true, false) => {
-                writeln!(out, "Failed: no promise was broken, but [expect] is missed.")
-            }
-            (false, _) => writeln!(out, "Failed: a promise was broken."),
-        }
+        self.failures().try_for_each(|failure| writeln!(out, "{failure}"))?;
+        writeln!(out, "{}", self.verdict())
     }
 }
 
+impl Display for FaultReport {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Self { kind, at_s, longest_gap_s, .. } = self;
+        write!(out, "{kind} at {at_s} s: writes paused for at most {longest_gap_s:.2} s")
+    }
+}
+
+/// Names on the left and figures on the right.
+pub(crate) struct Table {
+    pub(crate) headings: Vec<&'static str>,
+    pub(crate) rows: Vec<Vec<String>>,
+}
+
 impl Report {
-    fn write_rollups(&self, out: &mut Formatter<'_>) -> fmt::Result {
+    pub(crate) fn conditions(&self) -> String {
+        let Self { seed, policy, speedup, .. } = self;
+        let proving = if self.burn { "burnt in full" } else { "mostly waited out" };
+        format!("seed {seed}, {policy} policy, speedup {speedup}, proving time {proving}")
+    }
+
+    pub(crate) fn failures(&self) -> impl Iterator<Item = String> {
+        let broken = |Violation { promise, evidence }: &_| format!("BROKEN {promise}: {evidence}");
+        let missed =
+            |Unmet { key, limit, got }: &_| format!("MISSED {key} = {limit}: got {got:.4}");
+        self.violations.iter().map(broken).chain(self.unmet.iter().map(missed))
+    }
+
+    pub(crate) fn verdict(&self) -> &'static str {
+        match (self.violations.is_empty(), self.unmet.is_empty()) {
+            (true, true) => "Passed: no promise was broken, and [expect] holds.",
+            (true, false) => "Failed: no promise was broken, but [expect] is missed.",
+            (false, _) => "Failed: a promise was broken.",
+        }
+    }
+
+    pub(crate) fn rollup_table(&self) -> Table {
         let mut rollups: Vec<_> =
             self.rollups.iter().map(|(name, it)| (name.as_str(), it)).collect();
         let mut heading = "rollup";
@@ -64,7 +84,7 @@ impl Report {
         });
         let headings =
             [heading, "accepted", "final", "late", "refused", "on time", "p50", "p99", "max"];
-        write_table(out, &headings, rows)
+        Table { headings: headings.into(), rows: rows.collect() }
     }
 
     fn write_proofs(&self, out: &mut Formatter<'_>) -> fmt::Result {
@@ -77,13 +97,14 @@ impl Report {
         write_table(out, &["final proofs", "bytes", "check"], rows)
     }
 
-    fn write_provers(&self, out: &mut Formatter<'_>) -> fmt::Result {
+    pub(crate) fn prover_table(&self) -> Table {
         let rows = self.provers.iter().map(|(name, earnings)| {
             let Earnings { jobs_won, rewards, slashed, provers_never_paid } = *earnings;
             let counts = [jobs_won, rewards.0, slashed.0, provers_never_paid];
             [&[name.clone()][..], &counts.map(|count| count.to_string())].concat()
         });
-        write_table(out, &["provers", "jobs won", "rewards", "slashed", "never paid"], rows)
+        let headings = vec!["provers", "jobs won", "rewards", "slashed", "never paid"];
+        Table { headings, rows: rows.collect() }
     }
 }
 
@@ -110,6 +131,6 @@ pub(crate) fn write_table(
 }
 
 /// Rounds down, so that one miss in ten thousand never reads as 100%.
-fn percent(share: f64) -> String {
+pub(crate) fn percent(share: f64) -> String {
     format!("{:.2}%", (share * 10_000.0 + 1e-6).floor() / 100.0)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use coppice_lab::drill::shares::Histories;
 
-use crate::commands::scenario_options::conclude;
+use crate::commands::report_options::conclude;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 
@@ -25,10 +25,14 @@ pub(super) struct Arguments {
     /// How far the clocks of two shares may have been apart
     #[arg(long, value_name = "D", default_value = "0s", value_parser = humantime::parse_duration)]
     clock_error: Duration,
+    /// Also write the report as a page with plots
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
 }
 
 pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     let report = Histories::open(&arguments.histories)
         .and_then(|histories| histories.judge(arguments.faults.as_deref(), arguments.clock_error));
-    conclude(&report.map_err(|error| Failure::bad_input("bad_history", error))?, output)
+    let report = report.map_err(|error| Failure::bad_input("bad_history", error))?;
+    conclude("A drill on several machines", &report, None, arguments.html.as_deref(), output)
 }

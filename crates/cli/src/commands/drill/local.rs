@@ -4,7 +4,6 @@ use coppice_lab::drill::{self, Options};
 
 use super::Arguments;
 use super::options::progress_printer;
-use crate::commands::scenario_options::conclude;
 use crate::failure::Outcome;
 use crate::output::Output;
 use crate::runtime::{block_on, this_program, unless_stopped};
@@ -23,6 +22,6 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
         if let Some(logs) = outcome.logs {
             eprintln!("the logs are in {}", logs.display());
         }
-        conclude(&outcome.report, output)
+        arguments.reporting.conclude(given, &outcome.report, output)
     })
 }

@@ -29,6 +29,8 @@ pub(crate) struct Arguments {
     pace: options::PaceOptions,
     #[command(flatten)]
     packing: options::PackingOptions,
+    #[command(flatten)]
+    reporting: super::report_options::ReportOptions,
 }
 
 #[derive(clap::Subcommand)]
