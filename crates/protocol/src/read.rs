@@ -85,6 +85,6 @@ pub struct SlashReport {
     pub slash: Slash,
     /// For a forgery, the bad proof.
     pub proof: Option<Bytes>,
-    /// For a forgery, the record in the log that holds the coordinators' signed verdicts on it.
+    /// For a forgery, the coordinators' signed verdicts on it, cut from a record of the log.
     pub verdicts: Option<Bytes>,
 }

@@ -1,5 +1,7 @@
 //! Encrypted keystores in Ethereum's format (Web3 Secret Storage, version 3).
 
+mod vault;
+
 use std::{
     fs::{self, File},
     io,
@@ -7,11 +9,11 @@ use std::{
 };
 
 use coppice_proof::Address;
-use eth_keystore::{EthKeystore, KdfparamsType};
-use serde_json::Value;
+use serde::Deserialize;
+use serde_json::{Value, json};
 use tempfile::NamedTempFile;
-use zeroize::Zeroizing;
 
+use self::vault::{Unreasonable, Vault};
 use crate::Key;
 
 /// Why a keystore could not be read or written.
@@ -45,13 +47,13 @@ fn write_new(path: &Path, key: &Key, password: &str) -> io::Result<()> {
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     fs::create_dir_all(directory)?;
     let draft = NamedTempFile::new_in(directory)?;
-    let name = draft.path().file_name().and_then(|name| name.to_str());
-    eth_keystore::encrypt_key(directory, &mut rand_core::OsRng, key.secret(), password, name)
-        .map_err(io::Error::other)?;
-
     // Geth's optional address field lets wallets be listed without their passwords.
-    let mut document: Value = serde_json::from_slice(&fs::read(&draft)?)?;
-    document["address"] = hex::encode(key.address().as_bytes()).into();
+    let document = json!({
+        "version": 3,
+        "id": uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string(),
+        "address": hex::encode(key.address().as_bytes()),
+        "crypto": Vault::lock(key.secret(), password),
+    });
     fs::write(&draft, document.to_string())?;
 
     draft.as_file().sync_all()?;
@@ -59,35 +61,17 @@ fn write_new(path: &Path, key: &Key, password: &str) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// Decrypts the key in a keystore, whether Coppice, geth or Foundry wrote it.
+/// Decrypts the key in a keystore, whether Coppice, geth, Foundry, ethers or eth-account wrote it.
 pub fn load(path: &Path, password: &str) -> Result<Key, KeystoreError> {
-    // The library indexes these two fields without looking at their lengths.
-    let EthKeystore { crypto, .. } = read(path)?;
-    let (KdfparamsType::Pbkdf2 { dklen, .. } | KdfparamsType::Scrypt { dklen, .. }) =
-        crypto.kdfparams;
-    if dklen < 32 || crypto.cipherparams.iv.len() < 16 {
-        return Err(invalid(path, "its derived key or its initial vector is too short"));
+    #[derive(Deserialize)]
+    struct Document {
+        #[serde(alias = "Crypto")]
+        crypto: Vault,
     }
-
-    if !is_affordable(&crypto.kdfparams) {
-        return Err(invalid(path, "it asks for far more memory or time than any wallet does"));
-    }
-
-    match eth_keystore::decrypt_key(path, password).map(Zeroizing::new) {
-        Ok(secret) => Key::from_secret(&secret).map_err(|error| invalid(path, error)),
-        Err(eth_keystore::KeystoreError::MacMismatch) => {
-            Err(KeystoreError::WrongPassword(path.into()))
-        }
-        Err(error) => Err(invalid(path, error)),
-    }
-}
-
-/// The file names its own cost, and the library would try to allocate terabytes for it. The limits
-/// are some times geth's, which are `n * r * p` of 2^21 and `c` of 2^18.
-fn is_affordable(parameters: &KdfparamsType) -> bool {
-    match *parameters {
-        KdfparamsType::Pbkdf2 { c, .. } => c <= 1 << 24,
-        KdfparamsType::Scrypt { n, r, p, .. } => n.saturating_mul(r).saturating_mul(p) <= 1 << 23,
+    match read::<Document>(path)?.crypto.unlock(password) {
+        Ok(Some(secret)) => Key::from_secret(&*secret).map_err(|error| invalid(path, error)),
+        Ok(None) => Err(KeystoreError::WrongPassword(path.into())),
+        Err(Unreasonable) => Err(invalid(path, "it asks for memory or time as no wallet does")),
     }
 }
 

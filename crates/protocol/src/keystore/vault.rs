@@ -1,0 +1,109 @@
+//! The `crypto` part of a keystore: a secret, encrypted under a key that a password is stretched to.
+
+use aes::Aes128;
+use aes::cipher::{KeyIvInit, StreamCipher};
+use ctr::Ctr128BE;
+use pbkdf2::sha2::Sha256;
+use serde::{Deserialize, Serialize};
+use sha3::{Digest, Keccak256};
+use zeroize::Zeroizing;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Vault {
+    cipher: Cipher,
+    cipherparams: CipherParameters,
+    #[serde(with = "hex")]
+    ciphertext: [u8; 32],
+    #[serde(flatten)]
+    stretch: Stretch,
+    #[serde(with = "hex")]
+    mac: [u8; 32],
+}
+
+#[derive(Serialize, Deserialize)]
+enum Cipher {
+    #[serde(rename = "aes-128-ctr")]
+    Aes128Counter,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CipherParameters {
+    #[serde(with = "hex")]
+    iv: [u8; 16],
+}
+
+/// Only the first 32 bytes of the output are used, and those are the same whatever `dklen` says.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "kdf", content = "kdfparams", rename_all = "lowercase")]
+enum Stretch {
+    Scrypt {
+        dklen: u32,
+        n: u32,
+        r: u32,
+        p: u32,
+        #[serde(with = "hex")]
+        salt: Vec<u8>,
+    },
+    Pbkdf2 {
+        c: u32,
+        #[serde(with = "hex")]
+        salt: Vec<u8>,
+    },
+}
+
+/// Costs that no wallet would ask for.
+pub(super) struct Unreasonable;
+
+impl Vault {
+    /// Locks `secret` up at Foundry's costs.
+    pub(super) fn lock(secret: &[u8; 32], password: &str) -> Vault {
+        let (salt, iv) = (rand::random::<[u8; 32]>().into(), rand::random());
+        let stretch = Stretch::Scrypt { dklen: 32, n: 8_192, r: 8, p: 1, salt };
+        let key = stretch.apply(password).ok().expect("our own costs are reasonable");
+        let ciphertext = *transform(&key, iv, secret);
+        let (cipher, cipherparams) = (Cipher::Aes128Counter, CipherParameters { iv });
+        Vault { cipher, cipherparams, ciphertext, stretch, mac: mac(&key, &ciphertext) }
+    }
+
+    /// The secret, if this is the password.
+    pub(super) fn unlock(&self, password: &str) -> Result<Option<Secret>, Unreasonable> {
+        let key = self.stretch.apply(password)?;
+        let fits = mac(&key, &self.ciphertext) == self.mac;
+        Ok(fits.then(|| transform(&key, self.cipherparams.iv, &self.ciphertext)))
+    }
+}
+
+type Secret = Zeroizing<[u8; 32]>;
+
+impl Stretch {
+    /// The file names its own cost, which could be terabytes. The limits are some times geth's,
+    /// which are `n * r * p` of 2^21 and `c` of 2^18.
+    fn apply(&self, password: &str) -> Result<Secret, Unreasonable> {
+        let (password, mut key) = (password.as_bytes(), Secret::default());
+        match *self {
+            Stretch::Pbkdf2 { c, ref salt } if (1..=1 << 24).contains(&c) => {
+                pbkdf2::pbkdf2_hmac::<Sha256>(password, salt, c, &mut *key);
+            }
+            Stretch::Scrypt { dklen: 32.., n, r, p, ref salt }
+                if n.is_power_of_two() && n.saturating_mul(r).saturating_mul(p) <= 1 << 23 =>
+            {
+                let costs = scrypt::Params::new(n.ilog2() as u8, r, p).map_err(|_| Unreasonable)?;
+                scrypt::scrypt(password, salt, &costs, &mut *key).expect("32 bytes is a length");
+            }
+            _ => return Err(Unreasonable),
+        }
+        Ok(key)
+    }
+}
+
+/// Encrypts, or decrypts, with the first half of `key`.
+fn transform(key: &Secret, iv: [u8; 16], text: &[u8; 32]) -> Secret {
+    let mut text = Secret::new(*text);
+    let cipher = Ctr128BE::<Aes128>::new_from_slices(&key[..16], &iv);
+    cipher.expect("both have 16 bytes").apply_keystream(&mut *text);
+    text
+}
+
+fn mac(key: &Secret, ciphertext: &[u8]) -> [u8; 32] {
+    Keccak256::new().chain_update(&key[16..]).chain_update(ciphertext).finalize().into()
+}
