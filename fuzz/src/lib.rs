@@ -53,6 +53,7 @@ pub const TARGETS: &[Target] = &[
     target("market", market::commands, market::seeds),
     target("protobuf", protobuf::messages, protobuf::message_seeds),
     target("request", protobuf::request, protobuf::request_seeds),
+    target("json", protobuf::json, protobuf::json_seeds),
     target("record", replication::record, replication::record_seeds),
     target("snapshot", replication::snapshot, replication::snapshot_seeds),
     target("raft", cluster::raft::messages, cluster::raft::seeds),

@@ -22,6 +22,7 @@ briefly! {
     market: 32,
     protobuf: 3_000,
     request: 1_000,
+    json: 1_000,
     record: 1_000,
     snapshot: 300,
     raft: 300,

@@ -7,6 +7,7 @@ use coppice_market::*;
 use coppice_proof::{Address, BatchId, Digest, JobId, RollupName};
 use coppice_protocol::*;
 use prost::Message;
+use prost_reflect::DynamicMessage;
 use tonic::{Code, Status};
 
 use crate::cluster::RECORDING;
@@ -101,4 +102,25 @@ pub(crate) fn request(input: &[u8]) {
 pub(crate) fn request_seeds() -> Vec<Vec<u8>> {
     let requests = RECORDING.story.requests.iter();
     requests.flat_map(|request| [request.payload.to_vec(), request.encode().to_vec()]).collect()
+}
+
+/// The input is a query string for every read, and every method's answer. Whatever the one is
+/// made into, and whatever the other holds, can be spelt as JSON.
+pub(crate) fn json(input: &[u8]) {
+    let query = String::from_utf8_lossy(input);
+    let pairs = query.split('&').filter_map(|pair| pair.split_once('='));
+    let fields = Vec::from_iter(pairs.map(|(name, value)| (name.into(), value.into())));
+    for method in json::service().methods() {
+        let request = json::fill(method.input(), &fields).ok();
+        let answer = DynamicMessage::decode(method.output(), input).ok();
+        for message in request.iter().chain(&answer) {
+            let text = json::Spelt(message).to_string();
+            serde_json::from_str::<serde_json::Map<_, _>>(&text).expect("a JSON object");
+        }
+    }
+}
+
+pub(crate) fn json_seeds() -> Vec<Vec<u8>> {
+    let queries = ["rollup=kestrel&sequence=7&level=1&index=0", "account=0x5a5a&limit=9", "local=true"];
+    queries.map(Vec::from).into_iter().chain(message_seeds()).collect()
 }
