@@ -23,8 +23,12 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test and some sim
 /// How many seeds of the simulation every check runs.
 const SEEDS_PER_CHECK: u32 = 200;
 
-/// Programs that some tests drive if they are there, and what those tests are about.
-const OPTIONAL_PROGRAMS: [(&str, &str); 1] = [("promtool", "the alerts and the dashboard")];
+/// Programs that some tests drive if they are there, how to tell, and what those tests are about.
+const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
+    ("curl", &["--version"], "the documents' curl commands"),
+    ("promtool", &["--version"], "the alerts and the dashboard"),
+    ("python3", &["-c", "import ensurepip, tomllib"], "the examples (Python 3.11, with venv)"),
+];
 
 fn main() -> Result<()> {
     let root = root();
@@ -49,8 +53,8 @@ fn check(root: &Path) -> Result<()> {
     cargo(root, "test --workspace --locked --no-fail-fast")?;
     simulate(root, &format!("--seeds {SEEDS_PER_CHECK}"))?;
     eprintln!("==> every check passed");
-    for (program, subject) in OPTIONAL_PROGRAMS {
-        if Command::new(program).arg("--version").output().is_err() {
+    for (program, probe, subject) in OPTIONAL_PROGRAMS {
+        if !Command::new(program).args(*probe).output().is_ok_and(|probe| probe.status.success()) {
             eprintln!("    but {subject} went untested, since {program} is not installed");
         }
     }

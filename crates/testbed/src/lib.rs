@@ -7,6 +7,7 @@ mod host;
 mod links;
 mod membership;
 mod memory_disk;
+mod python;
 mod web;
 
 use std::fs;
@@ -25,6 +26,7 @@ pub use self::flood::{Attack, Flood, JUNK};
 use self::host::{Host, Port};
 pub use self::links::{Links, Way};
 pub use self::memory_disk::{MemoryDisk, Platter};
+pub use self::python::python;
 
 /// What the faucet gives, unless the test says otherwise.
 pub const FUNDS: Amount = Amount(1_000_000_000);

@@ -121,6 +121,7 @@ pub(crate) fn json(input: &[u8]) {
 }
 
 pub(crate) fn json_seeds() -> Vec<Vec<u8>> {
-    let queries = ["rollup=kestrel&sequence=7&level=1&index=0", "account=0x5a5a&limit=9", "local=true"];
+    let queries =
+        ["rollup=kestrel&sequence=7&level=1&index=0", "account=0x5a5a&limit=9", "local=true"];
     queries.map(Vec::from).into_iter().chain(message_seeds()).collect()
 }

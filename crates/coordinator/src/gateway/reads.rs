@@ -11,6 +11,7 @@ use coppice_protocol::{
 };
 
 use crate::Node;
+use crate::log::Record;
 use crate::storage::SlashRecord;
 
 impl Node {
@@ -117,11 +118,11 @@ impl Node {
         let unslashed = || ApiError::not_found(format!("slash for {lease}"));
         let SlashRecord { slash, command } =
             self.storage.slash(lease).await?.ok_or_else(unslashed)?;
-        let proof = match slash.evidence {
-            Evidence::Forgery { proof, .. } => Some(self.storage.forged_proof(proof).await?),
-            Evidence::Expiry { .. } => None,
+        let Evidence::Forgery { delivery, proof, .. } = &slash.evidence else {
+            return Ok(SlashReport { slash, proof: None, verdicts: None });
         };
-        Ok(SlashReport { slash, proof, verdicts: command })
+        let verdicts = command.and_then(|record| Record::against(&record, delivery));
+        Ok(SlashReport { proof: Some(self.storage.forged_proof(*proof).await?), slash, verdicts })
     }
 
     /// What a job is proved from.

@@ -5,7 +5,7 @@
 //! request is not properly signed, is garbage, which every replica skips alike.
 
 use bytes::Bytes;
-use coppice_market::{Command, Hint, Readiness, Reading};
+use coppice_market::{Command, Hint, ProofFinding, Readiness, Reading};
 use coppice_protocol::{Opener, SignedRequest};
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +41,22 @@ pub enum Record {
 }
 
 impl Record {
-    pub(crate) fn encode(&self) -> Bytes {
+    /// The bytes that the log holds.
+    pub fn encode(&self) -> Bytes {
         codec::encode(FORMAT, self)
+    }
+
+    /// An `encoded` record with only its findings against `delivery`. This is all of the log's format
+    /// that is public: `docs/api/encodings.md` gives it to the byte.
+    pub(crate) fn against(encoded: &[u8], delivery: &[u8]) -> Option<Bytes> {
+        let Record::Vetted { mut findings, attestations } = codec::decode(FORMAT, encoded)? else {
+            return None;
+        };
+        findings.retain(|(request, finding)| {
+            matches!(finding, Finding::Proof(ProofFinding { valid: None, .. }))
+                && request.encode() == delivery
+        });
+        Some(Record::Vetted { findings, attestations }.encode())
     }
 
     /// The commands in an `encoded` record, or nothing if it is garbage.
@@ -83,9 +97,7 @@ fn recover_vetted(
 
 #[cfg(test)]
 mod tests {
-    use coppice_market::{
-        Blob, BootId, Claim, Delivery, LeaseId, LeaseTime, ProofFinding, Timestamp, Workload,
-    };
+    use coppice_market::{Blob, BootId, Claim, Delivery, LeaseId, LeaseTime, Timestamp, Workload};
     use coppice_proof::{Address, Digest, ProofId};
     use coppice_protocol::{Action, Key, NetworkId};
 
@@ -141,6 +153,16 @@ mod tests {
         let witnesses: Vec<Vec<_>> =
             recover(&record.encode()).unwrap().into_iter().map(witnesses).collect();
         assert_eq!(witnesses, [vec![oak.address()], vec![], vec![]]);
+    }
+
+    #[test]
+    fn a_slash_s_report_leaves_out_the_other_requests_of_its_record() {
+        let vetted = |findings| Record::Vetted { findings, attestations: Vec::new() }.encode();
+        let (bad, other) = (delivery(b"bad"), delivery(b"other"));
+        let guilty = (bad.clone(), finding(false));
+        let whole =
+            vetted(vec![(other, finding(false)), guilty.clone(), (bad.clone(), finding(true))]);
+        assert_eq!(Record::against(&whole, &bad.encode()), Some(vetted(vec![guilty])));
     }
 
     #[test]

@@ -1,0 +1,126 @@
+"""A prover. It stakes the minimum, and proves stand-in jobs until it is stopped.
+
+    python prover.py
+"""
+
+import asyncio
+
+from blake3 import blake3
+
+import stand_in
+from coppice.v1.account_pb2 import AccountQuery
+from coppice.v1.lease_pb2 import Claim, Delivery
+from coppice.v1.request_pb2 import ProofUpload, WorkReport
+from coppice.v1.work_pb2 import STANDING_PAUSED, Announcement, Heartbeat, Hello
+from encoding import blob, terms
+from network import Refused
+from stand_in import BadProof, Puzzle
+from wallet import Wallet
+
+SLOTS = 2
+
+
+def name(lease) -> str:
+    batch, position = lease.job.batch, lease.job.position
+    return f"{batch.rollup}/{batch.sequence}/{position.level}.{position.index}/{lease.attempt}"
+
+
+class Prover:
+    def __init__(self, wallet: Wallet, tasks: asyncio.TaskGroup):
+        self.wallet, self.network, self.tasks = wallet, wallet.network, tasks
+        self.jobs = {}  # By name: the lease, and the task that is working on it.
+
+    async def run(self):
+        async for update in self.network.follow(lambda stub: stub.Work(self.reports())):
+            for notice in update.notices:
+                match notice.WhichOneof("kind"):
+                    case "welcome":
+                        await self.catch_up(notice.welcome.prover)
+                    case "offered":
+                        self.start(notice.offered)
+                    case "lapsed":
+                        await self.announce()
+                    case "ended" if not notice.ended.outcome.HasField("won"):
+                        self.drop(name(notice.ended.lease))
+
+    async def reports(self):
+        yield WorkReport(hello=self.wallet.sign(hello=Hello()))
+        while True:
+            await asyncio.sleep(self.wallet.genesis["rules"]["heartbeat_interval"] / 1000)
+            yield WorkReport(heartbeat=Heartbeat(leases=[lease for lease, _ in self.jobs.values()]))
+
+    async def catch_up(self, prover):
+        for ended in self.jobs.keys() - {name(held.lease) for held in prover.assignments}:
+            self.drop(ended)
+        for held in prover.assignments:
+            self.start(held)
+        if prover.slots != SLOTS or prover.standing == STANDING_PAUSED:
+            await self.announce()
+
+    async def announce(self):
+        query = AccountQuery(address=self.wallet.address)
+        try:
+            latest = (await self.network.call(lambda stub: stub.GetProver(query))).announcement_serial
+        except Refused:  # It has never announced itself.
+            latest = 0
+        capacity = Announcement(serial=latest + 1, slots=SLOTS, systems=[stand_in.NAME])
+        await self.wallet.send(announce=capacity)
+
+    def start(self, offer):
+        if name(offer.lease) not in self.jobs:
+            self.jobs[name(offer.lease)] = offer.lease, self.tasks.create_task(self.work(offer))
+
+    def drop(self, job: str):
+        if job in self.jobs:
+            self.jobs.pop(job)[1].cancel()
+
+    async def work(self, offer):
+        promise = dict(lease=offer.lease, terms=terms(offer))
+        try:
+            if (await self.wallet.send(claim=Claim(**promise))).HasField("leased"):
+                proof = await self.prove(offer.task)
+                request = self.wallet.sign(deliver=Delivery(proof=blob(proof), **promise))
+                upload = ProofUpload(request=request, proof=proof)
+                outcome = (await self.network.call(lambda stub: stub.Deliver(upload))).delivered
+                print(name(offer.lease), outcome.WhichOneof("kind"), outcome.won.reward, flush=True)
+        except Refused as refusal:
+            print(name(offer.lease), refusal, flush=True)
+        self.jobs.pop(name(offer.lease), None)
+
+    async def prove(self, task) -> bytes:
+        await self.network.call(lambda stub: self.check_inputs(stub, task))
+        puzzle = Puzzle(self.wallet.genesis, task)
+        # A hit at a time, so that the stream is heard and a lost race can be dropped.
+        nonces = [await asyncio.to_thread(puzzle.search, hit) for hit in range(stand_in.HITS)]
+        return puzzle.pad(puzzle.seal(nonces))
+
+    async def check_inputs(self, stub, task):
+        """A real proof system would prove from these. Wrong ones count as no answer."""
+        inputs = await stub.GetInputs(task.statement.job)
+        if not self.fit(inputs, task):
+            raise ConnectionError("the coordinator gave the wrong inputs")
+
+    def fit(self, inputs, task) -> bool:
+        if not task.children:
+            return blake3(inputs.leaf).digest() == task.statement.transactions
+        try:
+            children = inputs.merge.left, inputs.merge.right
+            ids = [Puzzle(self.wallet.genesis, each.task).check(each.bytes) for each in children]
+        except (BadProof, ValueError):
+            return False
+        return ids == list(task.children)
+
+
+async def main():
+    wallet = await Wallet.open()
+    shortfall = wallet.genesis["rules"]["minimum_stake"] - (await wallet.account()).stake
+    if shortfall > 0:
+        await wallet.fund()
+        await wallet.order(stake=shortfall)
+    print("proving as", wallet.key.address, flush=True)
+    async with asyncio.TaskGroup() as tasks:
+        await Prover(wallet, tasks).run()
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

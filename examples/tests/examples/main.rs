@@ -1,0 +1,8 @@
+//! Coppice as a stranger meets it: the examples, stock clients and the published test vectors.
+
+#![cfg(test)]
+
+mod foreign;
+mod program;
+mod roles;
+mod vectors;

@@ -1,0 +1,185 @@
+//! Makes `docs/api/vectors.json` with the real code, and fails if the file says otherwise.
+//!
+//! A difference breaks every client in another language. If it is meant, change `docs/api/` and the
+//! Python, and run this with `COPPICE_WRITE_VECTORS=1`.
+
+use std::fs;
+
+use anyhow::Result;
+use bytes::Bytes;
+use coppice_coordinator::log::{Attestation, Finding, Record, Sealed, accusers};
+use coppice_market::*;
+use coppice_proof::*;
+use coppice_protocol::json::{self, Spelt};
+use coppice_protocol::tls::Certificate;
+use coppice_protocol::{Action, Key, NetworkId, SignedRequest, SlashReport, Wire, proto};
+use prost::Message;
+use prost_reflect::DynamicMessage;
+use serde_json::{Value, json};
+use sha3::{Digest as _, Keccak256};
+
+use crate::program::ROOT;
+
+const NETWORK: NetworkId = NetworkId(Digest([0x11; 32]));
+const START: State = State(Digest([0x22; 32]));
+const HASHES_PER_SECOND: u64 = 1_000;
+const TRANSACTIONS: [&str; 3] = ["alice pays bob", "", "bob pays carol"];
+
+fn key() -> Key {
+    Key::from_secret(&[0x33; 32]).expect("a valid key")
+}
+
+fn hex(bytes: impl AsRef<[u8]>) -> String {
+    format!("0x{}", hex::encode(bytes))
+}
+
+/// An encoded message of the type called `name`, as it is and as the JSON reads would spell it.
+fn shown(name: &str, protobuf: &[u8]) -> Value {
+    let kind = json::service().parent_pool().get_message_by_name(&format!("coppice.v1.{name}"));
+    let message = DynamicMessage::decode(kind.expect("a type in the schema"), protobuf);
+    json!({ "protobuf": hex(protobuf), "json": Spelt(&message.expect("we encoded it")) })
+}
+
+fn encode<W: Message>(value: &(impl Wire<W> + Clone)) -> Vec<u8> {
+    value.clone().to_wire().encode_to_vec()
+}
+
+fn sign(action: impl Into<Action>) -> SignedRequest {
+    SignedRequest::new(&key(), NETWORK, key().address(), action)
+}
+
+fn request(action: Action) -> Value {
+    let signed = sign(action);
+    let message = [b"Coppice request v1\n", &NETWORK.0.0[..], &signed.payload].concat();
+    let prefix = format!("\x19Ethereum Signed Message:\n{}", message.len());
+    json!({
+        "payload": shown("Request", &signed.payload),
+        "message": hex(&message),
+        "hash": hex(Keccak256::digest([prefix.as_bytes(), &message].concat())),
+        "signed": shown("SignedRequest", &signed.encode()),
+    })
+}
+
+/// A batch of two leaves and their merge, and the merge's task.
+fn batch(id: BatchId, data: &Transactions) -> Result<(Value, Task)> {
+    let config = StandInConfig { hashes_per_second: HASHES_PER_SECOND, ..Default::default() };
+    let (system, prover) = (StandIn::new(config), key().address());
+    let settings = StandInSettings::new(Work(2_000), Work(100));
+    let profile = StandInSettings { proof_bytes: 400, ..settings }.profile(Depth::try_from(1)?);
+    let manifest = system.describe(&profile, START, data)?;
+
+    let (mut jobs, mut proofs) = (Vec::new(), Vec::new());
+    let mut prove = |statement, children, work: Work| -> Result<(Task, ProofId)> {
+        let task = Task { profile: profile.clone(), statement, children, prover };
+        let proof = system.solve(&task, &|| false)?;
+        let id = system.check(&task, &proof)?;
+        let target = u64::MAX / (work.0 * HASHES_PER_SECOND / 1_000).max(128) * 64;
+        jobs.push(json!({
+            "task": shown("Task", &encode::<proto::Task>(&task)),
+            "canonical_task": hex(postcard::to_stdvec(&task)?),
+            "target": target.to_string(),
+            "seed": Digest::of_value("stand-in seed", &(&task, target)),
+            "proof": hex(&proof),
+            "id": id,
+        }));
+        proofs.push(proof);
+        Ok((task, id))
+    };
+    let (left, left_id) = prove(manifest.leaf_statement(id, 0), None, settings.leaf_work)?;
+    let (right, right_id) = prove(manifest.leaf_statement(id, 1), None, settings.leaf_work)?;
+    let merged = Statement::merge(&left.statement, &right.statement)?;
+    let (root, _) = prove(merged, Some([left_id, right_id]), settings.merge_work)?;
+
+    let proof = system.assemble(&profile, &proofs)?;
+    let batch = json!({
+        "transactions": TRANSACTIONS.map(hex),
+        "data": hex(data.bytes()),
+        "digest": data.digest(),
+        "hashes_per_second": HASHES_PER_SECOND,
+        "start": START,
+        "jobs": jobs,
+        "final_proof": hex(&proof),
+        "end": system.check_final(&profile, id, START, data, &proof)?,
+    });
+    Ok((batch, root))
+}
+
+/// Oak and ash accuse the prover. Elm has attested to something else.
+fn slash(offer: &Assignment) -> Value {
+    let forgery = Bytes::from("trust me");
+    let (proof, task) = (Blob::of(&forgery), offer.task.clone());
+    let delivery = sign(Claim::from(offer).deliver(proof));
+    let finding = Finding::Proof(ProofFinding { task: task.digest(), valid: None });
+    let subject = finding.subject(Digest::of(&delivery.payload));
+    let attest = |(name, subject): (&str, Digest)| {
+        let key = Key::from_seed(name.as_bytes());
+        let attestation = Attestation {
+            coordinator: key.address(),
+            boot: BootId(7),
+            expires_at: Timestamp(1_800_000_060_000),
+            subjects: vec![(Digest::ZERO, LeaseTime(5_000)), (subject, LeaseTime(6_000))],
+        };
+        Sealed::new(&key, NETWORK, attestation)
+    };
+    let attestations = [("oak", subject), ("elm", Digest::ZERO), ("ash", subject)].map(attest);
+    let findings = vec![(delivery.clone(), finding)];
+    let slash = Slash {
+        lease: offer.lease,
+        prover: task.prover,
+        amount: Amount(50_000),
+        time: Timestamp(1_800_000_000_000),
+        evidence: Evidence::Forgery { delivery: delivery.encode(), task: task.into(), proof },
+    };
+    let verdicts = Record::Vetted { findings, attestations: attestations.into() }.encode();
+    let report = SlashReport { slash, proof: Some(forgery), verdicts: Some(verdicts) };
+    json!({
+        "report": shown("SlashReport", &encode::<proto::SlashReport>(&report)),
+        "subject": subject,
+        "accusers": accusers(&report, NETWORK),
+    })
+}
+
+fn vectors() -> Result<Value> {
+    let (id, data) = ("kestrel/300".parse()?, Transactions::new(TRANSACTIONS)?);
+    let (batch, task) = batch(id, &data)?;
+    let offer = Assignment {
+        lease: "kestrel/300/1.0/2".parse()?,
+        task,
+        work: Work(100),
+        reward: Amount(200),
+        bond: Amount(3_000),
+        offered_at: LeaseTime(4_000),
+        time_allowed: Span(10_300),
+        expires_at: Some(LeaseTime(14_310)),
+    };
+    let sealed_at = Timestamp(1_800_000_000_000);
+    let actions: [Action; 4] = [
+        Order { nonce: 0, instruction: Instruction::Faucet }.into(),
+        Order { nonce: 1, instruction: Instruction::Stake(Amount(u64::MAX)) }.into(),
+        Submission { batch: id, data: Blob::of(data.bytes()), sealed_at }.into(),
+        Claim::from(&offer).into(),
+    ];
+    let assignment = shown("Assignment", &encode::<proto::Assignment>(&offer));
+    Ok(json!({
+        "network": NETWORK,
+        "key": { "secret": hex(key().secret()), "address": key().address() },
+        "requests": actions.map(request),
+        "certificate": { "pem": Certificate::new(&key()).pem(), "holder": key().address() },
+        "batch": batch,
+        "offer": { "assignment": assignment, "terms": offer.terms() },
+        "slash": slash(&offer),
+    }))
+}
+
+#[test]
+fn the_published_vectors_are_what_the_code_makes() -> Result<()> {
+    let (path, made) = (format!("{ROOT}/docs/api/vectors.json"), vectors()?);
+    if std::env::var_os("COPPICE_WRITE_VECTORS").is_some() {
+        fs::write(&path, format!("{made:#}\n"))?;
+    }
+    let published: Value = serde_json::from_slice(&fs::read(path)?)?;
+    for (part, made) in made.as_object().into_iter().flatten() {
+        assert_eq!(&published[part], made, "`{part}` has changed; see the top of {}", file!());
+    }
+    Ok(())
+}

@@ -1,0 +1,78 @@
+"""Works out docs/api/vectors.json again with the examples' code, and damages what must not pass."""
+
+import json
+import sys
+import unittest
+from pathlib import Path
+
+from cryptography import x509
+from eth_account import Account
+from eth_account.messages import defunct_hash_message
+
+import stand_in
+from coppice.v1.lease_pb2 import Assignment
+from coppice.v1.proof_pb2 import Task
+from coppice.v1.request_pb2 import Request
+from coppice.v1.slash_pb2 import SlashReport
+from encoding import blob, encode_task, encode_transactions, terms
+from network import holder
+from verdicts import accusers, subject
+from wallet import Wallet
+
+
+def unhex(value):
+    if isinstance(value, list):
+        return list(map(unhex, value))
+    if isinstance(value, dict):
+        return {key: unhex(inner) for key, inner in value.items()}
+    return bytes.fromhex(value[2:]) if str(value).startswith("0x") else value
+
+
+vectors = unhex(json.loads(Path(sys.argv[1]).read_text()))
+network, batch = vectors["network"], vectors["batch"]
+genesis = {"stand_in": {"hashes_per_second": batch["hashes_per_second"]}}
+
+wallet = Wallet(None, Account.from_key(vectors["key"]["secret"]), network, genesis)
+assert wallet.address == vectors["key"]["address"]
+for request in vectors["requests"]:
+    ((field, action),) = Request.FromString(request["payload"]["protobuf"]).action.ListFields()
+    assert wallet.sign(**{field.name: action}).SerializeToString() == request["signed"]["protobuf"]
+    assert defunct_hash_message(request["message"]) == request["hash"]
+
+certificate = x509.load_pem_x509_certificate(vectors["certificate"]["pem"].encode())
+assert unhex(holder(certificate)) == vectors["certificate"]["holder"]
+
+assert encode_transactions(batch["transactions"]) == batch["data"]
+assert blob(batch["data"]).digest == batch["digest"]
+for job in batch["jobs"]:
+    task = Task.FromString(job["task"]["protobuf"])
+    puzzle = stand_in.Puzzle(genesis, task)
+    assert encode_task(task) == job["canonical_task"]
+    assert (puzzle.target, puzzle.seed) == (int(job["target"]), job["seed"])
+    assert puzzle.pad(puzzle.seal(list(map(puzzle.search, range(64))))) == job["proof"]
+    assert puzzle.check(job["proof"]) == job["id"]
+
+
+def check_final(start=batch["start"], transactions=batch["transactions"], proof=batch["final_proof"]):
+    id = task.statement.job.batch
+    return stand_in.check_final(genesis, task.profile, id, start, transactions, proof)
+
+
+assert check_final() == batch["end"]
+proof = batch["final_proof"]
+flips = (proof[:at] + bytes([proof[at] ^ 1]) + proof[at + 1 :] for at in range(len(proof)))
+for lie in [
+    dict(start=batch["end"]),
+    dict(transactions=batch["transactions"][::-1]),
+    *(dict(proof=damaged) for damaged in [b"", proof[:-1], proof + b"\0", *flips]),
+]:
+    with unittest.TestCase().assertRaises(stand_in.BadProof):
+        check_final(**lie)
+
+offer = vectors["offer"]
+assert terms(Assignment.FromString(offer["assignment"]["protobuf"])) == offer["terms"]
+
+slash = vectors["slash"]
+report = SlashReport.FromString(slash["report"]["protobuf"])
+assert subject(report.slash.evidence.forgery) == slash["subject"]
+assert accusers(report, network) == set(slash["accusers"])
