@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use coppice_market::Blob;
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -51,6 +52,20 @@ async fn neither_a_frozen_nor_a_lying_peer_holds_up_a_fetch() {
         assert_eq!(world.node(0).read(blob).await, Ok(noise(seed, 300)));
         assert!(asked.elapsed() < Duration::from_millis(200));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_stops_asking_for_what_has_been_pruned_meanwhile() {
+    let world = World::of(3).await;
+    let pruned = Vec::from_iter((0..1000).map(|seed| Blob::of(&noise(seed, 300))));
+    world.set_conduct(&[1], Conduct::Frozen);
+    world.need(&pruned);
+    wait(5).await;
+
+    let wanted = world.vet(&[2], &noise(1000, 300)).await;
+    world.need(&[wanted]);
+    wait(15).await;
+    assert_ne!(world.blob_bytes(0), 0);
 }
 
 #[tokio::test(start_paused = true)]

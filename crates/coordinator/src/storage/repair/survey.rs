@@ -1,6 +1,6 @@
 //! Comparing the blobs that are here with those that are needed: pruning some, fetching others.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeSet, future::ready, mem, time::Duration};
 
 use coppice_market::{Blob, Timestamp};
 use futures::{StreamExt, stream};
@@ -72,15 +72,20 @@ impl Storage {
         loop {
             self.surveyed.notified().await;
             let missing = self.repair.lock().missing_blobs.clone();
-            let mends = stream::iter(self.blobs.doubtful(&missing)).map(|blob| self.mend(blob));
-            let mut mends = mends.buffer_unordered(MENDED_AT_ONCE);
-            let mut failures = 0;
-            while let Some(outcome) = mends.next().await {
-                failures += usize::from(outcome.is_err());
-            }
+            let mends = stream::iter(self.blobs.doubtful(&missing)).map(|blob| async move {
+                self.is_wanted(blob) && self.mend(blob).await.is_err() && self.is_wanted(blob)
+            });
+            let failures = mends.buffer_unordered(MENDED_AT_ONCE).filter(|failed| ready(*failed));
+            let failures = failures.count().await;
             if failures > 0 {
                 tracing::warn!(failures, "no peer could supply some blobs; trying again");
             }
         }
+    }
+
+    /// Whether the latest survey still wanted `blob`. Batches finish while a long list is fetched,
+    /// and the peers then prune their blobs.
+    fn is_wanted(&self, blob: Blob) -> bool {
+        self.repair.lock().absences.as_ref().is_some_and(|(blobs, _)| blobs.contains(&blob))
     }
 }
