@@ -224,7 +224,7 @@ impl Host {
                 heavy_runtime: tokio::runtime::Handle::current(),
                 log_workers: Workers::inline(),
                 quick_workers: Workers::inline(),
-                check_workers: Workers::inline(),
+                check_workers: Workers::simulated(plot.check_time),
             };
             let node = Node::start(plot.genesis.clone(), key, plot.settings, machine).await?;
             serve(node, &network, place, stop).await

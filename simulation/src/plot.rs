@@ -34,6 +34,8 @@ pub(crate) struct Plot {
     pub(crate) jitter: Duration,
     /// Sometimes shorter than a round trip and sometimes longer, so either may win their race.
     pub(crate) sync_time: Duration,
+    /// Where checks take time they queue, and those who are not on duty stand by.
+    pub(crate) check_time: Duration,
 }
 
 impl Plot {
@@ -61,7 +63,8 @@ impl Plot {
             snapshot_after_bytes: pick(draws, [1, 20_000, 100_000]),
             trust_disk: false,
         };
-        Self { seed, stage, genesis, keys, settings, tick, jitter, sync_time }
+        let check_time = Duration::from_millis(pick(draws, [0, 0, 15, 80]));
+        Self { seed, stage, genesis, keys, settings, tick, jitter, sync_time, check_time }
     }
 
     pub(crate) fn address(&self, node: usize) -> Address {

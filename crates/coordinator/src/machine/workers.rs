@@ -1,17 +1,48 @@
 //! Where work that hogs a core is done.
 
 use std::sync::Arc;
-use std::{io, process};
+use std::time::Duration;
+use std::{io, mem, process};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
+use tokio::time::{Instant, sleep};
 
 /// Waking a thread costs about as much as recovering a signer, so none is woken for less than this.
 const LEAST_SHARE: usize = 8;
 
 /// A pool of threads, or the caller's own thread in a simulation. Cheap to clone.
 #[derive(Clone, Debug)]
-pub struct Workers(Option<Arc<Pool>>);
+pub struct Workers(Kind);
+
+#[derive(Clone, Debug)]
+enum Kind {
+    Inline,
+    Simulated(Arc<Core>),
+    Threads(Arc<Pool>),
+}
+
+/// One core of a simulated machine, on whose clock real work takes no time.
+#[derive(Debug, Default)]
+struct Core {
+    turn: tokio::sync::Mutex<()>,
+    check_time: Duration,
+    /// How long the work in hand is to be taken to have lasted.
+    owed: Mutex<Duration>,
+}
+
+impl Core {
+    async fn run<T>(self: Arc<Self>, work: impl FnOnce() -> T) -> T {
+        let _turn = self.turn.lock().await;
+        let result = work();
+        let owed = mem::take(&mut *self.owed.lock());
+        if !owed.is_zero() {
+            sleep(owed).await;
+        }
+        result
+    }
+}
 
 /// Tokio's scheduler suits bursts of short work. It wakes its threads one after another, only while
 /// work remains, and an idle one never spins on a core that another could use.
@@ -27,18 +58,27 @@ impl Drop for Pool {
 impl Workers {
     /// Does everything on the calling thread, so that a simulation stays repeatable.
     pub fn inline() -> Workers {
-        Workers(None)
+        Workers(Kind::Inline)
+    }
+
+    /// As repeatable, but does one thing at a time, and each check takes `check_time`.
+    pub fn simulated(check_time: Duration) -> Workers {
+        match check_time {
+            Duration::ZERO => Workers::inline(),
+            _ => Workers(Kind::Simulated(Arc::new(Core { check_time, ..Core::default() }))),
+        }
     }
 
     /// Starts `threads` threads, which end when the last clone is dropped.
     pub fn pool(name: &str, threads: usize) -> io::Result<Workers> {
         let runtime =
             Builder::new_multi_thread().worker_threads(threads).thread_name(name).build()?;
-        Ok(Workers(Some(Arc::new(Pool(Some(runtime))))))
+        Ok(Workers(Kind::Threads(Arc::new(Pool(Some(runtime))))))
     }
 
     fn runtime(&self) -> Option<&Runtime> {
-        self.0.as_ref()?.0.as_ref()
+        let Kind::Threads(pool) = &self.0 else { return None };
+        pool.0.as_ref()
     }
 
     /// How many things it does at once.
@@ -48,8 +88,20 @@ impl Workers {
 
     /// Does `work` in its turn, even if the caller has given up by then. A panic ends the process.
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let Some(runtime) = self.runtime() else { return work() };
-        runtime.spawn(async { work() }).await.unwrap_or_else(|_| process::abort())
+        let task = match (&self.0, self.runtime()) {
+            (_, Some(runtime)) => runtime.spawn(async { work() }),
+            (Kind::Simulated(core), _) => tokio::spawn(core.clone().run(work)),
+            _ => return work(),
+        };
+        task.await.unwrap_or_else(|_| process::abort())
+    }
+
+    /// Does a `check` as part of the work in hand, and says how long it took.
+    pub(crate) fn time<T>(&self, check: impl FnOnce() -> T) -> (T, Duration) {
+        let (started, result) = (Instant::now(), check());
+        let Kind::Simulated(core) = &self.0 else { return (result, started.elapsed()) };
+        *core.owed.lock() += core.check_time;
+        (result, core.check_time)
     }
 
     /// Does `work` on every item, in parallel if there are many, and keeps their order.

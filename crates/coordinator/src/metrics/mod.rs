@@ -24,6 +24,7 @@ impl Monitored for Node {
 
     fn measure(&self, scrape: &mut Scrape) {
         self.measure_condition(scrape);
+        self.checker.measure(&self.genesis.rules, scrape);
         self.replica.activity.measure(scrape);
         // A market that is out of date would raise alarms about batches that are long final.
         if self.is_in_service() {

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::Rules;
+use coppice_telemetry::Scrape;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::machine::Workers;
 
@@ -16,6 +18,9 @@ const MEMORY: u32 = 256;
 const COSTLY: Duration = Duration::from_millis(2);
 /// A node that has queued no check for this long has time for one more.
 const LULL: Duration = Duration::from_millis(100);
+/// How long a node that stands by waits for those on duty. Under a backlog its check then queues so
+/// far behind theirs that the proof is in the log before its turn comes.
+const STANDBY_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(crate) struct Checker {
@@ -32,6 +37,8 @@ struct Meter {
     /// What a proof costs this node, counting those that it is spared.
     mean: Duration,
     samples: u32,
+    checked: u64,
+    spared: u64,
 }
 
 impl Checker {
@@ -54,15 +61,29 @@ impl Checker {
 
     /// Does one proof's `check`, and learns from how long it took.
     pub(super) fn time<T>(&self, check: impl FnOnce() -> T) -> T {
-        let started = Instant::now();
-        let result = check();
-        self.meter.lock().learn(started.elapsed());
+        let (result, took) = self.workers.time(check);
+        let mut meter = self.meter.lock();
+        meter.learn(took);
+        meter.checked += 1;
         result
     }
 
     /// Learns that others' checks of a proof were enough.
     pub(super) fn note_spared(&self) {
-        self.meter.lock().learn(Duration::ZERO);
+        let mut meter = self.meter.lock();
+        meter.learn(Duration::ZERO);
+        meter.spared += 1;
+    }
+
+    /// Gives those on duty time to have a proof `accepted`, and says whether they did.
+    pub(super) async fn stand_by(&self, accepted: &CancellationToken) -> bool {
+        let is_spared = timeout(STANDBY_PATIENCE, accepted.cancelled()).await.is_ok();
+        if is_spared {
+            self.note_spared();
+        } else {
+            tracing::debug!("queueing a check in place of a coordinator on duty");
+        }
+        is_spared
     }
 
     /// Whether this node is kept busy by costly checks, and would rather leave some to others.
@@ -73,6 +94,17 @@ impl Checker {
     /// See [`coppice_market::Workload::checks_per_second`].
     pub(crate) fn checks_per_second(&self, rules: &Rules) -> u32 {
         self.meter.lock().rate(self.workers.threads(), rules.check_backlog_limit().into())
+    }
+
+    pub(crate) fn measure(&self, rules: &Rules, scrape: &mut Scrape) {
+        let rate = self.checks_per_second(rules).into();
+        scrape.gauge("coppice_check_capacity", "The proofs a second that it can take on", rate);
+        let meter = self.meter.lock();
+        let (backlog, checked, spared) = (meter.backlog(), meter.checked, meter.spared);
+        let help = "How long its oldest check has waited";
+        scrape.gauge("coppice_check_backlog_seconds", help, backlog.as_secs_f64());
+        scrape.counter("coppice_checks", "Proofs that it has checked", checked as f64);
+        scrape.counter("coppice_checks_spared", "Proofs that it left to others", spared as f64);
     }
 }
 
@@ -93,12 +125,23 @@ impl Meter {
         self.mean >= COSTLY && self.last_queued.is_some_and(|at| at.elapsed() < LULL)
     }
 
+    /// How long the oldest check has waited for a thread.
+    fn backlog(&self) -> Duration {
+        self.waiting.values().next().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    /// It falls by degrees over the second half of the way to `backlog_limit`. Offers that stopped
+    /// all at once would start all at once, and build the next backlog.
     fn rate(&self, threads: usize, backlog_limit: Duration) -> u32 {
-        if self.waiting.values().next().is_some_and(|oldest| oldest.elapsed() > backlog_limit) {
-            return 0;
-        }
+        let Some(room) = backlog_limit.checked_sub(self.backlog()) else { return 0 };
+        let share = if 2 * room >= backlog_limit {
+            1.0
+        } else {
+            (2 * room).div_duration_f64(backlog_limit)
+        };
+        let each_second = Duration::from_secs(threads as u64).mul_f64(share);
         // Never zero for slowness alone, or no check would come to correct the mean.
-        let rate = Duration::from_secs(threads as u64).as_nanos().checked_div(self.mean.as_nanos());
+        let rate = each_second.as_nanos().checked_div(self.mean.as_nanos());
         rate.and_then(|rate| rate.max(1).try_into().ok()).unwrap_or(u32::MAX)
     }
 }
@@ -122,14 +165,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_rate_follows_the_checks_and_is_zero_during_a_backlog() {
+    async fn the_rate_follows_the_checks_and_falls_to_zero_with_a_backlog() {
         let mut meter = Meter::default();
         assert_eq!(meter.rate(8, LIMIT), u32::MAX);
         [50, 150].map(Duration::from_millis).into_iter().for_each(|took| meter.learn(took));
         let ticket = meter.enqueue();
         assert_eq!(meter.rate(8, LIMIT), 80);
 
-        tokio::time::advance(2 * LIMIT).await;
+        tokio::time::advance(LIMIT * 3 / 4).await;
+        assert_eq!(meter.rate(8, LIMIT), 40);
+        tokio::time::advance(LIMIT).await;
         assert_eq!(meter.rate(8, LIMIT), 0);
         meter.waiting.remove(&ticket);
         meter.learn(Duration::from_secs(3_600));

@@ -25,8 +25,6 @@ const CATCH_UP: Duration = Duration::from_secs(2);
 /// gateway may have died.
 const COPY_PATIENCE: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_millis(500);
-/// How long a coordinator that stands by gives those on duty to get a proof into the log.
-const STANDBY_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What this node's market makes of one case.
 enum Standing {
@@ -145,16 +143,19 @@ impl Node {
         }
         if stands_by
             && matches!(terms, Terms::Proof(_))
-            && timeout(STANDBY_PATIENCE, docket.accepted.cancelled()).await.is_ok()
+            && self.checker.stand_by(&docket.accepted).await
         {
-            self.checker.note_spared();
             return None;
         }
         let (systems, checker) = (self.systems.clone(), self.checker.clone());
-        let check = move || check(&systems, &checker, terms, bytes);
         let in_turn = move || {
             let _turn = turn;
-            if docket.accepted.is_cancelled() { None } else { docket.form_opinion(check) }
+            if docket.accepted.is_cancelled() {
+                // Uncounted, these would make a node report the least capacity during a backlog.
+                checker.note_spared();
+                return None;
+            }
+            docket.form_opinion(|| check(&systems, &checker, terms, bytes))
         };
         self.checker.run(in_turn).await
     }

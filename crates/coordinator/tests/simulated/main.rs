@@ -9,6 +9,7 @@ mod overload;
 mod rogue;
 mod silence;
 mod stage;
+mod standby;
 mod vetting;
 
 use std::time::Duration;

@@ -43,6 +43,7 @@ pub(crate) struct Stage {
     genesis: GenesisFile,
     log_disks: Vec<SimulatedDisk>,
     boots: u64,
+    check_time: Duration,
 }
 
 pub(crate) fn proof_for(assignment: &Assignment) -> Bytes {
@@ -68,6 +69,16 @@ pub(crate) fn member(node: usize) -> Member {
 
 impl Stage {
     pub(crate) async fn new(size: usize, depth: u8, edit: impl FnOnce(&mut Rules)) -> Stage {
+        Stage::with_checks_of(Duration::ZERO, size, depth, edit).await
+    }
+
+    /// Each node has one core, which a proof's check keeps busy for `check_time`.
+    pub(crate) async fn with_checks_of(
+        check_time: Duration,
+        size: usize,
+        depth: u8,
+        edit: impl FnOnce(&mut Rules),
+    ) -> Stage {
         let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
         genesis.faucet = Some(FUNDS);
         edit(&mut genesis.rules);
@@ -80,6 +91,7 @@ impl Stage {
             genesis,
             log_disks: Vec::new(),
             boots: 0,
+            check_time,
             heavy_runtime: Handle::current(),
         };
         for number in 0..size {
@@ -137,7 +149,7 @@ impl Stage {
             heavy_runtime: self.heavy_runtime.clone(),
             log_workers: Workers::inline(),
             quick_workers: Workers::inline(),
-            check_workers: Workers::inline(),
+            check_workers: Workers::simulated(self.check_time),
         };
         self.boots += 1;
         let settings = Settings {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::network::Manner;
 use crate::stage::{PROOF_BYTES, Stage, first_batch, proof_for};
 
-fn has_won(answer: &Result<Receipt, ApiError>) -> bool {
+pub(crate) fn has_won(answer: &Result<Receipt, ApiError>) -> bool {
     matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. })))
 }
 
