@@ -11,6 +11,7 @@ mod cut;
 pub mod dev;
 pub mod drill;
 pub mod fleet;
+pub mod longevity;
 mod network;
 pub mod observation;
 pub mod operator;

@@ -1,9 +1,12 @@
 //! `coppice bench`
 
+mod over_time;
+
 use std::time::Duration;
 
 use coppice_lab::bench::{self, DiskFigures, Figures, Options};
 
+use self::over_time::OverTime;
 use crate::failure::Outcome;
 use crate::output::Output;
 use crate::runtime::{block_on, this_program, unless_stopped};
@@ -15,8 +18,10 @@ whose proofs take next to no work, on batches of 256 transactions, and every fin
 The coordinators' data goes under TMPDIR, which should be on the disk that you mean to measure.";
 
 #[derive(clap::Args)]
-#[command(after_help = DETAILS)]
+#[command(after_help = DETAILS, args_conflicts_with_subcommands = true)]
 pub(crate) struct Arguments {
+    #[command(subcommand)]
+    over_time: Option<OverTime>,
     /// How long to measure for, after five seconds of warm-up
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
@@ -31,6 +36,9 @@ fn proof_bytes() -> impl clap::builder::TypedValueParser<Value = u32> {
 }
 
 pub(crate) fn run(arguments: &Arguments, output: Output) -> Outcome {
+    if let Some(over_time) = &arguments.over_time {
+        return over_time.run(output);
+    }
     let options = Options {
         program: this_program()?,
         duration: Duration::from_secs(arguments.seconds.into()),

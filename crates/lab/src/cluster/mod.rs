@@ -20,6 +20,7 @@ use coppice_client::{Builder, Client};
 use coppice_coordinator::Config;
 use coppice_protocol::{GenesisFile, NodeStatus};
 use futures::future::{join_all, try_join_all};
+use sysinfo::{Pid, System};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use founding::Site;
@@ -151,6 +152,14 @@ impl Cluster {
         let (_, leader) =
             statuses.filter_map(|status| Some((status.term, status.leader?))).max()?;
         self.genesis.coordinators.iter().position(|member| member.address == leader)
+    }
+
+    /// Each node's resident memory, in bytes.
+    pub(crate) async fn memory(&self) -> Result<Vec<u64>> {
+        let system = System::new_all();
+        let ids = join_all(self.nodes.iter().map(Node::running)).await;
+        let memory = ids.into_iter().map(|id| Some(system.process(Pid::from_u32(id?))?.memory()));
+        memory.collect::<Option<_>>().context("a coordinator is not running")
     }
 
     async fn statuses(&self) -> Vec<Option<NodeStatus>> {

@@ -4,6 +4,7 @@
 //! have ended, and one that starts during a pause is frozen at once.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -44,6 +45,15 @@ impl Node {
 
     pub(super) fn save_config(&self) -> Result<()> {
         Ok(fs::write(self.directory.join(Self::CONFIG), self.config.to_toml())?)
+    }
+
+    /// Where it listens for clients.
+    pub(crate) fn address(&self) -> SocketAddr {
+        self.config.listen
+    }
+
+    pub(crate) fn data_dir(&self) -> &Path {
+        &self.config.data_dir
     }
 
     fn log(&self) -> PathBuf {

@@ -1,0 +1,201 @@
+//! Takes one cluster through many batches, and examines it at milestones on the way.
+//!
+//! The rollups and provers are the same throughout, and every milestone is examined at rest, once
+//! its batches' blobs have been pruned. So the milestones differ in nothing but their history.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coppice_client::Client;
+use coppice_market::{BatchChange, Rules};
+use coppice_proof::{Depth, Digest, Sequence, State};
+use futures::future::try_join_all;
+use futures::TryStreamExt;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+pub use super::returns::{Returns, Timing};
+use super::weight::weigh;
+use crate::clock::Clock;
+use crate::cluster::Cluster;
+use crate::fleet::Fleet;
+use crate::operator::Operation;
+use crate::recorder::Recorder;
+use crate::run_directory::RunDirectory;
+use crate::scenario::{Overrides, Scenario};
+use crate::stage::{Pace, Stage};
+
+const CAST: &str = include_str!("history.toml");
+const PROVERS_PER_PROCESS: usize = 50;
+/// Longer than a node keeps blobs and its log.
+const REST: Duration = Duration::from_secs(50);
+const ROUND: Duration = Duration::from_millis(250);
+
+/// What to measure.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `coppice` binary, which the coordinators and provers are subcommands of.
+    pub program: PathBuf,
+    /// After how many final batches in all to examine the cluster, in rising order.
+    pub milestones: Vec<u64>,
+    /// How deep each batch's tree is.
+    pub depth: Depth,
+}
+
+/// The cluster after some number of batches.
+#[derive(Clone, Debug, Serialize)]
+pub struct Milestone {
+    /// How many are final: the number asked for, rounded up to a like number for each rollup.
+    pub batches: u64,
+    /// How fast those since the last milestone became final.
+    pub batches_per_s: f64,
+    /// Each coordinator's resident memory, in MiB, having run since the last milestone.
+    pub memory_mb: Vec<u64>,
+    /// How long nodes take to come back.
+    #[serde(flatten)]
+    pub returns: Returns,
+    /// The keys and values in one node's history, over the batches.
+    pub history_bytes_per_batch: u64,
+    /// The same for the disk's blocks, after compression. It leaves out the history's journal, and
+    /// so the last few megabytes to be written.
+    pub stored_bytes_per_batch: u64,
+}
+
+/// What was read back at the end, from a node that had lost its disk and one that had not.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ReadBack {
+    /// How many final proofs each gave, which is all, and all valid.
+    pub proofs_checked: u64,
+    /// How many ledger entries each gave, which is all. Both audits passed.
+    pub entries_audited: u64,
+}
+
+/// Passes each milestone to `tell` as it is reached.
+pub async fn run(options: &Options, tell: impl Fn(&Milestone)) -> Result<ReadBack> {
+    let mut scenario = Scenario::parse(CAST, Overrides::default())?;
+    scenario.rollups[0].transactions = options.depth.leaves().into();
+    let mut stage = Stage::new(scenario, Pace::REAL);
+    stage.depth = options.depth;
+    let directory = RunDirectory::new("history")?;
+    let outcome = age(&stage, options, directory.path(), tell).await;
+    Ok(directory.keep_on_error(outcome)?.0)
+}
+
+async fn age(
+    stage: &Stage,
+    options: &Options,
+    directory: &Path,
+    tell: impl Fn(&Milestone),
+) -> Result<ReadBack> {
+    let (program, size) = (&options.program, stage.scenario.coordinators);
+    let genesis = stage.genesis("history", Rules::default());
+    let cluster = Cluster::found(directory, genesis, size, None).await?;
+    cluster.start(program).await?;
+    let client = |number: usize| cluster.client().seed(number as u64).build();
+    let openings = stage.cast.rollups.iter().enumerate();
+    let openings = openings.map(async |(at, it)| Operation::open(stage, it, client(at)?).await);
+    let operations = try_join_all(openings).await?;
+
+    let (rollups, mut each) = (operations.len() as u64, 0);
+    for milestone in &options.milestones {
+        let more = milestone.div_ceil(rollups).saturating_sub(each);
+        let took = finalize(stage, &cluster, &operations, each..each + more, program, directory);
+        let batches_per_s = ((more * rollups) as f64 / took.await?.as_secs_f64()).round();
+        each += more;
+        sleep(REST).await;
+        let (batches, memory_mb) = (each * rollups, cluster.memory().await?);
+        let (history_bytes, stored_bytes) = weigh(&cluster, program).await?;
+        tell(&Milestone {
+            batches,
+            batches_per_s,
+            memory_mb: memory_mb.iter().map(|bytes| bytes >> 20).collect(),
+            returns: Returns::measure(&cluster, program).await?,
+            history_bytes_per_batch: history_bytes / batches,
+            stored_bytes_per_batch: stored_bytes / batches,
+        });
+    }
+    read_back(&cluster, &operations, each).await
+}
+
+/// Has a fleet prove these `sequences` of every rollup, and says how long that took.
+async fn finalize(
+    stage: &Stage,
+    cluster: &Cluster,
+    operations: &[Operation],
+    sequences: Range<u64>,
+    program: &Path,
+    directory: &Path,
+) -> Result<Duration> {
+    let genesis = cluster.genesis();
+    let mut fleet = Fleet::launch(program, directory, stage, genesis, PROVERS_PER_PROCESS).await?;
+    let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), 1));
+    fleet.begin(&recorder).await?;
+    recorder.clock.sleep_until(Duration::ZERO).await;
+
+    let (started, backlog) = (Instant::now(), stage.scenario.rollups[0].backlog_limit.into());
+    let feeds = operations.iter().map(|it| feed(it, sequences.clone(), backlog, &recorder));
+    tokio::select! {
+        fed = try_join_all(feeds) => fed?,
+        Err(error) = supervise(cluster, &fleet, &recorder) => return Err(error),
+    };
+    let took = started.elapsed();
+    fleet.stop().await?;
+    Ok(took)
+}
+
+/// Submits `sequences`, `backlog` at a time, and waits until the last is final.
+async fn feed(
+    operation: &Operation,
+    sequences: Range<u64>,
+    backlog: u64,
+    recorder: &Recorder,
+) -> Result<()> {
+    let mut events = operation.watch();
+    let (mut submitted, mut finalized) = (sequences.start, sequences.start);
+    while finalized < sequences.end {
+        if submitted < sequences.end.min(finalized + backlog) {
+            let sealed = recorder.clock.now();
+            ensure!(operation.submit(Sequence(submitted), sealed, recorder).await?, "a batch was refused");
+            submitted += 1;
+        } else if let Some(event) = events.try_next().await?
+            && event.change == BatchChange::Final
+        {
+            finalized = finalized.max(event.sequence().0 + 1);
+        }
+    }
+    Ok(())
+}
+
+async fn supervise(cluster: &Cluster, fleet: &Fleet, recorder: &Recorder) -> Result<Infallible> {
+    loop {
+        recorder.take();
+        cluster.check().await?;
+        fleet.check().await?;
+        sleep(ROUND).await;
+    }
+}
+
+/// Checks every final proof offline and audits the whole ledger, at two nodes.
+async fn read_back(cluster: &Cluster, operations: &[Operation], each: u64) -> Result<ReadBack> {
+    let (urls, clock) = (cluster.urls(), Clock::starting_in(Duration::ZERO, 1));
+    let mut entries_audited = 0;
+    for url in [&urls[0], &urls[Returns::WIPED]] {
+        let client = Client::builder([url]).network(cluster.genesis().id()).build()?;
+        let chains = operations.iter().map(async |operation| {
+            let mut state = State(Digest::ZERO);
+            for sequence in (0..each).map(Sequence) {
+                let checked = operation.check(&client, sequence, state, clock).await;
+                (_, state) = checked.with_context(|| format!("{url} gave a bad proof"))?;
+            }
+            anyhow::Ok(())
+        });
+        try_join_all(chains).await?;
+        let audit = coppice_audit::audit(&client).await?;
+        ensure!(audit.objections.is_empty(), "{url} fails its audit: {:?}", audit.objections);
+        entries_audited = audit.supply.next_serial;
+    }
+    Ok(ReadBack { proofs_checked: each * operations.len() as u64, entries_audited })
+}

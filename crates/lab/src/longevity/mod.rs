@@ -1,0 +1,16 @@
+//! Whether a cluster ages: two benchmarks on real coordinators.
+//!
+//! [`history`] shows what a long past costs in memory, in restarts and on disk. [`snapshots`] shows
+//! what saving a large market costs those who are waiting for an acknowledgement.
+
+pub mod history;
+mod returns;
+pub mod snapshots;
+mod weight;
+
+use std::time::Duration;
+
+/// In milliseconds, to one decimal.
+fn milliseconds(time: Duration) -> f64 {
+    (time.as_micros() / 100) as f64 / 10.0
+}
