@@ -1,6 +1,7 @@
 //! `cargo xtask check`: everything that must hold before a commit, quickest first.
 
 mod fuzz;
+mod layout;
 mod mutants;
 mod tidy;
 
@@ -13,6 +14,9 @@ use anyhow::{Context, Result, bail, ensure};
 const USAGE: &str = "\
 usage: cargo xtask check   tidiness, formatting, clippy, every test and some simulation
        cargo xtask tidy    tidiness alone
+       cargo xtask layout [--compatible]
+                           after a stored type has changed, raises the data directory's layout
+                           number, or keeps it if old bytes still mean the same
        cargo xtask simulate --seeds N [--first SEED] [--trace]
                            whole coordinators under seeded faults (--help says more)
        cargo xtask fuzz --seconds N [TARGET...]
@@ -36,6 +40,8 @@ fn main() -> Result<()> {
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["check"] => check(root),
         ["tidy"] => tidy::check(root),
+        ["layout"] => layout::record(root, false),
+        ["layout", "--compatible"] => layout::record(root, true),
         ["simulate", ref options @ ..] => simulate(root, &options.join(" ")),
         ["fuzz", "--seconds", seconds, ref targets @ ..] => fuzz::fuzz(root, seconds, targets),
         ["mutants", ref names @ ..] => mutants::hunt(root, names),

@@ -7,6 +7,7 @@ use coppice_consensus::Fatal;
 use coppice_proof::Address;
 use coppice_protocol::GenesisFileError;
 
+use crate::layout::LAYOUT;
 use crate::storage::DiskFailure;
 use crate::{Divergence, TlsFiles};
 
@@ -28,6 +29,11 @@ pub enum NodeError {
     DataDirectory(io::Error),
     #[error("the data directory belongs to {0}; give this coordinator a directory of its own")]
     ForeignData(String),
+    #[error(
+        "the data directory has {0}, and this program reads only layout {LAYOUT}; nothing was \
+         changed. Run the version that wrote it, or give this one an empty directory"
+    )]
+    ForeignLayout(String),
     #[error("cannot start threads: {0}; raise the limits on processes and files")]
     Threads(io::Error),
     #[error("cannot serve {certificate} with the key {key}: {1}; give two PEM files that match",
@@ -54,6 +60,7 @@ impl NodeError {
                 | NodeError::BadPeerAddress { .. }
                 | NodeError::Certificate(..)
                 | NodeError::ForeignData(_)
+                | NodeError::ForeignLayout(_)
                 | NodeError::Consensus(Fatal::AlreadyFounded)
         )
     }

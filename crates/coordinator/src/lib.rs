@@ -20,6 +20,7 @@ mod config;
 mod divergence;
 mod error;
 mod gateway;
+mod layout;
 mod limits;
 pub mod log;
 pub mod machine;

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::codec;
 use crate::divergence::Trail;
+use crate::layout::LAYOUT;
 use crate::log::{Outcome, Record};
 use crate::machine::Workers;
 use crate::metrics::Activity;
@@ -24,7 +25,8 @@ use crate::storage::{Chapter, Storage};
 use crate::vetting::Holdings;
 use crate::work::Switchboard;
 
-const SNAPSHOT_FORMAT: &[u8] = b"Coppice market v1\n";
+/// Peers send each other snapshots, so each says its layout itself.
+const SNAPSHOT_FORMAT: &[u8] = &LAYOUT.to_be_bytes();
 /// Up to this much of the log is recovered in place, which takes under a millisecond. Raft hands
 /// over a short backlog an entry at a time, and on a busy machine a trip to the workers for each
 /// takes as long as the next needs to arrive.

@@ -1,4 +1,5 @@
-//! The data directory: `log/`, `blobs/`, `history/`, a note of whose they are, and a certificate.
+//! The data directory: `log/`, `blobs/`, `history/`, a note of whose they are and in which layout,
+//! and a certificate.
 
 use std::fs;
 use std::io::{self, Write};
@@ -8,6 +9,7 @@ use coppice_proof::Address;
 use coppice_protocol::NetworkId;
 use coppice_protocol::tls::Certificate;
 
+use crate::layout::LAYOUT;
 use crate::{NodeError, storage};
 
 /// Opens the log's part of the directory, which also locks out a second process.
@@ -17,9 +19,12 @@ pub(super) async fn open_log(
     coordinator: Address,
 ) -> Result<coppice_consensus::Disk, NodeError> {
     let owner = format!("coordinator {coordinator} of network {network}");
-    match claim(data_dir, &owner).map_err(NodeError::DataDirectory)? {
-        found if found == owner => Ok(coppice_consensus::Disk::open(&data_dir.join("log")).await?),
-        found => Err(NodeError::ForeignData(found)),
+    let layout = format!("layout {LAYOUT}");
+    let note = claim(data_dir, &format!("{owner}\n{layout}")).map_err(NodeError::DataDirectory)?;
+    match note.split_once('\n').unwrap_or((&note, "an unnumbered layout")) {
+        (_, found) if found != layout => Err(NodeError::ForeignLayout(found.into())),
+        (found, _) if found != owner => Err(NodeError::ForeignData(found.into())),
+        _ => Ok(coppice_consensus::Disk::open(&data_dir.join("log")).await?),
     }
 }
 
@@ -34,10 +39,10 @@ pub(super) fn publish(data_dir: &Path, certificate: &Certificate) -> Result<(), 
     fs::write(data_dir.join("certificate.pem"), certificate.pem()).map_err(NodeError::DataDirectory)
 }
 
-/// Says whose the directory is, and makes it `owner`'s if it is nobody's.
+/// Reads the directory's note, which says `ours` from now on if there was none.
 ///
 /// Under an edited genesis file, the old log would replay into a different market.
-fn claim(data_dir: &Path, owner: &str) -> io::Result<String> {
+fn claim(data_dir: &Path, ours: &str) -> io::Result<String> {
     let note = data_dir.join("owner");
     match fs::read(&note) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -46,8 +51,32 @@ fn claim(data_dir: &Path, owner: &str) -> io::Result<String> {
     fs::create_dir_all(data_dir)?;
     let draft = note.with_extension("new");
     let mut file = fs::File::create(&draft)?;
-    writeln!(file, "{owner}")?;
+    writeln!(file, "{ours}")?;
     file.sync_all()?;
     fs::rename(draft, note)?;
-    Ok(owner.to_owned())
+    Ok(ours.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_proof::Digest;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_directory_of_another_layout_is_refused_and_left_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || open_log(folder.path(), NetworkId(Digest::ZERO), Address::from([1; 20]));
+        drop(open().await.unwrap());
+        let note = folder.path().join("owner");
+        let ours = fs::read_to_string(&note).unwrap();
+        let owner = ours.lines().next().unwrap();
+
+        for (line, name) in [("layout 0", "has layout 0, and"), ("", "has an unnumbered layout")] {
+            let theirs = format!("{owner}\n{line}");
+            fs::write(&note, &theirs).unwrap();
+            assert!(open().await.err().unwrap().to_string().contains(name));
+            assert_eq!(fs::read_to_string(&note).unwrap(), theirs);
+        }
+    }
 }
