@@ -19,7 +19,7 @@ pub struct Config {
     /// Followers give up on a silent leader after three to four times this long.
     pub election_timeout: Duration,
     /// A snapshot is taken when the log has grown by this much, or by the size of the last
-    /// snapshot if that is more. The log is kept back to the snapshot before the last.
+    /// snapshot if that is more. A log that grows more slowly gets one every ten seconds.
     pub snapshot_after_bytes: u64,
 }
 

@@ -1,5 +1,6 @@
 //! A replica's life: through the boot gate, then housekeeping until something fatal happens.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use crate::{Fatal, Members, gate};
 const STATUS_PAUSE: Duration = Duration::from_millis(10);
 /// A leader's silence changes nothing in Raft's figures, so they are also read this often.
 const STATUS_REFRESH: Duration = Duration::from_millis(100);
+const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(10);
+const LIGHT_INTERVALS_KEPT: usize = 3;
 
 pub(crate) async fn run(node: Arc<Node>, machine: Machine) {
     let fatal = tokio::select! {
@@ -91,13 +94,22 @@ fn publish(node: &Node, figures: &RaftMetrics<Types>) -> Result<(), Fatal> {
     Ok(())
 }
 
-/// Entries vary too much in size for Raft's policy, which counts them. Keeping the log back to the
-/// previous snapshot lets a follower that was briefly away do without a snapshot.
+/// Takes snapshots and lets go of the log, so that a restart has little to read and less to replay.
+///
+/// Raft's own policy counts entries, which vary too much in size. Here a snapshot is taken when the
+/// log has grown heavy, or else by the clock. Some log is kept behind it, so that a follower that
+/// was briefly away does without a snapshot: back to the last one, or to an older one if it is light.
 async fn compact(node: &Node, raft: &Raft) -> Result<Infallible, openraft::errors::Fatal<Types>> {
+    let mut earlier = VecDeque::new();
     loop {
-        node.snapshots.wanted().await;
-        if let Some(previous) = node.snapshots.latest().and_then(|meta| meta.last_log_id) {
-            raft.trigger().purge_log(previous.index).await?;
+        let is_heavy = timeout(SNAPSHOT_INTERVAL, node.snapshots.wanted()).await.is_ok();
+        if !is_heavy && !node.snapshots.claim_if_worthwhile() {
+            continue;
+        }
+        earlier.extend(node.snapshots.latest().and_then(|meta| meta.last_log_id));
+        let spared = if is_heavy { 0 } else { LIGHT_INTERVALS_KEPT - 1 };
+        if let Some(through) = earlier.drain(..earlier.len().saturating_sub(spared)).next_back() {
+            raft.trigger().purge_log(through.index).await?;
         }
         raft.trigger().snapshot().await?;
     }

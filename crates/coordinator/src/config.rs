@@ -29,7 +29,7 @@ pub struct Config {
     /// How long after finality a batch's data and inner proofs are kept.
     #[serde(default = "default_retention", with = "humantime_serde")]
     pub retention: Duration,
-    /// How much log makes a snapshot worth taking. Less means quicker restarts and more writing.
+    /// How much log calls for a snapshot before the usual ten seconds are up.
     #[serde(default = "default_snapshot_after_bytes")]
     pub snapshot_after_bytes: u64,
     /// Starts on the word of a bare majority, for when a coordinator is gone for good and no leader

@@ -11,6 +11,9 @@ use super::SnapshotMeta;
 use crate::disk::{SavedSnapshot, SnapshotStore};
 use crate::error::Alarm;
 
+/// Replaying a byte of the log, with its signatures, costs at least as much as saving this many.
+const REPLAY_COST: u64 = 8;
+
 /// Raft asks for the current snapshot between two applies, which is no time to read a large file.
 pub(crate) enum SnapshotData {
     OnDisk(Snapshots),
@@ -64,6 +67,16 @@ impl Snapshots {
     /// Waits until a new snapshot should be taken.
     pub(crate) async fn wanted(&self) {
         self.0.wanted.notified().await;
+    }
+
+    /// Whether a snapshot now would save more than it costs. If so, the caller must take one.
+    pub(crate) fn claim_if_worthwhile(&self) -> bool {
+        let mut progress = self.0.progress.lock();
+        let is_worthwhile = progress.weight_since > progress.latest_bytes / REPLAY_COST;
+        if is_worthwhile {
+            progress.weight_since = 0;
+        }
+        is_worthwhile
     }
 
     pub(super) fn note_applied(&self, weight: usize) {

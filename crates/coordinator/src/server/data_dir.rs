@@ -30,7 +30,7 @@ pub(super) async fn open_log(
 
 pub(super) async fn open_storage(data_dir: &Path) -> Result<storage::Disk, NodeError> {
     let data_dir = data_dir.to_owned();
-    let opening = tokio::task::spawn_blocking(move || storage::Disk::open(&data_dir));
+    let opening = tokio::task::spawn_blocking(move || storage::Disk::open_lazily(&data_dir));
     Ok(opening.await.map_err(|panic| NodeError::DataDirectory(panic.into()))??)
 }
 

@@ -105,7 +105,7 @@ impl Storage {
         workers: Workers,
     ) -> Result<(Arc<Self>, Upkeep), DiskFailure> {
         let (blobs, [short_writer, long_writer]) = Blobs::open(disk.segments).await?;
-        let (history, history_writer) = History::open(disk.table).await?;
+        let (history, history_writer) = History::new(disk.table);
         let storage = Arc::new(Self {
             settings,
             workers,

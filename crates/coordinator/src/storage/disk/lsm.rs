@@ -13,7 +13,7 @@ use fjall::{
     Database, Guard, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
     config::PartitioningPolicy,
 };
-use parking_lot::RwLock;
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Change, Row, Table, blocking, is_damage};
@@ -25,10 +25,11 @@ const JOURNAL_BYTES: u64 = 64 << 20;
 /// Longer values, final proofs above all, are written once and never moved by compaction.
 const SEPARATE_FROM_BYTES: u32 = 1 << 10;
 
-pub(super) struct LsmTable {
+pub(super) struct LsmTable(Arc<Shared>);
+
+struct Shared {
     directory: PathBuf,
-    /// Empty only if starting afresh failed halfway.
-    store: Arc<RwLock<Option<Store>>>,
+    store: RwLock<Option<Store>>,
 }
 
 /// One keyspace, so that whatever a crash leaves is a prefix of what was written.
@@ -38,25 +39,35 @@ struct Store {
 }
 
 impl LsmTable {
-    pub(super) fn open(directory: PathBuf) -> io::Result<Self> {
-        let store = match Store::open(&directory).map_err(to_io) {
-            // A creation that was cut short leaves files that the next one trips over.
-            Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::AlreadyExists => {
-                tracing::error!(%error, "the history on disk is damaged, and will be fetched again");
-                Store::replace(&directory)?
-            }
-            opened => opened?,
-        };
-        Ok(Self { directory, store: Arc::new(RwLock::new(Some(store))) })
+    /// Touches nothing until it is first used, or told to [`open`](Self::open).
+    pub(super) fn new(directory: PathBuf) -> Self {
+        Self(Arc::new(Shared { directory, store: RwLock::default() }))
+    }
+
+    pub(super) fn open(&self) -> io::Result<()> {
+        self.0.opened().map(drop)
     }
 
     async fn with<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Store) -> fjall::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let store = self.store.clone();
-        blocking(move || work(store.read().as_ref().ok_or(io::ErrorKind::NotFound)?).map_err(to_io))
-            .await
+        let shared = self.0.clone();
+        blocking(move || work(&*shared.opened()?).map_err(to_io)).await
+    }
+}
+
+impl Shared {
+    fn opened(&self) -> io::Result<MappedRwLockReadGuard<'_, Store>> {
+        if let Ok(store) = RwLockReadGuard::try_map(self.store.read(), Option::as_ref) {
+            return Ok(store);
+        }
+        let mut store = self.store.write();
+        if store.is_none() {
+            *store = Some(Store::open_or_replace(&self.directory)?);
+        }
+        let store = RwLockWriteGuard::downgrade(store);
+        Ok(RwLockReadGuard::map(store, |store| store.as_ref().expect("it was just opened")))
     }
 }
 
@@ -110,12 +121,12 @@ impl Table for LsmTable {
     }
 
     async fn start_afresh(&self) -> io::Result<()> {
-        let (store, directory) = (self.store.clone(), self.directory.clone());
+        let shared = self.0.clone();
         blocking(move || {
-            let mut store = store.write();
+            let mut store = shared.store.write();
             // Closed first: its workers must not write under the old name once that is reused.
             *store = None;
-            *store = Some(Store::replace(&directory)?);
+            *store = Some(Store::replace(&shared.directory)?);
             Ok(())
         })
         .await
@@ -123,6 +134,17 @@ impl Table for LsmTable {
 }
 
 impl Store {
+    fn open_or_replace(directory: &Path) -> io::Result<Self> {
+        match Self::open(directory).map_err(to_io) {
+            // A creation that was cut short leaves files that the next one trips over.
+            Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::AlreadyExists => {
+                tracing::error!(%error, "the history on disk is damaged, and will be fetched again");
+                Self::replace(directory)
+            }
+            opened => opened,
+        }
+    }
+
     fn open(directory: &Path) -> fjall::Result<Self> {
         check_manifests(directory)?;
         let database = Database::builder(directory)

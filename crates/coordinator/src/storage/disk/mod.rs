@@ -6,7 +6,7 @@
 mod files;
 mod lsm;
 
-use std::{io, ops::Range, path::Path, sync::Arc};
+use std::{fs, io, ops::Range, path::Path, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -89,10 +89,22 @@ pub struct Disk {
 impl Disk {
     /// Opens or creates `blobs/` and `history/` in a node's data directory. This blocks.
     pub fn open(data_dir: &Path) -> Result<Self, DiskFailure> {
+        let table = lsm::LsmTable::new(data_dir.join("history"));
+        table.open().map_err(DiskFailure::during("open the history"))?;
+        Self::around(table, data_dir)
+    }
+
+    /// The same, but the history is opened by its first use. That replays up to 64 MB of its
+    /// journal, and a node needs no history to vote.
+    pub(crate) fn open_lazily(data_dir: &Path) -> Result<Self, DiskFailure> {
+        let history = data_dir.join("history");
+        fs::create_dir_all(&history).map_err(DiskFailure::during("create the history"))?;
+        Self::around(lsm::LsmTable::new(history), data_dir)
+    }
+
+    fn around(table: lsm::LsmTable, data_dir: &Path) -> Result<Self, DiskFailure> {
         let segments = files::SegmentFiles::open(data_dir.join("blobs"))
             .map_err(DiskFailure::during("open the blob store"))?;
-        let table = lsm::LsmTable::open(data_dir.join("history"))
-            .map_err(DiskFailure::during("open the history"))?;
         files::sync_directory(data_dir).map_err(DiskFailure::during("sync the data directory"))?;
         Ok(Self { segments: Arc::new(segments), table: Arc::new(table) })
     }

@@ -38,7 +38,7 @@ use self::writer::{Step, Writer};
 pub(super) use self::{chapter::blobs_of, coverage::Coverage, keys::Key, search::Search};
 use super::{
     Stopped, decode,
-    disk::{Change, DiskFailure, Table, is_damage},
+    disk::{Change, Table, is_damage},
 };
 
 /// The apply path waits for the writer once it may be this many chapters ahead.
@@ -79,11 +79,11 @@ impl Excerpt {
 
 impl History {
     /// Nothing is written or read unless the writer runs.
-    pub(super) async fn open(table: Arc<dyn Table>) -> Result<(Self, Writer), DiskFailure> {
+    pub(super) fn new(table: Arc<dyn Table>) -> (Self, Writer) {
         let (steps, queue) = mpsc::unbounded_channel();
         let (unconfirmed, replacement, is_damaged) = Default::default();
-        let writer = Writer::open(table.clone(), queue, Arc::clone(&is_damaged)).await?;
-        Ok((Self { table, steps, unconfirmed, replacement, is_damaged }, writer))
+        let writer = Writer::new(table.clone(), queue, Arc::clone(&is_damaged));
+        (Self { table, steps, unconfirmed, replacement, is_damaged }, writer)
     }
 
     pub(super) fn append(&self, number: u64, chapter: Chapter) {

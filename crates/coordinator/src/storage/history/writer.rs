@@ -56,24 +56,23 @@ enum State {
 }
 
 impl Writer {
-    pub(super) async fn open(
+    pub(super) fn new(
         table: Arc<dyn Table>,
         steps: mpsc::UnboundedReceiver<Step>,
         is_damaged: Arc<AtomicBool>,
-    ) -> Result<Self, DiskFailure> {
-        let coverage = load_coverage(&*table).await;
-        let coverage = coverage.map_err(DiskFailure::during("read the history"))?;
-        let (written_coverage, state) = (coverage.clone(), State::Unsynced);
-        let changes = Vec::new();
-        let mut writer =
-            Self { table, steps, is_damaged, changes, coverage, written_coverage, state };
+    ) -> Self {
+        let (changes, coverage, written_coverage) = Default::default();
         // A killed process leaves writes that can be read but would not survive a power cut.
-        writer.sync().await?;
-        Ok(writer)
+        let state = State::Unsynced;
+        Self { table, steps, is_damaged, changes, coverage, written_coverage, state }
     }
 
-    /// Runs until the history is dropped.
+    /// Runs until the history is dropped. Steps, and so reads, wait until the table is open.
     pub(in crate::storage) async fn run(mut self) -> Result<(), DiskFailure> {
+        let coverage = load_coverage(&*self.table).await;
+        self.coverage = coverage.map_err(DiskFailure::during("read the history"))?;
+        self.written_coverage.clone_from(&self.coverage);
+        self.sync().await?;
         let mut steps = Vec::new();
         while self.steps.recv_many(&mut steps, STEPS_PER_WRITE).await > 0 {
             self.perform(mem::take(&mut steps)).await?;
