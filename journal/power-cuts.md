@@ -60,4 +60,4 @@ Started while the disk was still full, a node stopped again in the same way. Onc
 each dropped its torn tail, was in service in 2 to 6 s, and reported itself whole 2 s later. Losing
 the one node left no gap of 150 ms in the probe's acknowledgements.
 
-One blemish remains: a torn blob segment is left as it is, so it is warned of again at each start.
+A torn blob segment was left as it was, and so warned of again at each start. It is now cut short.

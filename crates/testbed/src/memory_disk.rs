@@ -156,6 +156,15 @@ impl Segments for MemoryDisk {
         Ok(())
     }
 
+    async fn truncate(&self, segment: SegmentId, length: u64) -> io::Result<()> {
+        let mut disk = self.0.lock();
+        let segment = disk.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
+        segment.bytes.truncate(length as usize);
+        segment.synced = segment.synced.min(length as usize);
+        segment.holes.retain(|start, _| *start < length);
+        Ok(())
+    }
+
     async fn remove(&self, segment: SegmentId) -> io::Result<()> {
         self.0.lock().segments.remove(&segment);
         Ok(())

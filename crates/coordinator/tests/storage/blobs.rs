@@ -71,6 +71,19 @@ async fn a_failed_sync_confirms_nothing_and_its_torn_bytes_are_not_mistaken_for_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_torn_end_is_found_by_one_start_only() {
+    let mut world = World::of(1).await;
+    let blob = world.vet(&[0], &noise(0, 300)).await;
+    let (segments, sound) = (world.disks[0].open().segments, world.blob_bytes(0));
+    let (segment, _) = segments.list().await.unwrap()[0];
+    segments.append(segment, vec![noise(1, 100)]).await.unwrap();
+
+    world.restart(0).await;
+    assert_eq!(world.blob_bytes(0), sound);
+    assert_eq!(world.node(0).read(blob).await, Ok(noise(0, 300)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_disk_stops_the_node() {
     let mut world = World::of(1).await;
     world.disks[0].with(|disk| disk.is_full = true);

@@ -77,7 +77,8 @@ pub(super) async fn recover(disk: &dyn Segments) -> Result<Index, DiskFailure> {
     Ok(index)
 }
 
-/// A segment's blobs, up to the first that is cut short or whose header is unsound.
+/// A segment's blobs, up to the first that is cut short or whose header is unsound. Nothing
+/// beyond that can be found again, so it is cut off.
 async fn scan(
     disk: &dyn Segments,
     segment: SegmentId,
@@ -95,7 +96,9 @@ async fn scan(
         }
         let fits = |header: &Header| offset + stored_length(header.length) <= end;
         let Some(Header { digest, length }) = Header::decode(&ahead).filter(fits) else {
-            tracing::warn!(segment = segment.0, offset, "ignoring a segment's torn or corrupt end");
+            tracing::warn!(segment = segment.0, offset, "dropping a segment's torn or corrupt end");
+            // If it stays, that costs only another warning at the next start.
+            let _ = disk.truncate(segment, offset).await;
             break;
         };
         blobs.push((digest, Place { segment, offset, length }));

@@ -127,6 +127,10 @@ impl Segments for SegmentFiles {
         .await
     }
 
+    async fn truncate(&self, segment: SegmentId, length: u64) -> io::Result<()> {
+        self.with_open(segment, move |open| open.file.set_len(length)).await
+    }
+
     async fn remove(&self, segment: SegmentId) -> io::Result<()> {
         self.open.lock().pop(&segment);
         let path = self.path(segment);

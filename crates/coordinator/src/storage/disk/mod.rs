@@ -33,6 +33,9 @@ pub trait Segments: Send + Sync {
     /// Gives back the space of `holes`, if the file system can, after which they may read as zeros.
     async fn punch(&self, segment: SegmentId, holes: Vec<Range<u64>>) -> io::Result<()>;
 
+    /// Drops all of a segment after its first `length` bytes. A power cut may undo this.
+    async fn truncate(&self, segment: SegmentId, length: u64) -> io::Result<()>;
+
     /// Gives a segment's space back. A power cut may undo this.
     async fn remove(&self, segment: SegmentId) -> io::Result<()>;
 }
