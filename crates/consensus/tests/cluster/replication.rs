@@ -98,6 +98,24 @@ fn a_node_that_fell_behind_the_compacted_log_gets_a_large_snapshot_in_pieces() {
 }
 
 #[test]
+fn a_light_log_is_let_go_in_time_but_not_while_a_node_is_briefly_away() {
+    simulate(async {
+        let cluster = Cluster::started(3).await;
+        let (leader, absent) = (cluster.leader().await, cluster.followers().await[0]);
+        for (seconds_away, installs) in [(25, 0), (25, 0), (45, 1)] {
+            cluster.isolate(absent);
+            for _ in 0..seconds_away {
+                cluster.write(leader, 1).await;
+                sleep(SECOND).await;
+            }
+            cluster.heal();
+            cluster.settle().await;
+            assert_eq!(*cluster.running[&absent].journal.installs.lock(), installs);
+        }
+    });
+}
+
+#[test]
 fn a_full_disk_stops_its_node_and_acknowledges_nothing() {
     simulate(async {
         let mut cluster = Cluster::started(1).await;
