@@ -39,6 +39,21 @@ async fn blobs_go_a_retention_after_the_final_proof_is_safe() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_archive_keeps_up_with_far_more_keepsakes_than_the_disk_has_syncs() {
+    let (mut world, batch) = (World::of(1).await, Batch::prove(0));
+    let mut slashes = Vec::new();
+    for seed in 0..1000 {
+        let slash = batch.forgery(world.vet(&[0], &noise(seed, 100)).await);
+        slashes.push(Event::Slashed(Box::new(slash)));
+    }
+    world.disks[0].with(|disk| disk.sync_delay = Duration::from_secs(1));
+    world.commit(slashes);
+
+    wait(RETENTION + 15).await;
+    assert_eq!(world.blob_bytes(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn blobs_stay_while_a_lease_needs_them() {
     let (mut world, batch) = (World::of(1).await, Batch::prove(0));
     world.need(&batch.vet(&world, &[0]).await);

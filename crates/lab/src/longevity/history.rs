@@ -12,8 +12,8 @@ use anyhow::{Context, Result, ensure};
 use coppice_client::Client;
 use coppice_market::{BatchChange, Rules};
 use coppice_proof::{Depth, Digest, Sequence, State};
-use futures::future::try_join_all;
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -77,8 +77,8 @@ pub struct ReadBack {
 pub async fn run(options: &Options, tell: impl Fn(&Milestone)) -> Result<ReadBack> {
     let mut scenario = Scenario::parse(CAST, Overrides::default())?;
     scenario.rollups[0].transactions = options.depth.leaves().into();
-    let mut stage = Stage::new(scenario, Pace::REAL);
-    stage.depth = options.depth;
+    scenario.rollups[0].depth = options.depth;
+    let stage = Stage::new(scenario, Pace::REAL);
     let directory = RunDirectory::new("history")?;
     let outcome = age(&stage, options, directory.path(), tell).await;
     Ok(directory.keep_on_error(outcome)?.0)
@@ -103,7 +103,8 @@ async fn age(
     for milestone in &options.milestones {
         let more = milestone.div_ceil(rollups).saturating_sub(each);
         let took = finalize(stage, &cluster, &operations, each..each + more, program, directory);
-        let batches_per_s = ((more * rollups) as f64 / took.await?.as_secs_f64()).round();
+        let batches_per_s =
+            ((10 * more * rollups) as f64 / took.await?.as_secs_f64()).round() / 10.0;
         each += more;
         sleep(REST).await;
         let (batches, memory_mb) = (each * rollups, cluster.memory().await?);
@@ -158,7 +159,10 @@ async fn feed(
     while finalized < sequences.end {
         if submitted < sequences.end.min(finalized + backlog) {
             let sealed = recorder.clock.now();
-            ensure!(operation.submit(Sequence(submitted), sealed, recorder).await?, "a batch was refused");
+            ensure!(
+                operation.submit(Sequence(submitted), sealed, recorder).await?,
+                "a batch was refused"
+            );
             submitted += 1;
         } else if let Some(event) = events.try_next().await?
             && event.change == BatchChange::Final
@@ -188,7 +192,7 @@ async fn read_back(cluster: &Cluster, operations: &[Operation], each: u64) -> Re
             let mut state = State(Digest::ZERO);
             for sequence in (0..each).map(Sequence) {
                 let checked = operation.check(&client, sequence, state, clock).await;
-                (_, state) = checked.with_context(|| format!("{url} gave a bad proof"))?;
+                state = checked.with_context(|| format!("{url} gave a bad proof"))?.end;
             }
             anyhow::Ok(())
         });

@@ -74,7 +74,8 @@ async fn measure(
 
     let end = Instant::now() + duration;
     let writers = clients.iter().zip(&stage.cast.rollups);
-    let writers = writers.map(|(at, it)| write(Signer::new(at.clone(), stage.operator_key(it)), end));
+    let writers =
+        writers.map(|(at, it)| write(Signer::new(at.clone(), stage.operator_key(it)), end));
     let counters = cluster.nodes().iter().map(|node| count_snapshots(node, end));
     let (waits, counts) = tokio::try_join!(try_join_all(writers), try_join_all(counters))?;
     let mut waits = waits.concat();

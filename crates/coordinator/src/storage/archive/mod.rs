@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::Blob;
 use coppice_proof::{BatchId, Digest};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::ready, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -25,7 +25,7 @@ use super::{Stopped, Storage, Unavailable, decode, history::Key, peers::Request}
 const ROUND: Duration = Duration::from_millis(250);
 const KEEPSAKES_PER_POLL: usize = 256;
 const POLL_PATIENCE: Duration = Duration::from_secs(2);
-const OBTAINED_AT_ONCE: usize = 8;
+const OBTAINED_AT_ONCE: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Keepsake {
@@ -85,42 +85,49 @@ impl Storage {
 
     /// Gets a copy of each keepsake, releases those that a majority holds, and counts them.
     async fn secure(&self, keepsakes: Vec<Keepsake>) -> Result<usize, Stopped> {
-        let holds = stream::iter(keepsakes).map(|keepsake| self.hold(keepsake));
-        let held: Vec<Option<Keepsake>> = holds.buffer_unordered(OBTAINED_AT_ONCE).collect().await;
-        let held: Vec<Keepsake> = held.into_iter().flatten().collect();
-
-        let enough = self.peers.short_of_majority();
-        let mut released = 0;
-        for (keepsake, holders) in held.iter().zip(self.poll(&held, enough).await) {
-            if holders >= enough && self.settle(*keepsake).await? {
-                // Under the lock, or a sweep in between would find no reason to keep the blobs.
-                let mut pins = self.pins.lock();
-                if let Some(pin) = pins.remove(keepsake) {
-                    self.blobs.keep_for(&pin.blobs, self.settings.retention);
-                }
-                released += 1;
+        let (held, enough) = (self.hold(keepsakes).await?, self.peers.short_of_majority());
+        let holders = self.poll(&held, enough).await;
+        let safe = held.into_iter().zip(holders).filter(|(_, holders)| *holders >= enough);
+        let released = self.settle(safe.map(|(keepsake, _)| keepsake).collect()).await?;
+        for keepsake in &released {
+            // Under the lock, or a sweep in between would find no reason to keep the blobs.
+            let mut pins = self.pins.lock();
+            if let Some(pin) = pins.remove(keepsake) {
+                self.blobs.keep_for(&pin.blobs, self.settings.retention);
             }
         }
-        Ok(released)
+        Ok(released.len())
     }
 
     /// Gets a copy of every pinned keepsake, and says whether that worked.
     pub(super) async fn hold_all_pinned(&self) -> bool {
         let pinned: Vec<Keepsake> = self.pins.lock().keys().copied().collect();
-        let holds = stream::iter(pinned).map(|keepsake| self.hold(keepsake));
-        holds.buffer_unordered(OBTAINED_AT_ONCE).all(async |held| held.is_some()).await
+        for keepsakes in pinned.chunks(KEEPSAKES_PER_POLL) {
+            if self.hold(keepsakes.to_vec()).await.map(|held| held.len()) != Ok(keepsakes.len()) {
+                return false;
+            }
+        }
+        true
     }
 
-    /// Returns the keepsake if this node holds it, or can now.
-    async fn hold(&self, keepsake: Keepsake) -> Option<Keepsake> {
-        if self.holdings(&[keepsake]).await? == [None] {
+    /// Returns those of the keepsakes that this node holds, or can now. They share one sync.
+    async fn hold(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
+        let digests = self.holdings(&keepsakes).await.unwrap_or_default();
+        let (mut held, mut lacking) = (Vec::new(), Vec::new());
+        for (keepsake, digest) in keepsakes.into_iter().zip(digests) {
+            if digest.is_some() { &mut held } else { &mut lacking }.push(keepsake);
+        }
+        let obtained = stream::iter(lacking).map(|keepsake| async move {
             let failed =
                 |error: &Unavailable| tracing::debug!(?keepsake, %error, "could not archive");
-            self.obtain(keepsake).await.inspect_err(failed).ok()??;
-            self.vouch(keepsake).await?;
+            self.obtain(keepsake).await.inspect_err(failed).ok()?.and(Some(keepsake))
+        });
+        let obtained = obtained.buffer_unordered(OBTAINED_AT_ONCE).filter_map(ready).collect();
+        held.extend(self.vouch(obtained.await).await?);
+        for keepsake in &held {
+            self.pins.lock().entry(*keepsake).and_modify(|pin| pin.is_held = true);
         }
-        self.pins.lock().entry(keepsake).and_modify(|pin| pin.is_held = true);
-        Some(keepsake)
+        Ok(held)
     }
 
     /// Counts the peers that hold each keepsake, until all have answered or each has `enough`.

@@ -2,9 +2,13 @@
 
 use bytes::Bytes;
 use coppice_proof::Digest;
-use futures::future::try_join_all;
+use futures::{
+    StreamExt,
+    future::{ready, try_join_all},
+    stream,
+};
 
-use super::{KEEPSAKES_PER_POLL, Keepsake};
+use super::{KEEPSAKES_PER_POLL, Keepsake, OBTAINED_AT_ONCE};
 use crate::storage::{
     Stopped, Storage, decode,
     disk::Change,
@@ -26,39 +30,56 @@ impl Storage {
         &self,
         keepsakes: &[Keepsake],
     ) -> Option<Vec<Option<Digest>>> {
-        let keys = keepsakes.iter().take(KEEPSAKES_PER_POLL).map(|keepsake| Key::Held(*keepsake));
-        let view = self.history.view().await.ok()?;
-        let rows = view.read(|table| try_join_all(keys.map(|key| table.get(key.encode())))).await?;
-        Some(rows.into_iter().map(|row| decode(&row?)).collect())
+        self.history.view().await.ok()?.holdings(keepsakes).await
     }
 
     pub(super) async fn shelve(&self, keepsake: Keepsake, bytes: Bytes) -> Result<(), Stopped> {
-        self.history.view().await?.change(Change::Put(Key::Kept(keepsake).encode(), bytes)).await
+        let put = Change::Put(Key::Kept(keepsake).encode(), bytes);
+        self.history.view().await?.change(vec![put]).await
     }
 
-    /// Syncs this node's copy, if it has one, and only then tells peers that it holds it.
-    pub(super) async fn vouch(&self, keepsake: Keepsake) -> Option<()> {
-        let view = self.history.view().await.ok()?;
-        let bytes = view.kept(keepsake).await?;
-        let digest = self.workers.run(move || Digest::of(&bytes)).await;
-        self.history.sync().await.ok()?;
-        view.change(Change::Put(Key::Held(keepsake).encode(), encode(&digest))).await.ok()
-    }
-
-    /// Deletes a keepsake's pending row, unless the table has lost the copy meanwhile.
-    pub(super) async fn settle(&self, keepsake: Keepsake) -> Result<bool, Stopped> {
-        let view = self.history.view().await?;
-        let held = view.read(|table| table.get(Key::Held(keepsake).encode())).await;
-        let holds = held.flatten().is_some();
-        if holds {
-            view.change(Change::Delete(Key::Pending(keepsake).encode())).await?;
+    /// Syncs this node's copies, all at once, and only then tells peers that it holds them. Returns
+    /// those of which it had a copy.
+    pub(super) async fn vouch(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
+        let view = &self.history.view().await?;
+        let rows = stream::iter(keepsakes).map(|keepsake| async move {
+            let bytes = view.kept(keepsake).await?;
+            let digest = self.workers.run(move || Digest::of(&bytes)).await;
+            Some((keepsake, Change::Put(Key::Held(keepsake).encode(), encode(&digest))))
+        });
+        let (held, rows): (Vec<_>, _) =
+            rows.buffered(OBTAINED_AT_ONCE).filter_map(ready).unzip().await;
+        if !held.is_empty() {
+            self.history.sync().await?;
+            view.change(rows).await?;
         }
-        Ok(holds)
+        Ok(held)
+    }
+
+    /// Deletes the keepsakes' pending rows, unless the table has lost the copies meanwhile. Returns
+    /// those that it has not.
+    pub(super) async fn settle(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
+        let view = self.history.view().await?;
+        let digests = view.holdings(&keepsakes).await.unwrap_or_default();
+        let held = keepsakes.into_iter().zip(digests);
+        let held: Vec<_> =
+            held.filter_map(|(keepsake, digest)| digest.and(Some(keepsake))).collect();
+        if !held.is_empty() {
+            let delete = |keepsake: &Keepsake| Change::Delete(Key::Pending(*keepsake).encode());
+            view.change(held.iter().map(delete).collect()).await?;
+        }
+        Ok(held)
     }
 }
 
 impl View<'_> {
     async fn kept(&self, keepsake: Keepsake) -> Option<Bytes> {
         self.read(|table| table.get(Key::Kept(keepsake).encode())).await?
+    }
+
+    async fn holdings(&self, keepsakes: &[Keepsake]) -> Option<Vec<Option<Digest>>> {
+        let keys = keepsakes.iter().take(KEEPSAKES_PER_POLL).map(|keepsake| Key::Held(*keepsake));
+        let rows = self.read(|table| try_join_all(keys.map(|key| table.get(key.encode())))).await?;
+        Some(rows.into_iter().map(|row| decode(&row?)).collect())
     }
 }

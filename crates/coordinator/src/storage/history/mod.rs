@@ -160,9 +160,9 @@ impl View<'_> {
         read(&*self.history.table).await.inspect_err(note_failure).ok()
     }
 
-    /// Changes a row that is no part of a chapter.
-    pub(super) async fn change(&self, change: Change) -> Result<(), Stopped> {
-        self.history.perform(Step::Change(change)).await
+    /// Changes rows that are no part of a chapter.
+    pub(super) async fn change(&self, changes: Vec<Change>) -> Result<(), Stopped> {
+        self.history.perform(Step::Change(changes)).await
     }
 
     /// The start of as much of `wanted` as is here.

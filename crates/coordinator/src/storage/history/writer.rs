@@ -27,7 +27,8 @@ pub(super) enum Step {
     Skip(u64),
     /// These are all the chapters in this range that are not empty.
     Fill(Range<u64>, Vec<(u64, Chapter)>),
-    Change(Change),
+    /// Each is to a different row.
+    Change(Vec<Change>),
     Sync,
     StartAfresh,
     /// Answered once every earlier step can be read.
@@ -62,17 +63,18 @@ impl Writer {
         is_damaged: Arc<AtomicBool>,
     ) -> Self {
         let (changes, coverage, written_coverage) = Default::default();
-        // A killed process leaves writes that can be read but would not survive a power cut.
-        let state = State::Unsynced;
-        Self { table, steps, is_damaged, changes, coverage, written_coverage, state }
+        Self { table, steps, is_damaged, changes, coverage, written_coverage, state: State::Synced }
     }
 
     /// Runs until the history is dropped. Steps, and so reads, wait until the table is open.
     pub(in crate::storage) async fn run(mut self) -> Result<(), DiskFailure> {
         let coverage = load_coverage(&*self.table).await;
-        self.coverage = coverage.map_err(DiskFailure::during("read the history"))?;
-        self.written_coverage.clone_from(&self.coverage);
-        self.sync().await?;
+        if let Some(coverage) = coverage.map_err(DiskFailure::during("read the history"))? {
+            (self.written_coverage, self.coverage) = (coverage.clone(), coverage);
+            // A killed process leaves writes that can be read but would not survive a power cut.
+            self.state = State::Unsynced;
+            self.sync().await?;
+        }
         let mut steps = Vec::new();
         while self.steps.recv_many(&mut steps, STEPS_PER_WRITE).await > 0 {
             self.perform(mem::take(&mut steps)).await?;
@@ -98,9 +100,9 @@ impl Writer {
                     self.coverage.fill(&range);
                 }
                 // Changes within one write have no order, and only this step can undo another.
-                Step::Change(change) => {
+                Step::Change(changes) => {
                     self.write_if_any().await?;
-                    self.changes.push(change);
+                    self.changes = changes;
                     self.write().await?;
                 }
                 Step::Sync => must_sync = true,
@@ -179,14 +181,15 @@ impl Writer {
     }
 }
 
-async fn load_coverage(table: &dyn Table) -> io::Result<Coverage> {
+/// Every write includes the coverage, so only an empty table has none.
+async fn load_coverage(table: &dyn Table) -> io::Result<Option<Coverage>> {
     match table.get(Key::Coverage.encode()).await {
-        Ok(None) => Ok(Coverage::default()),
+        Ok(None) => Ok(None),
         Ok(Some(row)) => match decode(&row) {
-            Some((FORMAT_VERSION, coverage)) => Ok(coverage),
+            Some((FORMAT_VERSION, coverage)) => Ok(Some(coverage)),
             _ => Err(io::Error::other("it is in a format that this version does not know")),
         },
-        Err(error) if is_damage(&error) => table.start_afresh().await.map(|()| Coverage::default()),
+        Err(error) if is_damage(&error) => table.start_afresh().await.map(|()| None),
         Err(error) => Err(error),
     }
 }
