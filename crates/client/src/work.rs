@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use coppice_market::LeaseId;
 use coppice_proof::JobId;
 use coppice_protocol::{
-    ApiError, Enclosure, Heartbeat, Hello, JobInputs, Notice, SignedRequest, Wire, WorkReport,
-    WorkUpdate, proto,
+    ApiError, Enclosure, Heartbeat, Hello, JobInputs, MAX_SLOWDOWN, Notice, SignedRequest, Wire,
+    WorkReport, WorkUpdate, proto,
 };
 use futures::{
     Stream, StreamExt, TryStreamExt,
@@ -41,6 +41,7 @@ pub struct Work {
 struct Beat {
     leases: Vec<LeaseId>,
     interval: Option<Duration>,
+    slowdown: u32,
 }
 
 impl Work {
@@ -117,8 +118,12 @@ impl Feed for Line {
     fn read(&mut self, (update, errands): Self::Message) -> Result<Vec<Self::Item>, ApiError> {
         let WorkUpdate { notices, replies, enclosures } = decode(update)?;
         if let Some(Notice::Welcome(welcome)) = notices.first() {
-            self.beat.send_modify(|beat| beat.interval = Some(welcome.heartbeat_interval.into()));
+            let interval = Some(welcome.heartbeat_interval.into());
+            self.beat.send_modify(|beat| (beat.interval, beat.slowdown) = (interval, 1));
             self.shortcut.lead_to(&errands, welcome.max_errands);
+        }
+        if let Some(&Notice::Slowdown(factor)) = notices.last() {
+            self.beat.send_modify(|beat| beat.slowdown = factor.clamp(1, MAX_SLOWDOWN));
         }
         replies.into_iter().for_each(|reply| errands.lock().hear(reply));
         let mut enclosures = enclosures.into_iter().peekable();
@@ -128,6 +133,10 @@ impl Feed for Line {
             (notice, enclosure)
         };
         Ok(notices.into_iter().map(with_enclosure).collect())
+    }
+
+    fn slowdown(&self) -> u32 {
+        self.beat.borrow().slowdown
     }
 }
 
@@ -144,5 +153,5 @@ fn heartbeats(mut beat: watch::Receiver<Beat>) -> impl Stream<Item = WorkReport>
 async fn next_heartbeat(beat: &mut watch::Receiver<Beat>) -> Option<(Heartbeat, Duration)> {
     let beat =
         beat.wait_for(|beat| beat.interval.is_some() && !beat.leases.is_empty()).await.ok()?;
-    Some((Heartbeat { leases: beat.leases.clone() }, beat.interval?))
+    Some((Heartbeat { leases: beat.leases.clone() }, beat.interval? * beat.slowdown))
 }

@@ -77,6 +77,7 @@ impl Node {
             }
             patience.learn(started.elapsed());
             self.replica.activity.note_commit(started.elapsed());
+            self.strain.note_commit(started.elapsed());
             let has_time = self.replica.market().now() > Timestamp::default();
             self.set_in_service(has_time);
         }
@@ -96,9 +97,12 @@ impl Node {
     fn read(&self, clock: &mut Clock) -> Reading {
         let (coordinator, market) = (self.address(), self.replica.market());
         let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
+        let provers = self.replica.switchboard.lock().provers();
+        let (delay, bearable) = self.strain.assess(market.offers_made(), provers);
         let workload = Workload {
             cleared_until: self.replica.holdings.lock().cleared_until(&market),
-            checks_per_second: self.checker.checks_per_second(market.rules()),
+            checks_per_second: self.checker.checks_per_second(market.rules()).min(bearable),
+            delay: delay.into(),
         };
         Reading { coordinator, boot: self.boot, serial, time: clock.read(market.now()), workload }
     }

@@ -12,7 +12,8 @@
 //! | tell | `work`, `storage` | provers hear of offers and endings, and history is written |
 //!
 //! Beside these, `clock` commits this node's readings of the time, `membership` carries out changes
-//! of members, and `divergence` stops a node whose market differs from the majority's.
+//! of members, `strain` asks for less work when queues grow, and `divergence` stops a node whose
+//! market differs from the majority's.
 
 mod clock;
 mod codec;
@@ -32,6 +33,7 @@ mod replica;
 mod request;
 mod server;
 pub mod storage;
+mod strain;
 mod tasks;
 mod vetting;
 mod work;

@@ -17,6 +17,7 @@ use crate::machine::Workers;
 use crate::peers::{self, Peers, contacts};
 use crate::replica::{Applier, Replica};
 use crate::storage::{self, DiskFailure, Needs, Storage};
+use crate::strain::Strain;
 use crate::tasks::Tasks;
 use crate::vetting::{Checker, Queues};
 use crate::{Divergence, Machine, NodeError};
@@ -55,6 +56,7 @@ pub struct Node {
     pub(crate) order_room: Semaphore,
     pub(crate) quick_workers: Workers,
     pub(crate) checker: Checker,
+    pub(crate) strain: Strain,
     pub(crate) tasks: Tasks,
     pub(crate) roll_call: RollCall,
     in_service: watch::Sender<bool>,
@@ -140,6 +142,7 @@ impl Node {
             order_room: Semaphore::new(ORDER_ROOM),
             quick_workers,
             checker: Checker::new(check_workers),
+            strain: Strain::default(),
             tasks: Tasks::new(heavy_runtime),
             roll_call: RollCall::default(),
             in_service: watch::Sender::new(false),
@@ -150,13 +153,13 @@ impl Node {
         start_vetting(&node);
         node.tasks.spawn(node.clone().keep_storage(upkeep, report_failure));
         node.tasks.spawn_urgent(node.clone().keep_time(wall_clock.now()));
-        node.tasks.spawn(node.clone().listen_for_silence());
-        node.tasks.spawn(node.clone().expire_holdings());
         node.start_chores();
         Ok(node)
     }
 
     fn start_chores(self: &Arc<Self>) {
+        self.tasks.spawn(self.clone().listen_for_silence());
+        self.tasks.spawn(self.clone().expire_holdings());
         self.tasks.spawn(self.clone().watch_for_divergence());
         self.tasks.spawn(self.clone().follow_membership());
         self.tasks.spawn(self.clone().ask_for_rosters());

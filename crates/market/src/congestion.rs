@@ -1,9 +1,10 @@
 //! Patience with expired leases while everybody is struggling to get through.
 //!
 //! A proof that is stuck in a queue on its way to an overloaded coordinator has been sent in time,
-//! but nobody can vouch for that. What the market can see is that claims are slow too. While they
-//! are, and for a while afterwards, a valid proof is taken some way past its expiry. The job itself
-//! waits for none of this: it is reissued at expiry as usual.
+//! but nobody can vouch for that. What the market can see is that claims are slow too, or that a
+//! majority of the coordinators report long queues. While either is so, and for a while afterwards,
+//! a valid proof is taken some way past its expiry. The job itself waits for none of this: it is
+//! reissued at expiry as usual.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,7 @@ use crate::{LeaseTime, Rules, Span};
 
 /// How many claims the mean is taken over.
 const MEMORY: u64 = 256;
-/// How much longer than the mean claim the unluckiest delivery may take.
+/// How much longer than the usual request the unluckiest delivery may take.
 const TAIL: u64 = 20;
 /// For how long the grace lingers, as a multiple of itself. A stuck proof arrives last of all.
 const LINGER: u64 = 2;
@@ -30,8 +31,12 @@ impl Congestion {
         let mean = self.total_delay.scaled(1, MEMORY);
         let credible = mean.scaled(2, 1) + rules.reading_interval;
         self.total_delay = (self.total_delay - mean) + delay.min(credible);
+        self.allow_for(mean, now, rules);
+    }
 
-        let uncovered = mean.scaled(TAIL, 1) - rules.lease_allowance;
+    /// Lengthens the grace, if it is too short for a network in which requests wait for `delay`.
+    pub(crate) fn allow_for(&mut self, delay: Span, now: LeaseTime, rules: &Rules) {
+        let uncovered = delay.scaled(TAIL, 1) - rules.lease_allowance;
         let grace = uncovered.min(rules.longest_slash_delay().scaled(1, 2));
         self.clears_at = self.clears_at.max(now + grace.scaled(LINGER, 1));
     }

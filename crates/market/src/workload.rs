@@ -4,11 +4,12 @@
 //! so no one coordinator can hold back an offer or a slash, or hurry one.
 //!
 //! - Offers go out no faster than a majority can check the proofs that will come of them.
-//! - A slash for expiry waits while a majority still holds a proof that came in time.
+//! - A slash for expiry waits while a majority still holds a proof that came in time, or is so
+//!   far behind with its clients that one may be waiting to be read.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, Market, Term};
+use crate::{LeaseTime, Market, Span, Term};
 
 const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 
@@ -17,14 +18,16 @@ const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 pub struct Workload {
     /// It holds no punctual proof, still waiting for the log, of a lease that expired before this.
     pub cleared_until: LeaseTime,
-    /// How many proofs it can check in a second, or zero while it works off a backlog.
+    /// How many proofs it can take in and check in a second, or zero while it works off a backlog.
     pub checks_per_second: u32,
+    /// How long a request now waits in its queues.
+    pub delay: Span,
 }
 
 impl Workload {
     /// That of a coordinator with nothing in hand at `now`, and no limit in sight.
     pub fn idle(now: LeaseTime) -> Workload {
-        Workload { cleared_until: now, checks_per_second: u32::MAX }
+        Workload { cleared_until: now, checks_per_second: u32::MAX, delay: Span::ZERO }
     }
 }
 
@@ -35,6 +38,7 @@ pub(crate) struct Pacer {
     majority: Workload,
     /// In microseconds of lease time.
     booked_until: u64,
+    offers_made: u64,
 }
 
 fn microseconds(time: LeaseTime) -> u64 {
@@ -42,13 +46,20 @@ fn microseconds(time: LeaseTime) -> u64 {
 }
 
 impl Market {
+    /// How many offers have ever been made.
+    pub fn offers_made(&self) -> u64 {
+        self.pacer.offers_made
+    }
+
     pub(crate) fn note_workloads(&mut self) {
         self.pacer.majority = Workload {
             cleared_until: self.clock.reached_by_majority(|view| view.workload.cleared_until),
             checks_per_second: self
                 .clock
                 .reached_by_majority(|view| view.workload.checks_per_second),
+            delay: self.clock.reached_by_majority(|view| view.workload.delay),
         };
+        self.congestion.allow_for(self.pacer.majority.delay, self.clock.lease_time(), &self.rules);
     }
 
     /// Whether the coordinators could check one more proof.
@@ -59,7 +70,8 @@ impl Market {
     }
 
     pub(crate) fn book_check(&mut self) {
-        let Pacer { majority, booked_until } = &mut self.pacer;
+        let Pacer { majority, booked_until, offers_made } = &mut self.pacer;
+        *offers_made += 1;
         let cost = MICROSECONDS_PER_SECOND / u64::from(majority.checks_per_second.max(1));
         *booked_until =
             microseconds(self.clock.lease_time()).max(*booked_until).saturating_add(cost);

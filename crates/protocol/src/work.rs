@@ -8,6 +8,8 @@ use crate::{ApiError, ProofUpload, SignedRequest};
 
 /// The longest proof that an errand may carry. A longer one would hold up the heartbeats behind it.
 pub const MAX_ERRAND_PROOF_BYTES: usize = 8 << 10;
+/// The most that a [`Notice::Slowdown`] may ask for.
+pub const MAX_SLOWDOWN: u32 = 8;
 
 /// Opens the work stream of the request's account.
 ///
@@ -92,6 +94,9 @@ pub enum Notice {
     Lapsed(LeaseId),
     /// An offer or lease is over for good.
     Ended(Box<LeaseRecord>),
+    /// Pulses and heartbeats come so many times less often from now on, up to [`MAX_SLOWDOWN`].
+    /// With thousands of provers they are most of a coordinator's work, and it has none to spare.
+    Slowdown(u32),
 }
 
 /// How things stand as a work stream opens.

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 /// The least time between two looks.
 const PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 const MAX_DOUBTED: usize = 65_536;
 
 #[derive(Default)]
@@ -25,6 +26,8 @@ pub(crate) struct Promises {
     look_at: Option<Instant>,
     rest_until: Option<Instant>,
     is_looking: bool,
+    /// How many looks in a row have found nothing out.
+    failures: u32,
 }
 
 /// What came of a look.
@@ -77,10 +80,14 @@ impl Promises {
     /// Ends a look, and gives the leases that must be taken up again.
     pub(crate) fn learn(&mut self, finding: Finding, is_leaving: bool) -> Vec<Assignment> {
         (self.is_looking, self.rest_until) = (false, Some(Instant::now() + PAUSE));
+        let failures = mem::take(&mut self.failures);
         match finding {
             Finding::Binding(leases) => return leases,
             Finding::Unknown(leases) if !is_leaving => {
-                self.doubt_by(leases, Instant::now() + 2 * PAUSE)
+                // A look costs connections, and it is a flood of those that makes looks fail.
+                self.failures = failures + 1;
+                let pause = PAUSE * 2u32.saturating_pow(self.failures);
+                self.doubt_by(leases, Instant::now() + pause.min(LONGEST_PAUSE))
             }
             Finding::Unknown(_) => {}
         }

@@ -136,6 +136,9 @@ impl<'a> Session<'a> {
             Notice::Lapsed(lease) if self.book.is_claiming(lease) => {}
             Notice::Lapsed(_) => self.upkeep.review(),
             Notice::Ended(record) => self.book.ended(record.lease, record.outcome),
+            Notice::Slowdown(factor) => {
+                tracing::debug!(factor, "the coordinator changed its tempo")
+            }
         }
     }
 

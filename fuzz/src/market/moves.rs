@@ -62,7 +62,11 @@ impl Clients {
 
     fn fall_behind(&mut self, dice: &mut Dice) {
         let cleared_until = LeaseTime(dice.edge());
-        let workload = Workload { cleared_until, checks_per_second: dice.edge() as u32 };
+        let workload = Workload {
+            cleared_until,
+            checks_per_second: dice.edge() as u32,
+            delay: Span(dice.edge()),
+        };
         (0..dice.pick(&[1, 3, 30])).for_each(|_| self.tick_under(workload, Span::seconds(1)));
     }
 

@@ -3,8 +3,9 @@
 use std::{iter, sync::Arc, time::Duration};
 
 use coppice_protocol::ApiError;
+use futures::{StreamExt, stream::FuturesUnordered};
 
-use super::{Stub, Transport};
+use super::{Stub, Transport, pace};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -21,17 +22,26 @@ impl Transport {
         let first = self.preferred();
         let others = self.after(first).into_iter().take_while(|&other| other != first);
         let round: Vec<_> = iter::once(first).chain(others).collect();
-        let (wanted, mut answers) = (count.min(round.len()), Vec::new());
-        // Each try costs a connection, so giving up early on a slow network would slow it further.
-        let patience = PATIENCE.max(self.state.lock().pace.slow_answer() * 2);
-        for index in round {
-            answers.extend(self.limit(index, patience, attempt(self.stub(index))).await.ok());
-            // Staying where it is, the client still hangs up on the others.
-            self.prefer(first, first);
-            if answers.len() == wanted {
-                return Some(answers);
+        let (wanted, limit) = (count.min(round.len()), pace::attempt_limit(0, Duration::ZERO));
+        let mut unasked =
+            round.into_iter().map(|index| self.limit(index, limit, attempt(self.stub(index))));
+        let mut asked: FuturesUnordered<_> = unasked.by_ref().take(wanted).collect();
+
+        // Each try costs a connection, so a slow one is left running, and the next waits longer.
+        let mut patience = PATIENCE.max(self.state.lock().pace.slow_answer() * 2);
+        let mut answers = Vec::new();
+        while answers.len() < wanted && !asked.is_empty() {
+            match pace::within(patience, asked.next()).await.flatten() {
+                Some(Ok(answer)) => answers.push(answer),
+                Some(Err(_)) => asked.extend(unasked.next()),
+                None => {
+                    asked.extend(unasked.next());
+                    patience *= 2;
+                }
             }
         }
-        None
+        // Staying where it is, the client still hangs up on the others.
+        self.prefer(first, first);
+        (answers.len() == wanted).then_some(answers)
     }
 }

@@ -8,6 +8,7 @@ use hyper_util::rt::TokioIo;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
+    time::timeout,
 };
 use tonic::transport::{Channel, Endpoint, Uri};
 
@@ -17,9 +18,10 @@ use crate::Error;
 /// Wide enough that a megabyte of inputs crosses a 100 ms link without waiting for credit.
 const STREAM_WINDOW: u32 = 4 << 20;
 const CONNECTION_WINDOW: u32 = 16 << 20;
-/// For TCP and TLS together. A coordinator that thousands reach at once may take seconds, and
-/// starting again would only add to its queue.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+/// For TCP alone. A coordinator that thousands reach at once may take much longer to get round to
+/// the TLS handshake, and to start again would be to join the back of its queue.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Pings only clear away dead connections; hedging and pulses notice trouble much sooner. They are
 /// slow because a ping can queue behind a whole batch on a thin link.
@@ -78,7 +80,7 @@ pub(super) fn channel(url: &RpcUrl, connector: &Connector) -> Channel {
         let route = Arc::clone(&route);
         async move {
             let (url, Connector { dialer, roots }) = &*route;
-            let connection = dialer.dial(&url.place).await?;
+            let connection = timeout(DIAL_TIMEOUT, dialer.dial(&url.place)).await??;
             trust::secure(connection, url, roots.as_ref()).await.map(TokioIo::new)
         }
     });

@@ -4,14 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use coppice_protocol::{ApiError, PULSE};
 use futures::{StreamExt, stream::BoxStream};
-use tokio::time::sleep;
-use tonic::Status;
+use tokio::time::{Instant, sleep};
+use tonic::{Status, transport::Channel};
 
-use super::{Index, Stub, Transport};
+use super::{Index, Stub, Transport, pace};
 use crate::Error;
-
-/// Two missed pulses mean that a coordinator is frozen or out of reach, unless all are as slow.
-const SILENCE: Duration = PULSE.saturating_mul(2).saturating_add(Duration::from_millis(200));
 
 /// A coordinator's streams all break together. This spreads their return.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
@@ -33,6 +30,11 @@ pub(crate) trait Feed: Send + Sync + 'static {
 
     /// Moves past `message`, and gives its items. On an error it must not move.
     fn read(&mut self, message: Self::Message) -> Result<Vec<Self::Item>, ApiError>;
+
+    /// How many times less often than once a [`PULSE`] an overloaded coordinator means to speak.
+    fn slowdown(&self) -> u32 {
+        1
+    }
 }
 
 impl Transport {
@@ -59,8 +61,11 @@ impl Transport {
 struct Follower<F: Feed> {
     transport: Arc<Transport>,
     feed: F,
-    open: Option<(Index, Messages<F>)>,
+    open: Option<(Anchor, Messages<F>)>,
 }
+
+/// An open stream, and what it said last.
+type Heard<F> = (Anchor, Messages<F>, Result<<F as Feed>::Message, ApiError>);
 
 impl<F: Feed> Follower<F> {
     /// The items of the next message, or none if the stream had to be dropped.
@@ -68,38 +73,108 @@ impl<F: Feed> Follower<F> {
         let (transport, feed) = (&self.transport, &self.feed);
         let home = transport.home();
         let back_home = transport.preferred() == home;
-        let (index, (messages, message)) = match self.open.take() {
-            Some((index, mut messages)) if index == home || !back_home => {
-                let silence = SILENCE.max(PULSE + transport.state.lock().pace.slow_answer());
-                let message = transport.limit(index, silence, receive(&mut messages)).await;
-                (index, (messages, message))
-            }
-            // A stream counts as open once it has spoken, so a mute coordinator loses the race.
-            _ => {
-                let open = |index, stub, _| async move {
-                    let mut messages = feed.open(index, stub).await?;
-                    let first = receive(&mut messages).await?;
-                    Ok((messages, Ok(first)))
-                };
-                transport.race(0, open).await?
-            }
+        let stays = |(anchor, _): &(Anchor, _)| anchor.index == home || !back_home;
+        let (anchor, messages, message) = match self.open.take().filter(stays) {
+            Some((anchor, messages)) => transport.listen(feed, anchor, messages).await?,
+            None => transport.open(feed).await?,
         };
 
         match message.and_then(|message| self.feed.read(message)) {
             Ok(items) => {
-                self.open = Some((index, messages));
+                self.open = Some((anchor, messages));
                 Ok(items)
             }
             Err(error) if error.retryable => {
-                drop(messages);
+                let index = anchor.index;
+                drop((anchor, messages));
                 tracing::debug!(url = %transport.url(index), %error, "a stream broke");
                 transport.leave(index);
-                let pause = transport.jitter(RECONNECT_PAUSE);
-                sleep(pause).await;
+                sleep(transport.jitter(RECONNECT_PAUSE)).await;
                 Ok(Vec::new())
             }
             Err(error) => Err(error.into()),
         }
+    }
+}
+
+impl Transport {
+    /// A stream counts as open once it has spoken, so a mute coordinator loses the race.
+    async fn open<F: Feed>(self: &Arc<Self>, feed: &F) -> Result<Heard<F>, Error> {
+        let open = |index, stub, _| async move {
+            let mut messages = feed.open(index, stub).await?;
+            let first = receive(&mut messages).await?;
+            Ok((messages, first))
+        };
+        let (index, (messages, first)) = self.race(0, open).await?;
+        Ok((Anchor::new(self, index), messages, Ok(first)))
+    }
+
+    /// Waits for a stream's next message. One that is silent is hedged like a call: it is given up
+    /// only once another has spoken, as its coordinator may be no busier than the rest.
+    async fn listen<F: Feed>(
+        self: &Arc<Self>,
+        feed: &F,
+        anchor: Anchor,
+        mut messages: Messages<F>,
+    ) -> Result<Heard<F>, Error> {
+        let (index, started) = (anchor.index, Instant::now());
+        let pulse = PULSE * feed.slowdown();
+        let late = || started.elapsed().saturating_sub(pulse);
+        let silence = self.state.lock().pace.silence_after(pulse);
+        if let Some(message) = pace::within(silence, receive(&mut messages)).await {
+            self.state.lock().pace.note_pulse(late());
+            return Ok((anchor, messages, message));
+        }
+
+        tracing::debug!(url = %self.url(index), "a stream is silent");
+        drop(anchor);
+        let suspect = self.state.lock().disconnect(index);
+        self.leave(index);
+        let elsewhere = async {
+            sleep(self.jitter(RECONNECT_PAUSE)).await;
+            self.open(feed).await
+        };
+        let message = tokio::select! {
+            biased;
+            Ok(message) = receive(&mut messages) => message,
+            opened = elsewhere => return opened,
+        };
+        let anchor = Anchor::new(self, index);
+        self.go_back(index, suspect, late());
+        Ok((anchor, messages, Ok(message)))
+    }
+
+    /// Returns to a coordinator that was left in vain, and to the connection that it had.
+    fn go_back(&self, index: Index, connection: Option<Channel>, late: Duration) {
+        let mut state = self.state.lock();
+        state.pace.note_in_vain(late, 0);
+        state.channels[index] = connection.or(state.channels[index].take());
+        let away = state.preferred;
+        if state.round.contains(&index) {
+            drop(state);
+            self.prefer(away, index);
+        }
+    }
+}
+
+/// Keeps the connection that a stream is on for calls too, until it is dropped.
+struct Anchor {
+    transport: Arc<Transport>,
+    index: Index,
+}
+
+impl Anchor {
+    fn new(transport: &Arc<Transport>, index: Index) -> Anchor {
+        transport.state.lock().streams.push(index);
+        Anchor { transport: Arc::clone(transport), index }
+    }
+}
+
+impl Drop for Anchor {
+    fn drop(&mut self) {
+        let streams = &mut self.transport.state.lock().streams;
+        let place = streams.iter().position(|index| *index == self.index);
+        streams.swap_remove(place.expect("it was put there when it was made"));
     }
 }
 

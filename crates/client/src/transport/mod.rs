@@ -18,7 +18,7 @@ mod spare;
 mod tests;
 mod trust;
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use coppice_protocol::{
     ApiError, MAX_RESPONSE_BYTES, NodeStatus, RpcUrl, Wire,
@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 pub(crate) use race::Progress;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::Instant;
 use tonic::transport::Channel;
 pub use trust::Roots;
 
@@ -80,6 +80,8 @@ struct State {
     spare: Option<Index>,
     /// How many unanswered calls started at each coordinator.
     waiting: BTreeMap<Index, usize>,
+    /// The coordinator of each stream that is open and speaking.
+    streams: Vec<Index>,
     /// When to look at home next. Set while away.
     look_home_at: Option<Instant>,
     pace: Pace,
@@ -102,6 +104,7 @@ impl Transport {
             preferred: round[0],
             spare: None,
             waiting: BTreeMap::new(),
+            streams: Vec::new(),
             look_home_at: None,
             pace: Pace::default(),
             random,
@@ -127,21 +130,15 @@ impl Transport {
     }
 
     /// Gives `attempt` so long. A connection that stays silent may be dead without TCP knowing, so
-    /// the next attempt gets a new one.
+    /// the next attempt gets a new one, unless a stream shows that it is alive.
     async fn limit<T>(
         &self,
         index: Index,
         limit: Duration,
         attempt: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<T, ApiError> {
-        let (due, mut attempt) = (Instant::now() + limit, pin!(attempt));
-        let mut outcome = timeout_at(due, &mut attempt).await;
-        let grace = pace::grace(Duration::ZERO, due.elapsed());
-        if outcome.is_err() && !grace.is_zero() {
-            outcome = timeout(grace, attempt).await;
-        }
-        outcome.unwrap_or_else(|_| {
-            self.state.lock().channels[index] = None;
+        pace::within(limit, attempt).await.unwrap_or_else(|| {
+            self.state.lock().disconnect(index);
             Err(ApiError::unavailable(format!("silent for {limit:.1?}")))
         })
     }
@@ -174,7 +171,9 @@ impl Transport {
         let mut state = self.state.lock();
         if state.look_home_at.is_some_and(|due| due <= Instant::now()) {
             state.look_home_at = Some(Instant::now() + state.jitter(HOMESICKNESS));
-            tokio::spawn(Arc::clone(self).look_home(state.preferred));
+            if !state.pace.is_strained() {
+                tokio::spawn(Arc::clone(self).look_home(state.preferred));
+            }
         }
         state.preferred
     }
@@ -241,6 +240,12 @@ impl Transport {
 }
 
 impl State {
+    /// Gives up the connection to `index`, unless a stream keeps it open anyway. A second one would
+    /// have to queue for its handshake, which an overloaded coordinator attends to last of all.
+    fn disconnect(&mut self, index: Index) -> Option<Channel> {
+        self.channels[index].take_if(|_| !self.streams.contains(&index))
+    }
+
     /// Between half of `span` and all of it, so that clients that fail together return apart.
     fn jitter(&mut self, span: Duration) -> Duration {
         self.random.random_range(span / 2..=span)

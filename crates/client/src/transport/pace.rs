@@ -1,11 +1,16 @@
 //! How long a client waits before it tries elsewhere, tries again, or gives an attempt up.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
+
+use coppice_protocol::PULSE;
+use tokio::time::{Instant, timeout, timeout_at};
 
 const QUICKEST_HEDGE: Duration = Duration::from_millis(500);
 const SLOWEST_HEDGE: Duration = Duration::from_secs(5);
 /// How much longer a call waits for another copy once a majority of the coordinators have one.
 const RELUCTANCE: u32 = 4;
+/// Two missed pulses mean that a coordinator is frozen or out of reach, unless all are as slow.
+const QUICKEST_DESERTION: Duration = PULSE.saturating_add(Duration::from_millis(200));
 const PUNCTUAL: Duration = Duration::from_millis(25);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -27,6 +32,36 @@ impl Pace {
     pub(super) fn note(&mut self, took: Duration, size: usize) {
         let took = took.saturating_sub(time_for(size, USUAL_BYTES_PER_SECOND));
         self.usual = (self.usual * 7 + took) / 8;
+    }
+
+    /// Learns from an answer that was slow although others were asked too. Those copies were a
+    /// waste, and a prover makes too few calls to find that out by averaging.
+    pub(super) fn note_in_vain(&mut self, took: Duration, size: usize) {
+        self.note(took, size);
+        let took = took.saturating_sub(time_for(size, USUAL_BYTES_PER_SECOND));
+        if took >= QUICKEST_HEDGE {
+            self.usual = self.usual.max(took.min(SLOWEST_HEDGE) / 2);
+        }
+    }
+
+    /// Learns from a stream's message, which is all that an idle client has to go by. It says less
+    /// than an answer does, as it has not been through the log.
+    pub(super) fn note_pulse(&mut self, late: Duration) {
+        self.usual = (self.usual * 31 + late) / 32;
+    }
+
+    /// How long a stream may be silent that has promised to speak every `pulse`. A slow pulse says
+    /// that the network is overloaded, which spares this client from finding it out with copies.
+    pub(super) fn silence_after(&mut self, pulse: Duration) -> Duration {
+        if pulse > PULSE {
+            self.usual = self.usual.max(QUICKEST_HEDGE * 2);
+        }
+        pulse + self.slow_answer().max(QUICKEST_DESERTION)
+    }
+
+    /// Whether the network has no time for connections that can be done without.
+    pub(super) fn is_strained(self) -> bool {
+        self.usual >= QUICKEST_HEDGE
     }
 
     /// How long a call waits without progress before it adds to the attempts that it has `running`.
@@ -52,6 +87,14 @@ impl Pace {
 /// queue. An answer needs several turns of that queue, and a hedge would only lengthen it.
 pub(super) fn grace(grace: Duration, late: Duration) -> Duration {
     if late < PUNCTUAL { grace } else { (grace + late * 4).min(SLOWEST_HEDGE) }
+}
+
+/// Waits for `answer` until `limit`, and some more if this process was too busy to have seen it.
+pub(super) async fn within<T>(limit: Duration, answer: impl Future<Output = T>) -> Option<T> {
+    let (due, mut answer) = (Instant::now() + limit, pin!(answer));
+    let outcome = timeout_at(due, &mut answer).await.ok();
+    let grace = grace(Duration::ZERO, due.elapsed());
+    if outcome.is_some() || grace.is_zero() { outcome } else { timeout(grace, answer).await.ok() }
 }
 
 /// How long to rest once every coordinator has failed, `elapsed` into a call. Being a share of the

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Response, Status};
 
-use super::{Index, Stub, Transport, decode, pace};
+use super::{Index, Pace, Stub, Transport, decode, pace};
 use crate::Error;
 
 /// When a call last got anywhere. An upload that is moving is neither hedged nor given up.
@@ -189,7 +189,8 @@ impl<'a> Race<'a> {
     }
 
     fn finish(&self, index: Index, took: Duration) {
-        self.transport.state.lock().pace.note(took, self.size);
+        let note = if self.running.len() > 1 { Pace::note_in_vain } else { Pace::note };
+        note(&mut self.transport.state.lock().pace, took, self.size);
         if self.launches > 1 {
             self.transport.prefer(self.first, index);
         }

@@ -53,9 +53,9 @@ impl State {
     /// What is under way on the others runs to its end.
     pub(super) fn hang_up(&mut self) {
         let spare = self.spare().filter(|spare| self.waiting.get(spare) > Some(&0));
-        for (index, channel) in self.channels.iter_mut().enumerate() {
+        for index in 0..self.channels.len() {
             if index != self.preferred && Some(index) != spare {
-                *channel = None;
+                self.disconnect(index);
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, future::pending};
 
 use coppice_market::Refusal;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use tonic::Status;
 
@@ -126,7 +126,7 @@ async fn a_network_that_is_slow_everywhere_soon_gets_no_copies() {
     for _ in 0..6 {
         attempts.push(race(&transport, &[AnswerAfter(2_000)]).await.attempts);
     }
-    assert_eq!(attempts, [3, 2, 2, 1, 1, 1]);
+    assert_eq!(attempts, [3, 1, 1, 1, 1, 1]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -210,4 +210,83 @@ async fn a_stream_outlives_failure_silence_and_closing_but_not_a_refusal() {
     assert_eq!(seen, [0, 1, 2, 3, 4, 5, 6, 7]);
     assert!(numbers.next().await.unwrap().is_err());
     assert!(numbers.next().await.is_none());
+}
+
+/// Every connection speaks at once, and then after each `gap`. It takes `opening` to make one.
+struct Pulses {
+    gap: Duration,
+    opening: Duration,
+    slowdown: u32,
+}
+
+impl Feed for Pulses {
+    type Message = Index;
+    type Item = Index;
+
+    async fn open(&self, index: Index, _: Stub) -> Result<Messages<Self>, Status> {
+        sleep(self.opening).await;
+        let gap = self.gap;
+        let later = stream::repeat(()).then(move |()| sleep(gap));
+        Ok(stream::iter([()]).chain(later).map(move |()| Ok(index)).boxed())
+    }
+
+    fn read(&mut self, speaker: Index) -> Result<Vec<Index>, ApiError> {
+        Ok(vec![speaker])
+    }
+
+    fn slowdown(&self) -> u32 {
+        self.slowdown
+    }
+}
+
+fn pulses(gap_millis: u64, opening_millis: u64, slowdown: u32) -> Pulses {
+    let [gap, opening] = [gap_millis, opening_millis].map(Duration::from_millis);
+    Pulses { gap, opening, slowdown }
+}
+
+fn is_connected(transport: &Transport, index: Index) -> bool {
+    transport.state.lock().channels[index].is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_never_has_to_queue_for_a_connection_beside_the_stream_s_own() {
+    let transport = transport(0);
+    let mut stream = transport.follow(pulses(800, 0, 1));
+    stream.next().await;
+
+    let unanswered = transport.canvass(2, |_| pending::<Result<(), _>>()).await;
+    assert!(unanswered.is_none() && is_connected(&transport, 0), "after a second opinion");
+    race(&transport, &[Freeze, AnswerAfter(10)]).await;
+    assert!(is_connected(&transport, 0), "after a hedge");
+
+    drop(stream);
+    race(&transport, &[Fail, AnswerAfter(10)]).await;
+    assert!(!is_connected(&transport, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_second_opinion_is_waited_for() {
+    let asked = std::cell::Cell::new(0);
+    let ask = |_| {
+        asked.set(asked.get() + 1);
+        sleep(Duration::from_secs(5)).map(Ok)
+    };
+    assert!(transport(0).canvass(2, ask).await.is_some());
+    assert_eq!(asked.get(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_stream_is_kept_if_it_speaks_before_another_does() {
+    let transport = transport(0);
+    let speakers = transport.follow(pulses(2_600, 450, 1)).take(4).try_collect::<Vec<_>>().await;
+    assert_eq!(speakers.unwrap(), [0; 4]);
+    assert!(transport.preferred() == 0 && is_connected(&transport, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_that_has_slowed_down_is_neither_left_nor_hedged() {
+    let transport = transport(0);
+    let speakers = transport.follow(pulses(6_400, 0, 8)).take(3).try_collect::<Vec<_>>().await;
+    assert_eq!(speakers.unwrap(), [0; 3]);
+    assert_eq!(race(&transport, &[AnswerAfter(3_000)]).await.attempts, 1);
 }

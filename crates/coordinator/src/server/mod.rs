@@ -69,6 +69,7 @@ pub async fn run(
     let probes =
         coppice_telemetry::routes(Arc::new(Host { node: node.clone(), data_dir: config.data_dir }));
     apart.handle().spawn(clients::serve(node.clone(), clients, tls, limits, probes));
+    [&apart, &heavy].into_iter().for_each(|threads| node.mind_queue(threads.handle().clone()));
     let leave = async {
         shutdown.await;
         node.leave().await;

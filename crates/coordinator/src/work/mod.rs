@@ -3,6 +3,7 @@
 mod silence;
 mod switchboard;
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ struct Line {
     prover: Address,
     notices: mpsc::Receiver<Notice>,
     heartbeats: Fuse<BoxStream<'static, Heartbeat>>,
+    /// What the prover was last told.
+    slowdown: u32,
 }
 
 impl Node {
@@ -55,8 +58,8 @@ impl Node {
             self.replica.switchboard.lock().connect(prover, welcome)
         });
         let notices = connected.await??;
-        let line =
-            Line { node: self.clone(), prover, notices, heartbeats: heartbeats.boxed().fuse() };
+        let heartbeats = heartbeats.boxed().fuse();
+        let line = Line { node: self.clone(), prover, notices, heartbeats, slowdown: 1 };
         let updates = stream::try_unfold(line, |mut line| async move {
             line.next_update().await.map(|notices| Some((notices, line)))
         });
@@ -66,7 +69,16 @@ impl Node {
 
 impl Line {
     async fn next_update(&mut self) -> Result<Vec<Notice>, ApiError> {
-        let mut quiet = std::pin::pin!(sleep(QUIET));
+        let mut notices = self.next_notices().await?;
+        let slowdown = self.node.strain.slowdown();
+        if slowdown != mem::replace(&mut self.slowdown, slowdown) {
+            notices.push(Notice::Slowdown(slowdown));
+        }
+        Ok(notices)
+    }
+
+    async fn next_notices(&mut self) -> Result<Vec<Notice>, ApiError> {
+        let mut quiet = std::pin::pin!(sleep(QUIET * self.slowdown));
         let mut notices = Vec::new();
         loop {
             tokio::select! {

@@ -55,8 +55,8 @@ impl Node {
     pub(crate) fn answer_hearing(&self, question: &[u8]) -> Option<Bytes> {
         let mut leases: Vec<LeaseId> = codec::decode(&[], question)?;
         leases.truncate(MAX_LEASES_PER_HINT);
-        let switchboard = self.replica.switchboard.lock();
-        leases.retain(|lease| switchboard.is_hearing(lease, self.silence_patience()));
+        let (patience, switchboard) = (self.silence_patience(), self.replica.switchboard.lock());
+        leases.retain(|lease| switchboard.is_hearing(lease, patience));
         Some(codec::encode(&[], &leases))
     }
 
@@ -65,6 +65,7 @@ impl Node {
     }
 
     fn silence_patience(&self) -> Duration {
-        self.heartbeat_interval() * MISSED_HEARTBEATS + SLACK
+        let interval = self.heartbeat_interval() * self.strain.slowdown_in_force();
+        interval * MISSED_HEARTBEATS + SLACK + self.strain.delay()
     }
 }

@@ -55,6 +55,10 @@ impl Switchboard {
         Ok(notices)
     }
 
+    pub(crate) fn provers(&self) -> usize {
+        self.lines.len()
+    }
+
     /// Forgets those of a prover's lines that have closed.
     pub(super) fn tidy(&mut self, prover: Address) {
         self.retain_lines(prover, |line| !line.is_closed());

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use coppice_coordinator::machine::Lane;
+use coppice_market::{LeaseOutcome, Receipt};
 use coppice_testbed::eventually;
 use tokio::runtime::Builder;
 use tokio::time::sleep;
 
 use crate::network::Manner;
-use crate::stage::{Stage, proof_for};
+use crate::stage::{Stage, proof_for, transactions};
 
 #[tokio::test(start_paused = true)]
 async fn the_log_and_the_clock_go_on_while_no_heavy_work_gets_a_turn() {
@@ -46,4 +47,38 @@ async fn a_node_keeps_its_clients_for_as_long_as_a_failover_may_take() {
     assert!(stage.nodes[follower].status().ready);
     sleep(Duration::from_secs(1)).await;
     assert!(!stage.nodes[follower].status().ready);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_waited_while_no_client_got_a_turn_is_not_slashed() {
+    let stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    sleep(Duration::from(leases[0].time_allowed) - Duration::from_secs(15)).await;
+
+    let never_run = Builder::new_current_thread().build().unwrap();
+    stage.nodes.iter().for_each(|node| node.mind_queue(never_run.handle().clone()));
+    sleep(Duration::from_secs(30)).await;
+    let receipt = stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await;
+    never_run.shutdown_background();
+
+    assert!(matches!(receipt, Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))), "{receipt:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_work_waits_while_clients_get_no_turn_and_goes_out_afterwards() {
+    let stage = Stage::new(3, 8, |_| {}).await;
+    stage.hire("prover", 256).await;
+    let never_run = Builder::new_current_thread().build().unwrap();
+    stage.nodes.iter().for_each(|node| node.mind_queue(never_run.handle().clone()));
+    sleep(Duration::from_secs(3)).await;
+    let offers = || stage.nodes[0].inspect(|market, _| market.offers_made());
+    stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+    let while_strained = offers();
+
+    // The turns that were waiting end with their threads, and later ones at once.
+    never_run.shutdown_background();
+    sleep(Duration::from_secs(5)).await;
+    stage.hire("latecomer", 256).await;
+    eventually("every leaf to be offered", async || (offers() >= 256).then_some(())).await;
+    assert!(while_strained < 32, "{while_strained} offers");
 }

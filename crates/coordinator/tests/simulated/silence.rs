@@ -33,7 +33,7 @@ async fn is_raced(stage: &Stage, rescuer: &Key, lease: LeaseId) -> bool {
     let offered = notices.any(async |notice| match notice {
         Notice::Welcome(welcome) => !welcome.prover.unwrap().assignments.is_empty(),
         Notice::Offered(offer) => offer.lease.job == lease.job,
-        Notice::Lapsed(_) | Notice::Ended(_) => false,
+        Notice::Lapsed(_) | Notice::Ended(_) | Notice::Slowdown(_) => false,
     });
     timeout(A_WHILE, offered).await.unwrap_or(false)
 }

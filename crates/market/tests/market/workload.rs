@@ -70,3 +70,25 @@ fn work_goes_out_no_faster_than_a_majority_can_check_it() {
     assert_eq!(offers(3, 0), [0, 0]);
     assert_eq!(offers(2, 0), [256, 256]);
 }
+
+/// Whether a proof is taken half a minute past its expiry, if `strained` coordinators said just
+/// before then that requests wait for three seconds.
+fn is_late_proof_taken(strained: usize) -> bool {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    world.announce(ADA, 0).unwrap();
+    let workload = Workload { delay: Span::seconds(3), ..Workload::idle(LeaseTime(u64::MAX)) };
+    world.workloads.extend(COORDINATORS[..strained].iter().map(|&node| (node, workload)));
+    world.wait(lease.time_allowed);
+    world.workloads.clear();
+    world.wait(Span::seconds(30));
+    world.deliver(&lease).is_ok() && !is_slashed(&world)
+}
+
+#[test]
+fn a_proof_may_be_late_while_a_majority_is_behind_with_its_clients() {
+    assert!(is_late_proof_taken(3));
+    assert!(!is_late_proof_taken(2));
+}

@@ -130,7 +130,7 @@ oneofs! {
     LeaseOutcome in lease_outcome {
         Won { reward }, Discharged, Cancelled, Lapsed, Expired { slashed }, Forged { slashed }
     }
-    Notice in notice { Welcome(welcome), Offered(offered), Lapsed(lapsed), Ended(ended) }
+    Notice in notice { Welcome(welcome), Offered(offered), Lapsed(lapsed), Ended(ended), Slowdown(slowdown) }
     JobInputs in job_inputs { Leaf(leaf), Merge(merge) }
     Pot in pot { Mint, Balance(balance), Stake(stake), Unbonding(unbonding), Escrow(escrow), Burnt }
     Reason in reason {

@@ -19,7 +19,7 @@ use futures::{Stream, StreamExt};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
@@ -76,7 +76,12 @@ pub async fn serve_connections(
 /// on, so it needs TLS unless it comes from this machine: from a proxy, or a tool in a shell.
 async fn attend(service: Service, web: Router, tls: TlsAcceptor, socket: TcpStream) -> Option<()> {
     let (visitor, mut first) = (service.visitor.clone(), [0]);
-    socket.peek(&mut first).await.ok().filter(|count| *count > 0 && visitor.may_shake_hands())?;
+    socket.peek(&mut first).await.ok().filter(|count| *count > 0)?;
+    // A client that tired of the queue has left its greeting behind, and a handshake would be wasted.
+    let has_left = socket.ready(Interest::READABLE).await.ok()?.is_read_closed();
+    if (has_left && first == [TLS_HANDSHAKE]) || !visitor.may_shake_hands() {
+        return None;
+    }
     let is_local = socket.peer_addr().ok()?.ip().to_canonical().is_loopback();
     let socket = Metered::new(socket, visitor);
     match first {

@@ -101,7 +101,7 @@ impl Desk {
                     update.enclosures.extend(inputs.map(|inputs| Enclosure { job, inputs }));
                 }
                 Notice::Ended(record) => update.replies.extend(self.answer_from(record)),
-                Notice::Welcome(_) | Notice::Lapsed(_) => {}
+                Notice::Welcome(_) | Notice::Lapsed(_) | Notice::Slowdown(_) => {}
             }
         }
         WorkUpdate { notices, ..update }

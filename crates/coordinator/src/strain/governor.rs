@@ -1,0 +1,112 @@
+//! Finds the rate of offers at which a node's queues stay short.
+//!
+//! Most of an offer's cost comes a whole proving time after it, so a rate that jumped about would
+//! only build the next backlog. There are two parts. The *capacity* moves slowly: it is what went
+//! out just before the queues grew, and it creeps up while they are short. The limit is the capacity
+//! scaled down by the present delay, which acts at once and leaves nothing behind.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::TARGET;
+
+/// In offers a second. Queues may be long for reasons that fewer offers would not cure.
+const LEAST_CAPACITY: f64 = 128.0;
+/// Over how many seconds the rate of offers is averaged. A batch's leaves all go out together.
+const AVERAGING: f64 = 4.0;
+/// The share of itself by which the peak rate fades in a second.
+const FADING: f64 = 0.05;
+/// The share of itself by which the capacity grows in a second: at half the target, and at most.
+const GROWTH: f64 = 0.03;
+const FASTEST_GROWTH: f64 = 0.2;
+/// A longer step means that the log stood still, which says nothing about capacity.
+const LONGEST_STEP: Duration = Duration::from_secs(1);
+
+pub(super) struct Governor {
+    /// When it last looked, and how many offers had been made by then.
+    last: Option<(Instant, u64)>,
+    rate: f64,
+    peak_rate: f64,
+    capacity: f64,
+}
+
+impl Default for Governor {
+    fn default() -> Governor {
+        Governor { last: None, rate: 0.0, peak_rate: 0.0, capacity: f64::INFINITY }
+    }
+}
+
+impl Governor {
+    /// How many offers a second to ask for, while requests wait for `delay`. It is never zero.
+    pub(super) fn limit(&mut self, delay: Duration, offers_made: u64, now: Instant) -> u32 {
+        let (then, before) = self.last.replace((now, offers_made)).unwrap_or((now, offers_made));
+        let step = (now - then).min(LONGEST_STEP).as_secs_f64();
+        if now - then <= 10 * LONGEST_STEP {
+            let offers = offers_made.saturating_sub(before) as f64;
+            let weight = (-(now - then).as_secs_f64() / AVERAGING).exp();
+            self.rate = self.rate * weight + offers / AVERAGING;
+        }
+        self.peak_rate = self.rate.max(self.peak_rate * (1.0 - FADING * step));
+
+        let room = TARGET.div_duration_f64(delay);
+        if room < 1.0 {
+            self.capacity = self.capacity.min(self.peak_rate).max(LEAST_CAPACITY);
+        } else {
+            self.capacity *= 1.0 + (GROWTH * (room - 1.0)).min(FASTEST_GROWTH) * step;
+        }
+        (self.capacity * room.min(1.0)).max(1.0) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(100);
+
+    /// A node with endless jobs to offer. Each costs it half a unit at once, and half 10 s later.
+    struct Model {
+        governor: Governor,
+        now: Instant,
+        offers: f64,
+        proving: VecDeque<f64>,
+        backlog: f64,
+    }
+
+    impl Model {
+        /// Runs for `seconds` with so many `units` a second. Gives the share of them that was used,
+        /// and the longest delay.
+        fn run(&mut self, seconds: u32, units: f64) -> (f64, Duration) {
+            let (mut used, mut longest) = (0.0, Duration::ZERO);
+            for _ in 0..seconds * 10 {
+                self.now += TICK;
+                let delay = Duration::from_secs_f64(0.02 + self.backlog / units);
+                let limit = self.governor.limit(delay, self.offers as u64, self.now);
+                let offers = f64::from(limit).min(5_000.0) / 10.0;
+                self.offers += offers;
+                self.proving.push_back(offers);
+                self.backlog += (offers + self.proving.pop_front().unwrap()) / 2.0;
+                let done = self.backlog.min(units / 10.0);
+                (self.backlog, used, longest) =
+                    (self.backlog - done, used + done, longest.max(delay));
+            }
+            (used / units / f64::from(seconds), longest)
+        }
+    }
+
+    #[test]
+    fn an_overloaded_node_stays_busy_with_short_queues_and_follows_its_capacity() {
+        let (governor, proving) = (Governor::default(), [0.0; 100].into());
+        let mut model = Model { governor, now: Instant::now(), offers: 0.0, proving, backlog: 0.0 };
+        for units in [1_000.0, 50.0, 3_000.0, 300.0] {
+            model.run(90, units);
+            let (used, longest) = model.run(120, units);
+            // Below the least capacity, only the delay itself holds offers back.
+            let bearable = TARGET * if units < LEAST_CAPACITY { 10 } else { 5 };
+            assert!(used > 0.9 && longest < bearable, "{units}: {used} used, {longest:?}");
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! How far behind this node is with its clients, and how much new work it can bear.
+//!
+//! Every queue that a request waits in is timed: the threads that serve clients, those that vet, and
+//! the log. None of these figures includes anything that a client can slow down by itself. They go
+//! into the node's readings, where a majority's word slows the market's offers and makes it patient
+//! with expired leases. So work in hand is finished first, and the rest waits as unoffered jobs,
+//! which cost nothing.
+//!
+//! The `governor` sets the rate of offers. The `tempo` spaces out what provers cost even when idle.
+
+mod governor;
+mod tempo;
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::governor::Governor;
+use self::tempo::Tempo;
+use crate::Node;
+
+/// The delay to settle at. Clients start to send copies elsewhere at half a second.
+const TARGET: Duration = Duration::from_millis(300);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
+/// A queue's wait is the median of so many samples. An election or a pause makes one long sample,
+/// and is no reason to hold back work.
+const SAMPLES: usize = 9;
+/// How often a call goes to the back of a thread's queue before it is answered.
+const TURNS_PER_CALL: u32 = 4;
+/// For how long the quickest commit is taken for what the network and the disks need anyway.
+const BASELINE_MEMORY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Strain {
+    gauges: Mutex<Gauges>,
+    /// The tempo's, copied out because every message on every work stream asks for it.
+    slowdown: AtomicU32,
+}
+
+#[derive(Default)]
+struct Gauges {
+    threads: Vec<Waits>,
+    log: Waits,
+    /// Recent commits that no later one has beaten, so the first is the quickest.
+    quickest_commits: VecDeque<(Instant, Duration)>,
+    governor: Governor,
+    tempo: Tempo,
+    /// When it may next warn of an overload.
+    quiet_until: Option<Instant>,
+}
+
+impl Gauges {
+    fn delay(&self) -> Duration {
+        let turns = self.threads.iter().map(|waits| waits.median() * TURNS_PER_CALL);
+        turns.fold(self.log.median(), Duration::max)
+    }
+}
+
+#[derive(Default)]
+struct Waits([Duration; SAMPLES]);
+
+impl Waits {
+    fn note(&mut self, wait: Duration) {
+        self.0.rotate_right(1);
+        self.0[0] = wait;
+    }
+
+    fn median(&self) -> Duration {
+        let mut waits = self.0;
+        *waits.select_nth_unstable(SAMPLES / 2).1
+    }
+}
+
+impl Strain {
+    /// Learns how long one of this node's own records `took` to be applied here.
+    pub(crate) fn note_commit(&self, took: Duration) {
+        let Gauges { log, quickest_commits, .. } = &mut *self.gauges.lock();
+        quickest_commits.retain(|(at, quick)| *quick < took && at.elapsed() < BASELINE_MEMORY);
+        quickest_commits.push_back((Instant::now(), took));
+        log.note(took - quickest_commits[0].1);
+    }
+
+    /// How long a request now waits.
+    pub(crate) fn delay(&self) -> Duration {
+        self.gauges.lock().delay()
+    }
+
+    /// See [`coppice_protocol::Notice::Slowdown`].
+    pub(crate) fn slowdown(&self) -> u32 {
+        self.slowdown.load(Ordering::Relaxed).max(1)
+    }
+
+    /// The greatest slowdown that some prover may still be keeping to.
+    pub(crate) fn slowdown_in_force(&self) -> u32 {
+        self.gauges.lock().tempo.in_force(Instant::now())
+    }
+
+    /// The delay, and how many offers a second this node can bear, given how many the market has
+    /// made so far and how many `provers` are connected here.
+    pub(crate) fn assess(&self, offers_made: u64, provers: usize) -> (Duration, u32) {
+        let (gauges, now) = (&mut *self.gauges.lock(), Instant::now());
+        let delay = gauges.delay();
+        self.slowdown.store(gauges.tempo.slowdown(delay, provers, now), Ordering::Relaxed);
+        let limit = gauges.governor.limit(delay, offers_made, now);
+        if delay > TARGET && gauges.quiet_until.is_none_or(|until| until <= now) {
+            gauges.quiet_until = Some(now + WARNING_INTERVAL);
+            tracing::warn!(?delay, offers_per_second = limit, "overloaded; asking for less work");
+        }
+        (delay, limit)
+    }
+}
+
+impl Node {
+    /// Counts the wait for a turn on `threads` among this node's delays, from now on.
+    pub fn mind_queue(self: &Arc<Self>, threads: Handle) {
+        let node = self.clone();
+        let gauge = {
+            let gauges = &mut self.strain.gauges.lock().threads;
+            gauges.push(Waits::default());
+            gauges.len() - 1
+        };
+        self.tasks.spawn_urgent(async move {
+            loop {
+                let (queued, mut turn) = (Instant::now(), pin!(threads.spawn(async {})));
+                // A turn that does not come at all must show as well.
+                while timeout(SAMPLING_INTERVAL, &mut turn).await.is_err() {
+                    node.strain.gauges.lock().threads[gauge].note(queued.elapsed());
+                }
+                node.strain.gauges.lock().threads[gauge].note(queued.elapsed());
+                sleep(SAMPLING_INTERVAL).await;
+            }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn delay_after(strain: &Strain, commits: &[u64]) -> u128 {
+        commits.iter().for_each(|&millis| strain.note_commit(Duration::from_millis(millis)));
+        strain.delay().as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_distance_nor_an_election_is_a_queue() {
+        let strain = Strain::default();
+        assert_eq!(delay_after(&strain, &[600; 20]), 0);
+        assert_eq!(delay_after(&strain, &[5_000, 900, 600]), 0);
+        assert_eq!(delay_after(&strain, &[1_600; 5]), 1_000);
+
+        tokio::time::advance(BASELINE_MEMORY).await;
+        assert_eq!(delay_after(&strain, &[1_600; 5]), 0, "the leader has moved further away");
+    }
+}

@@ -1,0 +1,60 @@
+//! Spaces out pulses and heartbeats while a node is overloaded.
+//!
+//! They let a prover notice a dead coordinator, and the market a dead prover, within a second or
+//! two. But they grow with the fleet and not with the work, so holding back offers does not help: a
+//! large fleet can keep a small machine fully busy with them alone.
+
+use std::time::Duration;
+
+use coppice_protocol::{MAX_SLOWDOWN, PULSE};
+use tokio::time::Instant;
+
+use super::TARGET;
+
+/// How many provers an overloaded node keeps at the full tempo. It shares that much among them all.
+const PROVERS_AT_FULL_TEMPO: usize = 256;
+/// For how long the queues must stay short. It is the slowdown itself that shortens them.
+const HOLD: Duration = Duration::from_secs(60);
+/// By when every prover has heard of a quicker tempo, and has sent a heartbeat at it.
+const NOTICE: Duration = PULSE.saturating_mul(2 * MAX_SLOWDOWN);
+
+#[derive(Default)]
+pub(super) struct Tempo {
+    /// The slowdown, and when the queues were last long.
+    slowed: Option<(u32, Instant)>,
+}
+
+impl Tempo {
+    /// The slowdown from `now` on. It only grows until the overload is over.
+    pub(super) fn slowdown(&mut self, delay: Duration, provers: usize, now: Instant) -> u32 {
+        if delay > TARGET {
+            let wanted = (provers / PROVERS_AT_FULL_TEMPO).min(MAX_SLOWDOWN as usize) as u32;
+            self.slowed = Some((wanted.max(self.in_force(now)), now));
+        }
+        self.lasting(HOLD, now)
+    }
+
+    pub(super) fn in_force(&self, now: Instant) -> u32 {
+        self.lasting(HOLD + NOTICE, now)
+    }
+
+    fn lasting(&self, span: Duration, now: Instant) -> u32 {
+        self.slowed.filter(|(_, at)| now < *at + span).map_or(1, |(slowdown, _)| slowdown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_crowded_node_with_long_queues_slows_down_and_only_for_a_while() {
+        let (mut tempo, start, long) = (Tempo::default(), Instant::now(), 2 * TARGET);
+        assert_eq!(tempo.slowdown(TARGET, 20_000, start), 1);
+        assert_eq!(tempo.slowdown(long, 300, start), 1);
+        assert_eq!(tempo.slowdown(long, 20_000, start), MAX_SLOWDOWN);
+        assert_eq!(tempo.slowdown(Duration::ZERO, 20_000, start + HOLD), 1);
+        assert_eq!(tempo.in_force(start + HOLD), MAX_SLOWDOWN, "not every prover knows yet");
+        assert_eq!(tempo.in_force(start + HOLD + NOTICE), 1);
+    }
+}
