@@ -13,4 +13,6 @@ fn main() {
     let service = Service::builder().package("coppice.peer").name("Peer").method(call).build();
     Builder::new().compile(&[service]);
     println!("cargo::rerun-if-changed=build.rs");
+    // The explorer is built in, and the compiler would not notice a new file there.
+    println!("cargo::rerun-if-changed=../../explorer");
 }

@@ -29,6 +29,7 @@ const SEEDS_PER_CHECK: u32 = 200;
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.
 const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
+    ("chromium", &["--version"], "the explorer"),
     ("curl", &["--version"], "the documents' curl commands"),
     ("promtool", &["--version"], "the alerts and the dashboard"),
     ("python3", &["-c", "import ensurepip, tomllib"], "the examples (Python 3.11, with venv)"),
@@ -60,7 +61,9 @@ fn check(root: &Path) -> Result<()> {
     simulate(root, &format!("--seeds {SEEDS_PER_CHECK}"))?;
     eprintln!("==> every check passed");
     for (program, probe, subject) in OPTIONAL_PROGRAMS {
-        if !Command::new(program).args(*probe).output().is_ok_and(|probe| probe.status.success()) {
+        // A variable of the same name, in capitals, may say where the program is.
+        let path = std::env::var_os(program.to_uppercase()).unwrap_or(program.into());
+        if !Command::new(path).args(*probe).output().is_ok_and(|probe| probe.status.success()) {
             eprintln!("    but {subject} went untested, since {program} is not installed");
         }
     }

@@ -8,13 +8,16 @@ use anyhow::{Result, ensure};
 /// A longer file holds more than one idea.
 const MOST_LINES: usize = 500;
 
+const SOURCES: [&str; 4] = ["rs", "proto", "js", "css"];
+
 /// Attributes that switch a test or a warning off, where it should have been fixed.
 const SWITCHES: [&str; 3] = ["ignore", "allow(dead_code", "allow(unused"];
 
 pub(crate) fn check(root: &Path) -> Result<()> {
     eprintln!("==> tidy");
     let mut report = Vec::new();
-    let is_source = |path: &PathBuf| path.extension().is_some_and(|it| it == "rs" || it == "proto");
+    let is_source =
+        |path: &PathBuf| path.extension().is_some_and(|it| SOURCES.iter().any(|kind| it == *kind));
     for path in crate::files(root)?.into_iter().filter(is_source) {
         let name = path.strip_prefix(root)?.display();
         let source = fs::read_to_string(&path)?;

@@ -4,10 +4,13 @@ use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
 
-use coppice_proof::Address;
+use coppice_proof::{Address, BatchId};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tonic::codegen::http::Uri;
 
 use crate::Member;
+
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 
 /// A coordinator's URL. Without a scheme it is taken to be `https`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +58,19 @@ impl RpcUrl {
     pub fn host(&self) -> &str {
         let host = self.place.rsplit_once(':').map_or(&*self.place, |(host, _)| host);
         host.trim_matches(['[', ']'])
+    }
+
+    /// Where a browser finds this coordinator's explorer. It would refuse a coordinator's own
+    /// certificate, so it is sent over TLS only where an authority's is expected.
+    pub fn explorer(&self) -> String {
+        let has_authority = self.security == Security::Authority && !self.is_loopback();
+        format!("{}://{}/", if has_authority { "https" } else { "http" }, self.place)
+    }
+
+    /// The explorer's page for a batch.
+    pub fn explorer_of(&self, BatchId { rollup, sequence }: BatchId) -> String {
+        let rollup = utf8_percent_encode(rollup.as_str(), ESCAPED);
+        format!("{}#/batch/{rollup}/{sequence}", self.explorer())
     }
 
     /// Whether the host is this machine, so that nobody can be in between.

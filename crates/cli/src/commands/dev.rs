@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use coppice_lab::dev::{self, DevNetwork, News, Options, Pulse, SetupError};
 use coppice_market::BatchChange;
+use coppice_protocol::RpcUrl;
 use serde_json::json;
 
 use super::batch;
@@ -82,6 +83,7 @@ fn describe(Pulse { headroom, jobs, slashed, latest_slash }: &Pulse) -> String {
 fn welcome(network: &DevNetwork, provers: usize, rollups: &[&str], output: Output) {
     let (genesis, directory) = (network.genesis(), network.directory().display().to_string());
     let urls: Vec<_> = genesis.coordinators.iter().map(|member| member.rpc_url.clone()).collect();
+    let explorer = RpcUrl::of(&genesis.coordinators[0]).explorer();
     let export = if urls == dev::default_urls() {
         String::new()
     } else {
@@ -91,6 +93,8 @@ fn welcome(network: &DevNetwork, provers: usize, rollups: &[&str], output: Outpu
         "\
 Coppice is running {coordinators} coordinators and {provers} provers for {names}.
 The first coordinator is at {first}, and the logs are in {directory}.
+
+Watch it all in a browser: {explorer}
 
 In another terminal, make a wallet and fund it:
 {export}  export COPPICE_PASSWORD=play-money
@@ -114,7 +118,7 @@ Ctrl-C stops everything. Meanwhile, here is what happens:",
     );
     let data = json!({
         "event": "ready", "network": genesis.id(), "rpc_urls": urls, "directory": directory,
-        "provers": provers, "rollups": rollups,
+        "provers": provers, "rollups": rollups, "explorer": explorer,
     });
     output.print(&data, text);
 }

@@ -234,6 +234,11 @@ impl Transport {
     }
 
     /// Between half of `span` and all of it.
+    pub(crate) fn preferred_url(&self) -> RpcUrl {
+        let state = self.state.lock();
+        state.urls[state.preferred].clone()
+    }
+
     pub(crate) fn jitter(&self, span: Duration) -> Duration {
         self.state.lock().jitter(span)
     }

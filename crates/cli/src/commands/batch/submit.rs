@@ -53,6 +53,13 @@ pub(crate) struct Arguments {
 }
 
 #[derive(Serialize)]
+struct Accepted {
+    #[serde(flatten)]
+    admission: Admission,
+    explorer: String,
+}
+
+#[derive(Serialize)]
 struct Proved {
     #[serde(flatten)]
     record: BatchRecord,
@@ -67,7 +74,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
 
     let Admission { batch, fee, deadline, .. } = admission;
     let (count, deadline) = (transactions.count(), date(deadline));
-    let accepted = format!("Accepted {batch}: {count} transactions, fee {fee}, due by {deadline}.");
+    let explorer = signer.client().coordinator().explorer_of(batch);
+    let accepted = format!(
+        "Accepted {batch}: {count} transactions, fee {fee}, due by {deadline}.\n\
+         See its tree fill in: {explorer}"
+    );
+    let admission = Accepted { admission, explorer };
     let watch = format!("{} batch watch {}", shell::program(), shell::quote(batch));
     if !arguments.wait {
         output.print(&admission, format!("{accepted}\nNext: {watch}"));

@@ -5,6 +5,7 @@
 //! writes, and a request comes with no body.
 
 mod api;
+mod explorer;
 mod failure;
 
 use std::sync::Arc;
@@ -17,7 +18,11 @@ use self::failure::Failure;
 use crate::Node;
 
 pub(super) fn router(node: Arc<Node>) -> Router {
-    Router::new().merge(api::routes()).fallback(nothing_here).with_state(node)
+    Router::new()
+        .merge(api::routes())
+        .merge(explorer::routes())
+        .fallback(nothing_here)
+        .with_state(node)
 }
 
 async fn nothing_here(uri: Uri) -> Failure {

@@ -1,0 +1,184 @@
+//! The explorer, in a real browser, against real coordinators. Anything in the console is a failure.
+
+#![cfg(test)]
+
+mod browser;
+
+use std::sync::Arc;
+
+use coppice_client::{Operator, Signer};
+use coppice_market::{Amount, Instruction, LeaseId, Policy, Registration, Span};
+use coppice_proof::{BatchId, Depth, Digest, StandInSettings, State, Transactions, Work};
+use coppice_protocol::{GenesisFile, RpcUrl};
+use coppice_prover::{Config, Daemon, HonestWorker};
+use coppice_testbed::{Cluster, eventually};
+use tokio_util::sync::CancellationToken;
+
+use self::browser::Browser;
+
+/// Each is a name that the market accepts.
+const HOSTILE_NAMES: [&str; 9] = [
+    "<img src=x onerror=alert(1)>",
+    "\"'><script>alert(1)<\\script>",
+    "javascript:alert(1)",
+    "..",
+    "%2F%zz?a=b&c#d",
+    "__proto__",
+    "\u{202e}lertsek",
+    "{sequence} $& `id` +",
+    "WWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWW",
+];
+
+/// Nothing lapses, expires or is raced, however slow the machine.
+fn unhurried(GenesisFile { rules, .. }: &mut GenesisFile) {
+    rules.policy = Policy::Timeout;
+    rules.offer_lifetime = Span::seconds(3_600);
+    rules.lease_allowance = Span::seconds(3_600);
+}
+
+fn first_coordinator(cluster: &Cluster) -> RpcUrl {
+    cluster.urls()[0].parse().unwrap()
+}
+
+/// Registers a rollup, and submits its first batch.
+async fn submit(owner: &Signer, name: &str, depth: u8) -> BatchId {
+    let registration = Registration {
+        name: name.parse().unwrap(),
+        profile: StandInSettings::new(Work(1), Work(1)).profile(Depth::new(depth).unwrap()),
+        start: State(Digest::ZERO),
+        window: Span::seconds(3_600),
+        backlog_limit: 10,
+    };
+    let mut operator = Operator::register(owner.clone(), registration).await.unwrap();
+    let transactions = Transactions::new((0..300).map(|it| format!("payment {it}"))).unwrap();
+    operator.submit(&transactions).await.unwrap().batch
+}
+
+/// A new prover forges its first job, which costs it all its stake.
+async fn forge(cluster: &Cluster) -> (Signer, LeaseId) {
+    let (forger, genesis) = (cluster.signer().await, cluster.genesis());
+    forger.order(Instruction::Stake(genesis.rules.minimum_stake)).await.unwrap();
+    forger.announce(1, vec!["stand-in".parse().unwrap()]).await.unwrap();
+    let offer = async || forger.client().prover(forger.account()).await.ok()??.assignments.pop();
+    let lease = eventually("an offer", offer).await.lease;
+    forger.claim(lease).await.unwrap();
+    forger.deliver(lease, "junk".into()).await.unwrap();
+    (forger, lease)
+}
+
+/// An honest prover joins, proves the rest of `batch`, and leaves.
+async fn prove(cluster: &Cluster, batch: BatchId) -> Signer {
+    let (signer, dismissal) = (cluster.signer().await, CancellationToken::new());
+    let worker = Arc::new(HonestWorker::new(cluster.genesis().systems()));
+    let config = Config { slots: 32, stake_target: Some(Amount(10_000_000)) };
+    let daemon = tokio::spawn(Daemon::new(signer.clone(), worker, config).run(dismissal.clone()));
+    signer.client().wait_final(batch).await.unwrap();
+    dismissal.cancel();
+    daemon.await.unwrap().unwrap();
+    signer
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tree_fills_in_across_a_restart_and_leads_to_every_other_page() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let mut cluster = Cluster::builder(3).genesis(unhurried).start().await;
+    browser.go(&first_coordinator(&cluster).explorer()).await;
+    browser.sees(".empty", "No rollups yet").await;
+
+    let batch = submit(&cluster.signer().await, "kestrel", 8).await;
+    browser.follows(".batch-rows a", "#0").await;
+    browser.counts(".branch", 511).await;
+    browser.sees(".countdown", "No prover is available").await;
+    let (forger, _) = forge(&cluster).await;
+    browser.counts(".trouble.forged", 1).await;
+
+    browser.evaluate("window.isSameVisit = true").await;
+    cluster.kill(0);
+    browser.sees("#notice", "not answering").await;
+    browser.counts(".trouble.forged", 1).await;
+    cluster.restart(0);
+    browser.sees("#pulse", "Live").await;
+    browser.forgive_failed_requests().await;
+
+    let honest = prove(&cluster, batch).await;
+    browser.counts(".branch.proved", 511).await;
+    browser.counts(".critical path", 9).await;
+    browser.until("window.isSameVisit").await;
+    browser.follows("a[href]", "Download the proof").await;
+    let proof = cluster.client().final_proof(batch).await.unwrap();
+    assert_eq!(browser.downloaded("kestrel-0.proof").await, proof);
+
+    browser.clicks(".trouble.forged").await;
+    browser.sees("h1", "Leaf 0.0").await;
+    browser.counts(".lane.forged, .lane.proved", 2).await;
+    browser.follows("td a", "−1,000,000").await;
+    browser.sees(".command", "coppice ledger slash kestrel/0/0.0/0").await;
+    browser.follows(".lead a", "0x").await;
+    browser.sees(".lead", &forger.account().to_string().to_lowercase()).await;
+    browser.sees(".callout", "short of stake").await;
+    browser.sees("td", "Forgery").await;
+
+    browser.searches(&honest.account().to_string()).await;
+    browser.sees(".figures", "for 511 jobs").await;
+    browser.sees("td", "merge 8.0").await;
+    browser.follows(".pager a", "Older").await;
+    browser.sees(".pager a[href]", "Newest").await;
+    browser.follows("#sections a", "Provers").await;
+    browser.counts("tbody tr", 2).await;
+    browser.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_name_is_shown_as_text_leads_to_its_own_pages_and_fits_a_phone() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let owner = cluster.signer().await;
+    let is_harmless = "!document.querySelector('main img, main script') \
+        && document.documentElement.scrollWidth <= innerWidth";
+    browser.resize(360).await;
+
+    for name in HOSTILE_NAMES {
+        let batch = submit(&owner, name, 0).await;
+        let (_, lease) = forge(&cluster).await;
+        assert_eq!(lease.job.batch, batch);
+        browser.go(&first_coordinator(&cluster).explorer_of(batch)).await;
+        browser.sees("h1", &format!("{name} #0")).await;
+        browser.until(is_harmless).await;
+        browser.follows("td a", "Leaf 0.0").await;
+        browser.sees(".trail", name).await;
+        browser.follows("td a", "−1,000,000").await;
+        browser.sees(".ruled", name).await;
+        browser.until(is_harmless).await;
+        browser.searches(name).await;
+        browser.sees("h1", name).await;
+        browser.until(is_harmless).await;
+
+        // So that the next forger is offered the next rollup's job.
+        prove(&cluster, batch).await;
+    }
+    for section in ["Overview", "Rollups", "Slashes", "Provers", "Cluster"] {
+        browser.follows("#sections a", section).await;
+        browser.sees("h1", section).await;
+        browser.until(is_harmless).await;
+    }
+    browser.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_cluster_page_works_without_a_majority_and_shows_who_is_catching_up() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let mut cluster = Cluster::start(3).await;
+    browser.go(&format!("{}#/cluster", first_coordinator(&cluster).explorer())).await;
+    browser.sees(".badge", "Healthy").await;
+    browser.sees("td", "Leader").await;
+
+    cluster.kill(1);
+    browser.sees(".badge", "Degraded").await;
+    cluster.kill(2);
+    browser.sees(".badge", "No majority").await;
+    cluster.restart(1);
+    browser.sees("td", "Catching up").await;
+    cluster.restart(2);
+    browser.sees(".badge", "Healthy").await;
+    browser.close().await;
+}

@@ -1,0 +1,35 @@
+// How a batch stands against its deadline.
+
+import { read } from './api.js';
+import { sum } from './format.js';
+
+/** A `BatchStatus` at the majority time `now`, with its numbers as numbers. */
+export function assess({ record, levels, estimate }, now) {
+  const [sealedAt, deadline] = [record.sealed_at, record.admission.deadline].map(Number);
+  const isFinal = record.finality !== null;
+  const until = Number(isFinal ? record.finality.at : now);
+  const [proved, jobs] = [sum(levels.map(it => it.proved)), sum(levels.map(it => it.jobs))];
+  const isAtRisk = estimate === null || Number(estimate) > deadline;
+  return {
+    id: record.admission.batch,
+    state: isFinal ? (record.late ? 'final_late' : 'final') : record.late ? 'late' : isAtRisk ? 'at_risk' : 'proving',
+    window: deadline - sealedAt,
+    taken: until - sealedAt,
+    left: deadline - until,
+    expectedIn: estimate === null ? null : Math.max(0, Number(estimate) - until),
+    record, levels, isFinal, proved, jobs,
+  };
+}
+
+/** Gives a function that reads a rollup's latest batches. A final batch is read only once. */
+export function latestBatches(most) {
+  const known = new Map();
+  return async ({ registration: { name }, next_sequence: end }) => {
+    const numberOf = status => Number(status.record.admission.batch.sequence);
+    const settled = (known.get(name) ?? []).filter(status => status.record.finality);
+    const limit = Math.min(most, Number(end) - (settled.length ? numberOf(settled[0]) + 1 : 0));
+    const fresh = limit > 0 ? (await read('batches/{rollup}', { rollup: name, before: end, limit })).batches : [];
+    known.set(name, [...fresh, ...settled].slice(0, most));
+    return known.get(name);
+  };
+}

@@ -1,0 +1,28 @@
+// The addresses of pages. `routes.js` reads them back.
+
+const batchPath = ({ rollup, sequence }) => `${encodeURIComponent(rollup)}/${sequence}`;
+const jobPath = ({ batch, position }) => `${batchPath(batch)}/${position.level}.${position.index}`;
+
+export const to = {
+  rollup: name => `#/rollup/${encodeURIComponent(name)}`,
+  batch: batch => `#/batch/${batchPath(batch)}`,
+  job: job => `#/job/${jobPath(job)}`,
+  slash: lease => `#/slash/${jobPath(lease.job)}/${lease.attempt}`,
+  prover: address => `#/prover/${address}`,
+};
+
+/** The same page with this query. */
+export const withQuery = fields => `${location.hash.split('?')[0]}?${new URLSearchParams(fields)}`;
+
+/** Another coordinator's explorer. It serves cleartext and TLS on one port, as this one does. */
+export const explorerOf = member => new URL(member.rpc_url.replace(/^https?:/, location.protocol));
+
+/** Where a search leads. It takes every name that the command line prints. */
+export function searchFor(typed) {
+  const text = typed.trim() || typed;
+  if (/^0x[0-9a-f]{40}$/i.test(text)) return to.prover(text.toLowerCase());
+  if (/^0x[0-9a-f]{1,39}$/i.test(text)) return `#/provers?from=${text.toLowerCase().padEnd(42, '0')}`;
+  const [, rollup, sequence, level, index] = text.match(/^([^/]+)(?:\/| #)(\d+)(?:\/(\d+)\.(\d+)(?:\/\d+)?)?$/) ?? [];
+  if (level) return to.job({ batch: { rollup, sequence }, position: { level, index } });
+  return rollup ? to.batch({ rollup, sequence }) : `#/rollups?${new URLSearchParams({ find: text })}`;
+}

@@ -1,0 +1,83 @@
+// One batch: its tree filling in, its countdown, what held it up, and its proof.
+
+import { Failure, follow, urlOf } from '../lib/api.js';
+import { assess } from '../lib/batches.js';
+import { h } from '../lib/dom.js';
+import { clock, count, length, moment, plural, size, timeOfDay } from '../lib/format.js';
+import { BATCH_STATES, toneOf } from '../parts/batches.js';
+import { facts, heading, meter } from '../parts/layout.js';
+import { badge } from '../parts/marks.js';
+import { batchName, hex, trailTo } from '../parts/names.js';
+import { Crown } from '../tree/crown.js';
+import { Tree } from '../tree/model.js';
+import { criticalPath, incidents, legend } from '../tree/story.js';
+
+export async function batchPage({ rollup, sequence }, { signal, draw }) {
+  const tree = new Tree();
+  let latest;
+  const redraw = () => draw(`${rollup} #${sequence}`, describe(latest, tree, crown));
+  const crown = new Crown(tree, redraw);
+  for await (const update of follow('batches/{rollup}/{sequence}/tree', { rollup, sequence }, signal)) {
+    tree.apply(update);
+    if (update.more) continue;
+    latest = update;
+    redraw();
+  }
+  if (!latest?.status.record.finality) throw Failure.unreachable();
+}
+
+function describe({ status, time, lease_time }, tree, crown) {
+  const batch = assess(status, time);
+  const { id, record } = batch;
+  return [
+    heading({
+      trail: trailTo(id).slice(0, -1),
+      title: batchName(id),
+      badge: badge(BATCH_STATES[batch.state]),
+      action: h('a.button.primary', {
+        href: batch.isFinal && urlOf('batches/{rollup}/{sequence}/proof', id),
+        download: `${id.rollup}-${id.sequence}.proof`,
+        'aria-disabled': !batch.isFinal && 'true',
+      }, batch.isFinal ? 'Download the proof' : 'No proof yet'),
+    }),
+    h('section.card.stage', {},
+      h('div.canvas', {}, crown.describe(), legend(tree)),
+      h('div.panel', {}, countdown(batch), levels(batch), facts(
+        ['Transactions', `${count(record.transaction_count)} in ${size(record.data.size)}`],
+        ['Sealed', moment(record.sealed_at)],
+        ['Deadline', moment(record.admission.deadline)],
+        batch.isFinal
+          ? ['Paid', count(BigInt(record.admission.fee) - BigInt(record.finality.refund))]
+          : ['In escrow', `up to ${count(record.admission.fee)}`],
+        ['State', [hex(record.admission.start), ' → ', hex(record.admission.end)]]))),
+    h('div.split', {}, criticalPath(tree, Number(lease_time), batch.expectedIn), incidents(tree)),
+  ];
+}
+
+function countdown(batch) {
+  const { isFinal, taken, left, window } = batch;
+  return h('div.countdown', { role: 'timer' },
+    h('p.caption', {}, isFinal ? 'Final after' : left < 0 ? 'Past its deadline by' : 'Time to the deadline'),
+    h('p.digits', {}, clock(isFinal ? taken : left)),
+    meter(taken / window, toneOf(batch)),
+    h('p.note', {}, forecast(batch)));
+}
+
+function forecast({ isFinal, left, expectedIn, proved, jobs, record }) {
+  const margin = spare => `${length(Math.round(Math.abs(spare) / 1000) * 1000)} ${spare < 0 ? 'late' : 'to spare'}`;
+  if (isFinal) return `At ${timeOfDay(record.finality.at)}, ${left < 0 ? '' : 'with '}${margin(left)}.`;
+  if (proved === jobs) return 'Proved, and waiting for the batch before it.';
+  if (expectedIn === null) return 'No prover is available for it.';
+  const wait = expectedIn < 1000 ? 'any moment' : `in about ${length(Math.round(expectedIn / 1000) * 1000)}`;
+  return `Expected ${wait}${left < expectedIn ? `, ${margin(left - expectedIn)}` : ''}.`;
+}
+
+function levels({ levels: all, proved, jobs }) {
+  const level = (it, number) => h('li', {},
+    h('span', {}, number === 0 ? 'Leaves' : number === all.length - 1 ? 'Root' : `Level ${number}`),
+    h('span.meter.proved', { '--share': it.proved / it.jobs, '--more': (it.proved + it.leased) / it.jobs }),
+    h('span', {}, `${it.proved}/${it.jobs}`));
+  return h('div', {},
+    h('p.caption', {}, h('b', {}, count(proved)), ` of ${plural(jobs, 'job')} proved`),
+    h('ol.levels', {}, all.map(level)));
+}

@@ -1,0 +1,75 @@
+// The coordinators: who leads, who lags, and who is catching up. It needs no majority.
+
+import { every, read } from '../lib/api.js';
+import { h } from '../lib/dom.js';
+import { ago, count, moment, plural, sentence, variant } from '../lib/format.js';
+import { explorerOf } from '../lib/links.js';
+import { card, figures, heading, link, muted, table } from '../parts/layout.js';
+import { badge, state } from '../parts/marks.js';
+import { hex } from '../parts/names.js';
+
+const STAGES = { learning: 'Newcomers are catching up.', joint: 'Old and new members must both agree.' };
+
+export async function clusterPage(_, { signal, draw }) {
+  await every(1000, signal, async () => {
+    const [{ members, seen_by }, { eras, transition }] = await Promise.all([read('cluster'), read('membership', { local: true })]);
+    const addressesIn = agreement => agreement.proposal.members.map(member => member.address);
+    const voters = addressesIn(eras.at(-1).agreement);
+    const staying = transition ? addressesIn(transition.agreement) : voters;
+    const statuses = members.map(it => it.status).filter(Boolean);
+    const leader = members.find(it => it.status?.ready && it.status.leader === it.member.address);
+    const serving = members.filter(it => it.status?.ready && voters.includes(it.member.address)).length;
+    const majority = (voters.length >> 1) + 1;
+    const role = ({ member: { address } }) => {
+      if (address === leader?.member.address) return h('b', {}, 'Leader');
+      return !voters.includes(address) ? 'Joining' : staying.includes(address) ? 'Follower' : 'Leaving';
+    };
+    const highest = field => Math.max(...statuses.map(status => Number(status[field])), 0);
+    draw('Cluster',
+      heading({ title: 'Cluster', ...verdict(serving, majority, voters.length) }),
+      figures(
+        ['Leader', leader ? explorerOf(leader.member).host : 'None', `in term ${count(highest('term'))}`],
+        ['Serving', `${serving} of ${voters.length}`, `a majority is ${majority}`],
+        ['Log', count(highest('applied')), 'entries applied'],
+        ['Members', transition ? 'Changing' : 'Settled', transition ? STAGES[variant(transition.stage, 'STAGE')] : eras.length > 1 ? `since ${moment(eras.at(-1).since)}` : 'as at the founding']),
+      card('Coordinators', 'As this one hears from them', list(members, seen_by, role)));
+  });
+}
+
+function verdict(serving, majority, size) {
+  const spare = serving - majority;
+  if (spare < 0) return { badge: badge(['No majority', 'forged']), lead: 'Too few coordinators are serving, as far as this one can tell. Nothing is decided, and no lease expires, until more are.' };
+  return {
+    badge: badge(serving === size ? ['Healthy', 'proved'] : ['Degraded', 'stalled']),
+    lead: spare ? `The market can lose ${plural(spare, 'coordinator')} and carry on.` : 'There is no coordinator to spare: the market would wait if one failed.',
+  };
+}
+
+function condition({ status, catching_up }) {
+  if (!status) return [['Not answering', 'forged']];
+  if (catching_up) return [['Catching up', 'working'], catching_up];
+  if (!status.ready) return [['Out of service', 'stalled'], 'not in touch with a majority'];
+  return status.repairing ? [['Repairing', 'working'], status.repairing] : [['Serving', 'proved']];
+}
+
+function list(members, own, role) {
+  const readings = members.map(it => Number(it.last_reading)).sort((a, b) => b - a);
+  // One wild clock must not make all the others look stale.
+  const present = Math.max(readings[readings.length >> 1], ...members.filter(it => it.member.address === own).map(it => Number(it.last_reading)));
+  const place = ({ member }) => [
+    h('b', {}, link(`${explorerOf(member)}#/cluster`, explorerOf(member).host)),
+    h('small', {}, hex(member.address), member.address === own && ' · this one'),
+  ];
+  const described = member => {
+    const [label, detail] = condition(member);
+    return [state(label), detail && h('small', {}, sentence(detail))];
+  };
+  return table(members, [
+    ['Coordinator', place],
+    ['Role', role, 'wide'],
+    ['Condition', described, 'wraps'],
+    ['Lag', ({ lag }) => (lag === null ? muted('–') : plural(lag, 'entry', 'entries')), 'number'],
+    ['Last in the log', ({ last_reading }) => muted(last_reading === '0' ? 'never' : ago(last_reading, present)), 'number wide'],
+    ['Version', ({ status }) => muted(status?.version ?? '–'), 'number wide'],
+  ]);
+}

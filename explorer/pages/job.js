@@ -1,0 +1,94 @@
+// One job: every offer and lease on a timeline.
+
+import { SETTLED, every, read } from '../lib/api.js';
+import { STATES, attemptsIn, isUnderWay, troubleIn } from '../lib/attempts.js';
+import { h } from '../lib/dom.js';
+import { count, jobName, length, plural } from '../lib/format.js';
+import { to, withQuery } from '../lib/links.js';
+import { card, figures, heading, link, muted, pager, table } from '../parts/layout.js';
+import { badge, state } from '../parts/marks.js';
+import { proverLink, trailTo } from '../parts/names.js';
+import { empty } from '../parts/states.js';
+import { timeline } from '../parts/timeline.js';
+
+const STORIES = {
+  forged: 'A bad proof was caught before anything was built on it, so only this job was repeated.',
+  stalled: 'A prover fell behind, so the job was offered to another as well.',
+  raced: 'It was raced, to keep the batch from waiting on one prover. Only the first valid proof is paid.',
+};
+
+export async function jobPage({ rollup, sequence, level, index, from }, { signal, draw }) {
+  const job = { batch: { rollup, sequence }, position: { level: Number(level), index: Number(index) } };
+  const { levels } = await read('batches/{rollup}/{sequence}', job.batch);
+  await every(500, signal, async () => {
+    const page = await read('jobs/{rollup}/{sequence}/{level}/{index}', { rollup, sequence, level, index, from });
+    const attempts = attemptsIn(page).sort((a, b) => a.lease.attempt - b.lease.attempt);
+    const now = Number(page.lease_time);
+    draw(`${jobName(job.position)} of ${rollup} #${sequence}`,
+      heading({
+        trail: trailTo(job.batch),
+        title: jobName(job.position),
+        badge: badge(standing(attempts)),
+        lead: [relatives(job, levels.length - 1), ' ', STORIES[troubleIn(attempts)]],
+      }),
+      attempts.length
+        ? [summary(attempts, now), chart(attempts, now), list(attempts, now)]
+        : h('section.card', {}, empty('No offer yet', 'A job is offered once its inputs are proved and a prover is free.')),
+      pager(['First', from && to.job(job)], ['Later', page.next && withQuery({ from: page.next })]));
+    if (winnerOf(attempts) && !page.open.length) return SETTLED;
+  });
+}
+
+const winnerOf = attempts => attempts.find(attempt => attempt.state === 'won');
+
+function standing(attempts) {
+  if (winnerOf(attempts)) return ['Proved', 'proved'];
+  return attempts.some(isUnderWay) ? ['Proving', 'working'] : ['Waiting', 'idle'];
+}
+
+function relatives({ batch, position: { level, index } }, depth) {
+  const relative = position => link(to.job({ batch, position }), jobName(position).toLowerCase());
+  const child = side => relative({ level: level - 1, index: 2 * index + side });
+  return [
+    level ? ['Joins ', child(0), ' and ', child(1)] : `Proves part ${index + 1} of ${2 ** depth} of the transactions`,
+    level === depth ? ', and is the root.' : [', and goes into ', relative({ level: level + 1, index: index >> 1 }), '.'],
+  ];
+}
+
+function summary(attempts, now) {
+  const winner = winnerOf(attempts);
+  const slashed = attempts.filter(attempt => attempt.slashed);
+  return figures(
+    [winner ? 'Proved in' : 'Open for', length((winner?.endedAt ?? now) - attempts[0].offeredAt), 'from the first offer'],
+    ['Offers', count(attempts.length), `${count(attempts.filter(it => it.claimedAt !== null).length)} claimed`],
+    ['Reward', winner ? count(winner.reward) : '–', winner ? ['to ', proverLink(winner.prover)] : 'for the first valid proof'],
+    ['Burnt', count(slashed.reduce((total, it) => total + BigInt(it.slashed), 0n)), plural(slashed.length, 'slash', 'slashes')]);
+}
+
+function chart(attempts, now) {
+  const reach = ({ state: key, offeredAt, dueAt, expiresAt, endedAt }) => {
+    if (key === 'lapsed') return offeredAt;
+    return key === 'expired' || key === 'expiring' ? expiresAt : endedAt ?? Math.max(now, dueAt);
+  };
+  const row = attempt => ({ label: proverLink(attempt.prover), attempts: [attempt], aside: STATES[attempt.state][0] });
+  return card('Timeline', 'In lease time, which stands still in an outage',
+    h('div.roomy', {}, timeline(attempts.map(row), { start: attempts[0].offeredAt, end: Math.max(...attempts.map(reach)), now })));
+}
+
+function list(attempts, now) {
+  const ifClaimed = cell => attempt => (attempt.claimedAt === null ? muted('–') : length(cell(attempt)));
+  const money = ({ lease, reward, slashed }) => {
+    if (slashed) return link(to.slash(lease), h('span.loss', {}, `−${count(slashed)}`));
+    return reward ? h('span.gain', {}, `+${count(reward)}`) : muted('–');
+  };
+  return card('Offers and leases', null, table(attempts, [
+    ['Attempt', attempt => attempt.lease.attempt, 'wide'],
+    ['Prover', attempt => proverLink(attempt.prover)],
+    ['Outcome', attempt => state(STATES[attempt.state])],
+    ['Offered at', attempt => length(attempt.offeredAt - attempts[0].offeredAt), 'number wide'],
+    ['Claimed after', ifClaimed(it => it.claimedAt - it.offeredAt), 'number wide'],
+    ['Held for', ifClaimed(it => Math.min(it.endedAt ?? now, it.expiresAt) - it.claimedAt), 'number wide'],
+    ['Allowed', ifClaimed(it => it.expiresAt - it.claimedAt), 'number wide'],
+    ['Money', money, 'number'],
+  ]));
+}

@@ -1,0 +1,83 @@
+// The network at a glance: are batches on time, is there room, and who has been slashed.
+
+import { every, read, untilChanged } from '../lib/api.js';
+import { assess, latestBatches } from '../lib/batches.js';
+import { h } from '../lib/dom.js';
+import { count, percent, plural } from '../lib/format.js';
+import { to } from '../lib/links.js';
+import { BATCH_STATES, deadlineChart, progress, timing } from '../parts/batches.js';
+import { card, figures, heading, link, meter } from '../parts/layout.js';
+import { badge, mark } from '../parts/marks.js';
+import { rollupLink } from '../parts/names.js';
+import { slashTable } from '../parts/slashes.js';
+import { empty } from '../parts/states.js';
+import { backlogOf } from './rollups.js';
+
+const [ROLLUPS, COLUMNS, ROWS, SLASHES] = [6, 24, 4, 6];
+
+export async function overviewPage(_, { signal, draw }) {
+  const latest = latestBatches(COLUMNS);
+  const recentSlashes = untilChanged(() => read('slashes', { limit: SLASHES }));
+  await every(1000, signal, async () => {
+    const [market, { rollups }] = await Promise.all([read('market'), read('rollups')]);
+    const busiest = rollups.toSorted((a, b) => urgency(b) - urgency(a) || b.next_sequence - a.next_sequence).slice(0, ROLLUPS);
+    const survey = async rollup => {
+      const statuses = await withOldestOpen(rollup, await latest(rollup));
+      return { rollup, batches: statuses.map(status => assess(status, market.time)) };
+    };
+    const [{ slashes }, ...surveys] = await Promise.all([
+      recentSlashes(market.supply.burnt),
+      ...rollups.filter(rollup => busiest.includes(rollup)).map(survey),
+    ]);
+    draw('Overview',
+      heading({ title: 'Overview', ...verdict(market.headroom, surveys.flatMap(it => it.batches), rollups.length > ROLLUPS) }),
+      capacity(market),
+      surveys.length
+        ? h('div.tiles', {}, surveys.map(tile))
+        : h('section.card', {}, empty('No rollups yet', 'Register one with `coppice rollup register NAME`.')),
+      rollups.length > ROLLUPS && h('p.more', {}, link('#/rollups', 'All rollups')),
+      card('Recent slashes', slashes.length > 0 && link('#/slashes', 'All slashes'),
+        slashes.length ? slashTable(slashes, market.time) : empty('Nobody has been slashed')));
+  });
+}
+
+/** A rollup that is keeping up has a few batches open or none, and should keep its place either way. */
+const urgency = rollup => Math.floor(backlogOf(rollup) / ROWS);
+
+/** A long backlog hides the batch that matters most, which is its oldest. */
+async function withOldestOpen(rollup, statuses) {
+  if (backlogOf(rollup) <= COLUMNS) return statuses;
+  const oldest = await read('batches/{rollup}/{sequence}', { rollup: rollup.registration.name, sequence: rollup.next_final });
+  return [...statuses.slice(0, -1), oldest];
+}
+
+function verdict(headroom, batches, isSample) {
+  const any = state => batches.some(batch => batch.state === state);
+  const say = (text, tone, lead) => ({ badge: badge([text, tone]), lead });
+  if (headroom.provers === '0') return say('No provers', 'stalled', 'Nothing can be proved until one joins.');
+  if (any('late')) return say('Late', 'forged', 'Some batches have missed their deadlines. They are still being proved.');
+  if (any('at_risk')) return say('At risk', 'stalled', 'At the present pace, some batches will miss their deadlines.');
+  if (headroom.open_batches === '0') return say('Idle', 'idle', 'Every batch is final.');
+  return say('On time', 'proved', `${isSample ? 'The busiest rollups’' : 'All'} open batches are on course for their deadlines.`);
+}
+
+function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_batches }, supply }) {
+  const load = Number(busy_slots) / Number(slots) || 0;
+  return figures(
+    ['Load', [percent(load), meter(load, 'working')], `${count(busy_slots)} of ${plural(slots, 'slot')} busy`],
+    ['Provers', count(provers), link('#/provers', 'ready or at work')],
+    ['Backlog', plural(open_batches, 'batch', 'batches'), `${plural(waiting_jobs, 'job')} waiting for a prover`],
+    ['In escrow', count(supply.escrowed), `${count(supply.burnt)} burnt so far`]);
+}
+
+function tile({ rollup, batches }) {
+  const { name, window, backlog_limit } = rollup.registration;
+  const aside = `backlog ${count(backlogOf(rollup))} of ${count(backlog_limit)}`;
+  if (!batches.length) return card(rollupLink(name), aside, empty('No batches yet', 'Submit one with `coppice batch submit FILE`.'));
+  const open = batches.filter(batch => !batch.isFinal);
+  const row = batch => h('a', { href: to.batch(batch.id), title: BATCH_STATES[batch.state][0] },
+    mark(BATCH_STATES[batch.state][1]), h('b', {}, `#${batch.id.sequence}`), progress(batch), h('span', {}, timing(batch)));
+  return card(rollupLink(name), aside,
+    deadlineChart(batches, Number(window), COLUMNS),
+    h('div.batch-rows', {}, (open.length > ROWS ? open.slice(-ROWS) : batches.slice(0, ROWS)).map(row)));
+}

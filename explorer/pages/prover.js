@@ -1,0 +1,113 @@
+// One account: its stake, its record, every movement of its money, and why it has work or none.
+
+import { every, read, untilChanged } from '../lib/api.js';
+import { h } from '../lib/dom.js';
+import { ago, count, length, moment, percent, plural, shorten, speed, variant } from '../lib/format.js';
+import { to, withQuery } from '../lib/links.js';
+import { card, facts, figures, heading, link, meter, muted, pager, table } from '../parts/layout.js';
+import { mark, state } from '../parts/marks.js';
+import { batchLink, hex, jobLink, longHex, name, proverLink, rollupLink } from '../parts/names.js';
+import { slashTable } from '../parts/slashes.js';
+import { empty, prose } from '../parts/states.js';
+
+const [ENTRIES, SLASHES, JOBS] = [15, 5, 8];
+const OUTLOOKS = {
+  not_started: ['Not started', 'idle'],
+  short_of_stake: ['Getting no work: short of stake', 'stalled'],
+  stopped: ['Getting no work: stopped', 'idle'],
+  paused: ['Getting no work: paused', 'stalled'],
+  no_demand: ['Ready, with nothing to prove', 'idle'],
+  held_back: ['Waiting for the coordinators', 'stalled'],
+  distrusted: ['Getting little work: recent misses', 'stalled'],
+  outpaced: ['Getting less work: slower than most', 'idle'],
+  on_trial: ['Waiting for its first job', 'working'],
+  in_reserve: ['Getting work: kept in reserve', 'proved'],
+  in_line: ['Getting work', 'proved'],
+  busy: ['Working in every slot', 'working'],
+};
+
+export async function proverPage({ address: given, before }, { signal, draw }) {
+  const address = given.toLowerCase();
+  const entries = untilChanged(() => read('ledger/recent', { account: address, before, limit: ENTRIES }));
+  const slashes = untilChanged(() => read('slashes', { account: address, limit: SLASHES }));
+  await every(1000, signal, async () => {
+    const [report, { time }] = await Promise.all([read('provers/{address}/report', { address }), read('market')]);
+    const { account, prover } = report;
+    const money = [account.next_nonce, account.balance, account.stake, account.unbonding].join();
+    const [ledger, slashed] = await Promise.all([entries(money), slashes(prover?.tally.slashed)]);
+    draw(shorten(address),
+      heading({ trail: [link('#/provers', 'Provers')], title: [prover ? 'Prover ' : 'Account ', hex(address)], lead: longHex(address) }),
+      (prover || account.stake !== '0') && outlook(report),
+      summary(report),
+      h('div.split', {},
+        h('div.stack', {},
+          card(prover ? 'Earnings and payments' : 'Payments', null,
+            ledger.entries.length ? entryTable(ledger.entries, address, time) : empty('No money has moved')),
+          pager(['Newest', before && to.prover(address)], ['Older', ledger.next && withQuery({ before: ledger.next })])),
+        h('div.stack', {}, prover ? [record(report), jobs(report), slashCard(slashed, address, time)] : card('Prover', null, empty('Not a prover', report.explanation)))));
+  });
+}
+
+function outlook(report) {
+  const [title, tone] = OUTLOOKS[variant(report.outlook, 'OUTLOOK')];
+  return h('section.callout', { class: tone }, mark(tone), h('div', {}, h('h2', {}, title), h('p', {}, prose(report.explanation))));
+}
+
+function summary({ account, prover }) {
+  const leaving = `${count(account.unbonding)} unbonding until ${moment(account.withdrawable_at)}`;
+  const { won = 0, expired = 0, forged = 0, rewards = 0, slashed = 0 } = prover?.tally ?? {};
+  return figures(
+    ['Stake', count(account.stake), account.unbonding === '0' ? `${count(account.bonded)} locked in bonds` : leaving],
+    ['Earned', count(rewards), `for ${plural(won, 'job')}`],
+    ['Lost', count(slashed), `${plural(expired, 'expiry', 'expiries')}, ${plural(forged, 'forgery', 'forgeries')}`],
+    ['Balance', count(account.balance), account.hot_key ? ['hot key ', hex(account.hot_key)] : 'free to spend']);
+}
+
+function record({ performance }) {
+  const system = ({ system: systemName, pace, usual_pace, reliability }) => facts(
+    ['Proof system', name(systemName)],
+    ['Speed', pace === null ? muted('not measured yet') : [speed(pace), usual_pace && muted(` against the usual ${speed(usual_pace)}`)]],
+    ['Reliability', h('span.gauge', {}, meter(reliability / 1000, reliability < 650 ? 'stalled' : 'proved'), percent(reliability / 1000))]);
+  return card('Record', 'As the market measured it', performance.length ? performance.map(system) : empty('It runs no proof system'));
+}
+
+function jobs({ prover: { assignments, slots }, lease_time }) {
+  const expiry = ({ expires_at }) => (expires_at === null ? state(['Offered', 'working']) : length(expires_at - lease_time));
+  return card('In hand', `${assignments.length} of ${plural(slots, 'slot')}`, assignments.length
+    ? table(assignments.slice(0, JOBS), [
+      ['Job', it => jobLink(it.lease.job)],
+      ['Bond', it => count(it.bond), 'number wide'],
+      ['Expires in', expiry, 'number'],
+    ])
+    : h('p.nothing', {}, 'No job just now.'));
+}
+
+const slashCard = ({ slashes, next }, address, now) =>
+  card('Slashes', next && link(`#/slashes?account=${address}`, 'All of them'),
+    slashes.length ? h('div.compact', {}, slashTable(slashes, now, { ofOneProver: true })) : h('p.nothing', {}, 'It has never been slashed.'));
+
+function entryTable(entries, address, now) {
+  const isOwn = pot => [pot.balance, pot.stake, pot.unbonding].includes(address);
+  const amount = ({ from, to: into, amount: moved }) => {
+    if (isOwn(from) && isOwn(into)) return muted(count(moved));
+    return isOwn(into) ? h('span.gain', {}, `+${count(moved)}`) : h('span.loss', {}, `−${count(moved)}`);
+  };
+  return table(entries, [
+    ['For', entry => purpose(entry, address), 'wraps'],
+    ['When', entry => muted(ago(entry.time, now)), 'number wide'],
+    ['Amount', amount, 'number'],
+  ]);
+}
+
+function purpose({ reason, from, to: into }, address) {
+  const [[kind, detail]] = Object.entries(reason);
+  switch (kind) {
+    case 'reward': return ['Won ', jobLink(detail.job)];
+    case 'slash': return [link(to.slash(detail), 'Slashed'), ' over ', jobLink(detail.job)];
+    case 'fee': return ['Fee for ', batchLink(into.escrow)];
+    case 'refund': return ['Refund from ', batchLink(from.escrow)];
+    case 'registration': return ['Registered ', rollupLink(detail)];
+    case 'transfer': return from.balance === address ? ['Paid to ', proverLink(into.balance)] : ['Paid by ', proverLink(from.balance)];
+    default: return { genesis: 'Opening balance', faucet: 'Faucet', stake: 'Staked', unbond: 'Began unbonding', withdrawal: 'Withdrew stake' }[kind];
+  }
+}

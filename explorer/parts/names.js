@@ -1,0 +1,21 @@
+// Things by name, as links to their pages.
+
+import { h } from '../lib/dom.js';
+import { jobName, shorten } from '../lib/format.js';
+import { to } from '../lib/links.js';
+import { link } from './layout.js';
+
+/** Text that a user chose. It is isolated, so that it cannot turn the words around it backwards. */
+export const name = text => h('bdi', {}, text);
+
+export const hex = text => h('span.hex', { title: text }, shorten(text));
+export const longHex = text => h('span.hex.long', {}, text);
+
+export const rollupLink = rollup => link(to.rollup(rollup), name(rollup));
+export const proverLink = address => link(to.prover(address), hex(address));
+export const batchName = ({ rollup, sequence }) => [name(rollup), ` #${sequence}`];
+export const batchLink = batch => link(to.batch(batch), batchName(batch));
+export const jobLink = job => link(to.job(job), batchName(job.batch), ` · ${jobName(job.position).toLowerCase()}`);
+
+/** The links that lead to a batch's job. */
+export const trailTo = batch => [link('#/rollups', 'Rollups'), rollupLink(batch.rollup), link(to.batch(batch), `#${batch.sequence}`)];

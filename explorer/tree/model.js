@@ -1,0 +1,49 @@
+// A batch's tree, kept up to date from its stream.
+
+import { attemptsIn, isUnderWay, troubleIn } from '../lib/attempts.js';
+
+export class Tree {
+  /** For each level from the leaves up, its jobs from the left. */
+  levels = [];
+  /** The jobs that held it up, from the root down. */
+  criticalPath = [];
+
+  /** Takes in a `TreeUpdate`. */
+  apply(update) {
+    if (!this.levels.length) this.#plant(update.status);
+    for (const attempt of attemptsIn(update)) {
+      this.at(attempt.lease.job.position).attempts[attempt.lease.attempt] = attempt;
+    }
+    for (const job of this.jobs) {
+      job.winner = job.attempts.find(attempt => attempt?.state === 'won');
+      job.trouble = troubleIn(job.attempts);
+      job.state = this.#stateOf(job);
+    }
+    this.criticalPath = update.critical_path.map(position => this.at(position));
+  }
+
+  /** Children come before their parent. */
+  get jobs() {
+    return this.levels.flat();
+  }
+
+  get depth() {
+    return this.levels.length - 1;
+  }
+
+  at({ level, index }) {
+    return this.levels[level]?.[index];
+  }
+
+  #plant({ levels, record }) {
+    const job = position => ({ id: { batch: record.admission.batch, position }, ...position, attempts: [] });
+    this.levels = levels.map(({ jobs }, level) => Array.from({ length: jobs }, (_, index) => job({ level, index })));
+  }
+
+  #stateOf({ level, index, attempts, winner }) {
+    if (winner) return 'proved';
+    if (attempts.some(isUnderWay)) return 'working';
+    const children = level ? this.levels[level - 1].slice(2 * index, 2 * index + 2) : [];
+    return children.every(child => child.winner) ? 'queued' : 'waiting';
+  }
+}
