@@ -28,7 +28,7 @@ export async function clusterPage(_, { signal, draw }) {
     draw('Cluster',
       heading({ title: 'Cluster', ...verdict(serving, majority, voters.length) }),
       figures(
-        ['Leader', leader ? explorerOf(leader.member).host : 'None', `in term ${count(highest('term'))}`],
+        ['Leader', leader ? hex(leader.member.address) : 'None', [leader && `${explorerOf(leader.member).host}, `, `term ${count(highest('term'))}`]],
         ['Serving', `${serving} of ${voters.length}`, `a majority is ${majority}`],
         ['Log', count(highest('applied')), 'entries applied'],
         ['Members', transition ? 'Changing' : 'Settled', transition ? STAGES[variant(transition.stage, 'STAGE')] : eras.length > 1 ? `since ${moment(eras.at(-1).since)}` : 'as at the founding']),

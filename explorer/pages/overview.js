@@ -66,7 +66,7 @@ function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_b
   return figures(
     ['Load', [percent(load), meter(load, 'working')], `${count(busy_slots)} of ${plural(slots, 'slot')} busy`],
     ['Provers', count(provers), link('#/provers', 'ready or at work')],
-    ['Backlog', plural(open_batches, 'batch', 'batches'), `${plural(waiting_jobs, 'job')} waiting for a prover`],
+    ['Backlog', plural(open_batches, 'batch', 'batches'), `${plural(waiting_jobs, 'job')} without a prover`],
     ['In escrow', count(supply.escrowed), `${count(supply.burnt)} burnt so far`]);
 }
 

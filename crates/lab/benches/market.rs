@@ -1,9 +1,10 @@
-//! What one command costs the market alone, as provers and open batches grow.
+//! What one command, or one read, costs the market alone, as provers and open batches grow.
 //!
 //! `cargo bench -p coppice-lab --bench market`. Each rollup seals a full tree every 30 s. Provers
-//! take 0.8 to 1.25 times the reference time, and one lease in 32 stalls. Only `apply` is timed.
+//! take 0.8 to 1.25 times the reference time, and one lease in 32 stalls. Only the market is timed.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,7 +23,10 @@ const OPERATOR: Address = Address([255; 20]);
 const COORDINATOR: Address = Address([254; 20]);
 
 fn main() {
-    println!("| provers | open batches | mean per command |\n|---|---|---|");
+    println!(
+        "| provers | open batches | mean per command | prover's report | 100 provers | tree |"
+    );
+    println!("|---|---|---|---|---|---|");
     let growing_fleets = [600, 2_000, 6_000, 20_000, 100_000].map(|provers| (provers, 0));
     for (provers, backlog) in
         growing_fleets.into_iter().chain([(600, 30), (600, 300), (600, 3_000)])
@@ -34,8 +38,26 @@ fn main() {
             world.tick();
         }
         let open = world.market.headroom().open_batches;
-        println!("| {provers} | {open} | {:.1?} |", world.spent / world.commands);
+        let (command, [report, page, tree]) = (world.spent / world.commands, time_reads(&world));
+        println!("| {provers} | {open} | {command:.1?} | {report:.1?} | {page:.1?} | {tree:.1?} |");
     }
+}
+
+/// For how long each of the explorer's reads keeps the log waiting.
+fn time_reads(World { market, rollups, .. }: &World) -> [Duration; 3] {
+    let mean = |read: &dyn Fn(Address, BatchId)| {
+        let started = Instant::now();
+        for (number, &rollup) in (0..600_u64).zip(rollups.iter().cycle()) {
+            let sequence = market.rollup(rollup).expect("it is registered").next_final;
+            read(Address(bytes_of(&number)), BatchId { rollup, sequence });
+        }
+        started.elapsed() / 600
+    };
+    [
+        mean(&|prover, _| drop(black_box(market.prover_report(prover)))),
+        mean(&|prover, _| drop(black_box(market.provers(prover, 100)))),
+        mean(&|_, batch| drop(black_box((market.batch(batch), market.tree(batch))))),
+    ]
 }
 
 struct World {

@@ -156,7 +156,8 @@ impl Market {
             Trial::First { .. } => "Newcomers get one leaf in eight, in order of joining.".into(),
             Trial::Later { owed_at } => match (owed_at - self.lease_time()).0.div_ceil(1_000) {
                 0 => "It is owed a trial leaf now.".into(),
-                seconds => format!("It is owed a trial leaf in {seconds} s."),
+                seconds @ ..120 => format!("It is owed a trial leaf in {seconds} s."),
+                seconds => format!("It is owed a trial leaf in {} min.", seconds / 60),
             },
         }
     }
