@@ -154,11 +154,12 @@ impl Cluster {
         self.genesis.coordinators.iter().position(|member| member.address == leader)
     }
 
-    /// Each node's resident memory, in bytes.
-    pub(crate) async fn memory(&self) -> Result<Vec<u64>> {
+    /// Each node's resident memory, in MiB.
+    pub(crate) async fn memory_mb(&self) -> Result<Vec<u64>> {
         let system = System::new_all();
         let ids = join_all(self.nodes.iter().map(Node::running)).await;
-        let memory = ids.into_iter().map(|id| Some(system.process(Pid::from_u32(id?))?.memory()));
+        let memory =
+            ids.into_iter().map(|id| Some(system.process(Pid::from_u32(id?))?.memory() >> 20));
         memory.collect::<Option<_>>().context("a coordinator is not running")
     }
 

@@ -9,8 +9,8 @@ use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 
-/// Below where Linux (32768) and other systems (49152) start their ephemeral ports.
-const PORTS: Range<u16> = 20_000..32_000;
+/// Below the ephemeral ports, which usually start at 32768 or 49152, and on some hosts at 16384.
+const PORTS: Range<u16> = 10_000..16_000;
 const BLOCK: u16 = 40;
 
 /// A run of ports reserved for one cluster.

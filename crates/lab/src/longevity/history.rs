@@ -1,7 +1,9 @@
 //! Takes one cluster through many batches, and examines it at milestones on the way.
 //!
 //! The rollups and provers are the same throughout, and every milestone is examined at rest, once
-//! its batches' blobs have been pruned. So the milestones differ in nothing but their history.
+//! its batches' blobs have been pruned. So the milestones differ only in their history, and in
+//! how long the load lasted. An allocator keeps much of what a long load needed, so memory is also
+//! read after the same short load on restarted nodes. That alone would hide a leak.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -17,6 +19,7 @@ use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
+use super::returns::restart_all;
 pub use super::returns::{Returns, Timing};
 use super::weight::weigh;
 use crate::clock::Clock;
@@ -32,6 +35,7 @@ const CAST: &str = include_str!("history.toml");
 const PROVERS_PER_PROCESS: usize = 50;
 /// Longer than a node keeps blobs and its log.
 const REST: Duration = Duration::from_secs(50);
+const BATCHES_AFTER_RESTART: u64 = 1_000;
 const ROUND: Duration = Duration::from_millis(250);
 
 /// What to measure.
@@ -54,6 +58,8 @@ pub struct Milestone {
     pub batches_per_s: f64,
     /// Each coordinator's resident memory, in MiB, having run since the last milestone.
     pub memory_mb: Vec<u64>,
+    /// The same, once all have been restarted and have seen a thousand more batches through.
+    pub restarted_memory_mb: Vec<u64>,
     /// How long nodes take to come back.
     #[serde(flatten)]
     pub returns: Returns,
@@ -100,20 +106,27 @@ async fn age(
     let operations = try_join_all(openings).await?;
 
     let (rollups, mut each) = (operations.len() as u64, 0);
+    let mut reach = async |batches: u64| {
+        let sequences = each..batches.div_ceil(rollups).max(each);
+        let more = (sequences.end - each) * rollups;
+        each = sequences.end;
+        let took = finalize(stage, &cluster, &operations, sequences, program, directory).await?;
+        anyhow::Ok((each * rollups, more as f64 / took.as_secs_f64()))
+    };
     for milestone in &options.milestones {
-        let more = milestone.div_ceil(rollups).saturating_sub(each);
-        let took = finalize(stage, &cluster, &operations, each..each + more, program, directory);
-        let batches_per_s =
-            ((10 * more * rollups) as f64 / took.await?.as_secs_f64()).round() / 10.0;
-        each += more;
+        let (batches, rate) = reach(*milestone).await?;
         sleep(REST).await;
-        let (batches, memory_mb) = (each * rollups, cluster.memory().await?);
+        let memory_mb = cluster.memory_mb().await?;
         let (history_bytes, stored_bytes) = weigh(&cluster, program).await?;
+        let returns = Returns::measure(&cluster, program).await?;
+        restart_all(&cluster, program).await?;
+        reach(batches + BATCHES_AFTER_RESTART).await?;
         tell(&Milestone {
             batches,
-            batches_per_s,
-            memory_mb: memory_mb.iter().map(|bytes| bytes >> 20).collect(),
-            returns: Returns::measure(&cluster, program).await?,
+            batches_per_s: (rate * 10.0).round() / 10.0,
+            memory_mb,
+            restarted_memory_mb: cluster.memory_mb().await?,
+            returns,
             history_bytes_per_batch: history_bytes / batches,
             stored_bytes_per_batch: stored_bytes / batches,
         });

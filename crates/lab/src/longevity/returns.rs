@@ -66,10 +66,7 @@ impl Returns {
             first_pages.push(started.elapsed());
         }
         for _ in 0..TRIES {
-            join_all(nodes.iter().map(|node| node.kill())).await;
-            let started = Instant::now();
-            try_join_all((0..nodes.len()).map(|node| bring_back(cluster, node, program))).await?;
-            cold_starts.push(started.elapsed());
+            cold_starts.push(restart_all(cluster, program).await?);
         }
         let mut last = None;
         for _ in 0..TRIES {
@@ -96,6 +93,15 @@ impl Timing {
         times.sort_unstable();
         Self { p50: milliseconds(times[TRIES / 2]), worst: milliseconds(times[TRIES - 1]) }
     }
+}
+
+/// Kills every node, and says how long they all took to come back.
+pub(super) async fn restart_all(cluster: &Cluster, program: &Path) -> Result<Duration> {
+    let nodes = cluster.nodes();
+    join_all(nodes.iter().map(|node| node.kill())).await;
+    let started = Instant::now();
+    try_join_all((0..nodes.len()).map(|node| bring_back(cluster, node, program))).await?;
+    Ok(started.elapsed())
 }
 
 /// Starts a killed node and waits until it is in service. Gives its start, and a client of it.

@@ -56,14 +56,15 @@ impl OverTime {
 }
 
 fn describe(milestone: &Milestone) -> String {
-    let Milestone { batches, batches_per_s, memory_mb, returns, .. } = milestone;
+    let Milestone { batches, batches_per_s, memory_mb, restarted_memory_mb, returns, .. } =
+        milestone;
     let Returns { restart_ms, first_page_ms, cold_start_ms, wiped_ms, whole_ms } = *returns;
     let [restart, first_page, cold_start, wiped] =
         [restart_ms, first_page_ms, cold_start_ms, wiped_ms]
             .map(|Timing { p50, worst }| format!("{p50} ms at the median, {worst} at worst"));
     format!(
         "after {batches} batches, at {batches_per_s} a second\n  \
-           memory           {memory_mb:?} MiB\n  \
+           memory           {memory_mb:?} MiB, and {restarted_memory_mb:?} if restarted\n  \
            one restarts     {restart}\n  \
            and reads a page {first_page}\n  \
            all restart      {cold_start}\n  \

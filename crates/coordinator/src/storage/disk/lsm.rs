@@ -18,7 +18,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Change, Row, Table, blocking, is_damage};
 
-const CACHE_BYTES: u64 = 16 << 20;
+/// The operating system caches the files too, so a miss costs little more than a checksum.
+const CACHE_BYTES: u64 = 4 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// Bounds what a restart replays. It is the least that fjall allows.
 const JOURNAL_BYTES: u64 = 64 << 20;
