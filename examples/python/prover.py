@@ -60,7 +60,8 @@ class Prover:
     async def announce(self):
         query = AccountQuery(address=self.wallet.address)
         try:
-            latest = (await self.network.call(lambda stub: stub.GetProver(query))).announcement_serial
+            prover = await self.network.call(lambda stub: stub.GetProver(query))
+            latest = prover.announcement_serial
         except Refused:  # It has never announced itself.
             latest = 0
         capacity = Announcement(serial=latest + 1, slots=SLOTS, systems=[stand_in.NAME])

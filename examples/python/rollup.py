@@ -24,7 +24,8 @@ CHUNK_BYTES = 1 << 20
 async def submit(wallet: Wallet, batch: BatchId, data: bytes):
     submission = Submission(batch=batch, data=blob(data), sealed_at=int(time.time() * 1000))
     pieces = [BatchPiece(request=wallet.sign(submit=submission))]
-    pieces += (BatchPiece(chunk=data[at : at + CHUNK_BYTES]) for at in range(0, len(data), CHUNK_BYTES))
+    for start in range(0, len(data), CHUNK_BYTES):
+        pieces.append(BatchPiece(chunk=data[start : start + CHUNK_BYTES]))
     await wallet.network.call(lambda stub: stub.SubmitBatch(iter(pieces)))
 
 

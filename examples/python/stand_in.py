@@ -67,7 +67,7 @@ class Puzzle:
 
 
 def check_final(genesis, profile, batch, start, transactions: list[bytes], proof: bytes) -> bytes:
-    """Checks that `proof` covers `transactions` run from `start`, and gives the state after them."""
+    """Checks that `proof` covers `transactions` run from `start`, and gives the new state."""
     seals = io.BytesIO(proof)
 
     def check_next(level, index, children, **claim):

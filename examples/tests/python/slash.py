@@ -1,4 +1,4 @@
-"""Checks the slash of kestrel/0/0.0/0 on a live network, and asks for a coordinator by the wrong key."""
+"""Checks a live slash of kestrel/0/0.0/0, and asks for a coordinator by the wrong address."""
 
 import asyncio
 import unittest

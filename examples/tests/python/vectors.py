@@ -52,14 +52,15 @@ for job in batch["jobs"]:
     assert puzzle.pad(puzzle.seal(list(map(puzzle.search, range(64))))) == job["proof"]
     assert puzzle.check(job["proof"]) == job["id"]
 
+proof = batch["final_proof"]
 
-def check_final(start=batch["start"], transactions=batch["transactions"], proof=batch["final_proof"]):
+
+def check_final(start=batch["start"], transactions=batch["transactions"], proof=proof):
     id = task.statement.job.batch
     return stand_in.check_final(genesis, task.profile, id, start, transactions, proof)
 
 
 assert check_final() == batch["end"]
-proof = batch["final_proof"]
 flips = (proof[:at] + bytes([proof[at] ^ 1]) + proof[at + 1 :] for at in range(len(proof)))
 for lie in [
     dict(start=batch["end"]),

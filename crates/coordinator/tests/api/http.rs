@@ -1,17 +1,17 @@
 //! The reads and streams as curl meets them.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use coppice_proof::Sequence;
+use coppice_proof::{Sequence, Transactions};
 use coppice_protocol::tls::{self, SERVER_NAME, Verifier};
 use coppice_testbed::{Cluster, FUNDS, eventually};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 
 use crate::scene::{NODES, START, Scene, transactions};
@@ -51,7 +51,7 @@ impl Events {
         }
     }
 
-    /// Reads on until `seen` has every `field` below `end`, or as many others.
+    /// Notes each event's cursor, which is its `field`, until `end` have been `seen`.
     async fn read_into(&mut self, seen: &mut Vec<u64>, field: &str, end: u64) -> Result<()> {
         while (seen.len() as u64) < end {
             let (first, data) = self.next().await?;
@@ -109,6 +109,15 @@ async fn a_batch_can_be_followed_to_its_proof_in_json() -> Result<()> {
     assert_eq!(download.body(), &proof.bytes);
     let name = &download.headers()["content-disposition"];
     assert_eq!(name, r#"attachment; filename="kestrel-0.proof""#);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_answer_of_megabytes_comes_whole() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.operator.submit(&Transactions::new([vec![0xab; 1 << 20]])?).await?;
+    let (_, inputs) = read(&scene.cluster, "/v1/jobs/kestrel/0/0/1/inputs").await;
+    assert!(inputs["leaf"] == format!("0x00100000{}", "ab".repeat(1 << 20)));
     Ok(())
 }
 
@@ -208,5 +217,25 @@ async fn the_port_speaks_http_1_in_tls_and_bounds_what_it_is_sent() -> Result<()
     let grpc = b"POST /coppice.v1.Coordinator/GetNetwork HTTP/1.1\r\nconnection: close\r\n\
                  content-type: application/grpc\r\ncontent-length: 5\r\n\r\n\0\0\0\0\0";
     assert!(exchange(connect().await?, grpc).await.starts_with("HTTP/1.1 40"));
+    Ok(())
+}
+
+/// The far end is loopback all the same, and nothing leaves the machine.
+#[tokio::test]
+async fn another_machine_may_read_in_cleartext_but_not_speak_grpc() -> Result<()> {
+    let route = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    if route.connect((Ipv4Addr::new(192, 0, 2, 1), 9)).is_err() {
+        assert!(std::env::var_os("CI").is_none(), "continuous integration has a network");
+        return Ok(());
+    }
+    let (mut cluster, outside) = (Cluster::start(1).await, route.local_addr()?.ip());
+    let node = cluster.config(0).listen;
+    let from_outside = async || {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((outside, 0).into())?;
+        socket.connect(node).await
+    };
+    assert!(exchange(from_outside().await?, LAST_REQUEST).await.starts_with("HTTP/1.1 200"));
+    assert_eq!(exchange(from_outside().await?, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await, "");
     Ok(())
 }

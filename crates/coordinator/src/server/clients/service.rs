@@ -27,7 +27,7 @@ const LOOKUP_COST: u64 = CALL;
 #[derive(Clone)]
 pub(in crate::server) struct Service {
     pub(super) node: Arc<Node>,
-    pub(super) visitor: Arc<Visitor>,
+    pub(in crate::server) visitor: Arc<Visitor>,
 }
 
 impl Service {

@@ -9,6 +9,7 @@ use coppice_protocol::proto::coordinator_server::CoordinatorServer;
 use coppice_protocol::{ApiError, MAX_RESPONSE_BYTES, Malformed, json};
 use prost::Message;
 use prost_reflect::{DynamicMessage, MessageDescriptor, MethodDescriptor};
+use tokio::task::spawn_blocking;
 use tonic::client::Grpc;
 use tonic::codec::{Codec, DecodeBuf, Decoder};
 use tonic::{Request, Status, Streaming};
@@ -16,6 +17,9 @@ use tonic_prost::ProstEncoder;
 
 use crate::server::clients::Service;
 use crate::server::web::Failure;
+
+/// An answer of more bytes than this takes milliseconds to spell.
+const LONG_ANSWER: u64 = 64 << 10;
 
 pub(super) struct Call {
     service: Arc<Service>,
@@ -41,6 +45,23 @@ impl Call {
     /// Calls a `method` that has one answer.
     pub(super) async fn ask(self, method: &MethodDescriptor) -> Result<DynamicMessage, ApiError> {
         Ok(self.open(method).await?.message().await?.expect("a call answers or fails"))
+    }
+
+    /// The same, in JSON. A long answer is paid for before it is spelt, and is spelt away from the
+    /// threads that provers use. Otherwise each new connection would get megabytes of hex for free.
+    pub(super) async fn spell(self, method: &MethodDescriptor) -> Result<String, ApiError> {
+        let visitor = self.service.visitor.clone();
+        let answer = self.ask(method).await?;
+        let size = answer.encoded_len() as u64;
+        let spell = move || json::Spelt(&answer).to_string();
+        if size <= LONG_ANSWER {
+            return Ok(spell());
+        }
+        let _waiting = visitor.hold(size);
+        visitor.charge(2 * size).await;
+        // It is charged for again as it is sent.
+        visitor.credit(2 * size);
+        spawn_blocking(spell).await.map_err(ApiError::unavailable)
     }
 
     pub(super) async fn open(

@@ -10,13 +10,13 @@ mod events;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use axum::http::header::X_CONTENT_TYPE_OPTIONS;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_DISPOSITION};
+use axum::http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use coppice_protocol::json::{self, Spelt};
+use coppice_protocol::json;
 use coppice_protocol::proto::FinalProof;
 use prost_reflect::MethodDescriptor;
 
@@ -77,7 +77,9 @@ pub(super) fn routes() -> Router<Arc<Node>> {
 
 async fn answer(method: MethodDescriptor, form: Form, call: Call) -> Result<Response, Failure> {
     Ok(match form {
-        Object => Json(Spelt(&call.ask(&method).await?)).into_response(),
+        Object => {
+            ([(CONTENT_TYPE, "application/json")], call.spell(&method).await?).into_response()
+        }
         Events(cursor) => events::follow(&method, cursor, call).await?,
         Messages => events::relay(&method, call, events::whole).await?,
         ProofFile => {
