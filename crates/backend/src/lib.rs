@@ -3,10 +3,35 @@
 //! A *backend* reads calls on its standard input and writes replies on its standard output, as
 //! `proto/coppice/backend/v1/backend.proto` lays down. It can be written in any language. In Rust,
 //! [`serve`] makes one of any [`ProofSystem`](coppice_proof::ProofSystem).
+//!
+//! [`Backend`] goes the other way, and makes a proof system of a [`Program`]:
+//!
+//! | | |
+//! |---|---|
+//! | [`Process`] | one run of the program: its calls, their deadlines, and its death |
+//! | `supervisor` | keeps a process running, and knows whether it is fit for work |
+//! | `rehearsal` | how a process shows that it is |
+//! | `quarantine` | a second process, for input that may have killed the first |
+//!
+//! Only a reply of `rejected` is ever a verdict. Whatever else goes wrong, from a missing file to
+//! a reply that makes no sense, comes out as
+//! [`CheckError::Unavailable`](coppice_proof::CheckError::Unavailable).
 
+mod backend;
+mod pin;
+mod process;
+mod program;
+mod quarantine;
+mod rehearsal;
 mod serve;
+mod supervisor;
+mod system;
 pub mod wire;
 
+pub use backend::Backend;
+pub use pin::{Greeting, Pin};
+pub use process::{Deadlines, Process};
+pub use program::{InvalidProgram, Program, Programs};
 pub use serve::serve;
 
 /// What a backend is started for.

@@ -94,6 +94,22 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         transactions: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError>;
+
+    /// Whether its work is done by another program, which may hang or die.
+    fn is_remote(&self) -> bool {
+        false
+    }
+
+    /// Why it is not fit for work just now, if it is not. This never blocks.
+    fn outage(&self) -> Option<String> {
+        None
+    }
+
+    /// Says that it has let a job down. A remote system is then out until it has passed a test.
+    fn doubt(&self) {}
+
+    /// Waits until a remote system's program has first started, or failed to.
+    fn wait_until_started(&self) {}
 }
 
 /// Asked now and then during proving. Once it says yes, the proving stops.
@@ -161,6 +177,11 @@ impl Systems {
     /// Every system's name, in order.
     pub fn names(&self) -> impl Iterator<Item = SystemName> {
         self.0.keys().copied()
+    }
+
+    /// Every system, in the order of their names.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<dyn ProofSystem>> {
+        self.0.values()
     }
 
     /// The system called `name`. The genesis file lists a network's systems, so asking for any

@@ -1,13 +1,14 @@
 //! The genesis file: everything that a network's coordinators must agree on before it starts.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs, io,
     path::{Path, PathBuf},
 };
 
+use coppice_backend::{Backend, Deadlines, Pin, Programs, Purpose};
 use coppice_market::{Amount, Genesis, Member, Rules};
-use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, Systems};
+use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, SystemName, Systems};
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl};
@@ -38,6 +39,9 @@ pub struct GenesisFile {
     /// Opening balances.
     #[serde(default)]
     pub balances: BTreeMap<Address, Amount>,
+    /// The proof systems besides the stand-in, each of which is a separate program.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub backends: BTreeMap<SystemName, Pin>,
 }
 
 /// Why a genesis file cannot be used.
@@ -51,6 +55,11 @@ pub enum GenesisFileError {
     Invalid(String),
 }
 
+/// A program is named for a proof system that the network does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the genesis file lists no backend called {0}; check the name, or leave it out")]
+pub struct UnlistedBackend(pub SystemName);
+
 impl GenesisFile {
     /// A network with the default rules, no money and no faucet.
     pub fn new(name: impl Into<String>, coordinators: Vec<Member>) -> Self {
@@ -62,6 +71,7 @@ impl GenesisFile {
             rules: Rules::default(),
             stand_in: StandInConfig::default(),
             balances: BTreeMap::new(),
+            backends: BTreeMap::new(),
         }
     }
 
@@ -92,6 +102,9 @@ impl GenesisFile {
     pub fn validate(&self) -> Result<(), GenesisFileError> {
         check_version(self.version)?;
         Member::check_list(&self.coordinators).map_err(invalid)?;
+        if self.backends.contains_key(&StandIn::new(self.stand_in).name()) {
+            return Err(invalid("the stand-in is built in; give that backend another name"));
+        }
 
         // A job's inputs are a whole batch at most, or two proofs.
         let room = (MAX_RESPONSE_BYTES - OVERHEAD_BYTES) as u64;
@@ -116,7 +129,7 @@ impl GenesisFile {
         Genesis {
             rules: self.rules.clone(),
             coordinators: self.coordinators.clone(),
-            systems: BTreeSet::from([StandIn::new(self.stand_in).name()]),
+            systems: self.systems().names().collect(),
             balances: self.balances.clone(),
             faucet: self.faucet,
         }
@@ -127,9 +140,24 @@ impl GenesisFile {
         self.coordinators.iter().map(|member| RpcUrl::of(member).to_string()).collect()
     }
 
-    /// The network's proof systems.
+    /// The network's proof systems, of which only the stand-in can prove or check.
     pub fn systems(&self) -> Systems {
-        Systems::default().with(StandIn::new(self.stand_in))
+        let built_in = Systems::default().with(StandIn::new(self.stand_in));
+        let missing = self.backends.iter().map(|(&name, &pin)| Backend::missing(name, pin));
+        missing.fold(built_in, Systems::with)
+    }
+
+    /// The network's proof systems, with `programs` started in the background for theirs.
+    pub fn start_systems(
+        &self,
+        programs: &Programs,
+        purpose: Purpose,
+    ) -> Result<Systems, UnlistedBackend> {
+        programs.iter().try_fold(self.systems(), |systems, (&name, program)| {
+            let pin = *self.backends.get(&name).ok_or(UnlistedBackend(name))?;
+            let deadlines = Deadlines::default();
+            Ok(systems.with(Backend::start(name, pin, program.clone(), purpose, deadlines)))
+        })
     }
 
     /// The largest message that a coordinator of this network needs to accept.

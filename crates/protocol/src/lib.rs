@@ -27,7 +27,7 @@ use std::time::Duration;
 pub use cluster::{Cluster, MemberStatus};
 pub use coppice_market::Member;
 pub use error::{ApiError, ErrorCode};
-pub use genesis::{GenesisFile, GenesisFileError};
+pub use genesis::{GenesisFile, GenesisFileError, UnlistedBackend};
 pub use key::{InvalidKey, InvalidSignature, Key, NetworkId, Purpose, Signature};
 pub use opener::Opener;
 pub use page::{BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};

@@ -51,3 +51,9 @@ fn within_limit(length: u32) -> io::Result<u32> {
     let reason = format!("a message of {length} bytes is over the limit of {MAX_MESSAGE_BYTES}");
     Err(io::Error::new(io::ErrorKind::InvalidData, reason))
 }
+
+/// A backend's own words, made fit for one line of a log.
+pub(crate) fn printable(text: &str) -> String {
+    const LONGEST: usize = 400;
+    text.chars().take(LONGEST).map(|it| if it.is_control() { ' ' } else { it }).collect()
+}

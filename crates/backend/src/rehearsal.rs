@@ -1,0 +1,92 @@
+//! How a process shows that it is fit for work: by doing again what has been done before.
+//!
+//! A program that starts and greets may still crash on every job. If that were enough, its prover
+//! would lose a bond with each restart, and its coordinator would invite proofs that it cannot
+//! check.
+
+use coppice_proof::{
+    Address, BatchId, Cancelled, CheckError, Depth, Digest, Profile, ProofSystem, ProveError,
+    Sequence, Settings, State, Task, Transactions,
+};
+use parking_lot::Mutex;
+
+use crate::wire::{self, call, reply};
+use crate::{Process, Purpose};
+
+/// The calls that a backend rehearses: one of each kind that matters.
+#[derive(Debug, Default)]
+pub(crate) struct Repertoire(Mutex<Pieces>);
+
+#[derive(Clone, Debug, Default)]
+struct Pieces {
+    check: Option<call::Kind>,
+    leaf: Option<call::Kind>,
+    merge: Option<call::Kind>,
+}
+
+impl Repertoire {
+    /// Keeps the latest call of its kind that succeeded. A job that failed is kept only for want of
+    /// one, since the job itself may be to blame. A failed check never is: anybody can send one.
+    pub(crate) fn note(&self, call: call::Kind, reply: &Result<reply::Kind, ProveError>) {
+        let pieces = &mut *self.0.lock();
+        let (piece, is_job) = match call {
+            call::Kind::Check(_) => (&mut pieces.check, false),
+            call::Kind::ProveLeaf(_) => (&mut pieces.leaf, true),
+            call::Kind::Merge(_) => (&mut pieces.merge, true),
+            _ => return,
+        };
+        match reply {
+            Ok(_) => *piece = Some(call),
+            Err(ProveError::Failed(CheckError::Rejected(_))) => {}
+            Err(_) if is_job => _ = piece.get_or_insert(call),
+            Err(_) => {}
+        }
+    }
+
+    pub(crate) fn rehearse(
+        &self,
+        process: &Process,
+        purpose: Purpose,
+        cancelled: Cancelled<'_>,
+    ) -> Result<(), String> {
+        let Pieces { check, leaf, merge } = self.0.lock().clone();
+        let pieces = match purpose {
+            Purpose::Check => [check, None],
+            Purpose::Prove => [leaf.or_else(|| made_up_leaf(process)), merge],
+        };
+        let mut performances = pieces.into_iter().flatten().map(|it| perform(process, it, cancelled));
+        performances.try_for_each(|it| it.map_err(|error| format!("it failed a test: {error}")))
+    }
+}
+
+fn perform(
+    process: &Process,
+    piece: call::Kind,
+    cancelled: Cancelled<'_>,
+) -> Result<(), ProveError> {
+    let task = match &piece {
+        call::Kind::ProveLeaf(wire::ProveLeaf { task, .. })
+        | call::Kind::Merge(wire::Merge { task, .. }) => task.clone(),
+        _ => None,
+    };
+    match process.call(piece, cancelled)? {
+        reply::Kind::Proof(bytes) if task.is_some() => {
+            perform(process, call::Kind::Check(wire::Proof { task, bytes }), cancelled)
+        }
+        reply::Kind::ProofId(_) if task.is_none() => Ok(()),
+        _ => Err(CheckError::Unavailable("its reply is of the wrong kind".into()).into()),
+    }
+}
+
+/// The least job that there is, unless the system needs settings or transactions of its own.
+fn made_up_leaf(system: &impl ProofSystem) -> Option<call::Kind> {
+    let depth = Depth::new(0)?;
+    let profile = Profile { system: system.name(), depth, settings: Settings::default() };
+    let transactions = Transactions::new(["rehearsal"]).ok()?;
+    let manifest = system.describe(&profile, State(Digest::ZERO), &transactions).ok()?;
+    let batch = BatchId { rollup: "rehearsal".parse().ok()?, sequence: Sequence(0) };
+    let statement = manifest.leaf_statement(batch, 0);
+    let task = Task { profile, statement, children: None, prover: Address::ZERO };
+    let input = transactions.bytes().clone();
+    Some(call::Kind::ProveLeaf(wire::ProveLeaf { task: Some((&task).into()), input }))
+}

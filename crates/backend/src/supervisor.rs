@@ -1,0 +1,197 @@
+//! Keeps one process of a backend running, and knows whether it is fit for work.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use coppice_proof::{Cancelled, CheckError, ProveError, SystemName};
+use parking_lot::{Condvar, Mutex};
+
+use crate::process::TICK;
+use crate::rehearsal::Repertoire;
+use crate::wire::{Empty, call, reply};
+use crate::{Deadlines, Pin, Process, Program, Purpose};
+
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
+const MOST_PAUSE: Duration = Duration::from_secs(10);
+/// How often a process with nothing to do is asked whether it is still there.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What is to be kept running.
+#[derive(Clone, Debug)]
+pub(crate) struct Orders {
+    pub(crate) name: SystemName,
+    pub(crate) pin: Pin,
+    pub(crate) program: Program,
+    pub(crate) purpose: Purpose,
+    pub(crate) deadlines: Deadlines,
+    pub(crate) repertoire: Arc<Repertoire>,
+}
+
+/// Dropping it ends the process, and the thread that minds it.
+#[derive(Debug)]
+pub(crate) struct Supervisor(Arc<Post>);
+
+#[derive(Debug)]
+struct Post {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// Only one whose greeting matches the pin.
+    process: Option<Arc<Process>>,
+    /// Why it is not fit for work. It stays until a rehearsal has gone well.
+    outage: Option<String>,
+    has_started: bool,
+    is_doubted: bool,
+    /// Whether this process has answered a call that was not its supervisor's own.
+    has_served: bool,
+    is_dismissed: bool,
+}
+
+impl Supervisor {
+    pub(crate) fn start(orders: Orders) -> Self {
+        let supervisor = Self::vacant("it is starting".into(), false);
+        let minder = Minder { post: supervisor.0.clone(), orders };
+        match thread::Builder::new().name("supervisor".into()).spawn(|| minder.run()) {
+            Ok(_) => supervisor,
+            Err(error) => Self::without_a_program(format!("no thread can be started: {error}")),
+        }
+    }
+
+    /// One that is out for good, for `reason`.
+    pub(crate) fn without_a_program(reason: String) -> Self {
+        Self::vacant(reason, true)
+    }
+
+    fn vacant(outage: String, has_started: bool) -> Self {
+        let state = State { outage: Some(outage), has_started, ..State::default() };
+        Self(Arc::new(Post { state: Mutex::new(state), changed: Condvar::new() }))
+    }
+
+    pub(crate) fn outage(&self) -> Option<String> {
+        let state = self.0.state.lock();
+        state.outage.clone().or_else(|| state.process.as_ref()?.death())
+    }
+
+    /// Has the process rehearse. It still takes calls meanwhile, for the sake of leases in hand.
+    pub(crate) fn doubt(&self) {
+        let mut state = self.0.state.lock();
+        state.is_doubted = true;
+        state.outage.get_or_insert_with(|| "it has failed, and is being tested".into());
+    }
+
+    /// Waits until the first attempt to start it has succeeded or failed.
+    pub(crate) fn wait_until_started(&self) {
+        self.0.changed.wait_while(&mut self.0.state.lock(), |state| !state.has_started);
+    }
+
+    /// The living process, if there is one within `patience`.
+    pub(crate) fn process(&self, patience: Duration) -> Result<Shift<'_>, CheckError> {
+        let living = |state: &State| state.process.clone().filter(|it| it.death().is_none());
+        let mut state = self.0.state.lock();
+        self.0.changed.wait_while_for(&mut state, |state| living(state).is_none(), patience);
+        let process = living(&state);
+        drop(state);
+        process.map(|process| Shift { supervisor: self, process }).ok_or_else(|| {
+            CheckError::Unavailable(self.outage().unwrap_or_else(|| "it has just restarted".into()))
+        })
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.is_dismissed = true;
+        state.process.take().inspect(|process| process.kill("it is no longer needed"));
+        self.0.changed.notify_all();
+    }
+}
+
+/// One process, for one call.
+pub(crate) struct Shift<'a> {
+    supervisor: &'a Supervisor,
+    process: Arc<Process>,
+}
+
+impl Shift<'_> {
+    pub(crate) fn call(
+        self,
+        call: call::Kind,
+        cancelled: Cancelled<'_>,
+    ) -> Result<reply::Kind, ProveError> {
+        let reply = self.process.call(call, cancelled);
+        match &reply {
+            Err(ProveError::Failed(CheckError::Unavailable(_))) => self.supervisor.doubt(),
+            Err(ProveError::Cancelled) => {}
+            _ => self.supervisor.0.state.lock().has_served = true,
+        }
+        reply
+    }
+}
+
+/// The supervisor's thread.
+struct Minder {
+    post: Arc<Post>,
+    orders: Orders,
+}
+
+impl Minder {
+    fn run(self) {
+        let (system, mut pause) = (self.orders.name, LEAST_PAUSE);
+        let mut reported = None;
+        loop {
+            let Err(reason) = self.mind(&mut reported);
+            let mut state = self.post.state.lock();
+            if state.is_dismissed {
+                return;
+            }
+            if reported.replace(reason.clone()).as_ref() != Some(&reason) {
+                tracing::warn!(%system, "a backend is out, and will be started again: {reason}");
+            }
+            state.process.take().inspect(|process| process.kill(&reason));
+            (state.outage, state.has_started) = (Some(reason), true);
+            // A program that works until something kills it is wanted back at once.
+            let has_served = std::mem::take(&mut state.has_served);
+            pause = if has_served { LEAST_PAUSE } else { MOST_PAUSE.min(2 * pause) };
+            self.post.changed.notify_all();
+            self.post.changed.wait_while_for(&mut state, |state| !state.is_dismissed, pause);
+        }
+    }
+
+    /// Sees one process through from its start to its end, and says what that was.
+    fn mind(&self, reported: &mut Option<String>) -> Result<std::convert::Infallible, String> {
+        let Orders { name, pin, program, purpose, deadlines, repertoire } = &self.orders;
+        let is_dismissed = || self.post.state.lock().is_dismissed;
+        let process = Arc::new(Process::start(program, *purpose, *deadlines, &is_dismissed)?);
+        process.greeting().mismatch(*name, *pin).map_or(Ok(()), Err)?;
+        self.change(|state| (state.process, state.is_doubted) = (Some(process.clone()), true));
+
+        let mut idle_since = Instant::now();
+        while !is_dismissed() {
+            process.death().map_or(Ok(()), Err)?;
+            if std::mem::take(&mut self.post.state.lock().is_doubted) {
+                repertoire.rehearse(&process, *purpose, &is_dismissed)?;
+                self.change(|state| (state.outage, state.has_started) = (None, true));
+                let version = &process.greeting().version;
+                tracing::info!(system = %name, version, "a backend is fit for work");
+                *reported = None;
+            } else if !process.is_idle() {
+                idle_since = Instant::now();
+            } else if idle_since.elapsed() > PING_INTERVAL {
+                let ping = process.call(call::Kind::Ping(Empty {}), &is_dismissed);
+                ping.map_err(|error| process.death().unwrap_or_else(|| error.to_string()))?;
+                idle_since = Instant::now();
+            }
+            thread::sleep(2 * TICK);
+        }
+        Err("it is no longer needed".into())
+    }
+
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        change(&mut self.post.state.lock());
+        self.post.changed.notify_all();
+    }
+}

@@ -1,0 +1,185 @@
+//! Each method of a proof system as a call, and each reply back as its result.
+
+use bytes::Bytes;
+use coppice_proof::{
+    BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
+    ProveError, State, SystemName, Task, Transactions,
+};
+
+use crate::wire::{self, call, reply};
+use crate::{Backend, Pin, Process};
+
+/// The end of a line at which a backend answers.
+pub(crate) trait Remote {
+    fn pinned(&self) -> (SystemName, Pin);
+
+    fn ask(&self, call: call::Kind, cancelled: Cancelled<'_>) -> Result<reply::Kind, ProveError>;
+
+    /// For calls that nobody cancels.
+    fn enquire(&self, call: call::Kind) -> Result<reply::Kind, CheckError> {
+        self.ask(call, &|| false).map_err(|error| match error {
+            ProveError::Failed(error) => error,
+            ProveError::Cancelled => nonsense("nobody cancelled it"),
+        })
+    }
+}
+
+impl Remote for Process {
+    fn pinned(&self) -> (SystemName, Pin) {
+        (self.greeting().name, self.greeting().pin)
+    }
+
+    fn ask(&self, call: call::Kind, cancelled: Cancelled<'_>) -> Result<reply::Kind, ProveError> {
+        self.call(call, cancelled)
+    }
+}
+
+/// The payload of a reply of the kind that the call asks for.
+macro_rules! expect {
+    ($kind:ident, $reply:expr) => {
+        match $reply {
+            reply::Kind::$kind(payload) => payload,
+            _ => return Err(nonsense("it is of the wrong kind").into()),
+        }
+    };
+}
+
+/// A blanket implementation would be simpler, but the trait is another crate's.
+macro_rules! proof_system {
+    ($remote:ty { $($extra:item)* }) => {
+        impl ProofSystem for $remote {
+            fn name(&self) -> SystemName {
+                self.pinned().0
+            }
+
+            fn identity(&self) -> Digest {
+                self.pinned().1.identity
+            }
+
+            fn seal_bytes(&self) -> u32 {
+                self.pinned().1.seal_bytes
+            }
+
+            fn is_remote(&self) -> bool {
+                true
+            }
+
+            fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+                expect!(Done, self.enquire(call::Kind::Validate(profile.into()))?);
+                Ok(())
+            }
+
+            fn describe(
+                &self,
+                profile: &Profile,
+                start: State,
+                transactions: &Transactions,
+            ) -> Result<Manifest, CheckError> {
+                let call = call::Kind::Describe(batch(profile, start, transactions));
+                let manifest = Manifest::try_from(expect!(Manifest, self.enquire(call)?));
+                let manifest = manifest.map_err(nonsense)?;
+                check_shape(&manifest, profile, start, transactions).map(|()| manifest)
+            }
+
+            fn prove_leaf(
+                &self,
+                task: &Task,
+                input: &[u8],
+                cancelled: Cancelled<'_>,
+            ) -> Result<Bytes, ProveError> {
+                let (task, input) = (Some(task.into()), Bytes::copy_from_slice(input));
+                let call = call::Kind::ProveLeaf(wire::ProveLeaf { task, input });
+                Ok(expect!(Proof, self.ask(call, cancelled)?))
+            }
+
+            fn merge(
+                &self,
+                task: &Task,
+                children: &[Proof; 2],
+                cancelled: Cancelled<'_>,
+            ) -> Result<Bytes, ProveError> {
+                let [left, right] = children.each_ref().map(|child| Some(child.into()));
+                let call = call::Kind::Merge(wire::Merge { task: Some(task.into()), left, right });
+                Ok(expect!(Proof, self.ask(call, cancelled)?))
+            }
+
+            fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
+                let (task, bytes) = (Some(task.into()), Bytes::copy_from_slice(proof));
+                let call = call::Kind::Check(wire::Proof { task, bytes });
+                let id = expect!(ProofId, self.enquire(call)?);
+                wire::fixed("proof_id", &id).map(ProofId).map_err(nonsense)
+            }
+
+            fn check_final(
+                &self,
+                profile: &Profile,
+                id: BatchId,
+                start: State,
+                transactions: &Transactions,
+                proof: &[u8],
+            ) -> Result<State, CheckError> {
+                let call = call::Kind::CheckFinal(wire::CheckFinal {
+                    batch: Some(batch(profile, start, transactions)),
+                    rollup: id.rollup.to_string(),
+                    sequence: id.sequence.0,
+                    proof: Bytes::copy_from_slice(proof),
+                });
+                let end = expect!(State, self.enquire(call)?);
+                wire::fixed("state", &end).map(State).map_err(nonsense)
+            }
+
+            $($extra)*
+        }
+    };
+}
+
+proof_system!(Process {
+    fn outage(&self) -> Option<String> {
+        self.death()
+    }
+});
+
+proof_system!(Backend {
+    fn outage(&self) -> Option<String> {
+        self.supervisor().outage()
+    }
+
+    fn doubt(&self) {
+        self.supervisor().doubt();
+    }
+
+    fn wait_until_started(&self) {
+        self.supervisor().wait_until_started();
+    }
+});
+
+fn batch(profile: &Profile, start: State, transactions: &Transactions) -> wire::Describe {
+    let transactions = transactions.bytes().clone();
+    wire::Describe { profile: Some(profile.into()), start: start.0.into(), transactions }
+}
+
+/// Coordinators index the batch by its manifest, so one that does not fit must go no further.
+fn check_shape(
+    manifest: &Manifest,
+    profile: &Profile,
+    start: State,
+    transactions: &Transactions,
+) -> Result<(), CheckError> {
+    let ends = || manifest.leaves.iter().map(|leaf| leaf.input_end as usize);
+    let requirements = [
+        (manifest.start == start, "start where the batch does"),
+        (manifest.fits(profile.depth), "have the tree's number of leaves and merges"),
+        (manifest.transaction_count == transactions.count(), "count the batch's transactions"),
+        (ends().is_sorted(), "have its leaves in order"),
+        (ends().next_back() == Some(transactions.bytes().len()), "end where the batch does"),
+        (manifest.leaf_work.min(manifest.merge_work).0 > 0, "give each job some work"),
+    ];
+    match requirements.into_iter().find(|(is_met, _)| !is_met) {
+        Some((_, requirement)) => Err(nonsense(format!("a manifest must {requirement}"))),
+        None => Ok(()),
+    }
+}
+
+fn nonsense(reason: impl std::fmt::Display) -> CheckError {
+    CheckError::Unavailable(format!("its reply makes no sense: {reason}"))
+}
