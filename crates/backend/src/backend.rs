@@ -1,7 +1,7 @@
 //! A proof system whose work is done by a program.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use coppice_proof::{Cancelled, CheckError, ProveError, SystemName};
 
@@ -76,8 +76,9 @@ impl Remote for Backend {
     }
 
     fn ask(&self, call: call::Kind, cancelled: Cancelled<'_>) -> Result<reply::Kind, ProveError> {
+        let began = Instant::now();
         let reply = self.route(&call, cancelled);
-        self.repertoire.note(call, &reply);
+        self.repertoire.note(call, &reply, began.elapsed());
         reply
     }
 }

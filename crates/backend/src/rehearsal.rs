@@ -4,6 +4,8 @@
 //! would lose a bond with each restart, and its coordinator would invite proofs that it cannot
 //! check.
 
+use std::time::{Duration, Instant};
+
 use coppice_proof::{
     Address, BatchId, Cancelled, CheckError, Depth, Digest, Profile, ProofSystem, ProveError,
     Sequence, Settings, State, Task, Transactions,
@@ -22,12 +24,14 @@ struct Pieces {
     check: Option<call::Kind>,
     leaf: Option<call::Kind>,
     merge: Option<call::Kind>,
+    /// The longest that one has taken, or been given in vain.
+    longest: Duration,
 }
 
 impl Repertoire {
     /// Keeps the latest call of its kind that succeeded. A job that failed is kept only for want of
     /// one, since the job itself may be to blame. A failed check never is: anybody can send one.
-    pub(crate) fn note(&self, call: call::Kind, reply: &Result<reply::Kind, ProveError>) {
+    pub(crate) fn note(&self, call: call::Kind, reply: &Result<reply::Kind, ProveError>, took: Duration) {
         let pieces = &mut *self.0.lock();
         let (piece, is_job) = match call {
             call::Kind::Check(_) => (&mut pieces.check, false),
@@ -36,26 +40,38 @@ impl Repertoire {
             _ => return,
         };
         match reply {
-            Ok(_) => *piece = Some(call),
+            Ok(_) => (*piece, pieces.longest) = (Some(call), pieces.longest.max(took)),
             Err(ProveError::Failed(CheckError::Rejected(_))) => {}
             Err(_) if is_job => _ = piece.get_or_insert(call),
             Err(_) => {}
         }
     }
 
+    /// A rehearsal that hangs is given up after `least_patience` or more, and the next gets longer.
     pub(crate) fn rehearse(
         &self,
         process: &Process,
         purpose: Purpose,
+        least_patience: Duration,
         cancelled: Cancelled<'_>,
     ) -> Result<(), String> {
-        let Pieces { check, leaf, merge } = self.0.lock().clone();
+        let Pieces { check, leaf, merge, longest } = self.0.lock().clone();
         let pieces = match purpose {
             Purpose::Check => [check, None],
             Purpose::Prove => [leaf.or_else(|| made_up_leaf(process)), merge],
         };
-        let mut performances = pieces.into_iter().flatten().map(|it| perform(process, it, cancelled));
-        performances.try_for_each(|it| it.map_err(|error| format!("it failed a test: {error}")))
+        let (began, patience) = (Instant::now(), least_patience.max(4 * longest));
+        let is_over = || cancelled() || began.elapsed() > patience;
+        match pieces.into_iter().flatten().try_for_each(|piece| perform(process, piece, &is_over)) {
+            Ok(()) => Ok(()),
+            Err(ProveError::Cancelled) => {
+                self.0.lock().longest = patience / 2;
+                Err(format!("it did not finish a test in {patience:.0?}"))
+            }
+            Err(ProveError::Failed(CheckError::Rejected(why) | CheckError::Unavailable(why))) => {
+                Err(format!("it failed a test: {why}"))
+            }
+        }
     }
 }
 

@@ -173,7 +173,7 @@ impl Minder {
         while !is_dismissed() {
             process.death().map_or(Ok(()), Err)?;
             if std::mem::take(&mut self.post.state.lock().is_doubted) {
-                repertoire.rehearse(&process, *purpose, &is_dismissed)?;
+                repertoire.rehearse(&process, *purpose, deadlines.batch, &is_dismissed)?;
                 self.change(|state| (state.outage, state.has_started) = (None, true));
                 let version = &process.greeting().version;
                 tracing::info!(system = %name, version, "a backend is fit for work");

@@ -179,6 +179,11 @@ impl Systems {
         self.0.keys().copied()
     }
 
+    /// Waits until every program has first started, or failed to.
+    pub fn wait_until_started(&self) {
+        self.iter().for_each(|system| system.wait_until_started());
+    }
+
     /// Every system, in the order of their names.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<dyn ProofSystem>> {
         self.0.values()
