@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use coppice_coordinator::log::accusers;
 use coppice_market::{Blob, Claim, Delivery, Evidence, Membership, Span};
-use coppice_proof::{Address, CheckError, Task};
+use coppice_proof::{Address, CheckError, SystemName, Systems};
 use coppice_protocol::{GenesisFile, SignedRequest, SlashReport};
 
 /// What a slash's evidence shows.
@@ -23,12 +23,22 @@ pub enum Grounds {
         /// What is wrong with the proof.
         flaw: String,
     },
+    /// A proof was signed for and a majority found it bad, but it cannot be checked again here.
+    Verdicts {
+        /// The key that signed the delivery in the prover's name.
+        signer: Address,
+        /// The proof system whose backend that would take.
+        system: SystemName,
+        /// Why that is unavailable.
+        reason: String,
+    },
 }
 
 /// Checks a slash's evidence, and says what it shows or why it does not hold.
 pub fn check_slash(
     report: &SlashReport,
     genesis: &GenesisFile,
+    systems: &Systems,
     membership: &Membership,
 ) -> Result<Grounds> {
     let (SlashReport { slash, proof, .. }, rules) = (report, &genesis.rules);
@@ -50,20 +60,17 @@ pub fn check_slash(
             ensure!(delivered == expected, "the delivery is of another proof");
             let is_its_task = (task.prover, task.statement.job) == (slash.prover, slash.lease.job);
             ensure!(is_its_task, "the proof was checked against another task");
-            let flaw = flaw(task, proof, genesis)?;
+            let (signer, system) = (signed.signer, task.profile.system);
+            let grounds = match systems.get(system)?.check(task, proof) {
+                Ok(_) => bail!("the proof is valid"),
+                Err(CheckError::Rejected(flaw)) => Grounds::Forgery { signer, flaw },
+                Err(CheckError::Unavailable(reason)) => Grounds::Verdicts { signer, system, reason },
+            };
             let accusers = accusers(report, genesis.id());
             let is_majority = membership.was_majority(slash.time, &accusers);
             ensure!(is_majority, "no majority of the coordinators of the time signed verdicts");
             ensure!(slash.amount <= rules.forgery_slash(largest_bond), "it took more than it may");
-            Ok(Grounds::Forgery { signer: signed.signer, flaw })
+            Ok(grounds)
         }
-    }
-}
-
-fn flaw(task: &Task, proof: &[u8], genesis: &GenesisFile) -> Result<String> {
-    match genesis.systems().get(task.profile.system)?.check(task, proof) {
-        Ok(_) => bail!("the proof is valid"),
-        Err(CheckError::Rejected(flaw)) => Ok(flaw),
-        Err(unavailable) => Err(unavailable.into()),
     }
 }

@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 use coppice_client::Error;
 use coppice_market::{AccountView, LeaseId, Membership, Supply};
-use coppice_proof::Address;
+use coppice_proof::{Address, Systems};
 use coppice_protocol::{ErrorCode, GenesisFile};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -45,18 +45,26 @@ pub struct Audit {
     /// Slashes for expiry whose claim was signed by neither the prover nor its present hot key.
     /// The network does not publish past hot keys, so only the prover can say if it was one.
     pub unconfirmed: Vec<String>,
+    /// Slashes for forgery that rest on a majority's signatures alone, because the proof's backend
+    /// was not at hand.
+    pub unchecked: Vec<String>,
     /// What is wrong. The audit has passed if there is nothing.
     pub objections: Vec<String>,
 }
 
 /// Audits everything up to about the present. An error means that it could not be finished.
 pub async fn audit(source: &impl Source) -> Result<Audit, Error> {
+    audit_with(source, &source.genesis().await?.systems()).await
+}
+
+/// Audits as [`audit`] does, and checks bad proofs again with the backends among `systems`.
+pub async fn audit_with(source: &impl Source, systems: &Systems) -> Result<Audit, Error> {
     let genesis = source.genesis().await?;
     let books = Books::new(&genesis.market());
     let mut auditor = Auditor { source, books, found: Audit::default() };
     if auditor.catch_up(&mut BTreeMap::new()).await? && auditor.compare_accounts().await? {
         // Asked for last, so that it covers the time of every slash.
-        auditor.check_slashes(&genesis, &source.membership().await?).await?;
+        auditor.check_slashes(&genesis, systems, &source.membership().await?).await?;
     }
     let Auditor { books, found, .. } = auditor;
     Ok(Audit { supply: books.supply(), rewards: books.rewards(), ..found })
@@ -128,16 +136,18 @@ impl<S: Source> Auditor<'_, S> {
     async fn check_slashes(
         &mut self,
         genesis: &GenesisFile,
+        systems: &Systems,
         membership: &Membership,
     ) -> Result<(), Error> {
         let source = self.source;
-        let judge = |(lease, burn)| judge(source, genesis, membership, lease, burn);
+        let judge = |(lease, burn)| judge(source, genesis, systems, membership, lease, burn);
         let mut rulings = stream::iter(self.books.burns()).map(judge).buffered(SLASHES_AT_ONCE);
         while let Some((lease, ruling)) = rulings.try_next().await? {
             self.found.slashes += 1;
             match ruling {
                 Ruling::Deserved => {}
                 Ruling::Unconfirmed => self.found.unconfirmed.push(lease.to_string()),
+                Ruling::Unchecked => self.found.unchecked.push(lease.to_string()),
                 Ruling::Unfounded(flaw) => self.object(format!("the slash for {lease}: {flaw}")),
             }
         }
@@ -148,12 +158,14 @@ impl<S: Source> Auditor<'_, S> {
 enum Ruling {
     Deserved,
     Unconfirmed,
+    Unchecked,
     Unfounded(String),
 }
 
 async fn judge(
     source: &impl Source,
     genesis: &GenesisFile,
+    systems: &Systems,
     membership: &Membership,
     lease: LeaseId,
     burn: Burn,
@@ -167,10 +179,11 @@ async fn judge(
     if (report.slash.lease, Burn::of(&report.slash)) != (lease, burn) {
         return Ok((lease, Ruling::Unfounded("its evidence is for another slash".into())));
     }
-    let ruling = match check_slash(&report, genesis, membership) {
+    let ruling = match check_slash(&report, genesis, systems, membership) {
         Err(flaw) => Ruling::Unfounded(format!("{flaw:#}")),
         // A majority vets a delivery only if its signer may act for the account.
         Ok(Grounds::Forgery { .. }) => Ruling::Deserved,
+        Ok(Grounds::Verdicts { .. }) => Ruling::Unchecked,
         Ok(Grounds::Expiry { signer, .. }) if signer == burn.prover => Ruling::Deserved,
         Ok(Grounds::Expiry { signer, .. }) => match source.account(burn.prover).await?.hot_key {
             Some(hot_key) if hot_key == signer => Ruling::Deserved,

@@ -6,7 +6,8 @@ use std::path::Path;
 
 use coppice_coordinator::{ConfigError, NodeError};
 use coppice_market::Span;
-use coppice_protocol::GenesisFileError;
+use coppice_proof::SystemName;
+use coppice_protocol::{GenesisFileError, UnlistedBackend};
 use coppice_protocol::keystore::KeystoreError;
 use coppice_prover::DaemonError;
 use serde::Serialize;
@@ -61,6 +62,12 @@ impl Failure {
         Self::bad_input("cannot_write", message)
     }
 
+    /// A backend could not give a verdict, which says nothing about any proof.
+    pub(crate) fn bad_backend(system: SystemName, reason: impl Display) -> Self {
+        let message = format!("cannot use the backend for {system}: {reason}");
+        Self::bad_input("bad_backend", message)
+    }
+
     /// Adds what the user must know if the network went silent in the middle of a command.
     pub(crate) fn if_unanswered(mut self, advice: &str) -> Self {
         if matches!(self.exit, Exit::Unreachable) {
@@ -103,6 +110,12 @@ impl From<KeystoreError> for Failure {
 impl From<GenesisFileError> for Failure {
     fn from(error: GenesisFileError) -> Self {
         Self::bad_input("bad_genesis", error)
+    }
+}
+
+impl From<UnlistedBackend> for Failure {
+    fn from(error: UnlistedBackend) -> Self {
+        Self::bad_input("bad_backend", error)
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coppice_market::{
     Admission, BatchRecord, Instruction, RefusalCode, Registration, RollupView, Span, Timestamp,
 };
-use coppice_proof::{BatchId, RollupName, Sequence, State, Transactions};
+use coppice_proof::{BatchId, RollupName, Sequence, State, Systems, Transactions};
 
 use crate::{Error, Signer};
 
@@ -93,13 +93,26 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
+        let systems = self.signer.client().genesis().await?.systems();
+        self.verified_proof_with(systems, sequence, start, transactions).await
+    }
+
+    /// Does as [`Operator::verified_proof`] for a rollup whose proof system is a backend, which
+    /// [`GenesisFile::start_systems`](coppice_protocol::GenesisFile::start_systems) starts.
+    pub async fn verified_proof_with(
+        &self,
+        systems: Systems,
+        sequence: Sequence,
+        start: State,
+        transactions: &Transactions,
+    ) -> Result<VerifiedProof, Error> {
         let (client, batch) = (self.signer.client(), self.batch(sequence));
-        let systems = client.genesis().await?.systems();
         let bytes = client.final_proof(batch).await?;
 
         let (profile, transactions) = (self.registration.profile.clone(), transactions.clone());
         let check = tokio::task::spawn_blocking(move || {
             let system = systems.get(profile.system)?;
+            system.wait_until_started();
             let end = system.check_final(&profile, batch, start, &transactions, &bytes)?;
             Ok(VerifiedProof { bytes, end })
         });

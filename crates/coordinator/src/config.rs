@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use coppice_market::Member;
+use coppice_backend::Programs;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,10 @@ pub struct Config {
     /// empty disk, a node needs one live member here unless another founder is still one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<Address, String>,
+    /// The program for each backend that the genesis file lists. Without one, this coordinator
+    /// abstains on that system's batches and proofs.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub backends: Programs,
     /// An authority's certificate, for clients that know this coordinator by its host's name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsFiles>,
@@ -101,6 +106,7 @@ impl Config {
             trust_disk: false,
             clock_offset_file: None,
             peers: BTreeMap::new(),
+            backends: Programs::new(),
             tls: None,
             limits: Limits::default(),
         }
@@ -119,6 +125,7 @@ impl Config {
         for path in required.into_iter().chain(&mut config.clock_offset_file).chain(tls) {
             *path = folder.join(&path);
         }
+        config.backends.values_mut().for_each(|program| program.anchor(folder));
         Ok(config)
     }
 

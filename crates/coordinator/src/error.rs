@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use coppice_consensus::Fatal;
 use coppice_proof::Address;
-use coppice_protocol::GenesisFileError;
+use coppice_protocol::{GenesisFileError, UnlistedBackend};
 
 use crate::layout::LAYOUT;
 use crate::storage::DiskFailure;
@@ -17,6 +17,8 @@ use crate::{Divergence, TlsFiles};
 pub enum NodeError {
     #[error(transparent)]
     Genesis(#[from] GenesisFileError),
+    #[error(transparent)]
+    Backend(#[from] UnlistedBackend),
     #[error("{0} is not a founder of this network; check the key, or start it as a newcomer")]
     NotCoordinator(Address),
     #[error("{0} has been removed from the network; its data directory may be deleted")]
@@ -56,6 +58,7 @@ impl NodeError {
         matches!(
             self,
             NodeError::Genesis(_)
+                | NodeError::Backend(_)
                 | NodeError::NotCoordinator(_)
                 | NodeError::BadPeerAddress { .. }
                 | NodeError::Certificate(..)

@@ -95,8 +95,9 @@ impl Node {
             log_workers,
             quick_workers,
             check_workers,
+            backends,
         } = machine;
-        let (network, systems) = (genesis.id(), genesis.systems());
+        let (network, systems) = (genesis.id(), backends.systems(&genesis));
         let peers = Arc::new(Peers::new(&genesis, key.address(), links));
 
         let storage_settings = storage::Settings {

@@ -174,6 +174,13 @@ impl Systems {
         self
     }
 
+    /// Only those whose names are `wanted`.
+    #[must_use]
+    pub fn only(mut self, wanted: impl Fn(SystemName) -> bool) -> Self {
+        Arc::make_mut(&mut self.0).retain(|&name, _| wanted(name));
+        self
+    }
+
     /// Every system's name, in order.
     pub fn names(&self) -> impl Iterator<Item = SystemName> {
         self.0.keys().copied()

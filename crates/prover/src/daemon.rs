@@ -58,7 +58,7 @@ impl Daemon {
         if config.stake_target.is_some() && !signer.is_owner() {
             return Err(DaemonError::HotKeyCannotStake);
         }
-        let upkeep = Upkeep::new(signer.clone(), config, worker.systems());
+        let upkeep = Upkeep::new(signer.clone(), config, worker.clone());
         let draining = CancellationToken::new();
 
         // A refusal ends the upkeep as a shutdown would, since the leases are still worth finishing.

@@ -16,6 +16,9 @@
 //! leases, so a restart and a change of coordinator are the same thing, and proofs under way
 //! survive the latter.
 //!
+//! It announces only the proof systems that are fit for work, and claims no offer for any other. So
+//! a backend that breaks can cost the bonds of the leases in hand, and no more.
+//!
 //! How one job is done is up to a [`Worker`]. This crate has only the [`HonestWorker`].
 
 mod book;

@@ -131,6 +131,7 @@ impl<'a> Session<'a> {
     fn hear(&mut self, notice: Notice) {
         match notice {
             Notice::Welcome(welcome) => self.welcome(welcome),
+            Notice::Offered(assignment) if !self.is_for_us(&assignment) => self.upkeep.review(),
             Notice::Offered(assignment) => self.book.assigned(assignment),
             // A claim that is on its way lifts the pause by itself.
             Notice::Lapsed(lease) if self.book.is_claiming(lease) => {}
@@ -151,7 +152,14 @@ impl<'a> Session<'a> {
             self.upkeep.review();
         }
         (self.tally, self.was_refused) = (tally, false);
-        self.book.welcomed(now, prover.map(|prover| prover.assignments).unwrap_or_default());
+        let open = prover.into_iter().flat_map(|prover| prover.assignments);
+        self.book.welcomed(now, open.filter(|assignment| self.is_for_us(assignment)).collect());
+    }
+
+    /// An offer for a backend that is out is left to lapse, which costs no stake.
+    fn is_for_us(&self, assignment: &Assignment) -> bool {
+        assignment.expires_at.is_some()
+            || self.worker.systems().contains(&assignment.task.profile.system)
     }
 
     fn finish(&mut self, lease: LeaseId, done: Done) {

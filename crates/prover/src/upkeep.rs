@@ -3,16 +3,16 @@
 //! The upkeep remembers nothing that it sent. It reads how things stand and mends what differs, so
 //! a lost answer, a restart and a lapse all take the same path. While all is well it sends nothing.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_client::{Error, Signer};
 use coppice_market::{Amount, Instruction, ProverView, RefusalCode, Standing};
-use coppice_proof::SystemName;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::Config;
 use crate::persist::persist;
+use crate::{Config, Worker};
 
 /// How often a prover that is short of its stake target looks for money that was sent to it.
 const FUNDS_INTERVAL: Duration = Duration::from_secs(10);
@@ -23,17 +23,14 @@ const FAREWELL: Duration = Duration::from_secs(5);
 pub(crate) struct Upkeep {
     signer: Signer,
     config: Config,
-    systems: Vec<SystemName>,
+    worker: Arc<dyn Worker>,
     doubt: Notify,
     income: Notify,
 }
 
 impl Upkeep {
-    pub(crate) fn new(signer: Signer, config: Config, mut systems: Vec<SystemName>) -> Self {
-        // That is how the market reports them.
-        systems.sort_unstable();
-        systems.dedup();
-        Self { signer, config, systems, doubt: Notify::new(), income: Notify::new() }
+    pub(crate) fn new(signer: Signer, config: Config, worker: Arc<dyn Worker>) -> Self {
+        Self { signer, config, worker, doubt: Notify::new(), income: Notify::new() }
     }
 
     /// Asks for a look, because something may be amiss.
@@ -50,7 +47,7 @@ impl Upkeep {
     pub(crate) fn is_announced(&self, prover: Option<&ProverView>) -> bool {
         prover.is_some_and(|prover| {
             prover.slots == self.config.slots
-                && prover.systems == self.systems
+                && prover.systems == self.worker.systems()
                 && prover.standing != Standing::Paused
         })
     }
@@ -58,14 +55,16 @@ impl Upkeep {
     /// Runs until the network refuses something. The first look waits to be asked for, so that
     /// the work stream is open before any offer is made.
     pub(crate) async fn run(&self) -> Error {
-        let mut short = false;
+        let (mut short, mut systems) = (false, self.worker.systems());
         loop {
             tokio::select! {
                 biased;
                 () = self.doubt.notified() => {}
+                () = self.worker.systems_change_from(&systems) => {}
                 () = self.income.notified(), if short => {}
                 () = sleep(FUNDS_INTERVAL), if short => {}
             }
+            systems = self.worker.systems();
             match persist(|| self.mend()).await {
                 Ok(shortfall) => short = shortfall > Amount::ZERO,
                 Err(refusal) => return refusal,
@@ -77,7 +76,7 @@ impl Upkeep {
     pub(crate) async fn retire(&self) {
         let farewell = async {
             if self.view().await?.is_some_and(|prover| prover.slots > 0) {
-                self.signer.announce(0, self.systems.clone()).await?;
+                self.signer.announce(0, self.worker.systems()).await?;
             }
             Ok::<_, Error>(())
         };
@@ -94,8 +93,9 @@ impl Upkeep {
             tracing::info!("no offers will come until there is more free stake");
         }
         if !self.is_announced(prover.as_ref()) {
-            self.signer.announce(self.config.slots, self.systems.clone()).await?;
-            tracing::info!(slots = self.config.slots, "announced");
+            let (slots, systems) = (self.config.slots, self.worker.systems());
+            self.signer.announce(slots, systems.clone()).await?;
+            tracing::info!(slots, ?systems, "announced");
         }
         Ok(shortfall)
     }

@@ -13,8 +13,13 @@ use crate::persist::persist;
 /// Does jobs, as many at once as the daemon has slots.
 #[async_trait]
 pub trait Worker: Send + Sync {
-    /// The proof systems whose jobs it can do.
+    /// The proof systems whose jobs it can do just now, in order.
     fn systems(&self) -> Vec<SystemName>;
+
+    /// Waits until those are other than `known`.
+    async fn systems_change_from(&self, _known: &[SystemName]) {
+        std::future::pending().await
+    }
 
     /// Makes the proof for `job`. The future is dropped as soon as the proof is no longer wanted.
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp>;

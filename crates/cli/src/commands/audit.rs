@@ -1,10 +1,10 @@
 //! `coppice audit`
 
-use coppice_audit::{Audit, audit};
+use coppice_audit::{Audit, audit_with};
 use coppice_market::Supply;
 
 use crate::failure::{Exit, Failure, Outcome};
-use crate::options::NetworkOptions;
+use crate::options::{BackendOptions, NetworkOptions};
 use crate::output::Output;
 use crate::table::Table;
 
@@ -12,10 +12,13 @@ use crate::table::Table;
 pub(crate) struct Arguments {
     #[command(flatten)]
     network: NetworkOptions,
+    #[command(flatten)]
+    backends: BackendOptions,
 }
 
-pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Outcome {
-    let found = audit(&network.client()?).await?;
+pub(crate) async fn run(Arguments { network, backends }: Arguments, output: Output) -> Outcome {
+    let client = network.client()?;
+    let found = audit_with(&client, &backends.checkers(&*client.genesis().await?)?).await?;
     output.print(&found, summary(&found));
     if found.objections.is_empty() {
         return Ok(());
@@ -39,6 +42,9 @@ fn summary(found: &Audit) -> Table {
             "unconfirmed",
             format!("{lease} was claimed by a key that is not its prover's now"),
         );
+    }
+    for lease in &found.unchecked {
+        table.field("unchecked", format!("{lease} rests on verdicts alone; give its --backend"));
     }
     for objection in &found.objections {
         table.field("objection", objection);

@@ -1,5 +1,6 @@
 //! Flags that several commands share, each with what it takes to act on it.
 
+mod backend;
 mod keystore;
 mod network;
 mod node;
@@ -10,6 +11,7 @@ mod transactions;
 
 use coppice_market::Span;
 
+pub(crate) use backend::BackendOptions;
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use network::NetworkOptions;
 pub(crate) use node::{NodeOptions, bind_address};

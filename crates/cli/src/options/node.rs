@@ -8,7 +8,7 @@ use coppice_coordinator::{Config, TlsFiles};
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFile, Key, RpcUrl};
 
-use super::KeystoreOptions;
+use super::{BackendOptions, KeystoreOptions};
 use crate::failure::{Failure, Outcome};
 
 #[derive(clap::Args)]
@@ -46,6 +46,8 @@ pub(crate) struct NodeOptions {
     tls_key: Option<PathBuf>,
     #[command(flatten)]
     keystore: KeystoreOptions,
+    #[command(flatten)]
+    backends: BackendOptions,
 }
 
 impl NodeOptions {
@@ -67,6 +69,7 @@ impl NodeOptions {
             peer_listen: self.peer_listen.unwrap_or(base.peer_listen),
             retention: self.retention.unwrap_or(base.retention),
             peers: base.peers.into_iter().chain(self.peer).collect(),
+            backends: base.backends.into_iter().chain(self.backends.programs()).collect(),
             ..base
         };
         Ok((config, key))

@@ -3,6 +3,7 @@
 //! Nothing above them opens a socket or a file, starts a thread, reads the time of day or draws a
 //! random number, so whole coordinators can run in a seeded simulation.
 
+mod backends;
 mod network;
 mod wall_clock;
 mod workers;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use coppice_market::BootId;
 use tokio::runtime::Handle;
 
+pub use self::backends::Backends;
 pub use self::network::{Lane, Network, Unreachable};
 pub(crate) use self::wall_clock::SystemClock;
 pub use self::wall_clock::WallClock;
@@ -40,4 +42,6 @@ pub struct Machine {
     pub quick_workers: Workers,
     /// Checks batches and proofs.
     pub check_workers: Workers,
+    /// Checks those of the proof systems that are separate programs.
+    pub backends: Backends,
 }

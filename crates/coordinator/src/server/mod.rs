@@ -23,7 +23,7 @@ use self::apart::Apart;
 pub use self::clients::serve_connections;
 use self::host::Host;
 use self::peers::Dialler;
-use crate::machine::{SystemClock, Workers};
+use crate::machine::{Backends, SystemClock, Workers};
 use crate::peers::check_founder;
 use crate::{Config, Machine, Node, NodeError, Settings};
 
@@ -104,6 +104,7 @@ async fn machine(
         log_workers: pool("log", MAX_QUICK_THREADS)?,
         quick_workers: pool("quick", MAX_QUICK_THREADS)?,
         check_workers: pool("check", MAX_CHECK_THREADS)?,
+        backends: Backends::start(genesis, &config.backends, cores().clamp(4, MAX_CHECK_THREADS))?,
     })
 }
 

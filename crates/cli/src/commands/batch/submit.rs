@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::verify::Terms;
 use super::{progress, proof};
 use crate::failure::{Failure, Outcome};
-use crate::options::{Format, SignerOptions};
+use crate::options::{BackendOptions, Format, SignerOptions};
 use crate::output::Output;
 use crate::shell;
 use crate::table::date;
@@ -50,6 +50,8 @@ pub(crate) struct Arguments {
     out: Option<PathBuf>,
     #[command(flatten)]
     signing: SignerOptions,
+    #[command(flatten)]
+    backends: BackendOptions,
 }
 
 #[derive(Serialize)]
@@ -64,6 +66,8 @@ struct Proved {
     #[serde(flatten)]
     record: BatchRecord,
     proof: String,
+    /// False if that would have taken a backend that was not given.
+    checked: bool,
     verify: String,
 }
 
@@ -145,14 +149,20 @@ async fn collect(
     let record = progress::follow(client, batch, output).await?;
     let (path, proof) = proof::download(client, batch, arguments.out).await?;
     let terms = Terms::ask(client, batch).await?;
-    terms.check(transactions, &proof)?;
+    let checked = !terms.lacks_a_backend(&arguments.backends);
+    let finding = if checked {
+        terms.check(&arguments.backends, transactions, &proof)?;
+        "and covers exactly your transactions"
+    } else {
+        "and has NOT been checked here, since no --backend was given"
+    };
 
-    let verify = terms.command(&path, &arguments.file, arguments.format);
+    let verify = terms.command(&arguments.backends, &path, &arguments.file, arguments.format);
+    let proof = path.display().to_string();
     let text = format!(
-        "{batch} is final. Its proof is in {}, and covers exactly your transactions.\n\
-         Anyone can check that offline:\n\n  {verify}",
-        path.display()
+        "{batch} is final. Its proof is in {proof}, {finding}.\n\
+         Anyone can check that offline:\n\n  {verify}"
     );
-    output.print(&Proved { record, proof: path.display().to_string(), verify }, text);
+    output.print(&Proved { record, proof, checked, verify }, text);
     progress::require_on_time(&record)
 }

@@ -11,10 +11,12 @@ use coppice_protocol::{GenesisFile, Member, RpcUrl};
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
+use crate::options::BackendOptions;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
 The file lists every rule of the market. Edit it before founding, and never afterwards.
+Each --backend is run once, to pin the identity of its proof system.
 
 Example:
   coppice genesis new --name solo --faucet 100000000 \\
@@ -46,6 +48,8 @@ pub(crate) struct Arguments {
     /// The file to write
     #[arg(long, short, value_name = "FILE", default_value = "genesis.toml")]
     out: PathBuf,
+    #[command(flatten)]
+    backends: BackendOptions,
 }
 
 pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
@@ -53,6 +57,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     genesis.faucet = arguments.faucet;
     genesis.balances.extend(arguments.fund);
     genesis.rules.policy = arguments.policy;
+    genesis.backends.extend(arguments.backends.greetings()?.iter().map(|it| (it.name, it.pin)));
     if arguments.burn {
         let start = Instant::now();
         genesis.stand_in.hashes_per_second = calibrate(|| start.elapsed());

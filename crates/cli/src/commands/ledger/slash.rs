@@ -7,7 +7,7 @@ use coppice_protocol::SlashReport;
 use serde_json::{Value, json};
 
 use crate::failure::{Exit, Failure, Outcome};
-use crate::options::NetworkOptions;
+use crate::options::{BackendOptions, NetworkOptions};
 use crate::output::Output;
 use crate::table::{Table, date, length};
 
@@ -17,13 +17,16 @@ pub(crate) struct Arguments {
     lease: LeaseId,
     #[command(flatten)]
     network: NetworkOptions,
+    #[command(flatten)]
+    backends: BackendOptions,
 }
 
-pub(crate) async fn run(Arguments { lease, network }: Arguments, output: Output) -> Outcome {
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let Arguments { lease, network, backends } = arguments;
     let client = network.client()?;
     let (report, genesis) = (client.slash(lease).await?, client.genesis().await?);
-    let membership = client.membership().await?;
-    let grounds = check_slash(&report, &genesis, &membership).map(describe).map_err(|error| {
+    let (membership, systems) = (client.membership().await?, backends.checkers(&genesis)?);
+    let grounds = check_slash(&report, &genesis, &systems, &membership).map(describe).map_err(|error| {
         let message = format!("the evidence does not hold: {error:#}; tell the coordinators");
         Failure::new(Exit::Failed, "bad_evidence", message)
     })?;
@@ -48,6 +51,10 @@ fn describe(grounds: Grounds) -> String {
         Grounds::Forgery { signer, flaw } => {
             format!("forgery: {signer} signed for a proof that fails ({flaw})")
         }
+        Grounds::Verdicts { signer, system, reason } => format!(
+            "forgery: {signer} signed for a proof that a majority found bad. It was not checked \
+             again, for want of {system} ({reason})"
+        ),
     }
 }
 

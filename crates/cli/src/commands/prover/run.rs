@@ -3,13 +3,15 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use coppice_backend::Purpose;
 use coppice_market::{Amount, LeaseId, LeaseOutcome};
+use coppice_proof::{StandIn, SystemName};
 use coppice_prover::{Config, Daemon, HonestWorker, Observer, Step};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
 use crate::failure::{Exit, Failure, Outcome};
-use crate::options::SignerOptions;
+use crate::options::{BackendOptions, SignerOptions};
 use crate::output::Output;
 use crate::runtime::StopSignals;
 
@@ -19,6 +21,7 @@ it at once. Once it has started, it waits out any outage of the network.
 
 Examples:
   coppice prover run --stake 5000000 --slots 4
+  coppice prover run --backend 'plonky2=coppice-plonky2 --threads 4'
   coppice prover run --account hot --owner 0x5aAe.. --rpc-url https://oak:7400,https://ash:7400";
 
 #[derive(clap::Args)]
@@ -33,9 +36,15 @@ pub(crate) struct Arguments {
     stake: Option<Amount>,
     #[command(flatten)]
     signing: SignerOptions,
+    #[command(flatten)]
+    backends: BackendOptions,
+    /// Do the stand-in's jobs as well as the backends' [default: only if there is no backend]
+    #[arg(long, env = "COPPICE_STAND_IN")]
+    stand_in: bool,
 }
 
-pub(crate) async fn run(Arguments { slots, stake, signing }: Arguments, output: Output) -> Outcome {
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let Arguments { slots, stake, signing, backends, stand_in } = arguments;
     let signer = signing.signer()?;
     let (account, genesis) = (signer.account(), signer.client().genesis().await?);
     tokio::spawn(signer.client().clone().follow_membership());
@@ -43,7 +52,13 @@ pub(crate) async fn run(Arguments { slots, stake, signing }: Arguments, output: 
     let text = format!("Proving for {account} on {}. Ctrl-C stops.", genesis.name);
     output.print(&json!({ "account": account, "network": genesis.id(), "slots": slots }), text);
 
-    let worker = Arc::new(HonestWorker::new(genesis.systems()));
+    let programs = backends.programs();
+    let is_wanted = |name: SystemName| match name.as_str() {
+        StandIn::NAME => stand_in || programs.is_empty(),
+        _ => programs.contains_key(&name),
+    };
+    let systems = genesis.start_systems(&programs, Purpose::Prove)?.only(is_wanted);
+    let worker = Arc::new(HonestWorker::new(systems));
     let shutdown = CancellationToken::new();
     let daemon = Daemon::new(signer, worker, Config { slots, stake_target: stake });
     let mut daemon = pin!(daemon.observed_by(Arc::new(Diary)).run(shutdown.clone()));

@@ -70,7 +70,7 @@ impl Storage {
         self.download(self.peers.all(), &request, expected).await.map(Content::into_bytes)
     }
 
-    /// Builds a final proof, and checks it as its reader will.
+    /// Builds a final proof, and checks it as its reader will if that takes no backend.
     async fn assemble(
         &self,
         proved: ProvedBatch,
@@ -87,6 +87,10 @@ impl Storage {
             self.read_range(proofs[slot].blob, 0..part.prefix)
         });
         let parts: Vec<Bytes> = reads.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
+        if system.is_remote() {
+            // A majority has checked every part, and a backend that is down must not lose the whole.
+            return system.assemble(&profile, &parts).map_err(failed);
+        }
         let data = self.read(data).await?;
         let assembled = self.workers.run(move || {
             let proof = system.assemble(&profile, &parts)?;

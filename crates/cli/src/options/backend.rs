@@ -1,0 +1,51 @@
+//! The programs that this machine runs for a network's proof systems.
+
+use coppice_backend::{Deadlines, Greeting, Process, Program, Programs, Purpose};
+use coppice_proof::{SystemName, Systems};
+use coppice_protocol::GenesisFile;
+
+use crate::failure::{Failure, Outcome};
+
+#[derive(clap::Args, Default)]
+pub(crate) struct BackendOptions {
+    /// The program for a proof system other than the stand-in, with any arguments; may be repeated
+    #[arg(long, env = "COPPICE_BACKEND", value_name = "NAME=PROGRAM", value_parser = parse)]
+    #[arg(help_heading = "Proofs")]
+    backend: Vec<(SystemName, Program)>,
+}
+
+impl BackendOptions {
+    pub(crate) fn programs(&self) -> Programs {
+        self.backend.iter().cloned().collect()
+    }
+
+    /// The network's proof systems, once each of these programs has started or failed to.
+    pub(crate) fn checkers(&self, genesis: &GenesisFile) -> Outcome<Systems> {
+        let systems = genesis.start_systems(&self.programs(), Purpose::Check)?;
+        systems.wait_until_started();
+        Ok(systems)
+    }
+
+    /// Starts the program for `system`, if there is one, and takes its word for who it is.
+    pub(crate) fn start(&self, system: SystemName) -> Outcome<Option<Process>> {
+        let Some(program) = self.programs().remove(&system) else { return Ok(None) };
+        let process = Process::start(&program, Purpose::Check, Deadlines::default(), &|| false);
+        let process = process.map_err(|reason| Failure::bad_backend(system, reason))?;
+        match process.greeting().name {
+            name if name == system => Ok(Some(process)),
+            name => Err(Failure::bad_backend(system, format!("{program} is a backend for {name}"))),
+        }
+    }
+
+    /// What each program says of itself.
+    pub(crate) fn greetings(&self) -> Outcome<Vec<Greeting>> {
+        let started = self.backend.iter().filter_map(|&(name, _)| self.start(name).transpose());
+        started.map(|process| Ok(process?.greeting().clone())).collect()
+    }
+}
+
+fn parse(text: &str) -> Result<(SystemName, Program), String> {
+    let (name, program) = text.split_once('=').ok_or("give a name, an equals sign and a program")?;
+    let name = name.parse().map_err(|error| format!("{error}"))?;
+    Ok((name, program.parse().map_err(|error| format!("{error}"))?))
+}
