@@ -12,6 +12,7 @@ export const STATES = {
   lapsed: ['Never claimed', 'idle'],
   won: ['Won', 'proved'],
   cancelled: ['Outrun', 'idle'],
+  excused: ['Could not be checked', 'idle'],
   discharged: ['Delivered late', 'stalled'],
   expired: ['Expired', 'stalled'],
   forged: ['Forged', 'forged'],

@@ -225,7 +225,7 @@ impl Host {
                 log_workers: Workers::inline(),
                 quick_workers: Workers::inline(),
                 check_workers: Workers::simulated(plot.check_time),
- backends: Default::default(),
+                backends: Default::default(),
             };
             let node = Node::start(plot.genesis.clone(), key, plot.settings, machine).await?;
             serve(node, &network, place, stop).await

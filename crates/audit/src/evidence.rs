@@ -64,7 +64,9 @@ pub fn check_slash(
             let grounds = match systems.get(system)?.check(task, proof) {
                 Ok(_) => bail!("the proof is valid"),
                 Err(CheckError::Rejected(flaw)) => Grounds::Forgery { signer, flaw },
-                Err(CheckError::Unavailable(reason)) => Grounds::Verdicts { signer, system, reason },
+                Err(CheckError::Unavailable(reason)) => {
+                    Grounds::Verdicts { signer, system, reason }
+                }
             };
             let accusers = accusers(report, genesis.id());
             let is_majority = membership.was_majority(slash.time, &accusers);

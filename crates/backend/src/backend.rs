@@ -52,7 +52,11 @@ impl Backend {
         &self.supervisor
     }
 
-    fn route(&self, call: &call::Kind, cancelled: Cancelled<'_>) -> Result<reply::Kind, ProveError> {
+    fn route(
+        &self,
+        call: &call::Kind,
+        cancelled: Cancelled<'_>,
+    ) -> Result<reply::Kind, ProveError> {
         if let Some(quarantine) = self.quarantine.as_ref().filter(|it| it.holds(call)) {
             return quarantine.call(call);
         }

@@ -188,12 +188,19 @@ impl Line {
                 Err(RecvTimeoutError::Timeout) if cancelled() => break,
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => {
-                    return Err(self.shared.0.lock().death.clone().expect("only death drops calls"));
+                    return Err(self
+                        .shared
+                        .0
+                        .lock()
+                        .death
+                        .clone()
+                        .expect("only death drops calls"));
                 }
             }
         }
         if let Some(open) = self.shared.0.lock().open.get_mut(&id) {
-            (open.since, open.allowed, open.is_cancelled) = (Instant::now(), deadlines.cancel, true);
+            (open.since, open.allowed, open.is_cancelled) =
+                (Instant::now(), deadlines.cancel, true);
             let _ = self.outbox.send(Call { id, kind: Some(call::Kind::Cancel(Empty {})) });
         }
         Ok(reply::Kind::Cancelled(Empty {}))
@@ -256,7 +263,8 @@ impl Shared {
                 return;
             }
             life.open.values_mut().for_each(|open| open.since += paused_for);
-            if let Some(open) = life.open.values().find(|open| open.since.elapsed() > open.allowed) {
+            if let Some(open) = life.open.values().find(|open| open.since.elapsed() > open.allowed)
+            {
                 let offence = if open.is_cancelled { "ignored a cancel" } else { "did not answer" };
                 let reason = format!("it {offence} for {:.1?}", open.allowed);
                 life.end(Some(&reason));

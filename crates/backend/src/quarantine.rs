@@ -47,7 +47,8 @@ impl Quarantine {
     /// has none that can be told from it, so it always is.
     pub(crate) fn holds(&self, call: &call::Kind) -> bool {
         let suspects = self.suspects.lock();
-        let is_suspect = || suspects.get(&sender(call)).is_some_and(|it| it.failed_at.elapsed() < MEMORY);
+        let is_suspect =
+            || suspects.get(&sender(call)).is_some_and(|it| it.failed_at.elapsed() < MEMORY);
         matches!(call, call::Kind::Validate(_)) || (!suspects.is_empty() && is_suspect())
     }
 
@@ -58,7 +59,8 @@ impl Quarantine {
 
     pub(crate) fn call(&self, call: &call::Kind) -> Result<reply::Kind, ProveError> {
         let unavailable = |reason: &str| CheckError::Unavailable(reason.into());
-        let _turn = self.turn.try_lock_for(PATIENCE).ok_or(unavailable("its quarantine is busy"))?;
+        let _turn =
+            self.turn.try_lock_for(PATIENCE).ok_or(unavailable("its quarantine is busy"))?;
         let suspicion = self.suspects.lock().get(&sender(call)).copied();
         if suspicion.is_some_and(|it| it.failed_at.elapsed() < it.rest) {
             return Err(unavailable("this sender's input has just made it fail").into());

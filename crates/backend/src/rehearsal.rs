@@ -31,7 +31,12 @@ struct Pieces {
 impl Repertoire {
     /// Keeps the latest call of its kind that succeeded. A job that failed is kept only for want of
     /// one, since the job itself may be to blame. A failed check never is: anybody can send one.
-    pub(crate) fn note(&self, call: call::Kind, reply: &Result<reply::Kind, ProveError>, took: Duration) {
+    pub(crate) fn note(
+        &self,
+        call: call::Kind,
+        reply: &Result<reply::Kind, ProveError>,
+        took: Duration,
+    ) {
         let pieces = &mut *self.0.lock();
         let (piece, is_job) = match call {
             call::Kind::Check(_) => (&mut pieces.check, false),

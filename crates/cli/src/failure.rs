@@ -7,8 +7,8 @@ use std::path::Path;
 use coppice_coordinator::{ConfigError, NodeError};
 use coppice_market::Span;
 use coppice_proof::SystemName;
-use coppice_protocol::{GenesisFileError, UnlistedBackend};
 use coppice_protocol::keystore::KeystoreError;
+use coppice_protocol::{GenesisFileError, UnlistedBackend};
 use coppice_prover::DaemonError;
 use serde::Serialize;
 

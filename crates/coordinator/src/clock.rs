@@ -100,7 +100,7 @@ impl Node {
         let provers = self.replica.switchboard.lock().provers();
         let (delay, bearable) = self.strain.assess(market.offers_made(), provers);
         let workload = Workload {
-            cleared_until: self.replica.holdings.lock().cleared_until(&market),
+            cleared_until: self.replica.holdings.lock().cleared_until(&market, coordinator),
             checks_per_second: self.checker.checks_per_second(market.rules()).min(bearable),
             delay: delay.into(),
         };

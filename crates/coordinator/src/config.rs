@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use coppice_market::Member;
 use coppice_backend::Programs;
+use coppice_market::Member;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
@@ -181,7 +181,10 @@ mod tests {
             template().replace("\n# ", "\n## ").replace("\n#\n", "\n").replace("\n#", "\n");
         let [given, spelt_out] =
             [template(), uncommented].map(|it| toml::from_str::<Config>(&it).unwrap());
-        assert_eq!(Config { clock_offset_file: None, tls: None, ..spelt_out }, given);
+        assert_eq!(
+            Config { clock_offset_file: None, tls: None, backends: Programs::new(), ..spelt_out },
+            given
+        );
     }
 
     #[test]

@@ -19,7 +19,7 @@ use crate::replica::{Applier, Replica};
 use crate::storage::{self, DiskFailure, Needs, Storage};
 use crate::strain::Strain;
 use crate::tasks::Tasks;
-use crate::vetting::{Checker, Queues};
+use crate::vetting::{Checker, Desks, Queues};
 use crate::{Divergence, Machine, NodeError};
 
 /// The most bytes of batches and proofs that a gateway holds while they are vetted.
@@ -37,6 +37,16 @@ pub struct Settings {
     pub snapshot_after_bytes: u64,
     /// See [`crate::Config::trust_disk`].
     pub trust_disk: bool,
+}
+
+impl Settings {
+    fn for_the_log(self, peers: &Peers, boot: BootId) -> consensus::Config {
+        consensus::Config {
+            trust_disk: self.trust_disk,
+            snapshot_after_bytes: self.snapshot_after_bytes,
+            ..consensus::Config::new(peers.id, peers.first_contacts.clone(), boot.0)
+        }
+    }
 }
 
 /// One running coordinator. Its tasks keep it alive until [`Node::stop`].
@@ -57,6 +67,7 @@ pub struct Node {
     pub(crate) quick_workers: Workers,
     pub(crate) checker: Checker,
     pub(crate) strain: Strain,
+    pub(crate) desks: Desks,
     pub(crate) tasks: Tasks,
     pub(crate) roll_call: RollCall,
     in_service: watch::Sender<bool>,
@@ -109,11 +120,7 @@ impl Node {
             Storage::open(disk, storage_settings, peers.clone(), check_workers.clone()).await?;
         let replica = Arc::new(Replica::new(&genesis.market(), &storage));
 
-        let config = consensus::Config {
-            trust_disk: settings.trust_disk,
-            snapshot_after_bytes: settings.snapshot_after_bytes,
-            ..consensus::Config::new(peers.id, peers.first_contacts.clone(), boot.0)
-        };
+        let config = settings.for_the_log(&peers, boot);
         let opener = Arc::new(Opener::new(network));
         let applier = Applier {
             replica: replica.clone(),
@@ -126,6 +133,7 @@ impl Node {
         let log = Log::start(config, log_disk, peers.clone(), applier).await?;
 
         let (queues, start_vetting) = Queues::new();
+        let (desks, open_desks) = Desks::new(&systems, &backends);
         let (report_failure, disk_failure) = mpsc::channel(1);
         let node = Arc::new(Node {
             genesis,
@@ -144,6 +152,7 @@ impl Node {
             quick_workers,
             checker: Checker::new(check_workers),
             strain: Strain::default(),
+            desks,
             tasks: Tasks::new(heavy_runtime),
             roll_call: RollCall::default(),
             in_service: watch::Sender::new(false),
@@ -152,6 +161,7 @@ impl Node {
             disk_failure: Mutex::new(disk_failure),
         });
         start_vetting(&node);
+        open_desks(&node);
         node.tasks.spawn(node.clone().keep_storage(upkeep, report_failure));
         node.tasks.spawn_urgent(node.clone().keep_time(wall_clock.now()));
         node.start_chores();
@@ -190,6 +200,7 @@ impl Node {
             applied: self.log.applied().0,
             version: env!("CARGO_PKG_VERSION").into(),
             repairing: (!health.is_whole()).then(|| health.to_string()),
+            backends: self.desks.statuses(),
         }
     }
 

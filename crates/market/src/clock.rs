@@ -42,6 +42,10 @@ impl Clock {
         self.coordinators.get(&address).copied().unwrap_or_default()
     }
 
+    pub(crate) fn quorum(&self) -> &Quorum {
+        &self.quorum
+    }
+
     /// Goes by this quorum from now on.
     pub(crate) fn heed(&mut self, quorum: Quorum) {
         self.quorum = quorum;

@@ -31,6 +31,8 @@ pub enum Command {
     Consent(Signed<Consent>),
     /// A proposed member holds all the data.
     Ready(Readiness),
+    /// A coordinator says how its checkers are doing.
+    Checkup(Checkup),
 }
 
 /// A client's request, and who signed it.
@@ -245,6 +247,28 @@ pub struct Hint {
     pub coordinator: Address,
     /// The leases that went silent.
     pub leases: Vec<LeaseId>,
+}
+
+/// A coordinator's signed word on the proof systems whose checkers can fail by themselves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkup {
+    /// Who signed.
+    pub coordinator: Address,
+    /// The market's time when it signed, so that an old one cannot be replayed.
+    pub signed_at: Timestamp,
+    /// How many of each system's proofs it can check in a second. Zero if its checker is out.
+    pub rates: Vec<(SystemName, u32)>,
+    /// The proofs that it received in time, and could not check.
+    pub abstentions: Vec<Abstention>,
+}
+
+/// One proof that a coordinator could not check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abstention {
+    /// The lease under which it came.
+    pub lease: LeaseId,
+    /// The digest of its bytes.
+    pub proof: Digest,
 }
 
 /// A coordinator's vote for a change of members.

@@ -65,6 +65,11 @@ impl Market {
         assert_eq!(prover.bonded, leases.iter().map(|(_, lease)| lease.bond).sum::<Amount>());
         assert!(prover.bonded <= self.ledger.amount(Pot::Stake(address)), "a bond is not covered");
         assert_eq!(prover.solvent, self.free_stake(address) >= self.rules.working_stake());
+        for (system, career) in &prover.careers {
+            let stuck = leases.iter().filter(|(_, lease)| lease.stuck_since().is_some());
+            let stuck = stuck.filter(|(id, _)| self.rollups.system(id.job) == *system);
+            assert_eq!(career.stuck_leases as usize, stuck.count());
+        }
         let jobs: BTreeSet<_> = leases.iter().map(|(id, _)| id.job).collect();
         assert_eq!(jobs.len(), leases.len(), "{address} holds one job twice");
     }

@@ -12,7 +12,7 @@
 //!  wanted ─▶ offer ── claim ─▶ lease ─┬─ first valid proof ──────▶ won: the one reward
 //!    ▲                                ├─ another wins before due ▶ cancelled, without blame
 //!    │                                ├─ valid, but overdue ─────▶ discharged
-//!    ├──── overdue or silent ◀────────┤
+//!    ├──── overdue or silent ◀────────┼─ cannot be checked ──────▶ excused: unpaid
 //!    ├──── bad proof ◀────────────────┼──────────────────────────▶ forged: slashed
 //!    └──── expiry ◀───────────────────┴──────────────────────────▶ expired: bond slashed
 //! ```
@@ -26,11 +26,13 @@
 //! - `lease/` takes a lease from its offer to its end, and `finality` a batch.
 //! - `schedule/` decides which job goes to which prover, and when a job is raced.
 //! - `workload` keeps offers and slashes in step with the coordinators' checks.
+//! - `checkers` does so for each proof system, and `lease/unchecked` when a check gives no answer.
 //! - `ledger/` holds the money, `clock` the time, and `membership/` the coordinators.
 
 mod account;
 mod amount;
 mod batch;
+mod checkers;
 mod clock;
 mod command;
 mod commands;

@@ -6,6 +6,7 @@ use coppice_proof::{Address, BatchId, JobId, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::account::Account;
+use crate::checkers::Checkers;
 use crate::clock::Clock;
 use crate::congestion::Congestion;
 use crate::ledger::Ledger;
@@ -32,6 +33,7 @@ pub struct Market {
     pub(crate) queue: Queue,
     pub(crate) congestion: Congestion,
     pub(crate) pacer: Pacer,
+    pub(crate) checkers: Checkers,
     /// When each job with open leases next needs a look.
     pub(crate) alarms: BTreeSet<(LeaseTime, JobId)>,
     /// The batches that are neither final nor late yet.
@@ -63,6 +65,7 @@ impl Market {
             queue: Queue::default(),
             congestion: Congestion::default(),
             pacer: Pacer::default(),
+            checkers: Checkers::default(),
             alarms: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             events: Vec::new(),
@@ -86,6 +89,7 @@ impl Market {
             Command::Hint(hint) => self.hint(hint),
             Command::Consent(consent) => self.consent(consent),
             Command::Ready(readiness) => self.ready(readiness),
+            Command::Checkup(checkup) => self.checkup(checkup),
         };
         match answer {
             Ok(_) => self.make_offers(),

@@ -23,14 +23,53 @@ pub(crate) struct Prover {
     /// The busy slots whose leases are overdue.
     pub overdue_slots: u32,
     pub joined_at: LeaseTime,
-    pub last_offer_at: Option<LeaseTime>,
     /// Whether its free stake covers any bond that it could be asked for.
     pub solvent: bool,
-    pub record: Record,
+    /// One for each system that it has ever announced, so that dropping one launders nothing.
+    pub careers: Vec<(SystemName, Career)>,
     pub tally: Tally,
 }
 
+/// What a prover has done in one proof system. Speed or trust in one says nothing of another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Career {
+    pub record: Record,
+    pub last_offer_at: Option<LeaseTime>,
+    pub has_won: bool,
+    /// Its open leases whose proofs cannot be checked. It gets no offers while there are any.
+    pub stuck_leases: u32,
+    /// How often its proof could not be checked although others' could.
+    pub strikes: u8,
+}
+
 impl Prover {
+    /// Runs `systems` from now on.
+    pub(crate) fn take_up(&mut self, systems: Vec<SystemName>) {
+        for &system in &systems {
+            if self.careers.iter().all(|(known, _)| *known != system) {
+                self.careers.reserve_exact(1);
+                self.careers.push((system, Career::default()));
+            }
+        }
+        self.systems = systems;
+    }
+
+    pub(crate) fn career(&self, system: SystemName) -> &Career {
+        let career = self.careers.iter().find(|(known, _)| *known == system);
+        &career.expect("a prover has announced every system that it works in").1
+    }
+
+    pub(crate) fn career_mut(&mut self, system: SystemName) -> &mut Career {
+        let career = self.careers.iter_mut().find(|(known, _)| *known == system);
+        &mut career.expect("a prover has announced every system that it works in").1
+    }
+
+    /// Its career in `system`, if it could be offered one of that system's jobs now.
+    pub(crate) fn idle_in(&self, system: SystemName) -> Option<&Career> {
+        let career = (self.standing() == Standing::Ready).then(|| self.career(system));
+        career.filter(|career| career.stuck_leases == 0)
+    }
+
     pub(crate) fn standing(&self) -> Standing {
         if self.slots == 0 {
             Standing::Stopped
@@ -57,7 +96,10 @@ impl Tally {
             LeaseOutcome::Won { reward } => (&mut self.won, &mut self.rewards, reward),
             LeaseOutcome::Expired { slashed } => (&mut self.expired, &mut self.slashed, slashed),
             LeaseOutcome::Forged { slashed } => (&mut self.forged, &mut self.slashed, slashed),
-            LeaseOutcome::Discharged | LeaseOutcome::Cancelled | LeaseOutcome::Lapsed => return,
+            LeaseOutcome::Discharged
+            | LeaseOutcome::Cancelled
+            | LeaseOutcome::Lapsed
+            | LeaseOutcome::Excused => return,
         };
         *count += 1;
         total.0 = total.0.saturating_add(amount.0);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use coppice_proof::{Address, BatchId, JobId, RollupName, Sequence, State};
+use coppice_proof::{Address, BatchId, JobId, RollupName, Sequence, State, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Contest};
@@ -72,6 +72,10 @@ impl Rollups {
 
     pub(crate) fn get_mut(&mut self, name: RollupName) -> &mut Rollup {
         self.0.get_mut(&name).expect("a rollup is never removed")
+    }
+
+    pub(crate) fn system(&self, job: JobId) -> SystemName {
+        self.get(job.batch.rollup).registration.profile.system
     }
 
     pub(crate) fn batch(&self, id: BatchId) -> &Batch {

@@ -41,7 +41,7 @@ pub(crate) struct Pacer {
     offers_made: u64,
 }
 
-fn microseconds(time: LeaseTime) -> u64 {
+pub(crate) fn microseconds(time: LeaseTime) -> u64 {
     time.0.saturating_mul(1_000)
 }
 

@@ -31,7 +31,9 @@ pub use genesis::{GenesisFile, GenesisFileError, UnlistedBackend};
 pub use key::{InvalidKey, InvalidSignature, Key, NetworkId, Purpose, Signature};
 pub use opener::Opener;
 pub use page::{BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
-pub use read::{LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport, WatchQuery};
+pub use read::{
+    BackendStatus, LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport, WatchQuery,
+};
 pub use request::{Action, BatchPiece, ProofUpload, SignedRequest};
 pub use tree::{AttemptPage, AttemptsQuery, TreeUpdate};
 pub use url::{InvalidUrl, RpcUrl, Security};

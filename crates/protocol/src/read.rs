@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_market::{Entry, Headroom, LeaseTime, Slash, Supply, Timestamp};
-use coppice_proof::{Address, RollupName};
+use coppice_proof::{Address, RollupName, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::page::page_size;
@@ -27,6 +27,19 @@ pub struct NodeStatus {
     pub version: String,
     /// What it lacks a copy of and is fetching from its peers, if anything.
     pub repairing: Option<String>,
+    /// Its checker for each proof system that is a separate program.
+    pub backends: Vec<BackendStatus>,
+}
+
+/// How one coordinator's checker for one proof system stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackendStatus {
+    /// The proof system.
+    pub system: SystemName,
+    /// Why it cannot check just now, if it cannot. The coordinator abstains meanwhile.
+    pub outage: Option<String>,
+    /// How many checks have come to no opinion since the coordinator started.
+    pub abstentions: u64,
 }
 
 /// The market at one moment.

@@ -134,7 +134,7 @@ async fn boot(
         log_workers: Workers::inline(),
         quick_workers: Workers::inline(),
         check_workers: Workers::inline(),
- backends: Default::default(),
+        backends: Default::default(),
     };
     let retention = Duration::from_secs(600);
     let settings = Settings { retention, snapshot_after_bytes: 2_000, trust_disk: false };

@@ -29,6 +29,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::prove_most,
     Clients::prove_most,
     Clients::hint,
+    Clients::report_on_checkers,
     Clients::consent_to_a_change,
     Clients::report_readiness,
     |clients, dice| clients.referee.replay(dice),
@@ -214,6 +215,19 @@ impl Clients {
         let coordinator =
             if dice.one_in(16) { account(0) } else { dice.pick(&self.coordinators()) };
         self.referee.apply(Command::Hint(Hint { coordinator, leases }));
+    }
+
+    fn report_on_checkers(&mut self, dice: &mut Dice) {
+        let abstain = |lease| Abstention { lease, proof: Digest::ZERO };
+        let leases = (0..3).filter_map(|_| Some(self.any_offer(dice)?.lease));
+        let abstentions: Vec<_> = leases.map(abstain).collect();
+        let rate = dice.or_edge(1_000, 8) as u32;
+        let (rates, signed_at) = (vec![(dice.pick(&systems()), rate)], self.market().now());
+        for coordinator in self.coordinators().into_iter().skip(dice.below(3)) {
+            let (rates, abstentions) = (rates.clone(), abstentions.clone());
+            let checkup = Checkup { coordinator, signed_at, rates, abstentions };
+            self.referee.apply(Command::Checkup(checkup));
+        }
     }
 }
 

@@ -39,9 +39,15 @@ impl Referee {
                 self.follow(&command, (before.now(), before.lease_time()), &events);
                 self.market.assert_consistent();
                 self.repeat(&command, Some(receipt));
-                // An old hint may rightly act on a lease that has been claimed since, and an old word
-                // of readiness count until it is stale. Readings would crowd out the rest.
-                if !matches!(command, Command::Hint(_) | Command::Ready(_) | Command::Reading(_)) {
+                // An old hint or checkup may rightly act on a lease that has been claimed since, and an
+                // old word of readiness count until it is stale. Readings would crowd out the rest.
+                if !matches!(
+                    command,
+                    Command::Hint(_)
+                        | Command::Checkup(_)
+                        | Command::Ready(_)
+                        | Command::Reading(_)
+                ) {
                     self.accepted.push(command);
                 }
             }

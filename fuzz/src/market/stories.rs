@@ -12,6 +12,7 @@ pub(super) struct Stories {
     /// The offers and leases that have not ended.
     open: BTreeMap<LeaseId, Assignment>,
     paid: BTreeSet<JobId>,
+    abstained_on: BTreeSet<LeaseId>,
     rollups: BTreeMap<RollupName, Stream>,
     /// The deadlines of batches that are neither final nor marked late.
     deadlines: BTreeMap<BatchId, Timestamp>,
@@ -26,6 +27,9 @@ struct Stream {
 
 impl Stories {
     pub(super) fn follow(&mut self, command: &Command, events: &[Event], market: &Market) {
+        if let Command::Checkup(checkup) = command {
+            self.abstained_on.extend(checkup.abstentions.iter().map(|it| it.lease));
+        }
         for event in events {
             match event {
                 Event::Offered(offer) => self.offered(offer),
@@ -87,6 +91,10 @@ impl Stories {
             LeaseOutcome::Expired { slashed } => {
                 let settles_at = lease.expires_at.map(|at| at + market.rules().slash_delay);
                 slashed == lease.bond && settles_at.is_some_and(|at| at <= market.lease_time())
+            }
+            LeaseOutcome::Excused => {
+                self.abstained_on.contains(&lease.lease)
+                    && lease.expires_at < Some(market.lease_time())
             }
             LeaseOutcome::Cancelled => self.paid.contains(&lease.lease.job),
             LeaseOutcome::Lapsed => lease.expires_at.is_none(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_market::{Headroom, Supply};
-use coppice_protocol::{ApiError, MarketStatus, NodeStatus};
+use coppice_protocol::{ApiError, BackendStatus, MarketStatus, NodeStatus};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -42,7 +42,7 @@ pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Out
     }
     let summary = market.as_ref().map(summary).unwrap_or_default();
     let data = json!({ "coordinators": coordinators, "market": market.as_ref().ok() });
-    output.print(&data, format!("{table}\n{summary}"));
+    output.print(&data, format!("{table}\n{}{summary}", abstentions(&nodes)));
     market.map(drop).map_err(Failure::from)
 }
 
@@ -53,6 +53,20 @@ fn condition(status: &Result<NodeStatus, ApiError>) -> &'static str {
         Ok(node) if node.leader == Some(node.coordinator) => "leader",
         Ok(_) => "follower",
     }
+}
+
+/// A line for each checker that is out, or has been.
+fn abstentions(nodes: &[(String, Result<NodeStatus, ApiError>)]) -> String {
+    let answers = nodes.iter().filter_map(|(url, status)| Some((url, status.as_ref().ok()?)));
+    let backends = answers.flat_map(|(url, node)| node.backends.iter().map(move |it| (url, it)));
+    let line = |(url, BackendStatus { system, outage, abstentions }): (_, &_)| match outage {
+        Some(reason) => Some(format!("{url} abstains on {system}: {reason}\n")),
+        None if *abstentions > 0 => {
+            Some(format!("{url} checks {system}, but has abstained {abstentions} times\n"))
+        }
+        None => None,
+    };
+    backends.filter_map(line).collect()
 }
 
 fn summary(market: &MarketStatus) -> Table {

@@ -45,7 +45,8 @@ impl BackendOptions {
 }
 
 fn parse(text: &str) -> Result<(SystemName, Program), String> {
-    let (name, program) = text.split_once('=').ok_or("give a name, an equals sign and a program")?;
+    let (name, program) =
+        text.split_once('=').ok_or("give a name, an equals sign and a program")?;
     let name = name.parse().map_err(|error| format!("{error}"))?;
     Ok((name, program.parse().map_err(|error| format!("{error}"))?))
 }

@@ -35,7 +35,7 @@ impl Node {
             if let Some(receipt) = self.screen(&request).await? {
                 return Ok(receipt);
             }
-            self.validate_profile(&request)?;
+            self.validate_profile(&request).await?;
             let _turn = self.turn_for(&request).await;
             // A copy that was sent to another coordinator may have gone in meanwhile.
             if let Some(receipt) = self.screen(&request).await? {
@@ -99,11 +99,16 @@ impl Node {
     }
 
     /// Saves an operator from paying for a rollup whose every batch would be turned down.
-    fn validate_profile(&self, request: &Request) -> Result<(), CheckError> {
+    async fn validate_profile(&self, request: &Request) -> Result<(), CheckError> {
         if let Request::Order(signed) = request
             && let Instruction::Register(registration) = &signed.request.instruction
         {
-            self.systems.get(registration.profile.system)?.validate(&registration.profile)?;
+            let profile = registration.profile.clone();
+            let system = self.systems.get(profile.system)?.clone();
+            return match self.desks.get(profile.system) {
+                Some(desk) => desk.validate(profile).await,
+                None => system.validate(&profile),
+            };
         }
         Ok(())
     }

@@ -5,7 +5,7 @@
 //! request is not properly signed, is garbage, which every replica skips alike.
 
 use bytes::Bytes;
-use coppice_market::{Command, Hint, ProofFinding, Readiness, Reading};
+use coppice_market::{Checkup, Command, Hint, ProofFinding, Readiness, Reading};
 use coppice_protocol::{Opener, SignedRequest};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,8 @@ pub enum Record {
     Hint(Sealed<Hint>),
     /// A coordinator is ready for the next stage of a change of members.
     Ready(Sealed<Readiness>),
+    /// A coordinator says how its backends are doing.
+    Checkup(Sealed<Checkup>),
 }
 
 impl Record {
@@ -69,6 +71,7 @@ impl Record {
             }
             Record::Reading(sealed) => Command::Reading(sealed.open(network)?),
             Record::Ready(sealed) => Command::Ready(sealed.open(network)?),
+            Record::Checkup(sealed) => Command::Checkup(sealed.open(network)?),
             Record::Hint(sealed) => Command::Hint(sealed.open(network)?),
         };
         Some(vec![command])

@@ -1,7 +1,8 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    BatchFinding, BootId, Hint, LeaseTime, ProofFinding, Readiness, Reading, Timestamp, Verdict,
+    BatchFinding, BootId, Checkup, Hint, LeaseTime, ProofFinding, Readiness, Reading, Timestamp,
+    Verdict,
 };
 use coppice_proof::{Address, Digest};
 use coppice_protocol::{Key, NetworkId, Purpose, Signature};
@@ -60,6 +61,14 @@ impl Testimony for Readiness {
 
 impl Testimony for Hint {
     const PURPOSE: Purpose = Purpose("Coppice hint v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+impl Testimony for Checkup {
+    const PURPOSE: Purpose = Purpose("Coppice checkup v1\n");
 
     fn coordinator(&self) -> Address {
         self.coordinator

@@ -13,7 +13,8 @@ const BATCH_SECONDS: [f64; 14] =
 const LOG_SECONDS: [f64; 11] = [0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 2., 5.];
 
 const CHANGES: [&str; 3] = ["admitted", "late", "final"];
-const OUTCOMES: [&str; 6] = ["won", "discharged", "cancelled", "lapsed", "expired", "forged"];
+const OUTCOMES: [&str; 7] =
+    ["won", "discharged", "cancelled", "lapsed", "expired", "forged", "excused"];
 
 pub(crate) struct Activity {
     /// A node that replays the log must not count, and alert on, old events a second time.
@@ -63,7 +64,7 @@ impl Activity {
     }
 
     fn note_ending(&self, outcome: LeaseOutcome) {
-        let [won, discharged, cancelled, lapsed, expired, forged] = &self.leases;
+        let [won, discharged, cancelled, lapsed, expired, forged, excused] = &self.leases;
         match outcome {
             LeaseOutcome::Won { reward } => {
                 self.rewards.inc_by(reward.0);
@@ -72,6 +73,7 @@ impl Activity {
             LeaseOutcome::Discharged => discharged.inc(),
             LeaseOutcome::Cancelled => cancelled.inc(),
             LeaseOutcome::Lapsed => lapsed.inc(),
+            LeaseOutcome::Excused => excused.inc(),
             LeaseOutcome::Expired { slashed } => {
                 self.slashed.inc_by(slashed.0);
                 expired.inc()

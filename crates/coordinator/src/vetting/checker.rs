@@ -39,6 +39,7 @@ struct Meter {
     samples: u32,
     checked: u64,
     spared: u64,
+    abstentions: u64,
 }
 
 impl Checker {
@@ -59,13 +60,14 @@ impl Checker {
         self.workers.run(in_turn).await
     }
 
-    /// Does one proof's `check`, and learns from how long it took.
-    pub(super) fn time<T>(&self, check: impl FnOnce() -> T) -> T {
+    /// Does one proof's `check`, and learns from how long it took unless it failed.
+    pub(super) fn time<T, E>(&self, check: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
         let (result, took) = self.workers.time(check);
-        let mut meter = self.meter.lock();
-        meter.learn(took);
-        meter.checked += 1;
-        result
+        result.inspect(|_| {
+            let mut meter = self.meter.lock();
+            meter.learn(took);
+            meter.checked += 1;
+        })
     }
 
     /// Learns that others' checks of a proof were enough.
@@ -84,6 +86,15 @@ impl Checker {
             tracing::debug!("queueing a check in place of a coordinator on duty");
         }
         is_spared
+    }
+
+    /// Counts a check that came to no opinion.
+    pub(super) fn note_abstention(&self) {
+        self.meter.lock().abstentions += 1;
+    }
+
+    pub(super) fn abstentions(&self) -> u64 {
+        self.meter.lock().abstentions
     }
 
     /// Whether this node is kept busy by costly checks, and would rather leave some to others.

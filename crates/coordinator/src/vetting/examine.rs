@@ -25,6 +25,9 @@ const CATCH_UP: Duration = Duration::from_secs(2);
 /// gateway may have died.
 const COPY_PATIENCE: Duration = Duration::from_secs(10);
 const COMMIT_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a group waits for a backend's check of one case. One that hangs must not hold up the
+/// rest, and one that is only slow is done when its sender tries again.
+const COMPANY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What this node's market makes of one case.
 enum Standing {
@@ -33,6 +36,12 @@ enum Standing {
     /// The log may have accepted it already, on the word of quicker coordinators.
     Settled,
     Unwanted,
+}
+
+impl Standing {
+    fn terms(&self) -> Option<&Terms> {
+        if let Standing::Open(terms, _) = self { Some(terms) } else { None }
+    }
 }
 
 impl Node {
@@ -56,10 +65,13 @@ impl Node {
         // A verdict counts only once the market knows of this boot.
         timeout(CATCH_UP, self.until_in_service_is(true)).await.ok()?;
         let (standings, now) = self.appraise(cases);
-        let stands_by = !is_on_duty && self.checker.is_pressed();
+        let desk = standings.iter().find_map(|standing| self.desks.dealing_with(standing.terms()?));
+        let stands_by = !is_on_duty && desk.map_or(&self.checker, |it| &it.checker).is_pressed();
+        let patience = (desk.is_some() && cases.len() > 1).then_some(COMPANY_PATIENCE);
         let examined = cases.iter().zip(standings);
-        let examined =
-            examined.map(|(case, standing)| self.examine_one(case, standing, now, stands_by));
+        let examined = examined.map(|(case, standing)| {
+            within(patience, self.examine_one(case, standing, now, stands_by))
+        });
 
         let (mut opinions, mut subjects) = (Vec::new(), Vec::new());
         for (case, examined) in cases.iter().zip(join_all(examined).await) {
@@ -141,23 +153,30 @@ impl Node {
         if let Some(opinion) = docket.opinion() {
             return Some(opinion);
         }
-        if stands_by
-            && matches!(terms, Terms::Proof(_))
-            && self.checker.stand_by(&docket.accepted).await
+        let desk = self.desks.dealing_with(&terms).inspect(|_| docket.refer_to_backend());
+        let checker = desk.map_or(&self.checker, |desk| &desk.checker);
+        if stands_by && matches!(terms, Terms::Proof(_)) && checker.stand_by(&docket.accepted).await
         {
             return None;
         }
-        let (systems, checker) = (self.systems.clone(), self.checker.clone());
+        let (systems, meter) = (self.systems.clone(), checker.clone());
         let in_turn = move || {
             let _turn = turn;
             if docket.accepted.is_cancelled() {
                 // Uncounted, these would make a node report the least capacity during a backlog.
-                checker.note_spared();
+                meter.note_spared();
                 return None;
             }
-            docket.form_opinion(|| check(&systems, &checker, terms, bytes))
+            docket.form_opinion(|| check(&systems, &meter, terms, bytes))
         };
-        self.checker.run(in_turn).await
+        checker.run(in_turn).await
+    }
+}
+
+async fn within<T>(patience: Option<Duration>, work: impl Future<Output = Option<T>>) -> Option<T> {
+    match patience {
+        Some(patience) => timeout(patience, work).await.ok()?,
+        None => work.await,
     }
 }
 
@@ -180,6 +199,7 @@ fn check(systems: &Systems, checker: &Checker, terms: Terms, bytes: Bytes) -> Op
         Err(CheckError::Rejected(reason)) => Some(Opinion::Unprovable(reason)),
         Err(error @ CheckError::Unavailable(_)) => {
             tracing::warn!(%error, "abstaining");
+            checker.note_abstention();
             None
         }
     }

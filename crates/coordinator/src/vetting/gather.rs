@@ -77,7 +77,8 @@ impl Node {
         room: Arc<OwnedSemaphorePermit>,
     ) -> Result<Ruling, ApiError> {
         let is_batch = matches!(case.request, Request::Submit(_));
-        let queue = if is_batch { &self.queues.batches } else { &self.queues.proofs };
+        let queues = self.queues_for(&case.request);
+        let queue = if is_batch { &queues.batches } else { &queues.proofs };
         let (ruling, ruled) = oneshot::channel();
         let waiting = Waiting { case, spare, ruling, _room: room };
         queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;

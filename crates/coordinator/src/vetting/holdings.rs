@@ -8,8 +8,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use coppice_market::{Assignment, Blob, LeaseId, LeaseTime, Market, Rules, Timestamp};
+use coppice_market::{Abstention, Assignment, Blob, LeaseId, LeaseTime, Market, Rules, Timestamp};
 use coppice_proof::{Address, Digest};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -56,6 +57,9 @@ pub(crate) struct Docket {
     pub(super) turn: Arc<tokio::sync::Mutex<()>>,
     /// Fires when the log has accepted the request, which makes its check needless.
     pub(super) accepted: CancellationToken,
+    /// Whether its check is a backend's, and whether a check has ever come to no opinion.
+    is_referred: AtomicBool,
+    has_failed: AtomicBool,
 }
 
 impl Docket {
@@ -72,7 +76,19 @@ impl Docket {
     pub(super) fn form_opinion(&self, check: impl FnOnce() -> Option<Opinion>) -> Option<Opinion> {
         let mut opinion = self.opinion.lock();
         *opinion = opinion.take().or_else(check);
+        self.has_failed.fetch_or(opinion.is_none(), Ordering::Relaxed);
         opinion.clone()
+    }
+
+    pub(super) fn refer_to_backend(&self) {
+        self.is_referred.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether a backend has failed at it, or is still at it when `time_is_up`.
+    fn is_unchecked(&self, time_is_up: bool) -> bool {
+        self.is_referred.load(Ordering::Relaxed)
+            && (time_is_up || self.has_failed.load(Ordering::Relaxed))
+            && self.opinion().is_none()
     }
 }
 
@@ -83,6 +99,8 @@ impl Holding {
             opinion: Mutex::default(),
             turn: Arc::default(),
             accepted: CancellationToken::new(),
+            is_referred: AtomicBool::new(false),
+            has_failed: AtomicBool::new(false),
         });
         Holding { charge, expires_at, arrived: None, punctual_for: None, docket }
     }
@@ -132,14 +150,26 @@ impl Holdings {
 
     /// See [`coppice_market::Workload::cleared_until`]. A proof counts until the log has it, and not
     /// just until it is checked: by then its gateway may have given up, and the resend takes time.
-    pub(crate) fn cleared_until(&self, market: &Market) -> LeaseTime {
+    /// One on which `coordinator` has abstained is the market's to look after.
+    pub(crate) fn cleared_until(&self, market: &Market, coordinator: Address) -> LeaseTime {
         let now = market.lease_time();
         let expiries = self.all().filter_map(|holding| {
             let (lease, expiry) = holding.punctual_for?;
-            (expiry < now && market.awaits_slash(lease) && !holding.docket.is_forgery())
-                .then_some(expiry)
+            (expiry < now
+                && market.awaits_slash(lease)
+                && !holding.docket.is_forgery()
+                && market.heeds_abstention(coordinator, lease))
+            .then_some(expiry)
         });
         expiries.fold(now, LeaseTime::min)
+    }
+
+    /// The punctual proofs that a backend has not been able to check.
+    pub(super) fn unchecked(&self, now: LeaseTime) -> impl Iterator<Item = Abstention> {
+        self.all().filter_map(move |holding| {
+            let ((lease, expiry), proof) = holding.punctual_for.zip(holding.arrived)?;
+            holding.docket.is_unchecked(expiry <= now).then_some(Abstention { lease, proof })
+        })
     }
 
     /// See [`crate::storage::Needs::vouched`].

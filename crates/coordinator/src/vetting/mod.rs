@@ -17,6 +17,7 @@
 
 mod checker;
 mod courier;
+mod desk;
 mod examine;
 mod gather;
 mod holdings;
@@ -29,6 +30,7 @@ use coppice_protocol::SignedRequest;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::checker::Checker;
+pub(crate) use self::desk::Desks;
 pub(crate) use self::gather::{Queues, Ruling};
 pub(crate) use self::holdings::Holdings;
 use crate::log::{Attestation, Finding, Sealed};

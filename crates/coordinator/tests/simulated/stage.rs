@@ -150,7 +150,7 @@ impl Stage {
             log_workers: Workers::inline(),
             quick_workers: Workers::inline(),
             check_workers: Workers::simulated(self.check_time),
- backends: Default::default(),
+            backends: Default::default(),
         };
         self.boots += 1;
         let settings = Settings {

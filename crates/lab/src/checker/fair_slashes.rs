@@ -44,6 +44,7 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
     require(lease.rewards.is_empty(), "which had won")?;
     match lease.outcome() {
         Some(LeaseOutcome::Cancelled) => return Err("which was cancelled"),
+        Some(LeaseOutcome::Excused) => return Err("which was excused"),
         Some(LeaseOutcome::Lapsed) => return Err("an offer that lapsed"),
         Some(LeaseOutcome::Won { .. } | LeaseOutcome::Discharged) => {
             return Err("though its proof was accepted");

@@ -47,7 +47,7 @@ impl Market {
             }
             prover.announced = Some((serial, signed.digest));
             prover.slots = slots;
-            prover.systems = systems;
+            prover.take_up(systems);
             prover.paused_by = None;
         });
         Ok(Receipt::Applied)

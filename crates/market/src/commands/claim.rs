@@ -6,9 +6,7 @@
 use coppice_proof::Address;
 
 use crate::lease::Phase;
-use crate::{
-    Claim, Event, LeaseId, LeaseOutcome, Market, Preview, Receipt, Refusal, Signed, Standing, Term,
-};
+use crate::{Claim, Event, LeaseId, LeaseOutcome, Market, Preview, Receipt, Refusal, Signed, Term};
 
 impl Market {
     /// What applying this claim would do.
@@ -59,7 +57,7 @@ impl Market {
     fn accepts_late_claim(&self, id: LeaseId, prover: Address) -> bool {
         let batch = self.rollups.batch(id.job.batch);
         self.queue.contains(id.job)
-            && self.fleet.get(prover).standing() == Standing::Ready
+            && self.fleet.get(prover).idle_in(batch.profile.system).is_some()
             && !batch.contest(id.job.position).is_some_and(|contest| contest.involves(prover))
     }
 }

@@ -39,7 +39,9 @@ impl Market {
             return Err(Refusal::VerdictMismatch);
         }
         self.clock.check_majority(&verdicts)?;
-        if let (Phase::Expired(term), Some(_)) = (phase, finding.valid) {
+        if let (Phase::Expired(term), Some(_)) = (phase, finding.valid)
+            && !self.find_lease(id)?.1.is_stuck_on(proof, self.clock.quorum())
+        {
             // It takes a majority to call a proof late, so no one coordinator can cost a bond.
             let cut_off = term.expires_at + self.congestion.grace(self.clock.lease_time());
             let late = verdicts.iter().filter(|verdict| verdict.received_at >= cut_off);
@@ -48,6 +50,7 @@ impl Market {
             }
         }
 
+        self.checkers.note_verdict(task.profile.system, self.clock.lease_time());
         let already_won = self.rollups.batch(id.job.batch).proof(id.job.position).is_some();
         let outcome = match finding.valid {
             None => self.punish_forgery(id, signed.envelope, task, proof),

@@ -27,7 +27,7 @@ impl Market {
         let mut rivals = batch.contest(id.job.position).into_iter().flat_map(|it| it.active());
         lease.phase.takes_a_slot()
             && lease.hinted_by.is_none()
-            && self.fleet.get(lease.prover).record.silence_counts()
+            && self.fleet.record(lease.prover, batch.profile.system).silence_counts()
             && !rivals.any(|rival| rival.hinted_by == Some(coordinator) && !rival.overdue)
     }
 }

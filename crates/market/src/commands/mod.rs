@@ -5,6 +5,7 @@
 //! off their disks.
 
 mod announce;
+mod checkup;
 mod claim;
 mod consent;
 mod deliver;

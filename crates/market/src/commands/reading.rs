@@ -10,6 +10,7 @@ impl Market {
         }
         self.clock.advance(reading, self.rules.lease_clock_step);
         self.note_workloads();
+        self.checkers.take_stock(&self.clock);
         self.mark_late();
         self.ring_alarms();
         Ok(Receipt::Applied)

@@ -40,6 +40,7 @@ impl Market {
         let phase = lease.phase;
         let falls_due = lease.falls_due_at().is_some_and(|at| at <= now);
         let phase_ends = lease.phase_ends_at(&self.rules).is_some_and(|at| at <= now);
+        let is_spared = phase.term().is_some_and(|term| self.is_beyond_judgement(lease, term));
         if falls_due {
             self.change_lease(id, |lease| lease.overdue = true);
             self.learn_from_overdue(id);
@@ -50,6 +51,7 @@ impl Market {
                 self.rollups.contest_mut(id.job).expiries += 1;
                 self.enter_phase(id, Phase::Expired(term));
             }
+            Phase::Expired(term) if phase_ends && is_spared => self.hold_or_excuse(id, term),
             Phase::Expired(term) if phase_ends && self.may_yet_be_saved(term) => {
                 self.lease_mut(id).reprieved_until = now + self.rules.lease_clock_step;
             }

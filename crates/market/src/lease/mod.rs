@@ -9,11 +9,13 @@ mod end;
 mod offer;
 pub(crate) mod open;
 pub(crate) mod terms;
+mod unchecked;
 
 use bytes::Bytes;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
+use self::unchecked::Unchecked;
 use crate::batch::Batch;
 use crate::{Amount, Assignment, Claim, LeaseId, LeaseTime, Market, Refusal, Rules, Span, Term};
 
@@ -36,6 +38,8 @@ pub(crate) struct Lease {
     pub reprieved_until: LeaseTime,
     /// The prover's signed claim, kept as evidence in case it expires.
     pub claim: Bytes,
+    /// Set once a coordinator has been unable to check its proof.
+    pub unchecked: Option<Box<Unchecked>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,6 +15,8 @@ impl Market {
         self.book_check();
         let now = self.clock.lease_time();
         let batch = self.rollups.batch_mut(job.batch);
+        let system = batch.profile.system;
+        self.checkers.book(system, now);
         let id = LeaseId { job, attempt: batch.contest_mut(job.position).next_attempt };
         let lease = Lease {
             attempt: id.attempt,
@@ -31,13 +33,14 @@ impl Market {
             hinted_by: None,
             reprieved_until: LeaseTime::default(),
             claim: Bytes::new(),
+            unchecked: None,
         };
         self.events.push(Event::Offered(Box::new(lease.assignment(id, batch))));
         batch.open_leases += 1;
         let contest = batch.contest_mut(job.position);
         contest.next_attempt += 1;
         contest.leases.push(lease);
-        self.update_prover(prover, |prover| prover.last_offer_at = Some(now));
+        self.update_prover(prover, |prover| prover.career_mut(system).last_offer_at = Some(now));
         self.enter_phase(id, Phase::Offered);
     }
 
@@ -46,7 +49,7 @@ impl Market {
         let prover = self.lease_mut(id).prover;
         self.update_prover(prover, |prover| prover.paused_by = Some(id));
         self.enter_phase(id, Phase::Lapsed);
-        self.learn_from_lapse(prover);
+        self.learn_from_lapse(id.job, prover);
         self.events.push(Event::Lapsed { lease: id, prover });
 
         let leases = &self.rollups.contest_mut(id.job).leases;

@@ -113,4 +113,7 @@ pub enum LeaseOutcome {
         /// What it cost.
         slashed: Amount,
     },
+    /// Its proof came in time, and the coordinators could not check it. Nothing is paid or lost.
+    #[display("excused, since its proof could not be checked")]
+    Excused,
 }

@@ -144,7 +144,7 @@ impl Candidates<'_> {
     }
 
     fn score(&self, prover: Address) -> Pace {
-        let score = self.market.fleet.get(prover).record.score();
+        let score = self.market.fleet.record(prover, self.batch.profile.system).score();
         score.unwrap_or(self.market.timing(self.batch).newcomers)
     }
 }

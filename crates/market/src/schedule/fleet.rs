@@ -6,10 +6,11 @@ use std::sync::Arc;
 use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
+use super::Record;
 use super::lots::Lots;
 use super::pool::{Listing, Pool, Trial};
-use crate::prover::Prover;
-use crate::{Rules, Span, Standing};
+use crate::prover::{Career, Prover};
+use crate::{LeaseTime, Rules, Span};
 
 /// One prover in this many is kept in reserve.
 const PROVERS_PER_RESERVE: u64 = 16;
@@ -71,6 +72,10 @@ impl Fleet {
         self.provers.range(first..).map(|(&address, prover)| (address, prover.as_ref()))
     }
 
+    pub(crate) fn record(&self, address: Address, system: SystemName) -> &Record {
+        &self.get(address).career(system).record
+    }
+
     pub(crate) fn totals(&self) -> Totals {
         self.totals
     }
@@ -96,8 +101,8 @@ impl Fleet {
             let mut sum = Totals::default();
             provers.clone().for_each(|(_, prover)| sum.count(prover, u64::strict_add));
             assert_eq!(*totals, sum);
-            let idle = provers.filter(|(_, prover)| prover.standing() == Standing::Ready);
-            pool.assert_lists(idle.map(|(&address, prover)| (address, prover.record.score())));
+            let idle = provers.filter_map(|(&address, it)| Some((address, it.idle_in(*system)?)));
+            pool.assert_lists(idle.map(|(address, career)| (address, career.record.score())));
         }
     }
 
@@ -122,8 +127,8 @@ impl Fleet {
         for system in &prover.systems {
             let (pool, totals) = self.systems.get_mut(system).expect("announced systems are known");
             totals.count(prover, u64::strict_add);
-            if prover.standing() == Standing::Ready {
-                pool.insert(address, listing(prover, rules, self.lots.draw()));
+            if let Some(career) = prover.idle_in(*system) {
+                pool.insert(address, listing(career, prover.joined_at, rules, self.lots.draw()));
             }
             pool.keep_in_reserve(totals.provers / PROVERS_PER_RESERVE);
         }
@@ -132,13 +137,13 @@ impl Fleet {
 
 /// A newcomer is owed a leaf at once. Anyone else is owed one after a wait that grows with the
 /// square of its score, so that a record can always be mended and a bad one is seldom tried.
-fn listing(prover: &Prover, rules: &Rules, ticket: u64) -> Listing {
-    let score = prover.record.score();
+fn listing(career: &Career, joined_at: LeaseTime, rules: &Rules, ticket: u64) -> Listing {
+    let score = career.record.score();
     let (pace, patience) = (score.unwrap_or_default(), PATIENCE.scaled(1, rules.speedup.into()));
     let wait = pace.over(pace.over(patience)).clamp(patience, patience.scaled(40, 1));
-    let trial = match prover.last_offer_at {
-        None => Trial::First { joined_at: prover.joined_at },
+    let trial = match career.last_offer_at {
+        None => Trial::First { joined_at },
         Some(at) => Trial::Later { owed_at: at + wait },
     };
-    Listing { score, ticket, trial, is_unpaid: !prover.record.is_new() && prover.tally.won == 0 }
+    Listing { score, ticket, trial, is_unpaid: !career.record.is_new() && !career.has_won }
 }

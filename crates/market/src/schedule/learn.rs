@@ -2,11 +2,12 @@
 
 use coppice_proof::{Address, JobId, Work};
 
-use super::Timing;
+use super::pace::Pace;
 use super::record::Miss;
+use super::{Record, Timing};
 use crate::lease::Lease;
 use crate::time::scale;
-use crate::{LeaseId, LeaseOutcome, Market, Span};
+use crate::{Blob, LeaseId, LeaseOutcome, Market, Span};
 
 impl Market {
     /// Notes the kind of prover that this rollup's jobs can get.
@@ -16,8 +17,8 @@ impl Market {
         is_first_leaf: bool,
         chosen: Option<Address>,
     ) {
-        let pool = self.fleet.pool(self.rollups.batch(job.batch).profile.system);
-        let record = |prover| self.fleet.get(prover).record;
+        let system = self.rollups.system(job);
+        let (pool, record) = (self.fleet.pool(system), |prover| *self.fleet.record(prover, system));
         let (best, chosen) = (pool.best_first().next().map(record), chosen.map(record));
         let timing = self.timing_mut(job);
         timing.leaves_offered += u64::from(is_first_leaf);
@@ -38,38 +39,63 @@ impl Market {
         self.timing_mut(id.job).claimed_after(delay, tick);
     }
 
-    pub(crate) fn learn_from_lapse(&mut self, prover: Address) {
-        self.update_prover(prover, |prover| prover.record.missed(Miss::Lapsed));
+    pub(crate) fn learn_from_lapse(&mut self, job: JobId, prover: Address) {
+        self.update_record(job, prover, |record| record.missed(Miss::Lapsed));
     }
 
     /// The miss counts at once. Waiting for expiry would let a hoarder collect jobs meanwhile.
     pub(crate) fn learn_from_overdue(&mut self, id: LeaseId) {
         let (prover, level) = (self.lease_mut(id).prover, id.job.position.level);
-        if self.fleet.get(prover).record.is_new() {
+        if self.fleet.record(prover, self.rollups.system(id.job)).is_new() {
             let timing = self.timing_mut(id.job);
             timing.newcomers.approach(timing.usual.scaled(3, 1), 1, 32);
         }
-        self.update_prover(prover, |prover| prover.record.missed(Miss::Overdue { level }));
+        self.update_record(id.job, prover, |record| record.missed(Miss::Overdue { level }));
     }
 
-    pub(crate) fn learn_from_end(&mut self, id: LeaseId, lease: &Lease, outcome: LeaseOutcome) {
+    /// Its proof could not be checked, although others' could.
+    pub(crate) fn learn_from_strike(&mut self, id: LeaseId) {
+        let (prover, level) = (self.lease_mut(id).prover, id.job.position.level);
+        self.update_record(id.job, prover, |record| record.missed(Miss::Forged { level }));
+    }
+
+    /// It was the coordinators that kept the job waiting, which says nothing of its prover.
+    pub(crate) fn learn_from_outage(&mut self, id: LeaseId) {
+        let (&mut Lease { prover, overdue, .. }, level) =
+            (self.lease_mut(id), id.job.position.level);
+        if overdue {
+            self.update_record(id.job, prover, |record| record.excuse(Miss::Overdue { level }));
+        }
+    }
+
+    pub(crate) fn learn_from_end(
+        &mut self,
+        id: LeaseId,
+        lease: &Lease,
+        outcome: LeaseOutcome,
+        proof: Option<Blob>,
+    ) {
         self.count_work(id.job, lease, outcome);
         if let Some(term) = lease.phase.term() {
             let held = self.clock.lease_time().min(term.expires_at) - lease.offered_at;
             let reference = self.reference_time(id.job);
             self.timing_mut(id.job).slot_freed(held, reference);
         }
+        let was_stuck = proof.is_some_and(|proof| lease.is_stuck_on(proof, self.clock.quorum()));
         match outcome {
+            LeaseOutcome::Won { .. } | LeaseOutcome::Discharged if was_stuck => {
+                self.learn_from_outage(id)
+            }
             LeaseOutcome::Won { .. } | LeaseOutcome::Discharged => {
                 self.learn_from_proof(id.job, lease)
             }
             LeaseOutcome::Forged { .. } => {
                 let miss = Miss::Forged { level: id.job.position.level };
-                self.update_prover(lease.prover, |prover| prover.record.missed(miss));
+                self.update_record(id.job, lease.prover, |record| record.missed(miss));
                 self.timing_mut(id.job).lease_ended(true);
             }
             LeaseOutcome::Expired { .. } => self.timing_mut(id.job).lease_ended(true),
-            LeaseOutcome::Cancelled | LeaseOutcome::Lapsed => {}
+            LeaseOutcome::Cancelled | LeaseOutcome::Lapsed | LeaseOutcome::Excused => {}
         }
     }
 
@@ -77,19 +103,20 @@ impl Market {
         let (level, reference) = (job.position.level, self.reference_time(job));
         let taken = self.clock.lease_time() - lease.offered_at;
         let held_back = self.was_held_back(lease);
-        let before = self.fleet.get(lease.prover).record;
-        let overhead = self.timing_mut(job).overhead();
-        self.update_prover(lease.prover, |prover| {
-            prover.record.timed(taken, reference, overhead);
-            prover.record.delivered(lease.hinted_by.is_some());
+        let overhead = self.rollups.get(job.batch.rollup).timing.overhead();
+        let (mut before, mut pace) = <(Record, Pace)>::default();
+        self.update_record(job, lease.prover, |record| {
+            before = *record;
+            record.timed(taken, reference, overhead);
+            record.delivered(lease.hinted_by.is_some());
             if !lease.overdue {
-                prover.record.was_on_time(level);
+                record.was_on_time(level);
             } else if before.is_new() || !held_back {
-                prover.record.excuse(Miss::Overdue { level });
+                record.excuse(Miss::Overdue { level });
             }
+            pace = record.pace;
         });
 
-        let pace = self.fleet.get(lease.prover).record.pace;
         let timing = self.timing_mut(job);
         timing.lease_ended(held_back);
         if before.is_new() && !lease.overdue {
@@ -109,8 +136,11 @@ impl Market {
             LeaseOutcome::Cancelled
                 if lease.phase.term().is_some() && lease.hinted_by.is_none() =>
             {
-                let needed =
-                    self.fleet.get(lease.prover).record.pace.over(self.reference_time(job));
+                let needed = self
+                    .fleet
+                    .record(lease.prover, batch.profile.system)
+                    .pace
+                    .over(self.reference_time(job));
                 let started = lease.offered_at + self.timing(batch).overhead().scaled(1, 2);
                 Work(scale(work.0, (self.clock.lease_time() - started).min(needed).0, needed.0))
             }
@@ -127,6 +157,12 @@ impl Market {
 
     pub(super) fn reference_time(&self, job: JobId) -> Span {
         self.rules.time_for(self.rollups.batch(job.batch).manifest.work(job.position))
+    }
+
+    /// Changes the prover's record in the job's proof system.
+    fn update_record(&mut self, job: JobId, prover: Address, change: impl FnOnce(&mut Record)) {
+        let system = self.rollups.system(job);
+        self.update_prover(prover, |prover| change(&mut prover.career_mut(system).record));
     }
 
     fn timing_mut(&mut self, job: JobId) -> &mut Timing {

@@ -94,12 +94,21 @@ impl Market {
     }
 
     pub(crate) fn make_offers(&mut self) {
-        for system in self.queue.systems_waiting() {
-            while !self.fleet.pool(system).is_empty()
-                && self.has_time_to_check()
-                && self.make_offer(system)
-            {}
+        let mut systems = self.queue.systems_waiting();
+        while let Some(system) = self.queue.least_served(&systems) {
+            if self.fleet.pool(system).is_empty()
+                || !self.can_check(system)
+                || !self.make_offer(system)
+            {
+                systems.retain(|&other| other != system);
+            }
         }
+    }
+
+    /// Whether the coordinators could check one more of this system's proofs.
+    fn can_check(&self, system: SystemName) -> bool {
+        let horizon = || self.clock.lease_time() + self.rules.check_burst();
+        self.has_time_to_check() && self.checkers.have_time(system, horizon)
     }
 
     /// Deals with the job at the head of the queue, and says whether to go on to the next.

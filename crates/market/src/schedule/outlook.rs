@@ -110,11 +110,17 @@ impl Market {
         system: SystemName,
         timing: &Timing,
     ) -> Explained {
-        let (record, pool) = (&prover.record, self.fleet.pool(system));
+        let (record, pool) = (&prover.career(system).record, self.fleet.pool(system));
         let trial = || self.next_trial(pool.trial_of(address));
         let pace = record.pace.thousandths();
         let usual = timing.usual.thousandths().max(1);
-        if self.queue.jobs_waiting_for(system) > 0 && !self.has_time_to_check() {
+        if prover.idle_in(system).is_none() {
+            let text = format!(
+                "The coordinators cannot check one of its {system} proofs. It gets no more such \
+                 jobs until they can, or that lease is excused. Its bond is safe."
+            );
+            (Outlook::HeldBack, text)
+        } else if self.queue.jobs_waiting_for(system) > 0 && !self.can_check(system) {
             let text = "Jobs are waiting, but the coordinators are checking all the proofs that \
                         they can. Offers resume as they catch up.";
             (Outlook::HeldBack, text.into())

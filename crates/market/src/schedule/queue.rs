@@ -3,6 +3,8 @@
 //! When provers are short, rollups take turns by the slot time that each has been served, whatever
 //! windows they declare. A rollup that was quiet rejoins level with the rest instead of cashing in
 //! its absence. Within a rollup the oldest batch and the highest level go first.
+//!
+//! Proof systems take turns in the same way, for the provers and the checking that they share.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,11 +14,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::Span;
 
+/// How much slot time a system can be owed by those that have been served more.
+const CREDIT: Span = Span::seconds(600);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Queue {
     lanes: BTreeMap<RollupName, Lane>,
     /// Rollups compete only with those that need the same provers.
     turns: BTreeMap<SystemName, Turns>,
+    /// The most that any system has been served.
+    most_served: u128,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +40,8 @@ struct Turns {
     /// How much the rollup that went last had been served.
     level: u128,
     jobs: u64,
+    /// How much the system has been served, with anything that it is no longer owed.
+    served: u128,
 }
 
 /// A job's place within its rollup.
@@ -85,6 +94,12 @@ impl Queue {
         self.turns.iter().filter(|(_, turns)| turns.jobs > 0).map(|(&system, _)| system).collect()
     }
 
+    /// The one of `systems` whose turn it is.
+    pub(super) fn least_served(&self, systems: &[SystemName]) -> Option<SystemName> {
+        let served = |system: &SystemName| self.turns[system].served;
+        systems.iter().copied().min_by(|one, other| served(one).cmp(&served(other)))
+    }
+
     /// The job whose turn it is.
     pub(super) fn next(&self, system: SystemName) -> Option<JobId> {
         let &(_, rollup) = self.turns.get(&system)?.waiting.first()?;
@@ -94,11 +109,16 @@ impl Queue {
 
     /// Counts an offer against the turn of a rollup that is waiting.
     pub(super) fn charge(&mut self, name: RollupName, slot_time: Span) {
+        let (cost, floor) =
+            (u128::from(slot_time.0.max(1)), self.most_served.saturating_sub(CREDIT.0.into()));
         let (lane, turns) = self.lane(name);
         turns.waiting.remove(&(lane.served, name));
         turns.level = lane.served;
-        lane.served += u128::from(slot_time.0.max(1));
+        lane.served += cost;
         turns.waiting.insert((lane.served, name));
+        turns.served = turns.served.max(floor) + cost;
+        let served = turns.served;
+        self.most_served = self.most_served.max(served);
     }
 
     /// Panics unless the turns agree with the lanes, and these hold `jobs` in all.

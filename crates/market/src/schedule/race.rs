@@ -82,8 +82,9 @@ impl Market {
     /// late enough that an honest newcomer still finishes first.
     fn trial_call(&self, batch: &Batch, contest: &Contest) -> Option<LeaseTime> {
         let [lease] = &contest.leases[..] else { return None };
-        (self.timing(batch).doubts_newcomers() && self.fleet.get(lease.prover).record.is_new())
-            .then(|| lease.offered_at + (lease.due_at - lease.offered_at).scaled(3, 5))
+        (self.timing(batch).doubts_newcomers()
+            && self.fleet.record(lease.prover, batch.profile.system).is_new())
+        .then(|| lease.offered_at + (lease.due_at - lease.offered_at).scaled(3, 5))
     }
 
     /// Moves the batch's aim for a job that is starting with no other lease to count on.

@@ -120,7 +120,7 @@ impl Market {
 
 fn performance(prover: &Prover, demand: &Demand<'_>) -> Vec<Performance> {
     let measure = |&system: &SystemName| {
-        let record = &prover.record;
+        let record = &prover.career(system).record;
         Performance {
             system,
             pace: (!record.is_new()).then(|| record.pace.thousandths()),

@@ -18,7 +18,8 @@ pub(crate) struct Times {
 impl Market {
     pub(super) fn times(&self, job: JobId, prover: Address) -> Times {
         let (rules, batch) = (&self.rules, self.rollups.batch(job.batch));
-        let (timing, record) = (self.timing(batch), &self.fleet.get(prover).record);
+        let (timing, record) =
+            (self.timing(batch), self.fleet.record(prover, batch.profile.system));
         let reference = rules.time_for(batch.manifest.work(job.position));
         let due = timing.due(record, reference, job.position) + rules.reading_interval.scaled(1, 2);
         // A job that keeps expiring may be harder than it looks, so no limit is final.

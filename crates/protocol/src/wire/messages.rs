@@ -104,7 +104,8 @@ structs! {
     Membership { eras, transition, pledges }
 
     // network.proto
-    NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing }
+    NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing, backends }
+    BackendStatus { system, outage, abstentions }
     Cluster { members, seen_by }
     MemberStatus { member, status, catching_up, lag, last_reading }
     MarketStatus { time, lease_time, headroom, supply }
@@ -128,7 +129,8 @@ oneofs! {
         Authorize(authorize), Register(register)
     }
     LeaseOutcome in lease_outcome {
-        Won { reward }, Discharged, Cancelled, Lapsed, Expired { slashed }, Forged { slashed }
+        Won { reward }, Discharged, Cancelled, Lapsed, Expired { slashed }, Forged { slashed },
+        Excused
     }
     Notice in notice { Welcome(welcome), Offered(offered), Lapsed(lapsed), Ended(ended), Slowdown(slowdown) }
     JobInputs in job_inputs { Leaf(leaf), Merge(merge) }

@@ -27,7 +27,12 @@ pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Ou
     let client = network.client()?;
     let (path, proof) = download(&client, batch, out).await?;
     let terms = Terms::ask(&client, batch).await?;
-    let verify = terms.command(&BackendOptions::default(), &path, Path::new("TRANSACTIONS"), Default::default());
+    let verify = terms.command(
+        &BackendOptions::default(),
+        &path,
+        Path::new("TRANSACTIONS"),
+        Default::default(),
+    );
 
     let (file, size) = (path.display().to_string(), proof.len());
     let text = format!("Wrote {size} bytes to {file}. To check it offline:\n\n  {verify}");

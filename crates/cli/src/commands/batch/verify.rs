@@ -4,7 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use coppice_client::Client;
-use coppice_proof::{BatchId, CheckError, Digest, Profile, ProofSystem, StandIn, StandInConfig, State, Transactions};
+use coppice_proof::{
+    BatchId, CheckError, Digest, Profile, ProofSystem, StandIn, StandInConfig, State, Transactions,
+};
 use coppice_protocol::GenesisFile;
 use serde_json::json;
 
@@ -97,7 +99,9 @@ enum Standard {
 impl Standard {
     fn of(genesis: &GenesisFile, profile: &Profile) -> Self {
         let pin = genesis.backends.get(&profile.system);
-        pin.map_or(Self::HashRate(genesis.stand_in.hashes_per_second), |it| Self::Identity(it.identity))
+        pin.map_or(Self::HashRate(genesis.stand_in.hashes_per_second), |it| {
+            Self::Identity(it.identity)
+        })
     }
 }
 
@@ -118,7 +122,8 @@ impl Terms {
         proof: &[u8],
     ) -> Outcome<State> {
         let Self { batch, profile, start, .. } = self;
-        let checked = self.system(backends)?.check_final(profile, *batch, *start, transactions, proof);
+        let checked =
+            self.system(backends)?.check_final(profile, *batch, *start, transactions, proof);
         checked.map_err(|error| match error {
             CheckError::Unavailable(reason) => Failure::bad_backend(profile.system, reason),
             CheckError::Rejected(reason) => {
@@ -135,7 +140,8 @@ impl Terms {
             // The caps protect coordinators from a rollup, and have no bearing on a proof.
             Standard::HashRate(hashes_per_second) if name.as_str() == StandIn::NAME => {
                 let (max_padding_bytes, max_check_hashes) = (u32::MAX, u64::MAX);
-                let config = StandInConfig { hashes_per_second, max_padding_bytes, max_check_hashes };
+                let config =
+                    StandInConfig { hashes_per_second, max_padding_bytes, max_check_hashes };
                 return Ok(Box::new(StandIn::new(config)));
             }
             Standard::HashRate(_) => "nothing pins it; check --system, or give --identity".into(),

@@ -26,10 +26,11 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
     let (report, genesis) = (client.slash(lease).await?, client.genesis().await?);
     let (membership, systems) = (client.membership().await?, backends.checkers(&genesis)?);
-    let grounds = check_slash(&report, &genesis, &systems, &membership).map(describe).map_err(|error| {
-        let message = format!("the evidence does not hold: {error:#}; tell the coordinators");
-        Failure::new(Exit::Failed, "bad_evidence", message)
-    })?;
+    let grounds =
+        check_slash(&report, &genesis, &systems, &membership).map(describe).map_err(|error| {
+            let message = format!("the evidence does not hold: {error:#}; tell the coordinators");
+            Failure::new(Exit::Failed, "bad_evidence", message)
+        })?;
 
     let Slash { prover, amount, time, .. } = report.slash;
     let mut table = Table::default();

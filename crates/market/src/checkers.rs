@@ -1,0 +1,73 @@
+//! How fast a majority can check each proof system whose checkers are reported on.
+//!
+//! A system's offers go out no faster than that, and not at all while a majority is unable to
+//! check: provers would only work for nothing. No other system's offers are held up by it.
+
+use std::collections::BTreeMap;
+
+use coppice_proof::{Address, SystemName};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Clock;
+use crate::workload::microseconds;
+use crate::{LeaseTime, Span, Timestamp};
+
+/// A coordinator whose clock has not been read for this long checks nothing, whatever it last said.
+const ABSENCE: Span = Span::seconds(5);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Checkers(BTreeMap<SystemName, Panel>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Panel {
+    /// Each coordinator's latest rate, and when it was signed. One that has never said has no limit.
+    reports: BTreeMap<Address, (Timestamp, u32)>,
+    /// What a majority can check in a second.
+    rate: u32,
+    /// In microseconds of lease time.
+    booked_until: u64,
+    /// When a majority last agreed on one of the system's proofs.
+    last_verdict_at: LeaseTime,
+}
+
+impl Checkers {
+    pub(crate) fn report(&mut self, system: SystemName, by: Address, at: Timestamp, rate: u32) {
+        let latest = self.0.entry(system).or_default().reports.entry(by).or_default();
+        if at >= latest.0 {
+            *latest = (at, rate);
+        }
+    }
+
+    /// Works out what each majority can check.
+    pub(crate) fn take_stock(&mut self, clock: &Clock) {
+        for Panel { reports, rate, .. } in self.0.values_mut() {
+            *rate = clock.quorum().reached(|member| {
+                let is_present = clock.coordinator(member).time + ABSENCE >= clock.now();
+                if is_present { reports.get(&member).map_or(u32::MAX, |it| it.1) } else { 0 }
+            });
+        }
+    }
+
+    /// Whether one more of the system's proofs could be checked by `horizon`.
+    pub(crate) fn have_time(&self, system: SystemName, horizon: impl Fn() -> LeaseTime) -> bool {
+        let has_time = |it: &Panel| it.rate > 0 && it.booked_until <= microseconds(horizon());
+        self.0.get(&system).is_none_or(has_time)
+    }
+
+    pub(crate) fn book(&mut self, system: SystemName, now: LeaseTime) {
+        if let Some(Panel { rate, booked_until, .. }) = self.0.get_mut(&system) {
+            let cost = 1_000_000 / u64::from(*rate).max(1);
+            *booked_until = microseconds(now).max(*booked_until).saturating_add(cost);
+        }
+    }
+
+    pub(crate) fn note_verdict(&mut self, system: SystemName, now: LeaseTime) {
+        if let Some(panel) = self.0.get_mut(&system) {
+            panel.last_verdict_at = now;
+        }
+    }
+
+    pub(crate) fn gave_a_verdict_after(&self, system: SystemName, time: LeaseTime) -> bool {
+        self.0.get(&system).is_some_and(|panel| panel.last_verdict_at > time)
+    }
+}
