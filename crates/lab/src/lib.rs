@@ -2,6 +2,7 @@
 
 pub mod adversary;
 pub mod attack;
+pub mod backends;
 pub mod bench;
 pub mod cast;
 mod checker;

@@ -7,6 +7,7 @@ use coppice_proof::{StandInConfig, calibrate};
 use coppice_protocol::{GenesisFile, Key};
 use serde::{Deserialize, Serialize};
 
+use crate::backends::Backends;
 use crate::cast::{Cast, Rollup, Seed};
 use crate::scenario::{Network, Scenario};
 
@@ -40,6 +41,8 @@ pub struct Stage {
     pub cast: Cast,
     /// How fast.
     pub pace: Pace,
+    /// The programs for its real proofs, if it has any.
+    pub backends: Backends,
     /// What one core of this machine does, if anything depends on it.
     pub(crate) hashes_per_second: u64,
 }
@@ -55,7 +58,8 @@ impl Stage {
 
     /// The same stage as on the machine that measured `hashes_per_second`.
     pub(crate) fn calibrated(scenario: Scenario, pace: Pace, hashes_per_second: u64) -> Self {
-        Self { cast: Cast::draw(&scenario), scenario, pace, hashes_per_second }
+        let (cast, backends) = (Cast::draw(&scenario), Backends::default());
+        Self { cast, scenario, pace, backends, hashes_per_second }
     }
 
     /// A genesis, still without coordinators, that funds the cast. A prover gets its stake and
@@ -64,6 +68,7 @@ impl Stage {
         let mut genesis = GenesisFile::new(name, Vec::new());
         genesis.rules = rules.sped_up(self.pace.speedup);
         genesis.stand_in = self.stand_in();
+        genesis.backends = self.backends.pins();
         let (seed, minimum) = (self.cast.seed, genesis.rules.minimum_stake);
         let provers = self.cast.provers.iter().map(|prover| {
             (prover_key(seed, prover.number).address(), Amount(prover.stake(minimum.0)))

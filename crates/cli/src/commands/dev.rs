@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::batch;
 use crate::failure::{Failure, Outcome};
+use crate::options::BackendOptions;
 use crate::output::Output;
 use crate::runtime::{StopSignals, this_program};
 use crate::shell;
@@ -35,13 +36,16 @@ pub(crate) struct Arguments {
     /// Play this scenario's coordinators, rollups and provers instead
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
+    #[command(flatten)]
+    backends: BackendOptions,
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { data_dir, port, scenario } = arguments;
+    let Arguments { data_dir, port, scenario, backends } = arguments;
+    let backends = backends.for_the_lab()?;
     let (program, mut signals) = (this_program()?, StopSignals::listen()?);
     // A signal waits for the founding, which is brief, so that it never leaves half a network.
-    let network = DevNetwork::set_up(Options { data_dir, port, scenario }).await?;
+    let network = DevNetwork::set_up(Options { data_dir, port, scenario, backends }).await?;
     tokio::select! {
         breakdown = network.run(&program, |network, news| show(network, &news, output)) => {
             return Err(breakdown.into());
@@ -128,9 +132,10 @@ impl From<SetupError> for Failure {
         let code = match error {
             SetupError::Port(..) => "port_taken",
             SetupError::Scenario(_) => "bad_scenario",
-            SetupError::ForeignDirectory(_) | SetupError::Changed(_) | SetupError::Disk(_) => {
-                "bad_data_dir"
-            }
+            SetupError::ForeignDirectory(_)
+            | SetupError::OtherBackends
+            | SetupError::Changed(_)
+            | SetupError::Disk(_) => "bad_data_dir",
             SetupError::Cluster(error) => return error.into(),
         };
         Self::bad_input(code, error)

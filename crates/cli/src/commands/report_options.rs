@@ -20,7 +20,7 @@ pub(crate) struct ReportOptions {
     html: Option<PathBuf>,
     /// Also simulate smaller and larger fleets, to say how many provers the windows need
     #[arg(long)]
-    size_fleet: bool,
+    pub(crate) size_fleet: bool,
 }
 
 impl ReportOptions {

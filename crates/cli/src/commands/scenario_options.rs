@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coppice_lab::scenario::{Overrides, Scenario};
 use coppice_market::{Policy, Rules};
+use coppice_proof::SystemName;
 
 use crate::failure::{Failure, Outcome};
 
@@ -25,7 +26,13 @@ pub(crate) struct ScenarioOptions {
 
 impl ScenarioOptions {
     pub(crate) fn scenario(&self) -> Outcome<Scenario> {
+        self.scenario_with(&[])
+    }
+
+    /// A scenario that may use `backends` as well as the stand-in.
+    pub(crate) fn scenario_with(&self, backends: &[SystemName]) -> Outcome<Scenario> {
         Scenario::load(&self.file, Overrides { seed: self.seed, duration: self.duration })
+            .and_then(|scenario| scenario.require_systems(backends).map(|()| scenario))
             .map_err(|error| Failure::bad_input("bad_scenario", error))
     }
 

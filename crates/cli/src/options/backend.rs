@@ -1,6 +1,7 @@
 //! The programs that this machine runs for a network's proof systems.
 
 use coppice_backend::{Deadlines, Greeting, Process, Program, Programs, Purpose};
+use coppice_lab::backends::Backends;
 use coppice_proof::{SystemName, Systems};
 use coppice_protocol::GenesisFile;
 
@@ -35,6 +36,18 @@ impl BackendOptions {
             name if name == system => Ok(Some(process)),
             name => Err(Failure::bad_backend(system, format!("{program} is a backend for {name}"))),
         }
+    }
+
+    /// The programs for a network that the lab runs, whose processes may start anywhere.
+    pub(crate) fn for_the_lab(&self) -> Outcome<Backends> {
+        let here = std::env::current_dir().map_err(anyhow::Error::from)?;
+        let mut backends = Backends::default();
+        for ((_, program), greeting) in self.backend.iter().zip(self.greetings()?) {
+            let mut program = program.clone();
+            program.anchor(&here);
+            backends.add(program, &greeting);
+        }
+        Ok(backends)
     }
 
     /// What each program says of itself.

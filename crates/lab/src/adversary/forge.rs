@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, Cancelled, Digest, Position, ProofId, ProveError, StandIn, StandInSettings, State,
-    Task, Work,
+    Address, Cancelled, CheckError, Digest, Position, ProofId, ProofSystem, ProveError, StandIn,
+    StandInSettings, State, Task, Work,
 };
+use coppice_protocol::JobInputs;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -76,7 +77,40 @@ impl Forgery {
         task: &Task,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        let mut proof = Vec::from(system.solve(&self.misstate(task.clone())?, cancelled)?);
+        Ok(self.spoil(system.solve(&self.misstate(task.clone())?, cancelled)?, task))
+    }
+
+    /// The same through a real backend, which proves nothing false. Where it will not prove the
+    /// lie, the forger passes off the left child's proof as its own, or flips a bit in a leaf's.
+    pub fn commit_through(
+        self,
+        system: &dyn ProofSystem,
+        task: &Task,
+        inputs: &JobInputs,
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        let prove = |task: &Task| match inputs {
+            JobInputs::Leaf(input) => system.prove_leaf(task, input, cancelled),
+            JobInputs::Merge(children) => system.merge(task, children, cancelled),
+        };
+        match (self.misstate(task.clone()).and_then(|lie| prove(&lie)), inputs) {
+            (Err(ProveError::Failed(CheckError::Rejected(_))), JobInputs::Merge(children)) => {
+                Ok(Self::Stolen.spoil(children[0].bytes.clone(), task))
+            }
+            (Err(ProveError::Failed(CheckError::Rejected(_))), JobInputs::Leaf(_)) => {
+                let mut proof = Vec::from(prove(task)?);
+                let middle = proof.len() / 2;
+                proof.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 1);
+                Ok(proof.into())
+            }
+            (proof, _) => Ok(self.spoil(proof?, task)),
+        }
+    }
+
+    /// What the forger does to a proof's bytes. It takes them to begin with their prover's name.
+    fn spoil(self, proof: Bytes, task: &Task) -> Bytes {
+        let mut proof = Vec::from(proof);
+        proof.resize(proof.len().max(size_of::<Address>()), 0);
         let name = task.prover.as_bytes();
         match self {
             Self::Garbage => blake3::Hasher::new().finalize_xof().fill(&mut proof[name.len()..]),
@@ -85,7 +119,7 @@ impl Forgery {
             Self::Stolen => proof[..name.len()].copy_from_slice(name),
             _ => {}
         }
-        Ok(proof.into())
+        proof.into()
     }
 
     /// The task that the forger really works on.

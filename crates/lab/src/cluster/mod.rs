@@ -28,6 +28,7 @@ pub(crate) use founding::found_at;
 pub(crate) use node::Node;
 pub use ports::PortBlock;
 
+use crate::backends::Backends;
 use crate::network::Mesh;
 use crate::process;
 
@@ -144,6 +145,14 @@ impl Cluster {
             node.save_config()?;
         }
         Ok(())
+    }
+
+    /// Has every node check proofs with `backends`, from its next start.
+    pub(crate) fn check_with(&mut self, backends: &Backends) -> Result<()> {
+        self.nodes.iter_mut().try_for_each(|node| {
+            node.config.backends = backends.programs();
+            node.save_config()
+        })
     }
 
     /// The number of the leader in the latest term that any running node knows a leader of.

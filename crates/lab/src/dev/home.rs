@@ -7,6 +7,7 @@ use std::{fs, io};
 use coppice_market::{Amount, Rules};
 
 use super::{DEFAULT_PORT, Options};
+use crate::backends::Backends;
 use crate::cluster::Cluster;
 use crate::scenario::{Overrides, Scenario, ScenarioError};
 use crate::stage::{Pace, Stage};
@@ -32,6 +33,8 @@ pub enum SetupError {
     ForeignDirectory(PathBuf),
     #[error("this network was founded with another {0}; leave {0} out, or change --data-dir")]
     Changed(&'static str),
+    #[error("this network was founded with other backends; give the same, or change --data-dir")]
+    OtherBackends,
     #[error(transparent)]
     Scenario(#[from] ScenarioError),
     #[error("cannot use the data directory: {0}; check its path and free space")]
@@ -46,14 +49,14 @@ pub(super) async fn found_or_open(
 ) -> Result<(Stage, Cluster), SetupError> {
     let chosen = options.scenario.as_deref().map(read).transpose()?;
     if directory.join(SCENARIO).exists() {
-        return open(directory, chosen.as_deref(), options.port);
+        return open(directory, chosen.as_deref(), options);
     }
     if fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(SetupError::ForeignDirectory(directory.into()));
     }
     let (text, port) =
         (chosen.as_deref().unwrap_or(BUILT_IN), options.port.unwrap_or(DEFAULT_PORT));
-    let stage = stage(text)?;
+    let stage = stage(text, &options.backends)?;
     let size = stage.scenario.coordinators;
     require_free(port, size)?;
 
@@ -67,18 +70,21 @@ pub(super) async fn found_or_open(
 fn open(
     directory: &Path,
     chosen: Option<&str>,
-    port: Option<u16>,
+    options: &Options,
 ) -> Result<(Stage, Cluster), SetupError> {
     let (text, cluster) = (read(&directory.join(SCENARIO))?, Cluster::open(directory)?);
     let first_port = cluster.first_port();
     if chosen.is_some_and(|chosen| chosen != text) {
         return Err(SetupError::Changed("--scenario"));
     }
-    if port.is_some_and(|port| port != first_port) {
+    if options.port.is_some_and(|port| port != first_port) {
         return Err(SetupError::Changed("--port"));
     }
+    if options.backends.pins() != cluster.genesis().backends {
+        return Err(SetupError::OtherBackends);
+    }
     require_free(first_port, cluster.nodes().len())?;
-    Ok((stage(&text)?, cluster))
+    Ok((stage(&text, &options.backends)?, cluster))
 }
 
 fn read(path: &Path) -> Result<String, ScenarioError> {
@@ -86,8 +92,9 @@ fn read(path: &Path) -> Result<String, ScenarioError> {
         .map_err(|reason| ScenarioError::Unreadable { path: path.into(), reason })
 }
 
-fn stage(text: &str) -> Result<Stage, ScenarioError> {
+fn stage(text: &str, backends: &Backends) -> Result<Stage, ScenarioError> {
     let scenario = Scenario::parse(text, Overrides::default())?;
+    scenario.require_systems(&backends.names())?;
     let for_drills = [
         ("faults", !scenario.faults.is_empty()),
         ("network", scenario.network != Default::default()),
@@ -97,7 +104,7 @@ fn stage(text: &str) -> Result<Stage, ScenarioError> {
         let requirement = "is for `coppice drill`; leave it out of a dev network's".into();
         return Err(ScenarioError::Invalid { key: key.into(), requirement });
     }
-    Ok(Stage::new(scenario, Pace::REAL))
+    Ok(Stage { backends: backends.clone(), ..Stage::new(scenario, Pace::REAL) })
 }
 
 /// Without this, a second network would take the first one's nodes for its own.
@@ -114,7 +121,7 @@ mod tests {
 
     #[test]
     fn the_built_in_world_is_sized_for_any_honest_majority() {
-        let Stage { scenario, cast, .. } = stage(BUILT_IN).unwrap();
+        let Stage { scenario, cast, .. } = stage(BUILT_IN, &Backends::default()).unwrap();
         let slots_needed = cast
             .rollups
             .iter()

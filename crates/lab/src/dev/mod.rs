@@ -20,6 +20,7 @@ use tokio::time::sleep;
 pub use home::SetupError;
 pub use news::{News, Pulse};
 
+use crate::backends::Backends;
 use crate::clock::Clock;
 use crate::cluster::{Cluster, Node};
 use crate::fleet::Fleet;
@@ -53,6 +54,8 @@ pub struct Options {
     pub port: Option<u16>,
     /// A scenario file to play instead of the built-in one.
     pub scenario: Option<PathBuf>,
+    /// Proof systems that it offers besides the stand-in.
+    pub backends: Backends,
 }
 
 /// A dev network's files. Dropping it kills every process, and then deletes what is temporary.
@@ -71,7 +74,8 @@ impl DevNetwork {
             Some(directory) => (directory.clone(), None),
             None => RunDirectory::new("dev").map(|run| (run.path().into(), Some(run)))?,
         };
-        let (stage, cluster) = home::found_or_open(&directory, &options).await?;
+        let (stage, mut cluster) = home::found_or_open(&directory, &options).await?;
+        cluster.check_with(&stage.backends)?;
         Ok(Self { cluster, stage, directory, temporary })
     }
 

@@ -33,6 +33,7 @@ use history::History;
 pub use history::Progress;
 use probe::Probe;
 
+use crate::backends::Backends;
 use crate::clock::Clock;
 use crate::cluster::Cluster;
 use crate::fleet::Fleet;
@@ -58,6 +59,8 @@ pub struct Options {
     pub pace: Pace,
     /// How many provers share a process.
     pub provers_per_process: usize,
+    /// The programs for the scenario's real proofs.
+    pub backends: Backends,
 }
 
 /// What came of a drill.
@@ -76,7 +79,8 @@ pub async fn run(
     progress: impl FnMut(&Progress),
 ) -> Result<Outcome> {
     let directory = RunDirectory::new("drill")?;
-    let drill = Drill::set_up(Stage::new(scenario, options.pace), options, directory.path()).await;
+    let stage = Stage { backends: options.backends.clone(), ..Stage::new(scenario, options.pace) };
+    let drill = Drill::set_up(stage, options, directory.path()).await;
     let (drill, directory) = directory.keep_on_error(drill)?;
     let report = drill.run(options, directory.path(), progress).await?;
     Ok(Outcome { logs: (!report.passed()).then(|| directory.keep()), report })
@@ -103,6 +107,7 @@ impl Drill {
         let mut genesis = stage.genesis("drill", options.rules.clone());
         genesis.balances.extend(Probe::funds(seed));
         let mut cluster = Cluster::found(directory, genesis, size, None).await?;
+        cluster.check_with(&stage.backends)?;
 
         let mut mesh = None;
         if let Some(conditions) = stage.network() {

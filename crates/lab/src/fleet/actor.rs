@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use coppice_backend::Purpose;
 use coppice_market::LeaseId;
-use coppice_proof::{Address, Digest, StandIn, SystemName, Systems};
+use coppice_proof::{Address, Digest, ProofSystem, StandIn, SystemName, Systems};
 use coppice_prover::{GaveUp, HonestWorker, Job, Observer, Worker};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -27,6 +28,8 @@ pub(super) struct Actor {
     character: Mutex<Character>,
     honest: HonestWorker,
     stand_in: StandIn,
+    /// What it runs instead of the stand-in, if anything.
+    backend: Option<Arc<dyn ProofSystem>>,
     /// Leases whose latest proof is bad, until it is sent or the lease ends.
     forged: Mutex<BTreeSet<LeaseId>>,
     recorder: Recorder,
@@ -40,7 +43,12 @@ impl Actor {
         recorder: Recorder,
     ) -> Self {
         let stand_in = StandIn::new(troupe.stand_in);
-        let honest = HonestWorker::new(Systems::default().with(stand_in));
+        let systems = match troupe.backends.start(prover.group.system, Purpose::Prove) {
+            Some(backend) => Systems::default().with(backend),
+            None => Systems::default().with(stand_in),
+        };
+        let backend = systems.iter().find(|system| system.is_remote()).cloned();
+        let honest = HonestWorker::new(systems);
         Self {
             address,
             speed: prover.speed,
@@ -48,6 +56,7 @@ impl Actor {
             character: Character::new(prover, &troupe.workload).into(),
             honest: if recorder.clock.is_simulated() { honest.inline() } else { honest },
             stand_in,
+            backend,
             forged: Mutex::default(),
             recorder,
         }
@@ -72,7 +81,14 @@ impl Actor {
         let (stand_in, task) = (self.stand_in, job.assignment().task.clone());
         let wanted = Arc::new(());
         let watch = Arc::downgrade(&wanted);
-        let forge = move || forgery.commit(&stand_in, &task, &|| watch.strong_count() == 0);
+        let (backend, inputs) = (self.backend.clone(), job.inputs().await?);
+        let forge = move || {
+            let cancelled = || watch.strong_count() == 0;
+            match backend {
+                Some(backend) => forgery.commit_through(&*backend, &task, &inputs, &cancelled),
+                None => forgery.commit(&stand_in, &task, &cancelled),
+            }
+        };
         self.recorder.clock.compute(forge).await.map_err(GaveUp::because)
     }
 
@@ -95,6 +111,10 @@ impl Actor {
 impl Worker for Actor {
     fn systems(&self) -> Vec<SystemName> {
         self.honest.systems()
+    }
+
+    async fn systems_change_from(&self, known: &[SystemName]) {
+        self.honest.systems_change_from(known).await;
     }
 
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {

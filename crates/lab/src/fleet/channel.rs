@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
+use crate::backends::Backends;
 use crate::cast::{Prover, Seed};
 use crate::observation::Timeline;
 use crate::scenario::{Network, Workload};
@@ -46,6 +47,7 @@ pub(super) struct Troupe {
     pub(super) urls: Vec<String>,
     pub(super) rules: Rules,
     pub(super) stand_in: StandInConfig,
+    pub(super) backends: Backends,
 }
 
 impl Troupe {
@@ -60,6 +62,7 @@ impl Troupe {
             urls: genesis.urls(),
             rules: genesis.rules.clone(),
             stand_in: genesis.stand_in,
+            backends: stage.backends.clone(),
         }
     }
 

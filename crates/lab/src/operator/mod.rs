@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coppice_backend::Purpose;
 use coppice_client::{Client, Error, Signer};
 use coppice_market::{Blob, Instruction, RefusalCode, Registration, RollupEvent};
 use coppice_proof::{BatchId, ProofSystem, Sequence, State, Transactions};
@@ -42,8 +43,11 @@ impl Operation {
     /// Registers `rollup`, unless an earlier run has.
     pub async fn open(stage: &Stage, rollup: &Rollup, client: Client) -> Result<Self> {
         let registration = stage.registration(rollup);
-        let system =
-            Arc::clone(client.genesis().await?.systems().get(registration.profile.system)?);
+        let name = registration.profile.system;
+        let system = match stage.backends.start(name, Purpose::Check) {
+            Some(backend) => Arc::new(backend),
+            None => Arc::clone(client.genesis().await?.systems().get(name)?),
+        };
         let signer = Signer::new(client.clone(), stage.operator_key(rollup));
         let (first, first_cursor) = match client.rollup(rollup.name).await {
             Err(error) if error.is(RefusalCode::UnknownRollup) => {
@@ -119,6 +123,7 @@ impl Operation {
         clock
             .compute(move || {
                 let transactions = transactions(&rollup, sequence)?;
+                system.wait_until_started();
                 let began = clock.now();
                 let end = system.check_final(&profile, batch, start, &transactions, &proof)?;
                 let took = clock.real(clock.now().saturating_sub(began));

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use coppice_market::Rules;
-use coppice_proof::{Depth, RollupName};
+use coppice_proof::{Depth, RollupName, StandIn, SystemName};
 
 use super::{Fault, FaultKind, ProverGroup, RollupGroup, Scenario, ScenarioError, Target};
 
@@ -96,6 +96,19 @@ impl Scenario {
         limit("stretch_p99", self.expect.stretch_p99)?;
         limit("extra_work", self.expect.extra_work)?;
         expect.within("on_time", self.expect.on_time.unwrap_or_default(), SHARE)
+    }
+
+    /// Checks that every group's proof system is the stand-in or one of `backends`.
+    pub fn require_systems(&self, backends: &[SystemName]) -> Result<(), ScenarioError> {
+        let require = |table, (index, system): (usize, SystemName)| {
+            let is_there = system.as_str() == StandIn::NAME || backends.contains(&system);
+            let advice = format!("needs `coppice drill` or `dev`, with --backend {system}=PROGRAM");
+            Table::entry(table, index).require(is_there, "system", &advice)
+        };
+        let mut rollups = self.rollups.iter().map(|group| group.system).enumerate();
+        rollups.try_for_each(|group| require("rollups", group))?;
+        let mut provers = self.provers.iter().map(|group| group.system).enumerate();
+        provers.try_for_each(|group| require("provers", group))
     }
 }
 

@@ -4,17 +4,24 @@ use coppice_lab::drill::{self, Options};
 
 use super::Arguments;
 use super::options::progress_printer;
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::output::Output;
 use crate::runtime::{block_on, this_program, unless_stopped};
 
 pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     let given = arguments.scenario.as_ref().expect("clap asks for a file or a subcommand");
-    let scenario = given.scenario()?;
+    let (backends, pace) = (arguments.backends.for_the_lab()?, arguments.pace.pace());
+    let scenario = given.scenario_with(&backends.names())?;
+    let is_real = scenario.require_systems(&[]).is_err();
+    if is_real && (pace.speedup != 1 || arguments.reporting.size_fleet) {
+        let advice = "real proofs take their own time; leave out --speedup and --size-fleet";
+        return Err(Failure::bad_input("bad_scenario", advice));
+    }
     let options = Options {
         program: this_program()?,
         rules: given.rules(),
-        pace: arguments.pace.pace(),
+        pace,
+        backends,
         provers_per_process: arguments.packing.provers_per_process.get(),
     };
     block_on(async {

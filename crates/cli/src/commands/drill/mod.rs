@@ -30,6 +30,8 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     packing: options::PackingOptions,
     #[command(flatten)]
+    backends: crate::options::BackendOptions,
+    #[command(flatten)]
     reporting: super::report_options::ReportOptions,
 }
 
