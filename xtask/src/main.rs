@@ -3,6 +3,7 @@
 mod fuzz;
 mod layout;
 mod mutants;
+mod plonky2;
 mod tidy;
 
 use std::fs;
@@ -12,8 +13,9 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
-usage: cargo xtask check   tidiness, formatting, clippy, every test and some simulation
+usage: cargo xtask check   tidiness, formatting, clippy, every test, some simulation and real proofs
        cargo xtask tidy    tidiness alone
+       cargo xtask plonky2 the real proofs alone
        cargo xtask layout [--compatible]
                            after a stored type has changed, raises the data directory's layout
                            number, or keeps it if old bytes still mean the same
@@ -41,6 +43,10 @@ fn main() -> Result<()> {
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["check"] => check(root),
         ["tidy"] => tidy::check(root),
+        ["plonky2"] => {
+            beside(|| plonky2::check_alone(root), || cargo(root, "build --package coppice"))?;
+            plonky2::check_plugged_in(root)
+        }
         ["layout"] => layout::record(root, false),
         ["layout", "--compatible"] => layout::record(root, true),
         ["simulate", ref options @ ..] => simulate(root, &options.join(" ")),
@@ -55,10 +61,12 @@ fn check(root: &Path) -> Result<()> {
     install_if_missing("fmt", "rustfmt")?;
     install_if_missing("clippy", "clippy")?;
     cargo(root, "fmt --all --check")?;
-    cargo(root, "clippy --workspace --all-targets --locked -- --deny warnings")?;
+    let clippy = "clippy --workspace --all-targets --locked -- --deny warnings";
+    beside(|| plonky2::check_alone(root), || cargo(root, clippy))?;
     // Naming no target is what makes cargo run the documentation's examples too.
     cargo(root, "test --workspace --locked --no-fail-fast")?;
-    simulate(root, &format!("--seeds {SEEDS_PER_CHECK}"))?;
+    let seeds = format!("--seeds {SEEDS_PER_CHECK}");
+    beside(|| plonky2::check_plugged_in(root), || simulate(root, &seeds))?;
     eprintln!("==> every check passed");
     for (program, probe, subject) in OPTIONAL_PROGRAMS {
         // A variable of the same name, in capitals, may say where the program is.
@@ -68,6 +76,17 @@ fn check(root: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Does both at once, and waits for both.
+fn beside(
+    background: impl FnOnce() -> Result<()> + Send,
+    foreground: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    std::thread::scope(|scope| {
+        let background = scope.spawn(background);
+        foreground().and(background.join().expect("a check does not panic"))
+    })
 }
 
 fn simulate(root: &Path, options: &str) -> Result<()> {

@@ -1,0 +1,53 @@
+//! Checks of `backends/plonky2`, which is a workspace of its own.
+//!
+//! They run beside the other checks, so each says nothing until it ends.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+
+use crate::{cargo_command, target_directory};
+
+const HOME: &str = "backends/plonky2";
+const PROGRAM: &str = "backends/plonky2/target/release/coppice-plonky2";
+
+/// What needs no `coppice`. It is all optimised, since one proof would otherwise take minutes.
+pub(crate) fn check_alone(root: &Path) -> Result<()> {
+    let steps = [
+        "fmt --check",
+        "clippy --release --all-targets --locked -- --deny warnings",
+        "test --release --locked",
+        "build --release --locked",
+    ];
+    steps.into_iter().try_for_each(|arguments| {
+        let mut cargo = cargo_command(&root.join(HOME), arguments);
+        quietly(&format!("cargo {arguments}"), cargo.env("CARGO_TARGET_DIR", "target"))
+    })
+}
+
+/// Real proofs through the debug build of `coppice`, which must be there already.
+pub(crate) fn check_plugged_in(root: &Path) -> Result<()> {
+    let coppice = target_directory(root).join("debug/coppice");
+    let drill = format!("drill {HOME}/scenarios/small.toml --backend plonky2={PROGRAM}");
+    let run = |arguments: &str| {
+        let mut command = Command::new(&coppice);
+        quietly(
+            &format!("coppice {arguments}"),
+            command.current_dir(root).args(arguments.split(' ')),
+        )
+    };
+    let demo =
+        || quietly("demo", Command::new(root.join(HOME).join("demo")).env("COPPICE", &coppice));
+    crate::beside(demo, || run(&drill))
+}
+
+fn quietly(name: &str, command: &mut Command) -> Result<()> {
+    let began = Instant::now();
+    let output = command.output()?;
+    let said = String::from_utf8_lossy(&output.stderr) + String::from_utf8_lossy(&output.stdout);
+    ensure!(output.status.success(), "{HOME}: `{name}` failed ({}):\n{said}", output.status);
+    eprintln!("==> {HOME}: {name} passed in {:.0?}", began.elapsed());
+    Ok(())
+}
