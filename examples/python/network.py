@@ -18,7 +18,6 @@ from coppice.v1.coordinator_pb2_grpc import CoordinatorStub
 
 SERVER_NAME = "coordinator.coppice.invalid"
 OPTIONS = [("grpc.max_receive_message_length", 256 << 20), ("grpc.max_reconnect_backoff_ms", 1000)]
-SILENCE_SECONDS = 2
 
 
 class Refused(Exception):
@@ -47,13 +46,16 @@ class Network:
                 if isinstance(error, TimeoutError):
                     patience *= 1.5
 
-    async def follow(self, open_stream):
-        """Yields the messages of `open_stream(stub)`, and opens it elsewhere when it fails."""
+    async def follow(self, open_stream, pulse=lambda: 1):
+        """Yields the messages of `open_stream(stub)`, and opens it elsewhere when it fails.
+
+        `pulse()` is the seconds for which the stream has promised never to be silent.
+        """
         while True:
             url, stream = self.urls[0], None
             try:
                 stream = open_stream(await self.stub(url))
-                while message := await asyncio.wait_for(stream.read(), SILENCE_SECONDS):
+                while message := await asyncio.wait_for(stream.read(), 2 * pulse()):
                     yield message
                 raise ConnectionError("the stream ended")
             except (grpc.RpcError, OSError) as error:

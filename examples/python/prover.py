@@ -29,24 +29,30 @@ class Prover:
     def __init__(self, wallet: Wallet, tasks: asyncio.TaskGroup):
         self.wallet, self.network, self.tasks = wallet, wallet.network, tasks
         self.jobs = {}  # By name: the lease, and the task that is working on it.
+        self.slowdown = 1
 
     async def run(self):
-        async for update in self.network.follow(lambda stub: stub.Work(self.reports())):
+        updates = self.network.follow(lambda stub: stub.Work(self.reports()), lambda: self.slowdown)
+        async for update in updates:
             for notice in update.notices:
                 match notice.WhichOneof("kind"):
                     case "welcome":
+                        self.slowdown = 1
                         await self.catch_up(notice.welcome.prover)
                     case "offered":
                         self.start(notice.offered)
                     case "lapsed":
                         await self.announce()
+                    case "slowdown":
+                        self.slowdown = notice.slowdown
                     case "ended" if not notice.ended.outcome.HasField("won"):
                         self.drop(name(notice.ended.lease))
 
     async def reports(self):
         yield WorkReport(hello=self.wallet.sign(hello=Hello()))
+        interval = self.wallet.genesis["rules"]["heartbeat_interval"] / 1000
         while True:
-            await asyncio.sleep(self.wallet.genesis["rules"]["heartbeat_interval"] / 1000)
+            await asyncio.sleep(interval * self.slowdown)
             yield WorkReport(heartbeat=Heartbeat(leases=[lease for lease, _ in self.jobs.values()]))
 
     async def catch_up(self, prover):
