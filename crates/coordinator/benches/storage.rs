@@ -74,7 +74,7 @@ async fn history(jobs_per_entry: u64) -> anyhow::Result<()> {
         let jobs = index * jobs_per_entry..(index + 1) * jobs_per_entry;
         jobs.flat_map(won).for_each(|event| chapter.note(&event, &Bytes::new()));
         storage.room().await?;
-        storage.record(index, chapter);
+        storage.record(index, Timestamp::default(), chapter);
     }
     storage.flush().await?;
     meter.report("record", JOBS as usize)?;
@@ -158,8 +158,7 @@ impl Peers for Alone {
 }
 
 async fn open(disk: Disk) -> anyhow::Result<(Arc<Storage>, JoinHandle<impl Sized>)> {
-    let (retention, verdict_lifetime) = (Span::ZERO, Span::ZERO);
-    let settings = Settings { systems: Systems::default(), retention, verdict_lifetime };
+    let settings = Settings { systems: Systems::default(), retention: Span::ZERO };
     let (storage, upkeep) =
         Storage::open(disk, settings, Arc::new(Alone), Workers::inline()).await?;
     Ok((storage, tokio::spawn(upkeep.run(|| None))))

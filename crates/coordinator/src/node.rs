@@ -111,11 +111,8 @@ impl Node {
         let (network, systems) = (genesis.id(), backends.systems(&genesis));
         let peers = Arc::new(Peers::new(&genesis, key.address(), links));
 
-        let storage_settings = storage::Settings {
-            systems: systems.clone(),
-            retention: settings.retention.into(),
-            verdict_lifetime: genesis.rules.verdict_lifetime,
-        };
+        let storage_settings =
+            storage::Settings { systems: systems.clone(), retention: settings.retention.into() };
         let (storage, upkeep) =
             Storage::open(disk, storage_settings, peers.clone(), check_workers.clone()).await?;
         let replica = Arc::new(Replica::new(&genesis.market(), &storage));

@@ -53,7 +53,7 @@ impl Replica {
         let market = Market::new(genesis, &mut events);
         let mut chapter = Chapter::default();
         events.iter().for_each(|event| chapter.note(event, &Bytes::new()));
-        storage.record(0, chapter);
+        storage.record(0, market.now(), chapter);
         Replica {
             switchboard: Mutex::new(Switchboard::new(&genesis.rules)),
             holdings: Mutex::new(Holdings::new(&genesis.rules)),
@@ -92,7 +92,7 @@ impl Replica {
             outcomes.push(commands.into_iter().map(decide).collect());
             events[first..].iter().for_each(|event| chapter.note(event, &encoded));
         }
-        storage.record(index, chapter);
+        storage.record(index, market.now(), chapter);
         self.trail.lock().extend(index, before, &market, &events);
         self.tell(index, &events);
         self.activity.note(&events);
@@ -128,7 +128,7 @@ impl Replica {
     /// Takes on a market that has seen entries which this node never will.
     fn replace(&self, index: u64, running: Digest, later: Market, storage: &Storage) {
         let mut market = self.market.write();
-        storage.skip_to(index);
+        storage.skip_to(index, later.now());
         *market = later;
         *self.trail.lock() = Trail::resume(index, running);
         self.switchboard.lock().hang_up();
@@ -277,7 +277,7 @@ mod tests {
         };
         let genesis = GenesisFile::new("lone", (0..size).map(member).collect());
         let (systems, workers) = (genesis.systems(), Workers::inline());
-        let settings = Settings { systems, retention: Span::ZERO, verdict_lifetime: Span::ZERO };
+        let settings = Settings { systems, retention: Span::ZERO };
         let disk = Disk::open(folder).unwrap();
         let opened = Storage::open(disk, settings, Arc::new(Alone), workers.clone()).await;
         let (storage, upkeep) = opened.unwrap();

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lease::{Lease, Phase};
 use crate::schedule::Aim;
-use crate::{AcceptedProof, BatchRecord, Child, Inputs, LeaseTime};
+use crate::{AcceptedProof, BatchRecord, Blob, Child, Inputs, LeaseTime};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -152,13 +152,29 @@ impl Batch {
             let AcceptedProof { prover, id, blob } = self.proof(child).expect("the job is ready");
             Child { task: self.task(child, prover), id, blob }
         };
-        self.is_ready(position).then(|| match position.children() {
-            Some(children) => Inputs::Merge(Box::new(children.map(child))),
-            None => Inputs::Leaf {
-                data: self.record.data,
-                range: self.manifest.input_range(position.index),
-            },
+        (self.is_ready(position) && self.needs_inputs_of(position)).then(|| {
+            match position.children() {
+                Some(children) => Inputs::Merge(Box::new(children.map(child))),
+                None => Inputs::Leaf {
+                    data: self.record.data,
+                    range: self.manifest.input_range(position.index),
+                },
+            }
         })
+    }
+
+    /// Its data and accepted proofs, less those that nothing needs any more.
+    pub(crate) fn needed_blobs(&self) -> impl Iterator<Item = Blob> {
+        let jobs = || self.depth().positions().filter(|job| self.needs_inputs_of(*job));
+        let root = self.record.finality.is_none().then(|| self.depth().root());
+        let proofs = jobs().filter_map(Position::children).flatten().chain(root);
+        let data = jobs().any(Position::is_leaf).then_some(self.record.data);
+        proofs.filter_map(|job| Some(self.proof(job)?.blob)).chain(data)
+    }
+
+    /// One stalled lease can outlast finality by a minute, and must not keep the whole tree.
+    fn needs_inputs_of(&self, job: Position) -> bool {
+        self.record.finality.is_none() || self.contest(job).is_some_and(|it| !it.leases.is_empty())
     }
 
     fn statement(&self, position: Position) -> Option<Statement> {

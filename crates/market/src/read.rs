@@ -103,18 +103,15 @@ impl Market {
         Some(BatchView { record: batch.record, levels: progress(batch), estimate })
     }
 
-    /// Where the inputs of a job are stored, once it is ready and until its batch is closed.
+    /// Where the inputs of a job are stored, once it is ready and for as long as they are needed.
     pub fn inputs(&self, job: JobId) -> Option<Inputs> {
         self.rollups.find_batch(job.batch)?.inputs(job.position)
     }
 
-    /// Every blob that an open batch depends on.
+    /// Every blob that open work depends on.
     pub fn open_blobs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
-        self.rollups.iter().flat_map(|rollup| rollup.batches.values()).flat_map(|batch| {
-            let proofs = batch.depth().positions().filter_map(|position| batch.proof(position));
-            let blobs = proofs.map(|proof| proof.blob).chain([batch.record.data]);
-            blobs.map(|blob| (batch.id(), blob))
-        })
+        let batches = self.rollups.iter().flat_map(|rollup| rollup.batches.values());
+        batches.flat_map(|batch| batch.needed_blobs().map(|blob| (batch.id(), blob)))
     }
 
     /// The fleet against the load.

@@ -54,10 +54,10 @@ async fn damaged_copy(original: Disk, dice: &mut Dice<'_>) -> io::Result<Disk> {
 
 async fn open(disk: Disk, peer: Option<Arc<Storage>>) -> Option<Arc<Storage>> {
     let (systems, span) = (RECORDING.genesis.systems(), Span::seconds(60));
-    let settings = Settings { systems, retention: span, verdict_lifetime: span };
+    let settings = Settings { systems, retention: span };
     let opened = Storage::open(disk, settings, Arc::new(Neighbour(peer)), Workers::inline()).await;
     let (storage, upkeep) = opened.ok()?;
-    storage.skip_to(RECORDING.story.applied);
+    storage.skip_to(RECORDING.story.applied, coppice_market::Timestamp::default());
     let needs = Needs { now: NOON, blobs: blobs().map(Blob::of).collect(), vouched: Vec::new() };
     tokio::spawn(upkeep.run(move || Some(needs.clone())));
     Some(storage)

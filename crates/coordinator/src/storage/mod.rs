@@ -24,7 +24,7 @@ mod turns;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use coppice_market::{Span, Timestamp};
+use coppice_market::{Blob, Span, Timestamp};
 use coppice_proof::{BatchId, CheckError, Digest, Systems};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -33,10 +33,10 @@ use tokio::sync::{Notify, Semaphore};
 
 use self::{
     archive::{Keepsake, Pin},
-    blobs::Blobs,
+    blobs::{Blobs, WHOLE},
     history::History,
     peers::Neighbours,
-    repair::{DOWNLOAD_BUDGET, Progress},
+    repair::{DOWNLOAD_BUDGET, MENDING_BUDGET, Progress},
     turns::Turns,
 };
 pub use self::{
@@ -53,10 +53,8 @@ use crate::machine::Workers;
 pub struct Settings {
     /// They assemble and check final proofs.
     pub systems: Systems,
-    /// How long a batch's data and inner proofs stay once its final proof is safe.
+    /// How long a batch's data and inner proofs stay after its finality, at the least.
     pub retention: Span,
-    /// The longest that a verdict may vouch for stored bytes.
-    pub verdict_lifetime: Span,
 }
 
 /// Storage has stopped, because the disk failed or the node is shutting down.
@@ -92,6 +90,7 @@ pub struct Storage {
     archiving: Turns<Keepsake>,
     fetching: Turns<Digest>,
     downloads: Semaphore,
+    mends: Semaphore,
     repair: Mutex<Progress>,
     surveyed: Notify,
 }
@@ -116,6 +115,7 @@ impl Storage {
             archiving: Turns::new(),
             fetching: Turns::new(),
             downloads: Semaphore::new(DOWNLOAD_BUDGET as usize),
+            mends: Semaphore::new(MENDING_BUDGET as usize),
             repair: Mutex::default(),
             surveyed: Notify::new(),
         });
@@ -133,22 +133,29 @@ impl Storage {
         self.blobs.put(content, keep_until).await
     }
 
-    /// Adds what the log entry at `index` caused, without waiting for the disk.
+    /// A blob's bytes, if this node has them without asking anybody.
+    pub async fn read_own(&self, blob: Blob) -> Option<Bytes> {
+        self.blobs.read(blob.digest, WHOLE).await
+    }
+
+    /// Adds what the log entry at `index` caused, by the market's time `now`, without waiting
+    /// for the disk.
     ///
     /// Call it for every entry that the market applies, in order, and before anyone can see the
     /// market's new state. Repeating an entry after a restart changes nothing.
-    pub fn record(&self, index: u64, chapter: Chapter) {
+    pub fn record(&self, index: u64, now: Timestamp, chapter: Chapter) {
         for (keepsake, blobs) in chapter.keepsakes() {
-            self.pins.lock().insert(keepsake, Pin { blobs, is_held: false });
+            self.pins.lock().insert(keepsake, Pin { blobs, since: now, is_held: false });
         }
         self.history.append(index, chapter);
     }
 
-    /// Says that the market's state has come from a snapshot whose last entry is at `index`. Call it
-    /// before anyone can see that state, whether the snapshot is this node's own or a peer's.
-    pub fn skip_to(&self, index: u64) {
+    /// Says that the market's state has come from a snapshot whose last entry is at `index`, and
+    /// whose time is `now`. Call it before anyone can see that state, whether the snapshot is this
+    /// node's own or a peer's.
+    pub fn skip_to(&self, index: u64, now: Timestamp) {
         self.history.skip(index + 1);
-        self.lose_track();
+        self.lose_track(now);
     }
 
     /// Waits if too many recorded entries are still on their way to the disk.

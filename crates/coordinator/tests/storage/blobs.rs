@@ -1,12 +1,14 @@
 //! One node's blobs.
 
+use std::time::Duration;
+
 use coppice_coordinator::storage::{Content, Stopped, Unavailable};
 use coppice_market::{Blob, Timestamp};
 use futures::future::join_all;
 
 use crate::{
     story::noise,
-    world::{RETENTION, VERDICT_LIFETIME, World, wait},
+    world::{VERDICT_LIFETIME, World, wait},
 };
 
 #[tokio::test(start_paused = true)]
@@ -121,13 +123,35 @@ async fn uncommitted_bytes_stay_until_their_latest_verdict_expires() {
 #[tokio::test(start_paused = true)]
 async fn a_restart_forgets_no_verdict_and_keeps_nothing_for_ever() {
     let mut world = World::of(1).await;
-    world.vet(&[0], &noise(0, 300)).await;
+    let [committed, abandoned] = [0, 1].map(|seed| noise(seed, 250_000));
+    let blob = world.vet(&[0], &committed).await;
+    world.vet(&[0], &abandoned).await;
+    world.leave_service();
     world.restart(0).await;
 
-    wait(VERDICT_LIFETIME).await;
-    assert_ne!(world.blob_bytes(0), 0);
-    wait(RETENTION).await;
+    // Until the log hears of the new boot, either verdict may still get into it.
+    wait(10 * VERDICT_LIFETIME).await;
+    assert!(world.blob_bytes(0) > 500_000);
+    world.need(&[blob]);
+    wait(3).await;
+    assert!(world.blob_bytes(0) < 270_000);
+    assert_eq!(world.node(0).read(blob).await, Ok(committed));
+    world.need(&[]);
+    wait(10).await;
     assert_eq!(world.blob_bytes(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_come_before_the_first_is_synced_are_not_written() {
+    let (world, proof) = (World::of(1).await, noise(0, 250_000));
+    world.disks[0].with(|disk| disk.sync_delay = Duration::from_secs(2));
+    let vet_after = async |seconds| {
+        wait(seconds).await;
+        world.vet(&[0], &proof).await;
+        assert!(!world.disks[0].with(|disk| disk.has_unsynced_blobs()));
+    };
+    join_all([0, 0, 1].map(vet_after)).await;
+    assert!(world.blob_bytes(0) < 260_000);
 }
 
 #[tokio::test(start_paused = true)]

@@ -39,8 +39,9 @@ pub(crate) struct World {
     pub(crate) disks: Vec<MemoryDisk>,
     network: Network,
     upkeeps: BTreeMap<usize, JoinHandle<DiskFailure>>,
-    log: Vec<Vec<Event>>,
-    needed: Arc<Mutex<Vec<Blob>>>,
+    log: Vec<(Timestamp, Vec<Event>)>,
+    /// Nothing while the nodes are out of service.
+    needed: Arc<Mutex<Option<Vec<Blob>>>>,
     began: Instant,
 }
 
@@ -55,7 +56,8 @@ impl World {
 
     pub(crate) fn stopped(nodes: usize) -> Self {
         let disks = (0..nodes).map(|_| MemoryDisk::default()).collect();
-        let (network, upkeeps, log, needed) = Default::default();
+        let (network, upkeeps, log) = Default::default();
+        let needed = Arc::new(Mutex::new(Some(Vec::new())));
         Self { disks, network, upkeeps, log, needed, began: Instant::now() }
     }
 
@@ -71,7 +73,6 @@ impl World {
         let settings = Settings {
             systems: Systems::default().with(StandIn::default()),
             retention: Span::seconds(RETENTION),
-            verdict_lifetime: Span::seconds(VERDICT_LIFETIME),
         };
         let others = (0..self.disks.len()).filter(|other| *other != node).map(address).collect();
         let link = Arc::new(Link { network: self.network.clone(), others });
@@ -81,7 +82,7 @@ impl World {
         let needs = move || {
             Some(Needs {
                 now: time_since(began),
-                blobs: needed.lock().clone(),
+                blobs: needed.lock().clone()?,
                 vouched: Vec::new(),
             })
         };
@@ -114,7 +115,7 @@ impl World {
     }
 
     pub(crate) fn install_snapshot(&self, node: usize) {
-        self.node(node).skip_to(self.log.len().saturating_sub(1) as u64);
+        self.node(node).skip_to(self.log.len().saturating_sub(1) as u64, time_since(self.began));
     }
 
     pub(crate) async fn failure(&mut self, node: usize) -> String {
@@ -130,7 +131,7 @@ impl World {
 
     /// Commits one log entry, which every running node applies.
     pub(crate) fn commit(&mut self, events: Vec<Event>) {
-        self.log.push(events);
+        self.log.push((time_since(self.began), events));
         for (storage, _) in self.network.lock().values() {
             self.record(storage, self.log.len() - 1);
         }
@@ -138,8 +139,9 @@ impl World {
 
     fn record(&self, storage: &Storage, index: usize) {
         let mut chapter = Chapter::default();
-        self.log[index].iter().for_each(|event| chapter.note(event, &COMMAND));
-        storage.record(index as u64, chapter);
+        let (time, events) = &self.log[index];
+        events.iter().for_each(|event| chapter.note(event, &COMMAND));
+        storage.record(index as u64, *time, chapter);
     }
 
     /// Stores bytes on some nodes, as vetting does.
@@ -152,7 +154,12 @@ impl World {
     }
 
     pub(crate) fn need(&self, blobs: &[Blob]) {
-        *self.needed.lock() = blobs.to_vec();
+        *self.needed.lock() = Some(blobs.to_vec());
+    }
+
+    /// Until the next call of [`World::need`].
+    pub(crate) fn leave_service(&self) {
+        *self.needed.lock() = None;
     }
 
     pub(crate) async fn until_whole(&self, node: usize) {

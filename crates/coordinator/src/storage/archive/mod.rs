@@ -3,7 +3,7 @@
 //! Each such *keepsake* is made from blobs, which are pruned. The chapter that calls for one also
 //! writes a pending row, and pins those blobs in memory. Every node then makes its own copy, or
 //! takes a peer's if the blobs are not at hand. Only when it and a majority hold one does it delete
-//! the row and start the blobs' retention.
+//! the row and leave the blobs to the rest of their retention.
 //!
 //! Pins do not survive a restart, and none are made for the chapters in a gap. So in both cases all
 //! blobs are kept until the *backlog*, the pending rows without pins, has been worked off.
@@ -14,7 +14,7 @@ mod shelf;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::Blob;
+use coppice_market::{Blob, Timestamp};
 use coppice_proof::{BatchId, Digest};
 use futures::{StreamExt, future::ready, stream};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub(super) enum Keepsake {
 /// The blobs of a keepsake that is not yet safe.
 pub(super) struct Pin {
     pub(super) blobs: Vec<Blob>,
+    /// When the market called for the keepsake.
+    pub(super) since: Timestamp,
     /// This node has its copy, and waits only for a majority.
     pub(super) is_held: bool,
 }
@@ -93,7 +95,7 @@ impl Storage {
             // Under the lock, or a sweep in between would find no reason to keep the blobs.
             let mut pins = self.pins.lock();
             if let Some(pin) = pins.remove(keepsake) {
-                self.blobs.keep_for(&pin.blobs, self.settings.retention);
+                self.blobs.keep(&pin.blobs, pin.since + self.settings.retention);
             }
         }
         Ok(released.len())

@@ -13,7 +13,7 @@ use crate::storage::{Needs, disk::SegmentId};
 
 /// A blob outlives the last need of it by this much, so a reader that has just learnt its digest
 /// still finds it.
-const SLACK: Span = Span::seconds(10);
+const SLACK: Span = Span::seconds(4);
 
 /// Blobs written together mostly die together, so waiting usually saves the copy.
 const SWEEPS_BEFORE_COMPACTION: u32 = 30;
@@ -74,6 +74,7 @@ pub(super) struct Index {
     segments: BTreeMap<SegmentId, Usage>,
     next_segment: u64,
     swept_at: Timestamp,
+    inherited_until: Timestamp,
 }
 
 impl Index {
@@ -101,9 +102,9 @@ impl Index {
     }
 
     /// Notes a blob that has just been written and synced.
-    pub(super) fn insert(&mut self, digest: Digest, place: Place, keep_until: Timestamp) {
+    pub(super) fn insert(&mut self, digest: Digest, place: Place) {
         self.usage(place.segment).written += stored_length(place.length);
-        let keep_until = keep_until.max(self.swept_at + SLACK);
+        let keep_until = self.swept_at + SLACK;
         let entry = self.locate(digest, place);
         entry.keep_until = entry.keep_until.max(keep_until);
         entry.is_verified = true;
@@ -138,19 +139,21 @@ impl Index {
         }
     }
 
-    pub(super) fn keep_for(&mut self, digests: impl Iterator<Item = Digest>, span: Span) {
+    fn keep_for(&mut self, digests: impl Iterator<Item = Digest>, span: Span) {
         digests.for_each(|digest| self.keep(&digest, self.swept_at + span));
     }
 
-    pub(super) fn inherit_all(&mut self) {
+    /// Keeps every blob for now, and afterwards for `retention` from `now` or the last sweep.
+    pub(super) fn inherit_all(&mut self, now: Timestamp, retention: Span) {
+        self.inherited_until = now.max(self.swept_at) + retention;
         self.entries.values_mut().for_each(|entry| entry.is_inherited = true);
     }
 
-    /// Lets the inherited blobs go, but not before `until`.
-    pub(super) fn release_inherited(&mut self, until: Timestamp) {
+    /// Lets the inherited blobs go when their time has passed.
+    pub(super) fn release_inherited(&mut self) {
         for entry in self.entries.values_mut().filter(|entry| entry.is_inherited) {
             entry.is_inherited = false;
-            entry.keep_until = entry.keep_until.max(until);
+            entry.keep_until = entry.keep_until.max(self.inherited_until);
         }
     }
 

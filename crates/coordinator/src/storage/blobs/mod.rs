@@ -108,14 +108,19 @@ impl Blobs {
             index.keep(&digest, keep_until);
             index.is_verified(&digest)
         };
-        if is_saved { Ok(()) } else { self.append(content, keep_until).await }
+        if is_saved { Ok(()) } else { self.append(content, keep_until, false).await }
     }
 
-    async fn append(&self, content: Content, keep_until: Timestamp) -> Result<(), Stopped> {
+    async fn append(
+        &self,
+        content: Content,
+        keep_until: Timestamp,
+        is_move: bool,
+    ) -> Result<(), Stopped> {
         let is_short = content.bytes.len() <= LONGEST_SHORT_BYTES;
         let queue = if is_short { &self.short_queue } else { &self.long_queue };
         let (saved, confirmation) = oneshot::channel();
-        queue.send(Append { content, keep_until, saved }).await.map_err(|_| Stopped)?;
+        queue.send(Append { content, keep_until, is_move, saved }).await.map_err(|_| Stopped)?;
         confirmation.await.map_err(|_| Stopped)
     }
 
@@ -165,19 +170,21 @@ impl Blobs {
         blobs.iter().filter(|blob| !index.is_verified(&blob.digest)).copied().collect()
     }
 
-    /// Keeps whichever of `blobs` are here for `span` after the latest sweep.
-    pub(super) fn keep_for(&self, blobs: &[Blob], span: Span) {
-        self.index.lock().keep_for(blobs.iter().map(|blob| blob.digest), span);
+    /// Keeps whichever of `blobs` are here at least `until` then.
+    pub(super) fn keep(&self, blobs: &[Blob], until: Timestamp) {
+        let mut index = self.index.lock();
+        blobs.iter().for_each(|blob| index.keep(&blob.digest, until));
     }
 
-    /// Keeps every blob that is here now until [`Self::release_inherited`], as after a restart.
-    pub(super) fn inherit_all(&self) {
-        self.index.lock().inherit_all();
+    /// Keeps every blob that is here until [`Self::release_inherited`], as after a restart. Any of
+    /// them may belong to a batch that became final just `now`, and so also gets its `retention`.
+    pub(super) fn inherit_all(&self, now: Timestamp, retention: Span) {
+        self.index.lock().inherit_all(now, retention);
     }
 
-    /// Lets inherited blobs be swept like any other, from `until` on.
-    pub(super) fn release_inherited(&self, until: Timestamp) {
-        self.index.lock().release_inherited(until);
+    /// Lets inherited blobs be swept like any other.
+    pub(super) fn release_inherited(&self) {
+        self.index.lock().release_inherited();
     }
 
     /// Deletes what is neither needed nor promised for longer, and gives the space back.
@@ -195,8 +202,8 @@ impl Blobs {
         let move_to_new_segment = |digest| async move {
             if let Some(bytes) = self.read_from_disk(digest, WHOLE).await {
                 // A writer that fails says so itself, and the blob stays where it was.
-                let _ =
-                    self.append(Content::with_digest(digest, bytes), Timestamp::default()).await;
+                let content = Content::with_digest(digest, bytes);
+                let _ = self.append(content, Timestamp::default(), true).await;
             }
         };
         let moves = stream::iter(litter.stragglers).map(move_to_new_segment);

@@ -1,6 +1,6 @@
 //! Group commit: whatever arrives during one sync shares the next.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use coppice_market::Timestamp;
 use parking_lot::Mutex;
@@ -23,7 +23,17 @@ const SEGMENT_AGE: Duration = Duration::from_secs(30);
 pub(super) struct Append {
     pub(super) content: Content,
     pub(super) keep_until: Timestamp,
+    /// The blob has to leave the segment that it is in.
+    pub(super) is_move: bool,
     pub(super) saved: oneshot::Sender<()>,
+}
+
+impl Append {
+    fn confirm(self, index: &mut Index) {
+        index.keep(&self.content.header.digest, self.keep_until);
+        // The caller may have stopped waiting.
+        let _ = self.saved.send(());
+    }
 }
 
 /// Fills one segment after another from one queue.
@@ -49,9 +59,18 @@ impl Writer {
         Ok(())
     }
 
+    /// Whatever is waiting, but for copies of blobs that were saved while they waited.
     async fn next_group(&mut self) -> Option<Vec<Append>> {
         let mut group = Vec::new();
-        (self.queue.recv_many(&mut group, self.queue.max_capacity()).await > 0).then_some(group)
+        while group.is_empty() {
+            (self.queue.recv_many(&mut group, self.queue.max_capacity()).await > 0).then_some(())?;
+            let mut index = self.index.lock();
+            let is_copy =
+                |it: &mut Append| !it.is_move && index.is_verified(&it.content.header.digest);
+            let copies = Vec::from_iter(group.extract_if(.., is_copy));
+            copies.into_iter().for_each(|copy| copy.confirm(&mut index));
+        }
+        Some(group)
     }
 
     /// Saves a group at `offset`, and returns the segment's new length.
@@ -61,20 +80,20 @@ impl Writer {
         mut offset: u64,
         group: Vec<Append>,
     ) -> Result<u64, DiskFailure> {
-        let pieces =
-            group.iter().flat_map(|Append { content, .. }| [&content.prelude, &content.bytes]);
+        let mut seen = HashSet::new();
+        let contents = group.iter().map(|append| &append.content);
+        let contents = Vec::from_iter(contents.filter(|it| seen.insert(it.header.digest)));
+        let pieces = contents.iter().flat_map(|content| [&content.prelude, &content.bytes]);
         let pieces = pieces.cloned().collect();
         self.disk.append(segment, pieces).await.map_err(DiskFailure::during("write a blob"))?;
         self.disk.sync(segment).await.map_err(DiskFailure::during("sync a blob"))?;
 
         let mut index = self.index.lock();
-        for Append { content, keep_until, saved } in group {
-            let Header { digest, length } = content.header;
-            index.insert(digest, Place { segment, offset, length }, keep_until);
+        for Header { digest, length } in contents.iter().map(|content| content.header) {
+            index.insert(digest, Place { segment, offset, length });
             offset += stored_length(length);
-            // The caller may have stopped waiting.
-            let _ = saved.send(());
         }
+        group.into_iter().for_each(|append| append.confirm(&mut index));
         Ok(offset)
     }
 }

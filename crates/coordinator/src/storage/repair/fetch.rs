@@ -14,6 +14,9 @@ use crate::storage::{
 
 /// How many bytes may be on their way from peers at once, not counting hedges.
 pub(in crate::storage) const DOWNLOAD_BUDGET: u32 = 128 << 20;
+/// How many of them may be for repair, which nobody waits for. A node that has been away lacks
+/// gigabytes, and its peers are busy with its share of the work.
+pub(in crate::storage) const MENDING_BUDGET: u32 = 4 << 20;
 
 impl Storage {
     /// A blob's bytes. If this node lacks them, it fetches and keeps them.
@@ -42,6 +45,7 @@ impl Storage {
 
     /// Makes sure that a blob is on this node's disk, and intact.
     pub(super) async fn mend(&self, blob: Blob) -> Result<(), Unavailable> {
+        let _budget = self.mends.acquire_many(blob.size.min(MENDING_BUDGET.into()) as u32).await;
         let _turn = self.fetching.take(blob.digest).await;
         if !self.blobs.verify(blob.digest).await {
             self.fetch(blob).await?;
@@ -76,6 +80,8 @@ impl Storage {
             }
             Some(content)
         };
-        self.peers.hedge(peers, expected.size, attempt).await
+        // An answer may have to queue behind all the others, and a hedge would only add to them.
+        let on_the_way = DOWNLOAD_BUDGET as usize - self.downloads.available_permits();
+        self.peers.hedge(peers, on_the_way as u64, attempt).await
     }
 }

@@ -18,7 +18,7 @@ use coppice_proof::Digest;
 use futures::future::BoxFuture;
 use tokio::task::JoinSet;
 
-pub(super) use self::fetch::DOWNLOAD_BUDGET;
+pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
 pub use self::health::Health;
 use super::{Storage, archive::Keepsake, disk::DiskFailure};
 
@@ -27,7 +27,7 @@ use super::{Storage, archive::Keepsake, disk::DiskFailure};
 pub struct Needs {
     /// The market's time. No verdict that expired before it can still enter the log.
     pub now: Timestamp,
-    /// The data and accepted proofs of every batch that is not closed.
+    /// The data and accepted proofs of open batches, and the inputs of open leases.
     pub blobs: Vec<Blob>,
     /// What this node's verdicts vouch for, if they have neither expired nor done their work.
     pub vouched: Vec<Digest>,
@@ -70,10 +70,10 @@ impl Storage {
         }
     }
 
-    pub(super) fn lose_track(&self) {
+    pub(super) fn lose_track(&self, now: Timestamp) {
         let mut repair = self.repair.lock();
         *repair = Progress { skips: repair.skips + 1, ..Progress::default() };
-        self.blobs.inherit_all();
+        self.blobs.inherit_all(now, self.settings.retention);
     }
 }
 
@@ -87,7 +87,8 @@ impl Upkeep {
     /// Runs until the disk fails, and the node must stop. Dropping it stops storage at once.
     ///
     /// `needs` must give nothing until the node has caught up with the log, since an old state
-    /// does not know what is needed now.
+    /// does not know what is needed now. By then the log must also know of this boot, so that no
+    /// verdict from an earlier one can still count.
     pub async fn run(
         self,
         needs: impl Fn() -> Option<Needs> + Send + Sync + 'static,

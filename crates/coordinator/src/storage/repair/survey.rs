@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, future::ready, mem, time::Duration};
 
-use coppice_market::{Blob, Timestamp};
+use coppice_market::Blob;
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
@@ -28,7 +28,7 @@ impl Storage {
             };
             self.note_absences(skips, &needs.blobs);
             needs.blobs.extend(self.pins.lock().values().flat_map(|pin| &pin.blobs));
-            self.release_inherited(needs.now);
+            self.release_inherited(skips);
             self.blobs.sweep(&needs).await?;
             let health = self.health();
             match (mem::replace(&mut was_whole, health.is_whole()), health.is_whole()) {
@@ -57,12 +57,11 @@ impl Storage {
         }
     }
 
-    /// An inherited blob may be under a verdict that is not yet in the log, or in its retention.
-    fn release_inherited(&self, now: Timestamp) {
+    /// Once history is whole, every reason to keep a blob is known again.
+    fn release_inherited(&self, skips: u64) {
         let mut repair = self.repair.lock();
-        if repair.stage == Stage::Reconciled {
-            let grace = self.settings.verdict_lifetime.max(self.settings.retention);
-            self.blobs.release_inherited(now + grace);
+        if repair.stage == Stage::Reconciled && repair.skips == skips {
+            self.blobs.release_inherited();
             repair.stage = Stage::Released;
         }
     }
