@@ -15,7 +15,8 @@ const DETAILS: &str = "\
 Five real coordinators run with fsync, signatures and vetting on. They are saturated by 600 provers \
 whose proofs take next to no work, on batches of 256 transactions, and every final proof is checked.
 
-The coordinators' data goes under TMPDIR, which should be on the disk that you mean to measure.";
+The coordinators' data goes under TMPDIR, which should be on the disk that you mean to measure. \
+With --proof-bytes 250000 it needs 11 GB free, and as much again as the disk writes in 8 s.";
 
 #[derive(clap::Args)]
 #[command(after_help = DETAILS, args_conflicts_with_subcommands = true)]
@@ -53,12 +54,7 @@ pub(crate) fn run(arguments: &Arguments, output: Output) -> Outcome {
 
 fn describe(figures: &Figures) -> String {
     let Figures { jobs_per_s, ack_ms, seconds, proofs_checked, .. } = figures;
-    let disk = figures.disk.map(|DiskFigures { disk_mb_per_s, disk_jobs_per_s, disk_share }| {
-        format!(
-            "\ndisk alone      {disk_mb_per_s} MB/s, or {disk_jobs_per_s} jobs/s, of which {:.0}% was reached",
-            disk_share * 100.0
-        )
-    });
+    let disk = figures.disk.map(describe_disk);
     format!(
         "throughput      {jobs_per_s} jobs/s over {seconds} s\n\
          acknowledgement {} ms at the median, {} ms at p99\n\
@@ -71,5 +67,19 @@ fn describe(figures: &Figures) -> String {
         figures.coordinator_rss_mb,
         figures.load_cpu_us_per_job,
         disk.unwrap_or_default(),
+    )
+}
+
+fn describe_disk(disk: DiskFigures) -> String {
+    format!(
+        "\ndisk alone      {} MB/s, or {} jobs/s, of which {:.0}% was reached\n\
+         its first burst {} MB/s, of which {:.0}% was reached\n\
+         written         {} MB/s",
+        disk.disk_mb_per_s,
+        disk.disk_jobs_per_s,
+        disk.disk_share * 100.0,
+        disk.disk_burst_mb_per_s,
+        disk.disk_burst_share * 100.0,
+        disk.written_mb_per_s,
     )
 }

@@ -19,6 +19,8 @@ pub(super) struct Usage {
     pub(super) load_cpu: Duration,
     /// Of the largest coordinator.
     pub(super) coordinator_rss_bytes: u64,
+    /// By all the coordinators.
+    pub(super) written_bytes: u64,
 }
 
 pub(super) struct Meter {
@@ -55,13 +57,15 @@ impl Meter {
             coordinator_cpu: last.coordinator_cpu - first.coordinator_cpu,
             load_cpu: last.load_cpu - first.load_cpu,
             coordinator_rss_bytes: peak,
+            written_bytes: last.written_bytes - first.written_bytes,
         })
     }
 
     /// The usage since each process started.
     fn sample(&mut self) -> Result<Usage> {
         let all = [&self.coordinators[..], &self.load].concat();
-        let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
+        let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu();
+        let wanted = wanted.with_memory().with_disk_usage();
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&all), true, wanted);
         let read = |ids: &[Pid], figure: fn(&Process) -> u64| {
             let figures = ids.iter().map(|&id| self.system.process(id).map(figure));
@@ -71,11 +75,13 @@ impl Meter {
             let milliseconds = read(ids, Process::accumulated_cpu_time)?;
             anyhow::Ok(Duration::from_millis(milliseconds.iter().sum()))
         };
+        let written = read(&self.coordinators, |it| it.disk_usage().total_written_bytes)?;
         let memory = read(&self.coordinators, Process::memory)?;
         Ok(Usage {
             coordinator_cpu: cpu(&self.coordinators)?,
             load_cpu: cpu(&self.load)?,
             coordinator_rss_bytes: memory.into_iter().max().unwrap_or(0),
+            written_bytes: written.iter().sum(),
         })
     }
 }

@@ -13,19 +13,21 @@ mod meter;
 mod tally;
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coppice_client::Client;
 use coppice_market::Rules;
-use coppice_proof::Sequence;
+use coppice_proof::{Depth, Sequence};
 use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 pub use disk::DiskFigures;
+use disk::Yardstick;
 use meter::Meter;
 pub use tally::Latency;
 use tally::Tally;
@@ -46,6 +48,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_mins(10);
 const ROUND: Duration = Duration::from_millis(250);
 /// Enough processes that no one of them is ever short of a core before the coordinators are.
 const PROVERS_PER_PROCESS: usize = 25;
+/// What the proofs of open batches may take on each coordinator's disk.
+const OPEN_BYTES: u64 = 2 << 30;
 
 /// What to measure.
 #[derive(Clone, Debug)]
@@ -56,6 +60,12 @@ pub struct Options {
     pub duration: Duration,
     /// The size to which each proof is padded.
     pub proof_bytes: u32,
+}
+
+impl Options {
+    fn measured(&self) -> Range<Duration> {
+        WARM_UP..WARM_UP + self.duration
+    }
 }
 
 /// The figures, all from the measured time alone.
@@ -77,7 +87,7 @@ pub struct Figures {
     pub proof_bytes: u32,
     /// The final proofs that passed the offline check, which is all of them, warm-up included.
     pub proofs_checked: u64,
-    /// If proofs were padded: the better of two measurements, one before the run and one after.
+    /// If proofs were padded.
     #[serde(flatten)]
     pub disk: Option<DiskFigures>,
 }
@@ -86,27 +96,40 @@ pub struct Figures {
 pub async fn run(options: &Options) -> Result<Figures> {
     let mut scenario = Scenario::parse(LOAD, Overrides::default())?;
     scenario.work.proof_bytes = options.proof_bytes;
-    let writers = scenario.coordinators;
-    let bandwidth_before = match options.proof_bytes {
+    let (writers, measured) = (scenario.coordinators as u64, options.measured());
+    let yardstick = match options.proof_bytes {
         0 => None,
-        _ => Some(disk::bandwidth(writers).await?),
+        _ => Some(Yardstick::before(writers, fit_on_disk(&mut scenario), measured).await?),
     };
     let directory = RunDirectory::new("bench")?;
     let figures = measure(&Stage::new(scenario, Pace::REAL), options, directory.path()).await;
-    let mut figures = directory.keep_on_error(figures)?.0;
-    if let Some(before) = bandwidth_before {
-        // A bad moment for the disk must not flatter the coordinators.
-        let best = disk::bandwidth(writers).await?.max(before);
-        let bytes_per_job = writers as f64 * f64::from(options.proof_bytes);
-        figures.disk = Some(DiskFigures::new(best, bytes_per_job, figures.jobs_per_s));
+    let (mut figures, written_bytes) = directory.keep_on_error(figures)?.0;
+    if let Some(yardstick) = yardstick {
+        let written = written_bytes as f64 / options.duration.as_secs_f64();
+        figures.disk =
+            Some(yardstick.after(options.proof_bytes, figures.jobs_per_s, written).await?);
     }
     Ok(figures)
 }
 
-async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<Figures> {
+/// Opens fewer batches at once if their proofs would take too much room, and says what they take.
+fn fit_on_disk(scenario: &mut Scenario) -> u64 {
+    let batch_bytes = Depth::FULL.jobs() as u64 * u64::from(scenario.work.proof_bytes);
+    let most = u32::try_from(OPEN_BYTES / batch_bytes).unwrap_or(u32::MAX).max(2);
+    let rollups = &mut scenario.rollups[0];
+    rollups.count = rollups.count.min(most);
+    rollups.backlog_limit = rollups.backlog_limit.min(most / rollups.count);
+    batch_bytes * u64::from(rollups.count * rollups.backlog_limit)
+}
+
+/// The figures, and the bytes that the coordinators wrote meanwhile.
+async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<(Figures, u64)> {
     let (program, size) = (&options.program, stage.scenario.coordinators);
     let genesis = stage.genesis("bench", Rules::default());
-    let cluster = Cluster::found(directory, genesis, size, None).await?;
+    let mut cluster = Cluster::found(directory, genesis, size, None).await?;
+    if options.proof_bytes > 0 {
+        cluster.set_retention(Duration::ZERO)?;
+    }
     cluster.start(program).await?;
     let client = |number: usize| cluster.client().seed(number as u64).build();
     let openings = stage.cast.rollups.iter().enumerate();
@@ -119,7 +142,7 @@ async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<F
     let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), 1));
     fleet.begin(&recorder).await?;
 
-    let measured = WARM_UP..WARM_UP + options.duration;
+    let measured = options.measured();
     let open_batches = stage.scenario.rollups[0].backlog_limit.into();
     let load =
         operations.iter().map(|it| saturate(it, open_batches, measured.end, &readers, &recorder));
@@ -136,7 +159,7 @@ async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<F
 
     let jobs = tally.jobs() as f64;
     ensure!(jobs > 0.0, "no job was won while the benchmark measured");
-    Ok(Figures {
+    let figures = Figures {
         jobs_per_s: (jobs / options.duration.as_secs_f64()).round(),
         ack_ms: tally.latency(),
         coordinator_cpu_us_per_job: (usage.coordinator_cpu.as_micros() as f64 / jobs).round(),
@@ -146,7 +169,8 @@ async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<F
         proof_bytes: options.proof_bytes,
         proofs_checked: tally.proofs_checked,
         disk: None,
-    })
+    };
+    Ok((figures, usage.written_bytes))
 }
 
 /// Keeps `open_batches` of one rollup open until `end`, and then waits for the last proof.

@@ -88,6 +88,14 @@ impl Cluster {
         Ok(Self { genesis, nodes, consoles, _ports: None })
     }
 
+    /// Changes how long the nodes keep a final batch's proofs, from their next start.
+    pub(crate) fn set_retention(&mut self, retention: Duration) -> Result<()> {
+        self.nodes.iter_mut().try_for_each(|node| {
+            node.config.retention = retention;
+            node.save_config()
+        })
+    }
+
     /// Starts every node as a subcommand of `program`, and waits until all are ready.
     pub async fn start(&self, program: &Path) -> Result<()> {
         process::raise_open_file_limit()?;
