@@ -24,7 +24,7 @@ async fn a_reader_who_is_first_gets_the_proof_from_a_node_that_missed_every_part
 }
 
 #[tokio::test(start_paused = true)]
-async fn blobs_go_a_retention_after_the_final_proof_is_safe() {
+async fn blobs_go_a_retention_after_finality() {
     let (mut world, batch) = (World::of(3).await, Batch::prove(0));
     batch.vet(&world, &[0, 1, 2]).await;
     world.commit(batch.finality());
@@ -51,6 +51,29 @@ async fn the_archive_keeps_up_with_far_more_keepsakes_than_the_disk_has_syncs() 
 
     wait(RETENTION + 15).await;
     assert_eq!(world.blob_bytes(0), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_neither_cuts_the_retention_short_nor_begins_it_again() {
+    for from_snapshot in [false, true] {
+        let (mut world, batch) = (World::of(3).await, Batch::prove(0));
+        batch.vet(&world, &[0, 1, 2]).await;
+        world.commit(batch.finality());
+        if from_snapshot {
+            world.cut_power(0).await;
+            world.start(0).await;
+            world.install_snapshot(0);
+        }
+        wait(RETENTION / 2).await;
+        if !from_snapshot {
+            world.restart(0).await;
+        }
+
+        wait(RETENTION / 2 - 5).await;
+        assert_ne!(world.blob_bytes(0), 0);
+        wait(10).await;
+        assert_eq!(world.blob_bytes(0), 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -91,6 +91,21 @@ fn an_overdue_lease_binds_past_finality_until_a_valid_proof_discharges_it() {
 }
 
 #[test]
+fn a_lease_that_outlasts_finality_keeps_its_own_inputs_and_no_more() {
+    let mut world = World::new(Policy::Race, 2);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let stalled = world.take(ADA);
+    world.wait(stalled.time_allowed - Span(1));
+    world.join(BEN, 1);
+    world.prove_everything(BEN);
+    assert_eq!(world.story().last(), Some(&(BatchChange::Final, 0)));
+
+    let Some(Inputs::Leaf { data, .. }) = world.market.inputs(stalled.lease.job) else { panic!() };
+    assert_eq!(Vec::from_iter(world.market.open_blobs()), [(kestrel(0), data)]);
+}
+
+#[test]
 fn a_hint_brings_the_race_forward_and_does_nothing_else() {
     let (mut world, lease) = ada_holds_a_lease(Policy::Race);
 
