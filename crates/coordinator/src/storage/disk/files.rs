@@ -26,6 +26,7 @@ const OPEN_SEGMENTS: NonZero<usize> = NonZero::new(8).expect("eight is not zero"
 pub(super) struct SegmentFiles {
     directory: PathBuf,
     /// The segments written last. Only the descriptor that wrote is sure to hear of a failure.
+    /// They are also the only ones left in the page cache.
     open: Mutex<LruCache<SegmentId, OpenSegment>>,
 }
 
@@ -61,7 +62,10 @@ impl SegmentFiles {
             work(&mut open).map(|()| open)
         })
         .await?;
-        self.open.lock().put(segment, open);
+        let oldest = self.open.lock().push(segment, open);
+        if let Some((_, OpenSegment { file, .. })) = oldest {
+            tokio::task::spawn_blocking(move || uncache(&file));
+        }
         Ok(())
     }
 }
@@ -153,6 +157,17 @@ fn punch(file: &File, hole: Range<u64>) -> io::Result<()> {
 fn punch(_: &File, _: Range<u64>) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
+
+/// A proof is read soon after it is written, or never. Left in the cache it would make each new one
+/// take fresh memory, which on a virtual machine costs more than all else that is done to store it.
+#[cfg(target_os = "linux")]
+fn uncache(file: &File) {
+    use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+    let _only_advice = posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+}
+
+#[cfg(not(target_os = "linux"))]
+fn uncache(_: &File) {}
 
 pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
