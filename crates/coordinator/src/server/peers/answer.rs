@@ -4,28 +4,29 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::tls::{self, Certificate, Verifier};
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::header::CONTENT_LENGTH;
 use hyper::server::conn::http2;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use rustls::sign::SingleCertAndKey;
+use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
-use tonic::{Request, Response, Status};
 
-use super::generated::peer_server::{Peer, PeerServer};
-use super::{HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES};
+use super::{FRAME_BYTES, HEAVY_NAME, WINDOW_BYTES, buffered, read_message};
 use crate::machine::Unreachable;
 use crate::server::door::{self, Visitor};
 use crate::{Limits, Node};
 
-const FRAME_BYTES: u32 = 1 << 20;
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 /// Strangers get no further than a handshake, so they need few seats and hold no memory.
@@ -57,19 +58,23 @@ async fn attend(
     socket: TcpStream,
 ) -> Option<()> {
     socket.peek(&mut [0]).await.ok().filter(|count| *count > 0 && visitor.may_shake_hands())?;
-    let stream = tls.accept(socket).await.ok()?;
+    let stream = tls.accept(buffered(socket)).await.ok()?;
     let sender = tls::holder(stream.get_ref().1.peer_certificates()?.first()?)?;
     visitor.promote(sender);
     // A lane may be silent for hours. Pings tell whether it is alive.
     let _never_idle = visitor.hold(1);
     let is_heavy = stream.get_ref().1.server_name() == Some(HEAVY_NAME);
     let runtime = if is_heavy { heavy } else { Handle::current() };
-    AbortOnDropHandle::new(runtime.spawn(converse(stream, Line { node, sender }))).await.ok()?
+    AbortOnDropHandle::new(runtime.spawn(converse(stream, node, sender))).await.ok()?
 }
 
-async fn converse(stream: TlsStream<TcpStream>, line: Line) -> Option<()> {
-    let service = PeerServer::new(line);
-    let service = TowerToHyperService::new(service.max_decoding_message_size(MAX_MESSAGE_BYTES));
+/// Serves one connection, whose other end has proved to be `sender`.
+async fn converse(
+    stream: TlsStream<BufReader<TcpStream>>,
+    node: Arc<Node>,
+    sender: Address,
+) -> Option<()> {
+    let service = service_fn(|call| answer(node.clone(), sender, call));
     http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(WINDOW_BYTES)
@@ -84,16 +89,18 @@ async fn converse(stream: TlsStream<TcpStream>, line: Line) -> Option<()> {
         .ok()
 }
 
-/// One connection, whose other end has proved to be `sender`.
-struct Line {
+async fn answer(
     node: Arc<Node>,
     sender: Address,
-}
-
-#[async_trait]
-impl Peer for Line {
-    async fn call(&self, request: Request<Bytes>) -> Result<Response<Bytes>, Status> {
-        let answer = self.node.answer_peer(self.sender, request.into_inner()).await;
-        answer.map(Response::new).map_err(|Unreachable(reason)| Status::unavailable(reason))
-    }
+    call: Request<Incoming>,
+) -> Result<Response<Full<Bytes>>, hyper::http::Error> {
+    let answer = match read_message(call.into_body()).await {
+        Some(message) => node.answer_peer(sender, message).await,
+        None => Err(Unreachable("the message was cut short, or is too long".into())),
+    };
+    let (status, body) = match answer {
+        Ok(answer) => (StatusCode::OK, answer),
+        Err(Unreachable(reason)) => (StatusCode::SERVICE_UNAVAILABLE, reason.into()),
+    };
+    Response::builder().status(status).header(CONTENT_LENGTH, body.len()).body(Full::new(body))
 }

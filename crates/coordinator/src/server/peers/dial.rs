@@ -8,17 +8,21 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::tls::{self, Certificate, SERVER_NAME, Verifier};
+use http_body_util::Full;
+use hyper::Request;
+use hyper::header::CONTENT_LENGTH;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio_rustls::TlsConnector;
-use tonic::Response;
+use tonic::Status;
+use tonic::body::Body;
 use tonic::transport::{Channel, Endpoint};
+use tower::ServiceExt;
 
-use super::generated::peer_client::PeerClient;
-use super::{HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES};
+use super::{FRAME_BYTES, HEAVY_NAME, WINDOW_BYTES, buffered, read_message};
 use crate::NodeError;
 use crate::machine::{Lane, Network, Unreachable};
 
@@ -38,7 +42,7 @@ pub(in crate::server) struct Dialler {
 
 struct Route {
     place: String,
-    lanes: BTreeMap<Lane, PeerClient<Channel>>,
+    lanes: BTreeMap<Lane, Channel>,
 }
 
 impl Dialler {
@@ -61,7 +65,7 @@ impl Dialler {
         })
     }
 
-    fn client(&self, peer: Address, lane: Lane) -> Option<PeerClient<Channel>> {
+    fn channel(&self, peer: Address, lane: Lane) -> Option<Channel> {
         let mut routes = self.routes.lock();
         let Route { place, lanes } = routes.get_mut(&peer)?;
         Some(lanes.entry(lane).or_insert_with(|| self.connect(peer, place.clone(), lane)).clone())
@@ -69,7 +73,7 @@ impl Dialler {
 
     /// After a partition TCP may wait for minutes before it tries again, so a connection that stops
     /// answering pings is replaced. A ping queues behind the data, so busy lanes are given longer.
-    fn connect(&self, peer: Address, place: String, lane: Lane) -> PeerClient<Channel> {
+    fn connect(&self, peer: Address, place: String, lane: Lane) -> Channel {
         let patience = match lane {
             Lane::Control | Lane::Log => Duration::from_secs(2),
             Lane::Proofs => Duration::from_secs(3),
@@ -89,18 +93,18 @@ impl Dialler {
                 let socket = TcpStream::connect(place).await?;
                 socket.set_nodelay(true)?;
                 let name = ServerName::try_from(name).expect("a well-formed name");
-                tls.connect(name, socket).await.map(TokioIo::new)
+                tls.connect(name, buffered(socket)).await.map(TokioIo::new)
             }
         });
-        let channel = Endpoint::from_static("http://peer")
+        Endpoint::from_static("http://peer")
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(patience)
             .keep_alive_while_idle(true)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
-            .connect_with_connector_lazy(connector);
-        PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES)
+            .max_frame_size(FRAME_BYTES)
+            .connect_with_connector_lazy(connector)
     }
 }
 
@@ -108,8 +112,18 @@ impl Dialler {
 impl Network for Dialler {
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
         let unknown = || Unreachable(format!("no address is known for {peer}"));
-        let answer = self.client(peer, lane).ok_or_else(unknown)?.call(message).await;
-        answer.map(Response::into_inner).map_err(|status| Unreachable(status.message().into()))
+        let channel = self.channel(peer, lane).ok_or_else(unknown)?;
+        let call = Request::post("/").header(CONTENT_LENGTH, message.len());
+        let call = call.body(Body::new(Full::new(message))).expect("a well-formed call");
+        let reply = channel.oneshot(call).await;
+        let reply = reply
+            .map_err(|error| Unreachable(Status::from_error(error.into()).message().into()))?;
+        let is_answer = reply.status().is_success();
+        match read_message(reply.into_body()).await {
+            Some(answer) if is_answer => Ok(answer),
+            Some(reason) => Err(Unreachable(String::from_utf8_lossy(&reason).into())),
+            None => Err(Unreachable("its answer was cut short, or is too long".into())),
+        }
     }
 
     fn introductions(&self) -> BTreeMap<Address, String> {
