@@ -1,8 +1,7 @@
 //! The compact encoding of all that coordinators log, save and say to each other.
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// Encodes `value` after a `prefix` that says what it is.
 pub(crate) fn encode(prefix: &[u8], value: &impl Serialize) -> Bytes {
@@ -11,7 +10,7 @@ pub(crate) fn encode(prefix: &[u8], value: &impl Serialize) -> Bytes {
 }
 
 /// The inverse of [`encode`]. Another prefix, damage or trailing bytes give nothing.
-pub(crate) fn decode<T: DeserializeOwned>(prefix: &[u8], encoded: &[u8]) -> Option<T> {
+pub(crate) fn decode<'a, T: Deserialize<'a>>(prefix: &[u8], encoded: &'a [u8]) -> Option<T> {
     let (value, rest) = postcard::take_from_bytes(encoded.strip_prefix(prefix)?).ok()?;
     rest.is_empty().then_some(value)
 }

@@ -21,6 +21,14 @@ const CAPACITY_BYTES: usize = 64 << 20;
 /// What the smallest group counts as, which bounds the number of calls as well.
 const LEAST_BYTES: usize = CAPACITY_BYTES / 512;
 
+/// An encoded group.
+#[derive(Clone)]
+pub(super) struct Message {
+    /// Without the bytes that have been sent before, if there are any such. It is tried first.
+    pub(super) brief: Option<Bytes>,
+    pub(super) full: Bytes,
+}
+
 pub(super) struct Courier {
     peers: Arc<Peers>,
     peer: Address,
@@ -61,14 +69,21 @@ impl Courier {
     ///
     /// A group that has set out is seen through, so that the peer has the bytes too. One that is
     /// still waiting for room when the others have `settled` it is dropped, and left to repair.
-    pub(super) async fn deliver(self, message: Bytes, settled: impl Future) -> Option<Report> {
-        let size = message.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
+    pub(super) async fn deliver(self, message: Message, settled: impl Future) -> Option<Report> {
+        let size = message.full.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
         let _room = tokio::select! {
             biased;
             room = self.capacity.acquire_many(size) => room,
             _ = settled => return None,
         };
-        let call = self.peers.call(self.peer, self.lane, message);
+        let call = async {
+            if let Some(brief) = message.brief
+                && let Ok(answer) = self.peers.call(self.peer, self.lane, brief).await
+            {
+                return Ok(answer);
+            }
+            self.peers.call(self.peer, self.lane, message.full).await
+        };
         let answer = tokio::time::timeout(PATIENCE, call).await.ok()?.ok()?;
         codec::decode::<Report>(&[], &answer).filter(|report| report.attestation.fits_a_record())
     }

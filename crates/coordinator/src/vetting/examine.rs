@@ -47,17 +47,36 @@ impl Standing {
 impl Node {
     /// Examines a group that another coordinator sent.
     pub(crate) async fn answer_parcel(&self, encoded: Bytes) -> Option<Bytes> {
-        let Parcel { applied, cases, on_duty } = codec::decode(&[], &encoded)?;
-        drop(encoded);
+        let Parcel::<&[u8]> { applied, cases, on_duty } = codec::decode(&[], &encoded)?;
         if cases.len() > MAX_GROUP {
             return None;
         }
+        let unpack = |(sealed, data): (_, Option<_>)| {
+            self.unpack(sealed, data.map(|data| encoded.slice_ref(data)))
+        };
+        let cases = join_all(cases.into_iter().map(unpack)).await;
+        let cases = cases.into_iter().collect::<Option<_>>()?;
         let opener = self.opener.clone();
         let cases =
             self.quick_workers.map(cases, move |(sealed, bytes)| open(sealed, bytes, &opener));
         let cases: Vec<_> = cases.await.into_iter().collect::<Option<_>>()?;
         timeout(CATCH_UP, self.replica.reached(applied)).await.ok()?;
         Some(codec::encode(&[], &self.examine(&cases, on_duty.contains(&self.address())).await?))
+    }
+
+    /// A case with its bytes, which are looked for on this node's disk if they did not come along.
+    async fn unpack(
+        &self,
+        sealed: SignedRequest,
+        data: Option<Bytes>,
+    ) -> Option<(SignedRequest, Bytes)> {
+        let bytes = match data {
+            Some(bytes) => bytes,
+            None => {
+                self.storage.read_own(Request::open(&sealed, &self.opener).ok()?.blob()?).await?
+            }
+        };
+        Some((sealed, bytes))
     }
 
     /// Checks and stores what the market wants of `cases`, and signs for it.

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::ApiError;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::courier::{self, Courier, Couriers};
+use super::courier::{self, Courier, Couriers, Message};
 use super::rota::{Duty, Rota};
 use super::tally::{Consensus, Tally};
 use super::{Case, Parcel, Report};
@@ -22,6 +23,8 @@ use crate::request::Request;
 const QUEUE: usize = 8_192;
 /// A group stops growing at this size.
 const GROUP_BYTES: u64 = 2 << 20;
+/// To send fewer bytes than this again costs less than the risk of a second round trip.
+const WORTH_NAMING_BYTES: u64 = 8 << 10;
 /// A batch's finding lists its every leaf, so only a few fit in one record.
 const MAX_BATCHES: usize = 8;
 /// The next group sets out once a majority has reported on the last, or after this long. Whatever
@@ -120,10 +123,7 @@ impl Node {
     ) -> mpsc::Receiver<(Address, Report)> {
         let (sender, reports) = mpsc::channel(couriers.len() + 1);
         let cases: Vec<_> = group.iter().map(|waiting| waiting.case.clone()).collect();
-        let packed = cases.iter().map(|case| (case.sealed.clone(), case.content.bytes().clone()));
-        let on_duty = duties.keys().copied().collect();
-        let parcel = Parcel { applied: self.replica.applied(), cases: packed.collect(), on_duty };
-        let message = self.peers.message(Topic::Vet, &parcel);
+        let message = self.pack(&cases, duties.keys().copied().collect());
         for courier in couriers {
             let (peer, message, listener) = (courier.peer(), message.clone(), sender.clone());
             let report = async move { courier.deliver(message, listener.closed()).await };
@@ -134,6 +134,25 @@ impl Node {
         let report = async move { node.examine(&cases, is_on_duty).await };
         self.tasks.spawn(pass_on(self.address(), report, duty, sender));
         reports
+    }
+
+    fn pack(&self, cases: &[Arc<Case>], on_duty: Vec<Address>) -> Message {
+        let encode = |data: Vec<Option<&Bytes>>| {
+            let cases = cases.iter().map(|case| case.sealed.clone()).zip(data).collect();
+            let parcel =
+                Parcel { applied: self.replica.applied(), cases, on_duty: on_duty.clone() };
+            self.peers.message(Topic::Vet, &parcel)
+        };
+        let is_resent = |case: &Case| {
+            case.content.blob().size >= WORTH_NAMING_BYTES
+                && self.replica.holdings.lock().has_examined(&case.request)
+        };
+        let fresh = cases.iter().map(|case| (!is_resent(case)).then(|| case.content.bytes()));
+        let fresh = Vec::from_iter(fresh);
+        Message {
+            brief: fresh.contains(&None).then(|| encode(fresh)),
+            full: encode(cases.iter().map(|case| Some(case.content.bytes())).collect()),
+        }
     }
 
     /// Settles each case of a group as soon as the reports allow. It drops `quorate` once a

@@ -129,8 +129,16 @@ impl Holdings {
 
     /// What is remembered of a request that is still held.
     pub(super) fn docket(&self, request: &Request) -> Option<Arc<Docket>> {
-        let account = self.accounts.get(&request.account())?;
-        Some(account.holdings.get(&request.digest())?.docket.clone())
+        Some(self.find(request)?.docket.clone())
+    }
+
+    /// Whether this node has examined the request before, as the others then most likely have.
+    pub(super) fn has_examined(&self, request: &Request) -> bool {
+        self.find(request).is_some_and(|held| held.arrived.is_some())
+    }
+
+    fn find(&self, request: &Request) -> Option<&Holding> {
+        self.accounts.get(&request.account())?.holdings.get(&request.digest())
     }
 
     /// Holds a case whose bytes have arrived and match their name.

@@ -10,7 +10,10 @@
 //!
 //! Everyone stores every proof, but a majority's checks are enough. So the gateway names one
 //! ([`rota`]). The others, if they are busy with costly checks, stand by: they check only what the
-//! log has not accepted a moment later.
+//! log has not accepted a moment later ([`checker`] says how long that is).
+//!
+//! Clients resend when answers are slow, which is when there is least to spare. So a resent request
+//! goes out by name, and its bytes follow only to a coordinator that turns out to lack them.
 //!
 //! A coordinator that is behind, overloaded or unable to check says nothing. It never says "bad".
 //! Its readings tell the market how much it can check ([`checker`]), and which slashes must wait.
@@ -24,7 +27,6 @@ mod holdings;
 mod rota;
 mod tally;
 
-use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::SignedRequest;
 use serde::{Deserialize, Serialize};
@@ -44,12 +46,13 @@ pub(crate) struct Case {
     pub(crate) content: Content,
 }
 
-/// A group on its way to the other coordinators.
+/// A group on its way to the other coordinators, who borrow each case's `Data` from the message.
 #[derive(Serialize, Deserialize)]
-struct Parcel {
+struct Parcel<Data> {
     /// How much of the log the gateway had applied when it found these requests worth vetting.
     applied: u64,
-    cases: Vec<(SignedRequest, Bytes)>,
+    /// A case comes without its bytes if they have most likely been sent before.
+    cases: Vec<(SignedRequest, Option<Data>)>,
     /// Who is asked to check without delay.
     on_duty: Vec<Address>,
 }

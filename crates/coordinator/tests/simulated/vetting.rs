@@ -185,3 +185,19 @@ async fn a_slash_waits_for_a_punctual_proof_but_not_for_one_that_is_abandoned() 
     sleep(rules.verdict_lifetime.into()).await;
     assert!(stage.nodes[0].slash(leases[1].lease).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resent_proof_travels_again_only_to_those_who_lack_it() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let deliver = |node| stage.deliver(node, &prover, leases[0].lease, proof_for(&leases[0]));
+    [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::MissesProofs));
+    assert!(deliver(0).await.is_err());
+    [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
+    stage.network.traffic();
+
+    assert!(has_won(&deliver(1).await));
+
+    let (_, sent) = stage.network.traffic()[&Lane::Proofs];
+    assert_eq!(sent / PROOF_BYTES as usize, 3, "node 0 has it already");
+}

@@ -16,7 +16,7 @@ use crate::network::{Tamper, body};
 struct FalseVerdicts(Arc<Seat>);
 
 /// The vetting messages, as far as a rogue needs to understand them.
-type Parcel = (u64, Vec<(SignedRequest, Bytes)>);
+type Parcel = (u64, Vec<(SignedRequest, Option<Bytes>)>);
 type Report = (Vec<Opinion>, Sealed<Attestation>);
 
 #[derive(Serialize, Deserialize)]
