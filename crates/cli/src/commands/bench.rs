@@ -16,7 +16,7 @@ Five real coordinators run with fsync, signatures and vetting on. They are satur
 whose proofs take next to no work, on batches of 256 transactions, and every final proof is checked.
 
 The coordinators' data goes under TMPDIR, which should be on the disk that you mean to measure. \
-With --proof-bytes 250000 it needs 11 GB free, and as much again as the disk writes in 8 s.";
+With --proof-bytes 250000 it needs 11 GB free, and up to 16 GB more on a fast disk.";
 
 #[derive(clap::Args)]
 #[command(after_help = DETAILS, args_conflicts_with_subcommands = true)]
