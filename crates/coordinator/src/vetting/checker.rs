@@ -21,6 +21,9 @@ const LULL: Duration = Duration::from_millis(100);
 /// How long a node that stands by waits for those on duty. Under a backlog its check then queues so
 /// far behind theirs that the proof is in the log before its turn comes.
 const STANDBY_PATIENCE: Duration = Duration::from_millis(500);
+/// How much more a node without a backlog offers to check than its timings say that it can. A tenth
+/// of offers never come to a proof, and checks that come in a burst seem slower than they are.
+const OVERBOOKING: f64 = 1.4;
 
 #[derive(Clone)]
 pub(crate) struct Checker {
@@ -141,15 +144,11 @@ impl Meter {
         self.waiting.values().next().map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// It falls by degrees over the second half of the way to `backlog_limit`. Offers that stopped
-    /// all at once would start all at once, and build the next backlog.
+    /// It falls by degrees with the backlog. Offers that stopped all at once would start all at
+    /// once, and build the next one.
     fn rate(&self, threads: usize, backlog_limit: Duration) -> u32 {
         let Some(room) = backlog_limit.checked_sub(self.backlog()) else { return 0 };
-        let share = if 2 * room >= backlog_limit {
-            1.0
-        } else {
-            (2 * room).div_duration_f64(backlog_limit)
-        };
+        let share = OVERBOOKING * room.div_duration_f64(backlog_limit.max(Duration::from_nanos(1)));
         let each_second = Duration::from_secs(threads as u64).mul_f64(share);
         // Never zero for slowness alone, or no check would come to correct the mean.
         let rate = each_second.as_nanos().checked_div(self.mean.as_nanos());
@@ -181,10 +180,10 @@ mod tests {
         assert_eq!(meter.rate(8, LIMIT), u32::MAX);
         [50, 150].map(Duration::from_millis).into_iter().for_each(|took| meter.learn(took));
         let ticket = meter.enqueue();
-        assert_eq!(meter.rate(8, LIMIT), 80);
+        assert_eq!(meter.rate(8, LIMIT), 112);
 
         tokio::time::advance(LIMIT * 3 / 4).await;
-        assert_eq!(meter.rate(8, LIMIT), 40);
+        assert_eq!(meter.rate(8, LIMIT), 28);
         tokio::time::advance(LIMIT).await;
         assert_eq!(meter.rate(8, LIMIT), 0);
         meter.waiting.remove(&ticket);
