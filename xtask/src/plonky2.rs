@@ -40,7 +40,7 @@ pub(crate) fn check_plugged_in(root: &Path) -> Result<()> {
     };
     let demo =
         || quietly("demo", Command::new(root.join(HOME).join("demo")).env("COPPICE", &coppice));
-    crate::beside(demo, || run(&drill))
+    crate::beside(|| demo().and_then(|()| run(&format!("backend test {PROGRAM}"))), || run(&drill))
 }
 
 fn quietly(name: &str, command: &mut Command) -> Result<()> {

@@ -132,6 +132,11 @@ impl Process {
         }
     }
 
+    /// The operating system's id for it.
+    pub fn id(&self) -> u32 {
+        self.line.shared.0.lock().child.id()
+    }
+
     /// Why the program has ended, if it has.
     pub fn death(&self) -> Option<String> {
         self.line.shared.0.lock().death.clone()

@@ -41,7 +41,8 @@ impl Program {
         }
     }
 
-    pub(crate) fn command(&self) -> Command {
+    /// The command that runs it.
+    pub fn command(&self) -> Command {
         let mut command = Command::new(&self.path);
         command.args(&self.arguments);
         command

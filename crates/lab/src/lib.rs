@@ -8,6 +8,7 @@ pub mod cast;
 mod checker;
 pub mod clock;
 pub mod cluster;
+pub mod conformance;
 mod cut;
 pub mod dev;
 pub mod drill;

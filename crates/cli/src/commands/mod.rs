@@ -2,6 +2,7 @@
 
 mod attack;
 mod audit;
+mod backend;
 mod batch;
 mod bench;
 mod completions;
@@ -52,6 +53,9 @@ pub(crate) enum Command {
     Ledger(ledger::Command),
     /// Rebuild every balance from the ledger, and check every slash against its evidence
     Audit(audit::Arguments),
+    /// Test a proof system's backend program
+    #[command(subcommand)]
+    Backend(backend::Command),
     /// Create a network
     #[command(subcommand)]
     Genesis(genesis::Command),
@@ -84,6 +88,7 @@ impl Command {
             Self::Attack(arguments) => attack::run(&arguments, output),
             Self::Drill(arguments) => drill::run(&arguments, output),
             Self::Bench(arguments) => bench::run(&arguments, output),
+            Self::Backend(command) => command.run(output),
             Self::LabProvers => lab_provers::run(),
             Self::Wallet(command) => block_on(command.run(output)),
             Self::Rollup(command) => block_on(command.run(output)),

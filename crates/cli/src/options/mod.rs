@@ -16,7 +16,7 @@ pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use network::NetworkOptions;
 pub(crate) use node::{NodeOptions, bind_address};
 pub(crate) use password::PasswordOptions;
-pub(crate) use profile::ProfileOptions;
+pub(crate) use profile::{ProfileOptions, parse_settings};
 pub(crate) use signer::{OrderOptions, SignerOptions};
 pub(crate) use transactions::Format;
 

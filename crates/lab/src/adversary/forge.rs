@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, Cancelled, CheckError, Digest, Position, ProofId, ProofSystem, ProveError, StandIn,
-    StandInSettings, State, Task, Work,
+    Address, Cancelled, CheckError, Digest, Position, Profile, ProofId, ProofSystem, ProveError,
+    Settings, StandIn, StandInSettings, State, Task, Work,
 };
 use coppice_protocol::JobInputs;
 use rand::Rng;
@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::{Conduct, Opportunity, Plan};
 
 /// A way to make a bad proof. Most are full-effort proofs of something slightly different.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Forgery {
     /// Noise of the right length, under the forger's name.
     Garbage,
@@ -77,7 +78,8 @@ impl Forgery {
         task: &Task,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        Ok(self.spoil(system.solve(&self.misstate(task.clone())?, cancelled)?, task))
+        let lie = self.misstate(task.clone());
+        Ok(self.doctor(&system.solve(&lie, cancelled)?, lie.prover, task.prover))
     }
 
     /// The same through a real backend, which proves nothing false. Where it will not prove the
@@ -93,9 +95,10 @@ impl Forgery {
             JobInputs::Leaf(input) => system.prove_leaf(task, input, cancelled),
             JobInputs::Merge(children) => system.merge(task, children, cancelled),
         };
-        match (self.misstate(task.clone()).and_then(|lie| prove(&lie)), inputs) {
+        let lie = self.misstate(task.clone());
+        match (prove(&lie), inputs) {
             (Err(ProveError::Failed(CheckError::Rejected(_))), JobInputs::Merge(children)) => {
-                Ok(Self::Stolen.spoil(children[0].bytes.clone(), task))
+                Ok(Self::Stolen.doctor(&children[0].bytes, children[0].task.prover, task.prover))
             }
             (Err(ProveError::Failed(CheckError::Rejected(_))), JobInputs::Leaf(_)) => {
                 let mut proof = Vec::from(prove(task)?);
@@ -103,38 +106,37 @@ impl Forgery {
                 proof.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 1);
                 Ok(proof.into())
             }
-            (proof, _) => Ok(self.spoil(proof?, task)),
+            (proof, _) => Ok(self.doctor(&proof?, lie.prover, task.prover)),
         }
     }
 
-    /// What the forger does to a proof's bytes. It takes them to begin with their prover's name.
-    fn spoil(self, proof: Bytes, task: &Task) -> Bytes {
-        let mut proof = Vec::from(proof);
-        proof.resize(proof.len().max(size_of::<Address>()), 0);
-        let name = task.prover.as_bytes();
+    /// What the `forger` does to the bytes of a proof that `maker` has made. It suits any system.
+    pub(crate) fn doctor(self, proof: &[u8], maker: Address, forger: Address) -> Bytes {
+        let (mut proof, name) = (proof.to_vec(), forger.as_bytes());
         match self {
-            Self::Garbage => blake3::Hasher::new().finalize_xof().fill(&mut proof[name.len()..]),
+            Self::Garbage => {
+                let kept = name.len().min(proof.len() / 2);
+                blake3::Hasher::new().finalize_xof().fill(&mut proof[kept..]);
+            }
             Self::Truncated => proof.truncate(proof.len() / 2),
             Self::Oversized => proof.extend_from_slice(name),
-            Self::Stolen => proof[..name.len()].copy_from_slice(name),
+            Self::Stolen => {
+                if let Some(at) = proof.windows(name.len()).position(|it| it == maker.as_bytes()) {
+                    proof[at..][..name.len()].copy_from_slice(name);
+                }
+            }
             _ => {}
         }
         proof.into()
     }
 
     /// The task that the forger really works on.
-    fn misstate(self, mut task: Task) -> Result<Task, ProveError> {
+    pub(crate) fn misstate(self, mut task: Task) -> Task {
         let lie = Digest::of(b"a lie");
         let job = &mut task.statement.job;
         match self {
             Self::Garbage | Self::Truncated | Self::Oversized => {}
-            Self::TooLittleWork => {
-                let settings = StandInSettings::of(&task.profile)?;
-                // Nothing is less than 1 ms, but the proof must still be for another profile.
-                let least = Work(if settings.leaf_work == Work(1) { 2 } else { 1 });
-                let cheap = StandInSettings { leaf_work: least, merge_work: least, ..settings };
-                task.profile = cheap.profile(task.profile.depth);
-            }
+            Self::TooLittleWork => task.profile = cheapen(task.profile),
             Self::Stolen => task.prover = Address(task.prover.0.map(|byte| !byte)),
             Self::OtherJob => job.position = job.position.sibling(),
             Self::OtherBatch => job.batch.sequence = job.batch.sequence.next(),
@@ -152,8 +154,19 @@ impl Forgery {
                 job.position = job.position.children().map_or(Position::leaf(0), |[left, _]| left);
             }
         }
-        Ok(task)
+        task
     }
+}
+
+/// Only a backend knows what its settings mean, so for one they are merely different.
+fn cheapen(profile: Profile) -> Profile {
+    let Ok(settings) = StandInSettings::of(&profile) else {
+        let other: &[u8] = if profile.settings == Settings::default() { &[0] } else { &[] };
+        return Profile { settings: Settings::new(other).expect("a byte fits"), ..profile };
+    };
+    // Nothing is less than 1 ms, but the proof must still be for another profile.
+    let least = Work(if settings.leaf_work == Work(1) { 2 } else { 1 });
+    StandInSettings { leaf_work: least, merge_work: least, ..settings }.profile(profile.depth)
 }
 
 pub(super) fn plan(honest: Plan, job: Opportunity, draws: &mut impl Rng) -> Plan {

@@ -1,0 +1,174 @@
+//! The stand-in under another name, as a backend to try things with.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{hint, process, thread};
+
+use bytes::Bytes;
+use coppice_proof::{
+    Address, BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId,
+    ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task, Transactions, Work,
+};
+
+use super::flaw::{Flaw, POISON};
+
+/// How long each job takes, and is declared to take. It is long enough to be cancelled.
+const JOB_TIME: Work = Work(200);
+
+/// A proof system called `example`, which takes no settings.
+#[derive(Debug)]
+pub struct Example {
+    stand_in: StandIn,
+    flaw_file: Option<PathBuf>,
+}
+
+impl Example {
+    /// It has whatever flaw `flaw_file` names at the moment, so a test can break it and mend it.
+    pub fn new(flaw_file: Option<PathBuf>) -> Self {
+        Self { stand_in: StandIn::default(), flaw_file }
+    }
+
+    fn flaw(&self) -> Option<Flaw> {
+        Flaw::named_in(self.flaw_file.as_ref()?)
+    }
+
+    /// The stand-in's profile for one of ours.
+    fn inner(&self, profile: &Profile) -> Result<Profile, CheckError> {
+        if !profile.settings.as_bytes().is_empty() {
+            return Err(CheckError::rejected("the example takes no settings"));
+        }
+        Ok(StandInSettings::new(JOB_TIME, JOB_TIME).profile(profile.depth))
+    }
+
+    fn inner_task(&self, task: &Task) -> Result<Task, CheckError> {
+        let task = Task { profile: self.inner(&task.profile)?, ..task.clone() };
+        Ok(match self.flaw() {
+            Some(Flaw::IgnoresProver) => Task { prover: Address::ZERO, ..task },
+            Some(Flaw::IgnoresChildren) => Task { children: None, ..task },
+            _ => task,
+        })
+    }
+
+    /// Takes a job's time over a `proof` that is already made.
+    fn hand_over(&self, proof: Bytes, cancelled: Cancelled<'_>) -> Result<Bytes, ProveError> {
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_millis(JOB_TIME.0) {
+            if cancelled() {
+                match self.flaw() {
+                    Some(Flaw::IgnoresCancel) => spin(),
+                    Some(Flaw::FeignsCancel) => drop(thread::spawn(|| spin())),
+                    _ => {}
+                }
+                return Err(ProveError::Cancelled);
+            }
+            thread::sleep(Duration::from_millis(5));
+        }
+        Ok(match self.flaw() {
+            Some(Flaw::CrashesProving) => crash(),
+            Some(Flaw::Garbles) => proof.iter().map(|byte| !byte).collect(),
+            Some(Flaw::Poisoner) => POISON.into(),
+            _ => proof,
+        })
+    }
+}
+
+impl ProofSystem for Example {
+    fn name(&self) -> SystemName {
+        "example".parse().expect("that is a name")
+    }
+
+    fn identity(&self) -> Digest {
+        if self.flaw() == Some(Flaw::Chatty) {
+            println!("Building the circuits...");
+        }
+        Digest::of_value(
+            "example",
+            &(self.stand_in.identity(), self.flaw() == Some(Flaw::Impostor)),
+        )
+    }
+
+    fn seal_bytes(&self) -> u32 {
+        self.stand_in.seal_bytes()
+    }
+
+    fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+        self.inner(profile).map(drop)
+    }
+
+    fn describe(
+        &self,
+        profile: &Profile,
+        start: State,
+        transactions: &Transactions,
+    ) -> Result<Manifest, CheckError> {
+        let mut manifest = self.stand_in.describe(&self.inner(profile)?, start, transactions)?;
+        if self.flaw() == Some(Flaw::Fickle) {
+            manifest.leaf_work += Work(process::id().into());
+        }
+        Ok(manifest)
+    }
+
+    fn prove_leaf(
+        &self,
+        task: &Task,
+        input: &[u8],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        self.hand_over(
+            self.stand_in.prove_leaf(&self.inner_task(task)?, input, &|| false)?,
+            cancelled,
+        )
+    }
+
+    fn merge(
+        &self,
+        task: &Task,
+        children: &[Proof; 2],
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
+        self.hand_over(
+            self.stand_in.merge(&self.inner_task(task)?, children, &|| false)?,
+            cancelled,
+        )
+    }
+
+    fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
+        let checked = self.stand_in.check(&self.inner_task(task)?, proof);
+        match (self.flaw(), proof) {
+            (Some(Flaw::CrashesChecking), _) | (Some(Flaw::DiesOfPoison), POISON) => crash(),
+            (Some(Flaw::HangsChecking), _) | (Some(Flaw::HangsOnPoison), POISON) => hang(),
+            (Some(Flaw::Panics), []) => panic!("index out of bounds"),
+            (Some(Flaw::Credulous | Flaw::Poisoner), _) => {
+                checked.or(Ok(ProofId(Digest::of(proof))))
+            }
+            _ => checked,
+        }
+    }
+
+    fn check_final(
+        &self,
+        profile: &Profile,
+        batch: BatchId,
+        start: State,
+        transactions: &Transactions,
+        proof: &[u8],
+    ) -> Result<State, CheckError> {
+        self.stand_in.check_final(&self.inner(profile)?, batch, start, transactions, proof)
+    }
+}
+
+fn crash() -> ! {
+    process::exit(1)
+}
+
+fn hang() -> ! {
+    loop {
+        thread::park();
+    }
+}
+
+fn spin() -> ! {
+    loop {
+        hint::spin_loop();
+    }
+}

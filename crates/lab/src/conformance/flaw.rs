@@ -1,0 +1,51 @@
+//! What can be wrong with a backend.
+
+use std::fs;
+use std::path::Path;
+
+/// One way in which the [`Example`](super::Example) misbehaves on request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString)]
+#[strum(serialize_all = "kebab-case")]
+pub(super) enum Flaw {
+    /// It has other verifying keys.
+    Impostor,
+    /// It prints on standard output.
+    Chatty,
+    /// It exits when asked to check.
+    CrashesChecking,
+    /// It never answers a check.
+    HangsChecking,
+    /// It exits when asked to prove.
+    CrashesProving,
+    /// Its proofs are bad.
+    Garbles,
+    /// It uses a core for ever once a job is cancelled, and never answers.
+    IgnoresCancel,
+    /// It answers a cancel, and uses a core for ever.
+    FeignsCancel,
+    /// It exits on [`POISON`].
+    DiesOfPoison,
+    /// It never answers on [`POISON`].
+    HangsOnPoison,
+    /// It makes [`POISON`], and finds nothing wrong with that.
+    Poisoner,
+    /// It panics on a short proof.
+    Panics,
+    /// Every proof passes.
+    Credulous,
+    /// A proof passes for any prover.
+    IgnoresProver,
+    /// A merge passes whatever its children.
+    IgnoresChildren,
+    /// No two of its manifests are alike.
+    Fickle,
+}
+
+pub(super) const POISON: &[u8] = b"poison";
+
+impl Flaw {
+    /// The flaw that `file` names just now, if it exists and names one.
+    pub(super) fn named_in(file: &Path) -> Option<Self> {
+        fs::read_to_string(file).ok()?.trim().parse().ok()
+    }
+}

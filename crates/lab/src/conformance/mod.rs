@@ -1,0 +1,142 @@
+//! The conformance kit: tries a backend as provers, coordinators and forgers will.
+//!
+//! It proves one small batch, and then attacks those proofs. One process proves and another
+//! checks, as on a network. Passing shows that a backend keeps to the protocol and that a proof is
+//! bound to its task. It cannot show that a circuit is sound.
+
+mod conduct;
+mod example;
+mod flaw;
+mod forgeries;
+mod malformed;
+mod specimen;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use coppice_backend::{Deadlines, Process, Program, Purpose};
+use coppice_proof::{CheckError, Settings, State, Transactions};
+use serde::Serialize;
+
+pub use self::example::Example;
+use self::specimen::Specimen;
+use crate::adversary::Forgery;
+
+/// What to try, and with what.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The backend.
+    pub program: Program,
+    /// What a rollup would register.
+    pub settings: Settings,
+    /// The state before the batch.
+    pub start: State,
+    /// A batch of at least four transactions that the backend can prove.
+    pub transactions: Transactions,
+    /// How long the backend may take.
+    pub deadlines: Deadlines,
+}
+
+/// How one test went.
+#[derive(Clone, Debug, Serialize)]
+pub struct Finding {
+    /// What a backend must do.
+    pub test: String,
+    /// What this one did instead.
+    pub failure: Option<String>,
+    /// How long the test took.
+    #[serde(with = "humantime_serde")]
+    pub took: Duration,
+}
+
+type Test = fn(&Rig, &Specimen) -> Result<()>;
+
+const TESTS: &[(&str, Test)] = &[
+    ("describes a batch alike every time", conduct::describes_alike),
+    ("commits to every transaction", conduct::commits_to_transactions),
+    ("checks a proof alike every time, many at once", conduct::checks_alike),
+    ("proves a leaf without transactions", conduct::proves_an_empty_leaf),
+    ("accepts the final proof", conduct::accepts_the_final_proof),
+    ("rejects each job's proof for every other job", forgeries::other_jobs),
+    ("rejects the final proof for any other batch", forgeries::other_batches),
+    ("rejects a final proof that is not whole", forgeries::partial_finals),
+    ("rejects malformed proofs", malformed::proofs),
+    ("rejects malformed calls", malformed::calls),
+    ("rejects inputs that are not the job's", malformed::inputs),
+    ("answers while it proves", conduct::answers_while_proving),
+    ("stops a job that is cancelled", conduct::stops_when_cancelled),
+    ("exits when its input ends", conduct::exits_at_the_end),
+];
+
+/// Runs every test, and tells how each went. It stops early only if there is no proof to test with.
+pub fn run(options: Options, mut tell: impl FnMut(Finding)) {
+    let Some(mut rig) =
+        attempt("greets, alike for proving and for checking", &mut tell, || Rig::start(options))
+    else {
+        return;
+    };
+    let proved = attempt("proves a batch of four leaves", &mut tell, || Specimen::prove(&rig));
+    let Some(specimen) = proved else { return };
+
+    let mut try_out = |name: &str, test: &dyn Fn(&Rig) -> Result<()>| {
+        attempt(name, &mut tell, || rig.revive().and_then(|()| test(&rig)));
+    };
+    for &forgery in Forgery::at_level(1) {
+        let name = format!("rejects the forgery {}", <&str>::from(forgery));
+        try_out(&name, &|rig| forgeries::try_out(forgery, rig, &specimen));
+    }
+    TESTS.iter().for_each(|(name, test)| try_out(name, &|rig| test(rig, &specimen)));
+}
+
+fn attempt<T>(
+    name: &str,
+    tell: &mut impl FnMut(Finding),
+    test: impl FnOnce() -> Result<T>,
+) -> Option<T> {
+    let (began, result) = (Instant::now(), test());
+    let failure = result.as_ref().err().map(|error| format!("{error:#}"));
+    tell(Finding { test: name.into(), failure, took: began.elapsed() });
+    result.ok()
+}
+
+/// The backend, twice over.
+struct Rig {
+    options: Options,
+    prover: Process,
+    checker: Process,
+}
+
+impl Rig {
+    fn start(options: Options) -> Result<Self> {
+        let (prover, checker) =
+            (start(&options, Purpose::Prove)?, start(&options, Purpose::Check)?);
+        let (first, second) = (prover.greeting(), checker.greeting());
+        ensure!(first == second, "it said {first:?}, and then {second:?}");
+        Ok(Self { options, prover, checker })
+    }
+
+    /// One crash should fail one test, and not all that follow.
+    fn revive(&mut self) -> Result<()> {
+        let processes = [(&mut self.prover, Purpose::Prove), (&mut self.checker, Purpose::Check)];
+        for (process, purpose) in processes.into_iter().filter(|(it, _)| it.death().is_some()) {
+            *process = start(&self.options, purpose).context("after it had died")?;
+        }
+        Ok(())
+    }
+}
+
+fn start(options: &Options, purpose: Purpose) -> Result<Process> {
+    Process::start(&options.program, purpose, options.deadlines, &|| false)
+        .map_err(|it| anyhow!(it))
+}
+
+/// A failure to tell is not enough: that way its sender would never be slashed.
+fn must_reject<T>(answer: Result<T, CheckError>, what: impl std::fmt::Display) -> Result<()> {
+    match answer {
+        Err(CheckError::Rejected(_)) => Ok(()),
+        Err(CheckError::Unavailable(reason)) => bail!("it gave no verdict on {what}: {reason}"),
+        Ok(_) => bail!("it accepted {what}"),
+    }
+}
+
+const NEVER: coppice_proof::Cancelled<'static> = &|| false;
