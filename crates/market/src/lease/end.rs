@@ -29,7 +29,10 @@ impl Market {
         let released = leases.filter_map(|lease| match lease.phase {
             Phase::Lapsed => Some((lease.attempt, LeaseOutcome::Lapsed)),
             Phase::Offered => Some((lease.attempt, LeaseOutcome::Cancelled)),
-            Phase::Held(_) if !lease.overdue => Some((lease.attempt, LeaseOutcome::Cancelled)),
+            // One that is stuck stays, or a quick rival would let a poisoner off.
+            Phase::Held(_) if !lease.overdue && lease.stuck_since().is_none() => {
+                Some((lease.attempt, LeaseOutcome::Cancelled))
+            }
             Phase::Held(_) | Phase::Expired(_) => None,
         });
         for (attempt, outcome) in released.collect::<Vec<_>>() {

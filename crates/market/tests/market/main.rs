@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod batches;
+mod checkers;
 mod clock;
 mod leases;
 mod ledger;
@@ -10,6 +11,7 @@ mod membership;
 mod money;
 mod sabotage;
 mod storms;
+mod systems;
 mod verdicts;
 mod workload;
 mod world;

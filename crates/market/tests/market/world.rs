@@ -36,6 +36,10 @@ pub(crate) fn system() -> SystemName {
     "stand-in".parse().expect("a valid name")
 }
 
+pub(crate) fn other_system() -> SystemName {
+    "zeta".parse().expect("a valid name")
+}
+
 pub(crate) fn kestrel(sequence: u64) -> BatchId {
     BatchId { rollup: "kestrel".parse().expect("a valid name"), sequence: Sequence(sequence) }
 }
@@ -55,7 +59,7 @@ pub(crate) fn genesis(policy: Policy) -> Genesis {
     Genesis {
         rules: Rules { policy, ..Rules::default() },
         coordinators: COORDINATORS.map(member).into(),
-        systems: [system()].into(),
+        systems: [system(), other_system()].into(),
         balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
         faucet: Some(STAKE),
     }
@@ -122,14 +126,34 @@ impl World {
     }
 
     pub(crate) fn announce(&mut self, prover: Address, slots: u32) -> Answer {
+        self.announce_for(prover, slots, &[system()])
+    }
+
+    pub(crate) fn announce_for(
+        &mut self,
+        prover: Address,
+        slots: u32,
+        systems: &[SystemName],
+    ) -> Answer {
         let serial = self.market.prover(prover).map_or(1, |view| view.announcement_serial + 1);
-        let announcement = Announcement { serial, slots, systems: vec![system()] };
+        let announcement = Announcement { serial, slots, systems: systems.into() };
         self.apply(Command::Announce(signed(prover, announcement)))
     }
 
     pub(crate) fn join(&mut self, prover: Address, slots: u32) {
         self.order(prover, Instruction::Stake(STAKE)).expect("it has the money");
         self.announce(prover, slots).expect("it has the stake");
+    }
+
+    /// The first `count` coordinators say how many of kestrel's proofs they can check in a second.
+    pub(crate) fn report(&mut self, count: usize, rate: u32, abstentions: &[Abstention]) {
+        for &coordinator in &COORDINATORS[..count] {
+            let (signed_at, rates) = (self.market.now(), vec![(system(), rate)]);
+            let checkup =
+                Checkup { coordinator, signed_at, rates, abstentions: abstentions.into() };
+            self.apply(Command::Checkup(checkup)).expect("a member may report");
+        }
+        self.market.assert_consistent();
     }
 
     pub(crate) fn verdicts(&self) -> Vec<Verdict> {
