@@ -15,7 +15,7 @@ mod market;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::decoders::{files, proofs, protobuf, replication};
+use self::decoders::{backend, files, proofs, protobuf, replication};
 use self::dice::Dice;
 
 /// Something to fuzz.
@@ -63,6 +63,7 @@ pub const TARGETS: &[Target] = &[
     target("transactions", proofs::transactions, proofs::transaction_seeds),
     target("proof", proofs::proof, proofs::proof_seeds),
     target("final_proof", proofs::final_proof, proofs::final_proof_seeds),
+    target("backend", backend::messages, backend::seeds),
     target("genesis", files::genesis, files::genesis_seeds),
     target("scenario", files::scenario, files::scenario_seeds),
     target("config", files::config, files::config_seeds),

@@ -9,6 +9,7 @@ pub(crate) struct Network {
     pub(crate) urls: Vec<String>,
     /// Holds every coordinator's key and data.
     pub(crate) founder: User,
+    has_backend: bool,
     _ports: PortBlock,
 }
 
@@ -19,6 +20,15 @@ impl Network {
     }
 
     pub(crate) fn with_rules(size: u16, rules: &[(&str, u64)]) -> Self {
+        Self::found(size, rules, false)
+    }
+
+    /// It lists the example backend. Node 2's has whatever flaw the founder writes to `flaw-2`.
+    pub(crate) fn with_backend(size: u16, rules: &[(&str, u64)]) -> Self {
+        Self::found(size, rules, true)
+    }
+
+    fn found(size: u16, rules: &[(&str, u64)], has_backend: bool) -> Self {
         let (mut founder, ports) =
             (User::new(), PortBlock::reserve(2 * usize::from(size)).unwrap());
         let mut line = "coppice genesis new --name test --faucet 10000000".to_owned();
@@ -30,11 +40,14 @@ impl Network {
             line += &format!(" --coordinator {address},127.0.0.1:{rpc},127.0.0.1:{peer}");
             urls.push(format!("https://127.0.0.1:{rpc}"));
         }
+        if has_backend {
+            line += &backend_flag("flaw");
+        }
         founder.run(&line);
         founder.write("genesis.toml", edit(&founder.read("genesis.toml"), rules));
         founder.export("COPPICE_RPC_URL", &urls.join(","));
 
-        let mut network = Self { nodes: Vec::new(), urls, founder, _ports: ports };
+        let mut network = Self { nodes: Vec::new(), urls, founder, has_backend, _ports: ports };
         for number in 0..size.into() {
             network.founder.run(&format!("coppice genesis found {}", flags(number)));
             network.nodes.push(network.start_node(number));
@@ -43,7 +56,12 @@ impl Network {
     }
 
     pub(crate) fn start_node(&self, number: usize) -> Terminal {
-        self.founder.start(&format!("coppice node {}", flags(number)))
+        let backend = self.has_backend.then(|| backend_flag(&format!("flaw-{number}")));
+        self.founder.start(&format!(
+            "coppice node {}{}",
+            flags(number),
+            backend.unwrap_or_default()
+        ))
     }
 
     /// Someone with a wallet that the faucet has filled.
@@ -63,6 +81,10 @@ impl Network {
 
 pub(crate) fn flags(number: usize) -> String {
     format!("--genesis genesis.toml --data-dir data-{number} --account node-{number}")
+}
+
+pub(crate) fn backend_flag(flaw_file: &str) -> String {
+    format!(" --backend 'example=coppice backend example --flaw-file {flaw_file}'")
 }
 
 fn edit(genesis: &str, rules: &[(&str, u64)]) -> String {

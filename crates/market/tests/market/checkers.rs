@@ -32,7 +32,7 @@ fn wait_for_the_end(world: &mut World, lease: &Assignment) -> Span {
 }
 
 fn reliability(world: &World) -> u64 {
-    world.market.prover_report(ADA).performance[0].reliability.into()
+    world.market.prover_report(ADA).performance[0].reliability
 }
 
 #[test]

@@ -1,0 +1,166 @@
+//! Three coordinators, whose network has the example backend beside the stand-in.
+
+use serde_json::{Value, json};
+
+use crate::network::{Network, backend_flag, flags};
+use crate::user::{BAD_INPUT, FAILED, Terminal, User, eventually};
+
+/// A slash would settle half a second after expiry, and an unchecked lease is held for six.
+const BRISK: (&str, u64) = ("slash_delay", 500);
+
+/// Someone who operates `real` on the backend, and `toy` on the stand-in.
+fn operator(network: &Network) -> User {
+    let operator = network.newcomer();
+    operator.run("coppice rollup register real --system example --depth 1");
+    operator.run("coppice rollup register toy --depth 1 && seq 10 > batch.txt");
+    operator
+}
+
+fn prove(operator: &User, rollup: &str) -> Value {
+    let backend = backend_flag("flaw");
+    operator.json(&format!("coppice batch submit --rollup {rollup} --wait batch.txt{backend}"))
+}
+
+/// A prover of the backend alone, with whatever flaw its owner writes to `flaw`.
+struct Prover {
+    terminal: Terminal,
+    owner: User,
+}
+
+impl Prover {
+    fn start(network: &Network, flaw: &str) -> Self {
+        let owner = network.newcomer();
+        owner.write("flaw", flaw);
+        owner.run("coppice stake deposit 5000000");
+        Self {
+            terminal: owner.start(&format!("coppice prover run{}", backend_flag("flaw"))),
+            owner,
+        }
+    }
+
+    fn view(&self) -> Value {
+        let output = self.owner.attempt("coppice prover status --json");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()["prover"].take()
+    }
+
+    fn wait_until_it_runs(&self, systems: &[&str]) {
+        eventually("it has announced", || self.view()["systems"] == json!(systems));
+    }
+
+    fn wait_until_excused(&self) {
+        eventually("its lease is excused", || self.terminal.log().contains("excused"));
+    }
+}
+
+fn slashes(user: &User) -> Value {
+    user.json(&format!("coppice audit{}", backend_flag("flaw")))["slashes"].take()
+}
+
+#[test]
+fn each_prover_does_its_own_system_and_anybody_verifies_offline() {
+    let network = Network::with_backend(3, &[]);
+    let (operator, real, (_toy, toy_owner)) =
+        (operator(&network), Prover::start(&network, ""), network.prover());
+    let proved = prove(&operator, "real");
+    prove(&operator, "toy");
+    assert!(!real.owner.run("coppice ledger list default").contains("toy/"));
+    assert!(!toy_owner.run("coppice ledger list default").contains("real/"));
+    drop(network);
+
+    let verify = proved["verify"].as_str().unwrap();
+    assert_eq!((&proved["checked"], &operator.json(verify)["valid"]), (&json!(true), &json!(true)));
+    operator.write("flaw", "impostor");
+    assert!(operator.fails(verify, BAD_INPUT, "bad_backend").contains("its identity is"));
+    operator.run("rm flaw && seq 11 > batch.txt");
+    operator.fails(verify, FAILED, "bad_proof");
+}
+
+#[test]
+fn a_coordinator_without_the_right_checker_says_so_and_still_serves_final_proofs() {
+    let mut network = Network::with_backend(3, &[]);
+    let (operator, _prover) = (operator(&network), Prover::start(&network, ""));
+    network.founder.write("flaw-2", "impostor");
+    let ways = [("not the pinned", backend_flag("flaw-2")), ("no program", String::new())];
+    for (batch, (complaint, backend)) in ways.into_iter().enumerate() {
+        network.nodes.pop();
+        network.nodes.push(network.founder.start(&format!("coppice node {}{backend}", flags(2))));
+        eventually("status tells", || operator.run("coppice status").contains(complaint));
+        prove(&operator, "real");
+        operator.run(&format!("coppice batch proof real/{batch} --rpc-url {}", network.urls[2]));
+        assert!(!network.nodes[2].log().contains("could not assemble"));
+    }
+    assert!(network.nodes[2].log().contains("no program is set"), "its log says so too");
+    assert_eq!(slashes(&operator), 0);
+}
+
+#[test]
+fn while_a_majority_cannot_check_nobody_is_slashed_and_other_systems_go_on() {
+    let network = Network::with_backend(3, &[BRISK]);
+    let (operator, prover, _toy) =
+        (operator(&network), Prover::start(&network, ""), network.prover());
+    prove(&operator, "real");
+
+    network.founder.write("flaw-0", "crashes-checking");
+    network.founder.write("flaw-1", "hangs-checking");
+    operator.run("coppice batch submit --rollup real batch.txt");
+    eventually("status tells", || {
+        operator.run("coppice status").matches("abstains on").count() == 2
+    });
+    prove(&operator, "toy");
+    prover.wait_until_excused();
+    assert_eq!(prover.view()["assignments"], json!([]), "it is not made to work for nothing");
+
+    network.founder.run("rm flaw-0 flaw-1");
+    operator.run("coppice batch watch real/1");
+    assert_eq!(slashes(&operator), 0);
+}
+
+#[test]
+fn poison_that_kills_every_checker_sidelines_its_sender_and_stalls_nobody() {
+    let network = Network::with_backend(3, &[BRISK]);
+    for (node, flaw) in ["dies-of-poison", "dies-of-poison", "hangs-on-poison"].iter().enumerate() {
+        network.founder.write(&format!("flaw-{node}"), flaw);
+    }
+    let (operator, poisoner) = (operator(&network), Prover::start(&network, "poisoner"));
+    operator.run("coppice batch submit --rollup real batch.txt");
+    eventually("a checker dies", || network.nodes[0].log().contains("abstaining"));
+
+    let _honest = Prover::start(&network, "");
+    operator.run("coppice batch watch real/0");
+    prove(&operator, "real");
+    poisoner.wait_until_excused();
+    assert_eq!(poisoner.view()["tally"]["won"], 0);
+    assert_eq!(slashes(&operator), 0);
+}
+
+#[test]
+fn bytes_that_a_checker_rejects_are_a_forgery_that_an_auditor_can_check() {
+    let network = Network::with_backend(3, &[]);
+    let (operator, forger) = (operator(&network), Prover::start(&network, "poisoner"));
+    operator.run("coppice batch submit --rollup real batch.txt");
+    eventually("it is slashed", || forger.terminal.log().contains("forged"));
+
+    let unchecked =
+        |backend: &str| operator.json(&format!("coppice audit{backend}"))["unchecked"].take();
+    assert_eq!(unchecked(&backend_flag("flaw")), json!([]));
+    assert_eq!(unchecked("")[0], "real/0/0.0/0");
+}
+
+#[test]
+fn a_prover_whose_backend_is_broken_stops_claiming_and_resumes() {
+    let network = Network::with_backend(3, &[("lease_allowance", 300_000)]);
+    let (operator, prover) = (operator(&network), Prover::start(&network, "garbles"));
+    operator.run("coppice batch submit --rollup real batch.txt");
+    eventually("it fails its test", || prover.terminal.log().contains("failed a test"));
+    prover.wait_until_it_runs(&[]);
+    assert_eq!(prover.view()["assignments"], json!([]));
+    prover.owner.write("flaw", "");
+    operator.run("coppice batch watch real/0");
+
+    prover.owner.write("flaw", "crashes-proving");
+    operator.run("coppice batch submit --rollup real batch.txt");
+    prover.wait_until_it_runs(&[]);
+    prover.owner.write("flaw", "");
+    operator.run("coppice batch watch real/1");
+    assert_eq!((prover.view()["tally"]["won"].take(), slashes(&operator)), (json!(6), json!(0)));
+}

@@ -1,0 +1,5 @@
+//! Backends as real child processes: the example, sound or with one of its flaws.
+
+mod cluster;
+mod conformance;
+mod supervision;

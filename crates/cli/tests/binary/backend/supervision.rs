@@ -1,0 +1,171 @@
+//! A backend's failures come out as "unavailable", are contained, and end when it is mended.
+
+use std::fs;
+use std::time::Duration;
+
+use coppice_backend::{Backend, Deadlines, Pin, Process, Program, Purpose};
+use coppice_lab::conformance::Example;
+use coppice_proof::*;
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
+use tempfile::TempDir;
+
+use crate::user::eventually;
+
+const NEVER: Cancelled<'static> = &|| false;
+const ADA: Address = Address([1; 20]);
+const MALLORY: Address = Address([2; 20]);
+
+/// A folder for the example's flaw, and for a line from each time that it starts.
+struct Bench(TempDir);
+
+impl Bench {
+    fn new(flaw: &str) -> Self {
+        let bench = Self(TempDir::new().unwrap());
+        bench.set(flaw);
+        bench
+    }
+
+    fn set(&self, flaw: &str) {
+        fs::write(self.0.path().join("flaw"), flaw).unwrap();
+    }
+
+    /// Behind a shell, which does not pass a signal on.
+    fn program(&self) -> Program {
+        let script = r#"cd "$1"; sh -c 'echo $$ >> starts; exec "$0" backend example --flaw-file flaw' "$0"; exit"#;
+        let folder = self.0.path().to_str().unwrap();
+        Program::new("sh", ["-c", script, env!("CARGO_BIN_EXE_coppice"), folder])
+    }
+
+    fn starts(&self) -> Vec<Pid> {
+        let lines = fs::read_to_string(self.0.path().join("starts")).unwrap_or_default();
+        lines.lines().map(|line| Pid::from_raw(line.parse().unwrap())).collect()
+    }
+
+    fn backend(&self, purpose: Purpose) -> Backend {
+        let pin = Pin { identity: example().identity(), seal_bytes: example().seal_bytes() };
+        let backend = Backend::start(example().name(), pin, self.program(), purpose, deadlines());
+        backend.wait_until_started();
+        backend
+    }
+}
+
+fn deadlines() -> Deadlines {
+    Deadlines { check: Duration::from_secs(3), cancel: Duration::ZERO, ..Deadlines::default() }
+}
+
+fn example() -> Example {
+    Example::new(None)
+}
+
+fn leaf(prover: Address) -> (Task, Vec<u8>) {
+    let depth = Depth::new(0).unwrap();
+    let profile = Profile { system: example().name(), depth, settings: Settings::default() };
+    let transactions = Transactions::new(["pay"]).unwrap();
+    let manifest = example().describe(&profile, State(Digest::ZERO), &transactions).unwrap();
+    let statement = manifest.leaf_statement("demo/0".parse().unwrap(), 0);
+    (Task { profile, statement, children: None, prover }, transactions.bytes().to_vec())
+}
+
+fn proved(prover: Address) -> Proof {
+    let (task, input) = leaf(prover);
+    Proof { bytes: example().prove_leaf(&task, &input, NEVER).unwrap(), task }
+}
+
+fn is_unavailable<T>(answer: Result<T, CheckError>) -> bool {
+    matches!(answer, Err(CheckError::Unavailable(_)))
+}
+
+/// An orphan may linger as a zombie, which uses nothing.
+fn is_running(process: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
+    kill(process, None).is_ok() && !status.contains("zombie")
+}
+
+#[test]
+fn a_program_with_other_keys_is_never_asked() {
+    let bench = Bench::new("impostor");
+    let (backend, Proof { task, bytes }) = (bench.backend(Purpose::Check), proved(ADA));
+    assert!(backend.outage().unwrap().contains("not the pinned"));
+    assert!(is_unavailable(backend.check(&task, &bytes)));
+    assert!(is_unavailable(backend.check(&task, b"garbage")), "not even to reject");
+
+    bench.set("");
+    eventually("it checks", || backend.check(&task, &bytes).is_ok());
+    assert!(matches!(backend.check(&task, b"garbage"), Err(CheckError::Rejected(_))));
+}
+
+#[test]
+fn a_checker_that_greets_but_cannot_check_is_out_until_it_can() {
+    for flaw in ["crashes-checking", "hangs-checking"] {
+        let bench = Bench::new("");
+        let (backend, Proof { task, bytes }) = (bench.backend(Purpose::Check), proved(ADA));
+        backend.check(&task, &bytes).unwrap();
+
+        bench.set(flaw);
+        assert!(is_unavailable(backend.check(&task, &bytes)));
+        eventually("it fails its test", || backend.outage().unwrap().contains("failed a test"));
+        bench.set("");
+        eventually("it is back", || backend.outage().is_none());
+        eventually("it checks", || backend.check(&task, &bytes).is_ok());
+    }
+}
+
+#[test]
+fn poison_kills_the_main_checker_only_once() {
+    let bench = Bench::new("dies-of-poison");
+    let (backend, honest) = (bench.backend(Purpose::Check), proved(ADA));
+    let (task, _) = leaf(MALLORY);
+    assert!(is_unavailable(backend.check(&task, b"poison")));
+    eventually("it is back", || backend.outage().is_none());
+
+    let starts_before = bench.starts().len();
+    eventually("the poison has killed twice more", || {
+        assert!(is_unavailable(backend.check(&task, b"poison")));
+        backend.check(&honest.task, &honest.bytes).expect("others are served throughout");
+        bench.starts().len() >= starts_before + 3
+    });
+}
+
+#[test]
+fn others_are_checked_while_poison_hangs() {
+    let bench = Bench::new("hangs-on-poison");
+    let (backend, honest) = (bench.backend(Purpose::Check), proved(ADA));
+    std::thread::scope(|scope| {
+        let poisoned = scope.spawn(|| backend.check(&leaf(MALLORY).0, b"poison"));
+        for _ in 0..3 {
+            eventually("it checks", || backend.check(&honest.task, &honest.bytes).is_ok());
+        }
+        assert!(!poisoned.is_finished());
+        assert!(is_unavailable(poisoned.join().unwrap()));
+    });
+}
+
+#[test]
+fn a_job_whose_cancel_is_ignored_is_killed_with_all_that_it_started() {
+    let bench = Bench::new("ignores-cancel");
+    let (backend, (task, input)) = (bench.backend(Purpose::Prove), leaf(ADA));
+    assert_eq!(backend.prove_leaf(&task, &input, &|| true), Err(ProveError::Cancelled));
+    eventually("it is killed", || !is_running(bench.starts()[0]));
+    eventually("another proves", || backend.prove_leaf(&task, &input, NEVER).is_ok());
+}
+
+#[test]
+fn a_job_that_heeds_its_cancel_keeps_its_process() {
+    let (bench, (task, input)) = (Bench::new(""), leaf(ADA));
+    let process = Process::start(&bench.program(), Purpose::Prove, Deadlines::default(), NEVER);
+    let process = process.unwrap();
+    assert_eq!(process.prove_leaf(&task, &input, &|| true), Err(ProveError::Cancelled));
+    eventually("it stops", || process.is_idle());
+    assert_eq!(process.death(), None);
+}
+
+#[test]
+fn a_frozen_program_is_replaced_and_a_dropped_backend_leaves_none() {
+    let bench = Bench::new("");
+    let backend = bench.backend(Purpose::Prove);
+    kill(bench.starts()[0], nix::sys::signal::SIGSTOP).unwrap();
+    eventually("another is fit", || bench.starts().len() > 1 && backend.outage().is_none());
+    drop(backend);
+    eventually("all have ended", || !bench.starts().into_iter().any(is_running));
+}
