@@ -82,3 +82,18 @@ groups:
         labels: { severity: warn }
         annotations:
           summary: There were more than three elections in ten minutes.
+
+  - name: coppice-prover
+    rules:
+      - alert: CoppiceProverNotReady
+        expr: up{job="coppice-prover"} == 0 or coppice_prover_ready == 0
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} can be offered no job. Its /readyz says why.'
+
+      - alert: CoppiceProverLosing
+        expr: increase(coppice_prover_lost_total[1h]) > increase(coppice_prover_earned_total[1h])
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.instance }} has lost more than it earned in the last hour.'

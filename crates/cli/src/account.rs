@@ -12,7 +12,7 @@ use crate::table::{Table, date};
 
 #[derive(Serialize)]
 pub(crate) struct Account {
-    address: Address,
+    pub(crate) address: Address,
     #[serde(flatten)]
     pub(crate) view: AccountView,
 }

@@ -65,3 +65,21 @@ fn reject(error: &clap::Error) -> ExitCode {
     }
     output.fail(&Failure::bad_input("usage", error.render()))
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    fn assert_examples(command: &clap::Command) {
+        let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+        assert!(help.contains("coppice "), "`{}` shows no example", command.get_name());
+        command.get_subcommands().filter(|it| !it.is_hide_set()).for_each(assert_examples);
+    }
+
+    #[test]
+    fn every_command_shows_an_example() {
+        assert_examples(&Cli::command());
+    }
+}

@@ -166,7 +166,8 @@ impl Rules {
         base.scaled(u64::from(position.level) + 2, 2)
     }
 
-    pub(crate) fn largest_leaf_bond(&self) -> Amount {
+    /// The most that a leaf's bond can be, however dear the job.
+    pub fn largest_leaf_bond(&self) -> Amount {
         self.working_stake().scaled(1, 5)
     }
 

@@ -6,9 +6,10 @@ use coppice_client::Signer;
 use coppice_market::Amount;
 use tokio_util::sync::CancellationToken;
 
+use crate::prudence::Prudence;
 use crate::session::Session;
 use crate::upkeep::Upkeep;
-use crate::{Observer, Worker};
+use crate::{Caution, Observer, Worker};
 
 /// What a prover's owner decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,12 +38,18 @@ pub struct Daemon {
     worker: Arc<dyn Worker>,
     config: Config,
     observer: Option<Arc<dyn Observer>>,
+    caution: Option<Caution>,
 }
 
 impl Daemon {
     /// A daemon that works for `signer`'s account, with its own key or its hot key.
     pub fn new(signer: Signer, worker: Arc<dyn Worker>, config: Config) -> Self {
-        Self { signer, worker, config, observer: None }
+        Self { signer, worker, config, observer: None, caution: None }
+    }
+
+    /// Has it pass on offers that it would not finish, or that would put too much at risk.
+    pub fn with_caution(self, caution: Caution) -> Self {
+        Self { caution: Some(caution), ..self }
     }
 
     /// Shows `observer` every step of every lease.
@@ -54,7 +61,7 @@ impl Daemon {
     ///
     /// Dropping the future instead is a crash. The next run finds the leases again.
     pub async fn run(self, shutdown: CancellationToken) -> Result<(), DaemonError> {
-        let Self { signer, worker, config, observer } = self;
+        let Self { signer, worker, config, observer, caution } = self;
         if config.stake_target.is_some() && !signer.is_owner() {
             return Err(DaemonError::HotKeyCannotStake);
         }
@@ -68,7 +75,8 @@ impl Daemon {
             upkeep.retire().await;
             Ok(refusal)
         };
-        let session = Session::new(signer, worker, observer, &upkeep, config.slots);
+        let prudence = caution.map(Prudence::new);
+        let session = Session::new(signer, worker, observer, prudence, &upkeep, config.slots);
         let (refusal, ()) = tokio::try_join!(keep_up, session.run(&draining))?;
         refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
     }

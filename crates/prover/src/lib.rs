@@ -22,16 +22,20 @@
 //! How one job is done is up to a [`Worker`]. This crate has only the [`HonestWorker`].
 
 mod book;
+mod calibration;
 mod daemon;
 mod honest;
 mod observer;
 mod persist;
 mod promises;
+mod prudence;
 mod session;
 mod upkeep;
 mod worker;
 
+pub use calibration::calibrate;
 pub use daemon::{Config, Daemon, DaemonError};
 pub use honest::HonestWorker;
 pub use observer::{Observer, Step};
+pub use prudence::{Caution, Qualm};
 pub use worker::{GaveUp, Job, Worker};

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime};
 
+use crate::Qualm;
+
 /// Watches a daemon's offers and leases.
 pub trait Observer: Send + Sync {
     /// Called just before a request leaves, or just after news arrives. It must not block.
@@ -15,6 +17,8 @@ pub trait Observer: Send + Sync {
 pub enum Step<'a> {
     /// An offer arrived.
     Offered(&'a Assignment),
+    /// An offer arrived, and was left to lapse.
+    Passed(Qualm),
     /// A lease turned up that an earlier run of the daemon had claimed.
     Resumed(&'a Assignment),
     /// The claim is about to be sent.

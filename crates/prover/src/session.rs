@@ -1,6 +1,7 @@
 //! The async shell around the [`Book`]: it feeds in what happens, and carries out what follows.
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::book::{Action, Book};
 use crate::persist::persist;
 use crate::promises::{Finding, Promises};
+use crate::prudence::Prudence;
 use crate::upkeep::Upkeep;
 use crate::{GaveUp, Job, Observer, Step, Worker};
 
@@ -30,6 +32,7 @@ pub(crate) struct Session<'a> {
     signer: Signer,
     worker: Arc<dyn Worker>,
     observer: Option<Arc<dyn Observer>>,
+    prudence: Option<Prudence>,
     upkeep: &'a Upkeep,
     work: Work,
     /// Whether the work stream has been refused since the last welcome.
@@ -50,6 +53,7 @@ impl<'a> Session<'a> {
         signer: Signer,
         worker: Arc<dyn Worker>,
         observer: Option<Arc<dyn Observer>>,
+        prudence: Option<Prudence>,
         upkeep: &'a Upkeep,
         slots: u32,
     ) -> Self {
@@ -58,6 +62,7 @@ impl<'a> Session<'a> {
             signer,
             worker,
             observer,
+            prudence,
             upkeep,
             was_refused: false,
             book: Book::new(slots),
@@ -73,6 +78,7 @@ impl<'a> Session<'a> {
     pub(crate) async fn run(mut self, draining: &CancellationToken) -> Result<(), Error> {
         while !(self.book.is_drained() && self.promises.are_settled()) {
             let look_at = self.promises.next_look(self.book.is_drained());
+            let wake_at = self.rests_until();
             tokio::select! {
                 biased;
                 () = draining.cancelled(), if !self.book.is_draining() => self.book.drain(),
@@ -82,9 +88,10 @@ impl<'a> Session<'a> {
                     Err(_aborted) => {}
                 },
                 Some(Ok(finding)) = self.looks.join_next() => self.take_up_again(finding),
-                () = async { sleep_until(look_at.unwrap_or_else(Instant::now)).await }, if look_at.is_some() => {
+                () = until(look_at) => {
                     self.looks.spawn(self.promises.look(self.signer.clone()));
                 }
+                () = until(wake_at) => self.wake(),
                 notice = self.work.next() => match notice {
                     Ok(notice) => self.hear(notice),
                     Err(error @ Error::Unreachable { .. }) => tracing::warn!(%error, "still trying"),
@@ -96,12 +103,16 @@ impl<'a> Session<'a> {
                     }
                 },
             }
-            while let Some(action) = self.book.next_action() {
-                self.carry_out(action);
-            }
+            self.act();
             self.work.working_on(self.book.in_progress().collect());
         }
         Ok(())
+    }
+
+    fn act(&mut self) {
+        while let Some(action) = self.book.next_action() {
+            self.carry_out(action);
+        }
     }
 
     fn change_gateway(&mut self) {
@@ -131,10 +142,10 @@ impl<'a> Session<'a> {
     fn hear(&mut self, notice: Notice) {
         match notice {
             Notice::Welcome(welcome) => self.welcome(welcome),
-            Notice::Offered(assignment) if !self.is_for_us(&assignment) => self.upkeep.review(),
-            Notice::Offered(assignment) => self.book.assigned(assignment),
+            Notice::Offered(offer) => self.consider(offer),
             // A claim that is on its way lifts the pause by itself.
             Notice::Lapsed(lease) if self.book.is_claiming(lease) => {}
+            Notice::Lapsed(_) if self.rests_until().is_some() => {}
             Notice::Lapsed(_) => self.upkeep.review(),
             Notice::Ended(record) => self.book.ended(record.lease, record.outcome),
             Notice::Slowdown(factor) => {
@@ -152,14 +163,35 @@ impl<'a> Session<'a> {
             self.upkeep.review();
         }
         (self.tally, self.was_refused) = (tally, false);
+        if let Some(prudence) = &mut self.prudence {
+            prudence.welcomed(slashed(tally).unwrap_or_default());
+        }
         let open = prover.into_iter().flat_map(|prover| prover.assignments);
-        self.book.welcomed(now, open.filter(|assignment| self.is_for_us(assignment)).collect());
+        let (leases, offers): (_, Vec<_>) = open.partition(|it| it.expires_at.is_some());
+        self.book.welcomed(now, leases);
+        offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));
     }
 
-    /// An offer for a backend that is out is left to lapse, which costs no stake.
-    fn is_for_us(&self, assignment: &Assignment) -> bool {
-        assignment.expires_at.is_some()
-            || self.worker.systems().contains(&assignment.task.profile.system)
+    /// Takes an offer, or leaves it to lapse, which costs no stake.
+    fn consider(&mut self, offer: Box<Assignment>) {
+        // The bonds of whatever was taken just before must count.
+        self.act();
+        if !self.worker.systems().contains(&offer.task.profile.system) {
+            return self.upkeep.review();
+        }
+        match self.prudence.as_mut().map_or(Ok(()), |it| it.weigh(&offer, Instant::now())) {
+            Ok(()) => self.book.assigned(offer),
+            Err(qualm) => self.report(offer.lease, Step::Passed(qualm)),
+        }
+    }
+
+    fn rests_until(&self) -> Option<Instant> {
+        self.prudence.as_ref()?.rests_until()
+    }
+
+    fn wake(&mut self) {
+        self.prudence.iter_mut().for_each(Prudence::wake);
+        self.upkeep.review();
     }
 
     fn finish(&mut self, lease: LeaseId, done: Done) {
@@ -249,9 +281,19 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn report(&self, lease: LeaseId, step: Step<'_>) {
+    fn report(&mut self, lease: LeaseId, step: Step<'_>) {
+        if let Some(prudence) = &mut self.prudence {
+            prudence.follow(lease, step, Instant::now());
+        }
         if let Some(observer) = &self.observer {
             observer.observe(lease, step);
         }
+    }
+}
+
+async fn until(moment: Option<Instant>) {
+    match moment {
+        Some(moment) => sleep_until(moment).await,
+        None => pending().await,
     }
 }

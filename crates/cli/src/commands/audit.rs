@@ -8,7 +8,12 @@ use crate::options::{BackendOptions, NetworkOptions};
 use crate::output::Output;
 use crate::table::Table;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice audit";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     network: NetworkOptions,

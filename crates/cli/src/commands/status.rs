@@ -2,32 +2,46 @@
 
 use std::time::Duration;
 
+use coppice_client::Client;
 use coppice_market::{Headroom, Supply};
 use coppice_protocol::{ApiError, BackendStatus, MarketStatus, NodeStatus};
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::failure::{Failure, Outcome};
+use crate::failure::{Exit, Failure, Outcome};
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::{Table, date};
 
 const DISCOVERY_PATIENCE: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(250);
+
+const EXAMPLES: &str = "\
+Examples:
+  coppice status
+  coppice status --wait --timeout 10m     before restarting the next node";
 
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
+    /// First wait, for as long as --timeout, until every coordinator serves and lacks nothing
+    #[arg(long)]
+    wait: bool,
     #[command(flatten)]
     network: NetworkOptions,
 }
 
 /// The coordinators are listed even without a majority, since that is when it matters most.
-pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Outcome {
+pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
+    let progress = output.spinner("asking the coordinators");
+    let is_overdue = wait && timeout(network.patience(), until_whole(&client)).await.is_err();
     let statuses = async {
         let _ = timeout(DISCOVERY_PATIENCE, client.discover()).await;
         client.node_statuses().await
     };
     let (market, nodes) = tokio::join!(client.market(), statuses);
+    drop(progress);
 
     let mut table =
         Table::with_header(&["coordinator", "term", "applied", "condition", "repairing"]);
@@ -43,7 +57,30 @@ pub(crate) async fn run(Arguments { network }: Arguments, output: Output) -> Out
     let summary = market.as_ref().map(summary).unwrap_or_default();
     let data = json!({ "coordinators": coordinators, "market": market.as_ref().ok() });
     output.print(&data, format!("{table}\n{}{summary}", abstentions(&nodes)));
-    market.map(drop).map_err(Failure::from)
+    market?;
+    if is_overdue {
+        let advice = "not every coordinator is whole yet; see its /readyz, or raise --timeout";
+        return Err(Failure::new(Exit::Unreachable, "not_whole", advice));
+    }
+    Ok(())
+}
+
+async fn until_whole(client: &Client) {
+    let is_whole = |node: &NodeStatus| node.ready && node.repairing.is_none();
+    loop {
+        // Only a majority knows for sure who the members are.
+        if client.market().await.is_ok()
+            && client.discover().await.is_ok()
+            && client
+                .node_statuses()
+                .await
+                .iter()
+                .all(|(_, node)| node.as_ref().is_ok_and(is_whole))
+        {
+            return;
+        }
+        sleep(POLL).await;
+    }
 }
 
 fn condition(status: &Result<NodeStatus, ApiError>) -> &'static str {

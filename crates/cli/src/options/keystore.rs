@@ -20,9 +20,12 @@ pub(crate) struct Wallets {
 }
 
 impl Wallets {
+    fn home(&self) -> PathBuf {
+        self.home.clone().unwrap_or_else(|| env::home_dir().unwrap_or_default().join(".coppice"))
+    }
+
     pub(crate) fn folder(&self) -> PathBuf {
-        let usual = || env::home_dir().unwrap_or_default().join(".coppice");
-        self.home.clone().unwrap_or_else(usual).join("keystores")
+        self.home().join("keystores")
     }
 
     fn path(&self, name: &str) -> Outcome<PathBuf> {
@@ -74,6 +77,20 @@ impl KeystoreOptions {
         }
     }
 
+    pub(crate) fn home(&self) -> PathBuf {
+        self.wallets.home()
+    }
+
+    /// Opens the keystore that [`Self::path_or`] would choose, or makes a key there.
+    pub(crate) fn unlock_or_make(&self, usual: Option<&Path>) -> Outcome<(PathBuf, Key)> {
+        if self.path_or(usual).is_err() {
+            let key = Key::random();
+            return Ok((self.store(None, &key)?, key));
+        }
+        let path = self.path_or(usual)?;
+        self.unlock_at(&path).map(|key| (path, key))
+    }
+
     pub(crate) fn unlock(&self) -> Outcome<Key> {
         self.unlock_at(&self.path_or(None)?)
     }
@@ -117,14 +134,25 @@ pub(crate) struct Whose {
     /// An address, or a wallet's name [default: your wallet]
     who: Option<String>,
     #[command(flatten)]
-    keystore: KeystoreOptions,
+    pub(crate) keystore: KeystoreOptions,
 }
 
 impl Whose {
     pub(crate) fn address(&self) -> Outcome<Address> {
-        match &self.who {
-            Some(who) => self.keystore.resolve(who),
-            None => self.keystore.address_in(&self.keystore.path_or(None)?),
+        self.address_or(None, None)
+    }
+
+    /// The same, where a config file may name an account or else a keystore.
+    pub(crate) fn address_or(
+        &self,
+        account: Option<Address>,
+        usual: Option<&Path>,
+    ) -> Outcome<Address> {
+        let is_chosen = self.keystore.account.is_some() || self.keystore.keystore.is_some();
+        match (&self.who, account) {
+            (Some(who), _) => self.keystore.resolve(who),
+            (None, Some(account)) if !is_chosen => Ok(account),
+            (None, _) => self.keystore.address_in(&self.keystore.path_or(usual)?),
         }
     }
 }

@@ -34,12 +34,27 @@ impl NetworkOptions {
         self.client().inspect(|client| _ = tokio::spawn(client.clone().follow_membership()))
     }
 
-    pub(crate) fn client(&self) -> Outcome<Client> {
-        let urls = match self.rpc_url.as_slice() {
+    /// Takes from a config file what no flag or variable gave.
+    pub(crate) fn fall_back_on(&mut self, urls: &[String], network: Option<NetworkId>) {
+        if self.rpc_url.is_empty() {
+            self.rpc_url = urls.to_vec();
+        }
+        self.network = self.network.or(network);
+    }
+
+    pub(crate) fn urls(&self) -> Vec<String> {
+        match self.rpc_url.as_slice() {
             [] => coppice_lab::dev::default_urls(),
             given => given.to_vec(),
-        };
-        let mut builder = Client::builder(urls).patience(self.timeout);
+        }
+    }
+
+    pub(crate) fn patience(&self) -> Duration {
+        self.timeout
+    }
+
+    pub(crate) fn client(&self) -> Outcome<Client> {
+        let mut builder = Client::builder(self.urls()).patience(self.timeout);
         if let Some(network) = self.network {
             builder = builder.network(network);
         }

@@ -2,6 +2,8 @@
 
 use coppice_client::Signer;
 use coppice_market::{Instruction, Order};
+use coppice_proof::Address;
+use coppice_protocol::Key;
 
 use super::{KeystoreOptions, NetworkOptions};
 use crate::account::Account;
@@ -16,15 +18,20 @@ pub(crate) struct SignerOptions {
     #[arg(long, env = "COPPICE_OWNER", value_name = "WHO", help_heading = "Wallet")]
     owner: Option<String>,
     #[command(flatten)]
-    network: NetworkOptions,
+    pub(crate) network: NetworkOptions,
 }
 
 impl SignerOptions {
     pub(crate) fn signer(&self) -> Outcome<Signer> {
-        let (client, key) = (self.network.client()?, self.keystore.unlock()?);
-        Ok(match &self.owner {
-            Some(owner) => Signer::with_hot_key(client, self.keystore.resolve(owner)?, key),
-            None => Signer::new(client, key),
+        self.signer_with(self.keystore.unlock()?, None)
+    }
+
+    /// Signs with `key`, for the owner that the user chose, or else for the `usual` one.
+    pub(crate) fn signer_with(&self, key: Key, usual: Option<Address>) -> Outcome<Signer> {
+        let chosen = self.owner.as_ref().map(|owner| self.keystore.resolve(owner)).transpose()?;
+        Ok(match chosen.or(usual) {
+            Some(owner) => Signer::with_hot_key(self.network.client()?, owner, key),
+            None => Signer::new(self.network.client()?, key),
         })
     }
 }

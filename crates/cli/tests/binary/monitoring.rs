@@ -33,7 +33,7 @@ impl Prometheus {
     }
 
     /// Runs the shipped config, but scrapes more often and knows these hosts.
-    fn watch(network: &Network) -> Self {
+    fn watch(network: &Network, prover: &str) -> Self {
         let (admin, port) = (User::new(), PortBlock::reserve(1).unwrap());
         let places: Vec<_> = network.urls.iter().map(|url| place(url)).collect();
         let config = fs::read_to_string(shipped("prometheus/prometheus.yml")).unwrap();
@@ -41,7 +41,7 @@ impl Prometheus {
             .replace("5s", "1s")
             .replace("alerts.yml", shipped("prometheus/alerts.yml").to_str().unwrap())
             .replace(r#"["north:7400", "east:7400", "south:7400"]"#, &format!("{places:?}"))
-            .replace(r#"["prover:7600"]"#, "[]");
+            .replace("prover:7600", prover);
         admin.write("prometheus.yml", config);
         let flags = "--config.file prometheus.yml --storage.tsdb.path data --web.listen-address";
         let server = admin.start(&format!("prometheus {flags} 127.0.0.1:{}", port.first()));
@@ -90,19 +90,29 @@ fn prometheus_fills_the_dashboard_and_raises_the_alarms_of_a_bad_night() {
         return;
     }
     let mut network = Network::start(3);
-    let prometheus = Prometheus::watch(&network);
-    let ((mut prover, _owner), operator) = (network.prover(), network.newcomer());
+    let (owner, operator, port) =
+        (network.stranger(), network.newcomer(), PortBlock::reserve(1).unwrap());
+    let metrics = format!("127.0.0.1:{}", port.first());
+    let prometheus = Prometheus::watch(&network, &metrics);
+    owner.run(&format!("coppice prover init --slots 2 --metrics-listen {metrics}"));
+    let mut prover = owner.start("coppice prover run");
     operator
         .run(&format!("promtool test rules {}", shipped("prometheus/alerts-test.yml").display()));
     operator.run("coppice rollup register calm --depth 2; seq 10 > batch.txt");
     operator.run("coppice batch submit --rollup calm --wait batch.txt");
     prometheus.await_series("min(coppice_seal_to_final_seconds_count) == 1");
+    prometheus.await_series("coppice_prover_earned_total > 0");
+    // A rate takes two scrapes.
+    prometheus.await_series("sum_over_time(coppice_prover_ready[1m]) >= 2");
     assert!(!prometheus.has(&firing("CoppiceDeadlineAtRisk|CoppiceBatchLate")));
 
     prover.stop(Signal::SIGTERM);
     operator.run("coppice rollup register hurried --depth 2 --window 10s");
     operator.run("coppice batch submit --rollup hurried batch.txt");
-    dashboard_queries().iter().for_each(|query| prometheus.await_series(query));
+    // The prover's series ended when it stopped, so look back as a dashboard does.
+    for query in dashboard_queries() {
+        prometheus.await_series(&format!("count_over_time(({query})[10m:1s])"));
+    }
     for alert in ["CoppiceDeadlineAtRisk", "CoppiceBatchLate", "CoppiceNoProvers"] {
         prometheus.await_series(&firing(alert));
     }

@@ -64,10 +64,16 @@ impl Network {
         ))
     }
 
-    /// Someone with a wallet that the faucet has filled.
-    pub(crate) fn newcomer(&self) -> User {
+    /// Someone who knows where the network is, and no more.
+    pub(crate) fn stranger(&self) -> User {
         let mut user = User::new();
         user.export("COPPICE_RPC_URL", &self.urls.join(","));
+        user
+    }
+
+    /// Someone with a wallet that the faucet has filled.
+    pub(crate) fn newcomer(&self) -> User {
+        let user = self.stranger();
         user.run("coppice wallet new && coppice wallet faucet");
         user
     }

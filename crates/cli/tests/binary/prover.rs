@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 
 use crate::network::Network;
-use crate::user::{FAILED, REFUSED, eventually, send};
+use crate::user::{BAD_INPUT, FAILED, REFUSED, eventually, send};
 
 #[test]
 fn a_prover_stakes_earns_with_a_hot_key_and_takes_its_money_home() {
@@ -74,4 +74,35 @@ fn a_prover_that_is_too_slow_can_read_why_it_was_slashed() {
     let entries = owner.start("coppice ledger follow default --from 0").read_until("slash for");
     let lease = entries.last().unwrap().rsplit(' ').next().unwrap();
     assert_eq!(owner.json(&format!("coppice ledger slash {lease}"))["evidence"]["kind"], "expiry");
+}
+
+#[test]
+fn a_prover_that_is_too_slow_loses_no_more_than_its_limit() {
+    let quick = [HOPELESS, ("speedup", 100), ("lease_allowance", 2_000), ("slash_delay", 500)];
+    let network = Network::with_rules(1, &quick);
+    let owner = network.newcomer();
+    // Each bond is 100,000.
+    let prover = owner.start("coppice prover run --stake 5000000 --slots 4 --max-at-risk 250000");
+    network.newcomer().run(&ONE_LONG_JOB.replace("--depth 0", "--depth 2"));
+
+    eventually("it passes for its losses", || prover.log().contains("200000 lost, would pass"));
+    let status = owner.json("coppice prover status");
+    assert_eq!(status["prover"]["tally"]["slashed"], 200_000);
+    assert_eq!(status["latest_slashes"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_calibrated_prover_passes_on_what_it_could_not_finish() {
+    let network = Network::start(1);
+    let owner = network.stranger();
+    owner.run("coppice prover init --slots 1");
+    owner.fails("coppice prover init", BAD_INPUT, "exists");
+    let measured = owner.read(".coppice/prover.toml");
+    let (settings, _) = measured.rsplit_once("[paces]").unwrap();
+    owner.write(".coppice/prover.toml", format!("{settings}[paces]\nstand-in = 50"));
+
+    let prover = owner.start("coppice prover run");
+    network.newcomer().run(ONE_LONG_JOB);
+    eventually("it passes", || prover.log().contains("it would take this machine about 5000"));
+    assert_eq!(owner.json("coppice prover status")["prover"]["tally"]["slashed"], 0);
 }

@@ -160,7 +160,7 @@ impl Observer for Actor {
                 take_forged();
                 Step::Ended(outcome)
             }
-            Told::Resumed(_) | Told::Delivered { .. } | Told::Gone => return,
+            Told::Passed(_) | Told::Resumed(_) | Told::Delivered { .. } | Told::Gone => return,
         };
         self.record(lease, step);
     }

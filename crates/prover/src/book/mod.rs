@@ -182,4 +182,4 @@ impl Recent {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -13,7 +13,7 @@ fn id(index: u16) -> LeaseId {
     format!("kestrel/0/0.{index}/0").parse().unwrap()
 }
 
-fn offer(index: u16) -> Box<Assignment> {
+pub(crate) fn offer(index: u16) -> Box<Assignment> {
     let (job, state) = (id(index).job, State(Digest::ZERO));
     let task = Task {
         profile: StandInSettings::new(Work(6), Work(3)).profile(Depth::FULL),

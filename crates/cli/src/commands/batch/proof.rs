@@ -12,7 +12,12 @@ use crate::failure::{Failure, Outcome};
 use crate::options::{BackendOptions, NetworkOptions};
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice batch proof heron/12 --out latest.proof";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// The batch, such as kestrel/12
     batch: BatchId,

@@ -9,7 +9,12 @@ use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::{Table, date};
 
+const EXAMPLES: &str = "\
+Example:
+  coppice batch status heron/12";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// The batch, such as kestrel/12
     batch: BatchId,

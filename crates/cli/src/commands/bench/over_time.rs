@@ -14,6 +14,7 @@ use crate::runtime::{block_on, this_program, unless_stopped};
 #[derive(clap::Subcommand)]
 pub(super) enum OverTime {
     /// Measure memory, restarts and the size of history as batches pile up
+    #[command(after_help = "Example:\n  coppice bench history --batches 100,1000 --depth 8")]
     History {
         /// After how many final batches in all to measure
         #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "1000,100000")]
@@ -25,6 +26,7 @@ pub(super) enum OverTime {
         depth: u8,
     },
     /// Time acknowledgements during snapshots of 20,000 provers and 300 open batches
+    #[command(after_help = "Example:\n  coppice bench snapshots --seconds 120")]
     Snapshots {
         /// How long to measure for, once the market is full
         #[arg(long, value_name = "N", default_value_t = 60)]

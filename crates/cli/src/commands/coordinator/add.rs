@@ -7,7 +7,12 @@ use crate::commands::genesis::parse_member;
 use crate::failure::Outcome;
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice coordinator add $(cat west.card) $(cat up.card) --keystore north/key.json --wait";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// Each newcomer: its key's address, where clients reach it, and where its peers do
     #[arg(required = true, value_name = "ADDRESS,HOST:PORT,HOST:PORT", value_parser = parse_member)]

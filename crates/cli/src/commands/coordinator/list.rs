@@ -12,7 +12,12 @@ use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::{Table, date};
 
+const EXAMPLES: &str = "\
+Example:
+  coppice coordinator list";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// Take one coordinator's word, which may be out of date but needs no majority
     #[arg(long)]

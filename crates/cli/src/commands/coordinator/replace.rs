@@ -8,7 +8,12 @@ use crate::commands::genesis::parse_member;
 use crate::failure::Outcome;
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice coordinator replace 0x5aAe.. $(cat west.card) --keystore north/key.json --wait";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// Who is to leave, dead or alive. Its key can never serve again
     #[arg(value_name = "ADDRESS")]

@@ -9,7 +9,12 @@ use crate::failure::Outcome;
 use crate::options::{KeystoreOptions, NetworkOptions};
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice ledger follow default";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// Only the entries of this account: an address, or a wallet's name
     who: Option<String>,

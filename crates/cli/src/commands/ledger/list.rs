@@ -7,7 +7,13 @@ use crate::failure::Outcome;
 use crate::options::{KeystoreOptions, NetworkOptions};
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Examples:
+  coppice ledger list default
+  coppice ledger list --from 1000 --json";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// Only the entries of this account: an address, or a wallet's name
     who: Option<String>,

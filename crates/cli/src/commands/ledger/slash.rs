@@ -11,7 +11,12 @@ use crate::options::{BackendOptions, NetworkOptions};
 use crate::output::Output;
 use crate::table::{Table, date, length};
 
+const EXAMPLES: &str = "\
+Example:
+  coppice ledger slash heron/12/3.4/0";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// The lease, as the ledger names it: ROLLUP/BATCH/LEVEL.INDEX/ATTEMPT
     lease: LeaseId,

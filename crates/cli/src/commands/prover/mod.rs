@@ -1,6 +1,8 @@
 //! `coppice prover`
 
+mod init;
 mod run;
+mod settings;
 mod status;
 
 use crate::failure::Outcome;
@@ -8,12 +10,14 @@ use crate::output::Output;
 
 const EXAMPLES: &str = "\
 Examples:
-  coppice stake deposit && coppice prover run
+  coppice prover init && coppice prover run
   coppice prover status";
 
 #[derive(clap::Subcommand)]
 #[command(after_help = EXAMPLES)]
 pub(crate) enum Command {
+    /// Go from nothing to staked and calibrated, and write a config file
+    Init(init::Arguments),
     /// Take jobs and earn rewards, until stopped
     Run(run::Arguments),
     /// Show what a prover has earned and lost, and whether it is getting work
@@ -23,6 +27,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
+            Self::Init(arguments) => init::run(arguments, output).await,
             Self::Run(arguments) => run::run(arguments, output).await,
             Self::Status(arguments) => status::run(arguments, output).await,
         }

@@ -1,15 +1,29 @@
 //! `coppice prover status`
 
-use coppice_market::{ProverView, Standing, Tally};
+use coppice_market::{Evidence, Outlook, Performance, ProverReport, ProverView, Slash, Tally};
+use coppice_protocol::RecentQuery;
 use serde::Serialize;
 
+use super::settings::FileOption;
 use crate::account::Account;
 use crate::failure::Outcome;
 use crate::options::{NetworkOptions, Whose};
 use crate::output::Output;
+use crate::table::{Table, date, length};
+
+const SLASHES_SHOWN: u32 = 5;
+
+const EXAMPLES: &str = "\
+Examples:
+  coppice prover status
+  coppice prover status 0x5aAe.. --json
+  coppice ledger list default      every reward and slash, one to a line";
 
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
+    #[command(flatten)]
+    file: FileOption,
     #[command(flatten)]
     whose: Whose,
     #[command(flatten)]
@@ -21,39 +35,68 @@ struct Status {
     #[serde(flatten)]
     account: Account,
     prover: Option<ProverView>,
+    performance: Vec<Performance>,
+    outlook: Outlook,
+    explanation: String,
+    latest_slashes: Vec<Slash>,
 }
 
-pub(crate) async fn run(Arguments { whose, network }: Arguments, output: Output) -> Outcome {
-    let (client, address) = (network.client()?, whose.address()?);
-    let (account, prover) = (Account::read(&client, address).await?, client.prover(address).await?);
+pub(crate) async fn run(
+    Arguments { file, whose, mut network }: Arguments,
+    output: Output,
+) -> Outcome {
+    let settings = file.load(&whose.keystore)?;
+    network.fall_back_on(&settings.rpc_url, settings.network);
+    let client = network.client()?;
+    let address = whose.address_or(settings.owner, settings.keystore.as_deref())?;
+    let ProverReport { account, prover, performance, outlook, explanation, .. } =
+        client.prover_report(address).await?;
+    let query = RecentQuery { account: Some(address), before: None, limit: SLASHES_SHOWN };
+    let latest_slashes = client.recent_slashes(query).await?.slashes;
 
-    let mut table = account.table();
-    table.field("standing", explain(prover.as_ref().map(|prover| prover.standing)));
-    if let Some(ProverView { slots, tally, assignments, .. }) = &prover {
+    let account = Account { address, view: account };
+    let status = Status { account, prover, performance, outlook, explanation, latest_slashes };
+    output.print(&status, format!("{}\n{}", status.table(), status.explanation));
+    Ok(())
+}
+
+impl Status {
+    fn table(&self) -> Table {
+        let mut table = self.account.table();
+        let Some(ProverView { slots, tally, assignments, .. }) = &self.prover else { return table };
         let Tally { won, expired, forged, rewards, slashed, .. } = tally;
-        table
-            .field("earned", format!("{rewards} for {won} jobs"))
-            .field(
-                "lost",
-                format!("{slashed} for {expired} expired leases and {forged} bad proofs"),
-            )
-            .field("slots", format!("{} of {slots} in use", assignments.len()));
+        table.field("earned", format!("{rewards} for {won} jobs"));
+        table.field(
+            "lost",
+            format!("{slashed} for {expired} expired leases and {forged} bad proofs"),
+        );
+        for performance in &self.performance {
+            table.field("record", record(performance));
+        }
+        table.field("slots", format!("{} of {slots} in use", assignments.len()));
         for job in assignments {
             let kind = if job.expires_at.is_some() { "lease" } else { "offer" };
             table.field(kind, format!("{}, reward {}, bond {}", job.lease, job.reward, job.bond));
         }
+        for slash in &self.latest_slashes {
+            table.field("slash", reason(slash));
+        }
+        table
     }
-    output.print(&Status { account, prover }, table);
-    Ok(())
 }
 
-fn explain(standing: Option<Standing>) -> &'static str {
-    match standing {
-        None => "has never run; start it with `coppice prover run`",
-        Some(Standing::Ready) => "ready for the next job",
-        Some(Standing::Busy) => "busy in every slot",
-        Some(Standing::Stopped) => "stopped; start it with `coppice prover run`",
-        Some(Standing::Paused) => "paused after missing an offer; check that it is running",
-        Some(Standing::ShortOfStake) => "short of stake; add some with `coppice stake deposit`",
-    }
+fn record(Performance { system, pace, reliability, .. }: &Performance) -> String {
+    let Some(pace) = pace else { return format!("{system}: none yet") };
+    let (pace, reliability) = (*pace as f64 / 1000.0, reliability / 10);
+    format!("{system}: {pace:.2} times the reference prover's time, {reliability}% reliable")
+}
+
+fn reason(Slash { lease, amount, time, evidence, .. }: &Slash) -> String {
+    let why = match evidence {
+        Evidence::Expiry { term, .. } => {
+            format!("no proof in the {} allowed", length(term.expires_at - term.claimed_at))
+        }
+        Evidence::Forgery { .. } => "a bad proof".into(),
+    };
+    format!("{amount} at {}, for {why}: coppice ledger slash {lease}", date(*time))
 }

@@ -7,7 +7,12 @@ use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::table::{Table, length};
 
+const EXAMPLES: &str = "\
+Example:
+  coppice rollup list --json";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     network: NetworkOptions,

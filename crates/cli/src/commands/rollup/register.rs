@@ -7,7 +7,14 @@ use crate::failure::Outcome;
 use crate::options::{OrderOptions, ProfileOptions, parse_span};
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Examples:
+  coppice rollup register heron
+  coppice rollup register heron --window 5m --backlog-limit 10 --depth 4
+  coppice rollup register heron --system plonky2 --depth 2";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// The rollup's name, which nobody else can then take
     name: RollupName,

@@ -10,7 +10,12 @@ use crate::options::{NetworkOptions, ProfileOptions};
 use crate::output::Output;
 use crate::table::{Table, length};
 
+const EXAMPLES: &str = "\
+Example:
+  coppice rollup show heron";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// The rollup
     name: RollupName,

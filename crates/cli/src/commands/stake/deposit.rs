@@ -6,7 +6,12 @@ use crate::failure::Outcome;
 use crate::options::OrderOptions;
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice stake deposit 5000000";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// How much [default: the network's minimum stake]
     amount: Option<Amount>,

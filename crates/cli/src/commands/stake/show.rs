@@ -9,7 +9,12 @@ use crate::options::{NetworkOptions, Whose};
 use crate::output::Output;
 use crate::table::length;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice stake show 0x5aAe..";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     whose: Whose,

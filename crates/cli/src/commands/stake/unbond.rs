@@ -6,7 +6,12 @@ use crate::failure::Outcome;
 use crate::options::OrderOptions;
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice stake unbond && coppice stake withdraw --wait";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// How much [default: all that no lease has bonded]
     amount: Option<Amount>,

@@ -7,7 +7,12 @@ use crate::options::OrderOptions;
 use crate::output::Output;
 use crate::table::length;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice stake unbond && coppice stake withdraw --wait";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// How much [default: all that is unbonding]
     amount: Option<Amount>,

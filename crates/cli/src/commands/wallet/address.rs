@@ -6,7 +6,12 @@ use crate::failure::Outcome;
 use crate::options::Whose;
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice wallet address hot";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     whose: Whose,

@@ -5,7 +5,13 @@ use crate::failure::Outcome;
 use crate::options::{NetworkOptions, Whose};
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Examples:
+  coppice wallet balance
+  coppice wallet balance 0x5aAe.. --json";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     whose: Whose,

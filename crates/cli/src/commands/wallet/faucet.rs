@@ -6,7 +6,12 @@ use crate::failure::Outcome;
 use crate::options::OrderOptions;
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice wallet new && coppice wallet faucet";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     order: OrderOptions,

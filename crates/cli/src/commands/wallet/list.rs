@@ -11,7 +11,12 @@ use crate::options::Wallets;
 use crate::output::Output;
 use crate::table::Table;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice wallet list --json";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     wallets: Wallets,

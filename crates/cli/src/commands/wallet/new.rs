@@ -7,7 +7,13 @@ use crate::failure::Outcome;
 use crate::options::KeystoreOptions;
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Examples:
+  coppice wallet new
+  coppice wallet new hot --password-file password.txt";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// What to call the wallet [default: default]
     name: Option<String>,

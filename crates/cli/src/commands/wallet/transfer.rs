@@ -6,7 +6,12 @@ use crate::failure::Outcome;
 use crate::options::OrderOptions;
 use crate::output::Output;
 
+const EXAMPLES: &str = "\
+Example:
+  coppice wallet transfer 0x5aAe.. 250000";
+
 #[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// Whom to pay: an address, or a wallet's name
     to: String,

@@ -1,0 +1,151 @@
+//! The prover's log and metrics: what each lease earned or cost, and why work does or does not come.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use coppice_client::Client;
+use coppice_market::{Amount, LeaseId, LeaseOutcome, Outlook, ProverReport};
+use coppice_proof::Address;
+use coppice_prover::{Observer, Step};
+use coppice_telemetry::{Monitored, Scrape};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+/// A coordinator that takes longer over a read is as good as gone.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Diary(Mutex<Pages>);
+
+#[derive(Default)]
+struct Pages {
+    endings: BTreeMap<&'static str, u64>,
+    earned: Amount,
+    lost: Amount,
+    /// What the market last said, unless it could not be reached.
+    report: Option<ProverReport>,
+    is_holding_back: bool,
+}
+
+impl Observer for Diary {
+    fn observe(&self, lease: LeaseId, step: Step<'_>) {
+        let pages = &mut *self.0.lock();
+        match step {
+            Step::Offered(_) => pages.is_holding_back = false,
+            Step::Resumed(_) => tracing::info!(%lease, "took up a lease from an earlier run"),
+            Step::Passed(qualm) => {
+                tracing::warn!(%lease, "left an offer to lapse, at no cost: {qualm}");
+                pages.is_holding_back = true;
+                *pages.endings.entry("passed").or_default() += 1;
+            }
+            Step::Ended(outcome) => pages.note(lease, outcome),
+            Step::Gone => {
+                tracing::warn!(%lease, "ended while out of touch; see `coppice prover status`");
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Pages {
+    fn note(&mut self, lease: LeaseId, outcome: LeaseOutcome) {
+        let (ending, story) = match outcome {
+            LeaseOutcome::Won { reward } => {
+                self.earned += reward;
+                ("won", format!("won {reward}"))
+            }
+            LeaseOutcome::Discharged => {
+                ("discharged", "overdue, and another prover won; the bond is safe".into())
+            }
+            LeaseOutcome::Cancelled => {
+                ("cancelled", "another prover won the race; nothing is lost".into())
+            }
+            LeaseOutcome::Lapsed => ("lapsed", "the offer lapsed; nothing is lost".into()),
+            LeaseOutcome::Excused => {
+                ("excused", "its proof could not be checked; nothing is lost".into())
+            }
+            LeaseOutcome::Expired { slashed } => {
+                self.lost += slashed;
+                ("expired", format!("lost {slashed}, since no proof came before the lease expired"))
+            }
+            LeaseOutcome::Forged { slashed } => {
+                self.lost += slashed;
+                ("forged", format!("lost {slashed}, since the proof was bad"))
+            }
+        };
+        *self.endings.entry(ending).or_default() += 1;
+        let (earned, lost) = (self.earned.0, self.lost.0);
+        if matches!(outcome, LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. }) {
+            tracing::warn!(%lease, earned, lost, "{story}; `coppice ledger slash {lease}` has the evidence");
+        } else {
+            tracing::info!(%lease, earned, lost, "{story}");
+        }
+    }
+}
+
+impl Diary {
+    /// Asks how the prover stands at each `interval`, and logs when the reason for no work changes.
+    pub(super) async fn keep_up(&self, client: &Client, prover: Address, interval: Duration) {
+        let mut said = None;
+        loop {
+            sleep(interval).await;
+            let report =
+                timeout(PATIENCE, client.prover_report(prover)).await.ok().and_then(Result::ok);
+            let idle = report.as_ref().filter(|report| report.outlook < Outlook::InReserve);
+            if let Some(report) = idle.filter(|report| Some(report.outlook) != said) {
+                tracing::info!(outlook = %report.outlook, "{}", report.explanation);
+            }
+            said = idle.map(|report| report.outlook);
+            self.0.lock().report = report;
+        }
+    }
+
+    /// What this run has earned, and lost.
+    pub(super) fn summary(&self) -> (Amount, Amount) {
+        let pages = self.0.lock();
+        (pages.earned, pages.lost)
+    }
+}
+
+impl Monitored for Diary {
+    fn readiness(&self) -> Result<(), String> {
+        let pages = self.0.lock();
+        match &pages.report {
+            None => Err("no coordinator has answered lately".into()),
+            Some(report) if report.outlook >= Outlook::NoDemand => Ok(()),
+            Some(_) if pages.is_holding_back => {
+                Err("it passed on its last offer; see its log".into())
+            }
+            Some(report) => Err(report.explanation.clone()),
+        }
+    }
+
+    fn measure(&self, scrape: &mut Scrape) {
+        scrape.flag("coppice_prover_ready", "It could be offered a job", self.readiness().is_ok());
+        let pages = self.0.lock();
+        let endings = pages.endings.iter().map(|(ending, count)| (ending, *count));
+        scrape.counters(
+            "coppice_prover_leases",
+            "Offers and leases, by how they ended",
+            "outcome",
+            endings,
+        );
+        scrape.counter("coppice_prover_earned", "Rewards in this run", pages.earned.0 as f64);
+        scrape.counter("coppice_prover_lost", "Slashes in this run", pages.lost.0 as f64);
+        let Some(ProverReport { account, performance, .. }) = &pages.report else { return };
+        scrape.gauge(
+            "coppice_prover_balance",
+            "What its owner may spend",
+            account.balance.0 as f64,
+        );
+        scrape.gauge("coppice_prover_stake", "Its stake, bonds included", account.stake.0 as f64);
+        scrape.gauge(
+            "coppice_prover_bonded",
+            "The stake that leases have locked",
+            account.bonded.0 as f64,
+        );
+        let reliability = performance.iter().map(|it| (it.system, it.reliability as f64 / 1000.0));
+        let help = "The market's estimate that it delivers its next job on time";
+        scrape.gauges("coppice_prover_reliability", help, "system", reliability);
+    }
+}

@@ -1,0 +1,103 @@
+//! `coppice prover run`
+
+mod diary;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_prover::{Caution, Config, Daemon, HonestWorker};
+use serde_json::json;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use self::diary::Diary;
+use super::settings::{FileOption, Settings, WorkOptions};
+use crate::failure::{Exit, Failure, Outcome};
+use crate::options::SignerOptions;
+use crate::output::Output;
+use crate::runtime::StopSignals;
+
+/// How often to ask why there is no work: for a probe, and for the log alone.
+const WATCHED_INTERVAL: Duration = Duration::from_secs(2);
+const USUAL_INTERVAL: Duration = Duration::from_secs(20);
+
+const EXAMPLES: &str = "\
+It reads the config file of `coppice prover init`, if there is one. Flags and variables override it.
+With neither, it holds one job at a time, and leaves its stake as it is.
+
+On SIGTERM or Ctrl-C it takes no more jobs, and finishes those that it holds. A second signal stops
+it at once. Once it has started, it waits out any outage of the network.
+
+Examples:
+  coppice prover run --stake 5000000 --slots 4 --max-at-risk 200000
+  coppice prover run --backend 'plonky2=coppice-plonky2 --threads 4'
+  coppice prover run --account hot --owner 0x5aAe.. --rpc-url https://oak:7400,https://ash:7400";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    file: FileOption,
+    #[command(flatten)]
+    work: WorkOptions,
+    #[command(flatten)]
+    signing: SignerOptions,
+}
+
+pub(crate) async fn run(
+    Arguments { file, work, mut signing }: Arguments,
+    output: Output,
+) -> Outcome {
+    let settings = work.over(file.load(&signing.keystore)?);
+    let Settings { keystore, owner, rpc_url, network, stake, max_at_risk, .. } = &settings;
+    signing.network.fall_back_on(rpc_url, *network);
+    let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
+    let signer = signing.signer_with(key, *owner)?;
+    let (account, client) = (signer.account(), signer.client().clone());
+    let (genesis, slots) = (client.genesis().await?, settings.slots.unwrap_or(1));
+    tokio::spawn(client.clone().follow_membership());
+    let signals = StopSignals::listen()?;
+
+    let (diary, mut interval) = (Arc::new(Diary::default()), USUAL_INTERVAL);
+    if let Some(address) = settings.metrics_listen {
+        let listener = TcpListener::bind(address).await.map_err(|error| {
+            let advice = format!("cannot serve metrics on {address}: {error}; choose another port");
+            Failure::new(Exit::Failed, "cannot_listen", advice)
+        })?;
+        tokio::spawn(coppice_telemetry::serve(listener, diary.clone()));
+        interval = WATCHED_INTERVAL;
+    }
+    let keeper = diary.clone();
+    tokio::spawn(async move { keeper.keep_up(&client, account, interval).await });
+
+    let worker = Arc::new(HonestWorker::new(settings.systems(&genesis)?));
+    let text = format!("Proving for {account} on {}. Ctrl-C stops.", genesis.name);
+    output.print(&json!({ "account": account, "network": genesis.id(), "slots": slots }), text);
+    let daemon = Daemon::new(signer, worker, Config { slots, stake_target: *stake })
+        .with_caution(Caution { max_at_risk: *max_at_risk, paces: settings.paces.clone() })
+        .observed_by(diary.clone());
+    work_until_signalled(daemon, signals).await?;
+
+    let (earned, lost) = diary.summary();
+    let text = format!("Stopped with no lease open. This run earned {earned}, and lost {lost}.");
+    output.print(&json!({ "earned": earned, "lost": lost }), text);
+    Ok(())
+}
+
+async fn work_until_signalled(daemon: Daemon, mut signals: StopSignals) -> Outcome {
+    let shutdown = CancellationToken::new();
+    let mut daemon = pin!(daemon.run(shutdown.clone()));
+    loop {
+        tokio::select! {
+            ended = &mut daemon => return Ok(ended?),
+            () = signals.next() => {}
+        }
+        if shutdown.is_cancelled() {
+            let advice = "stopped with leases open; start again before they expire";
+            return Err(Failure::new(Exit::Failed, "interrupted", advice));
+        }
+        tracing::info!("finishing the leases in hand; signal again to abandon them");
+        shutdown.cancel();
+    }
+}

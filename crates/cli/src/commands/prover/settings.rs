@@ -1,0 +1,159 @@
+//! A prover's settings: flags over variables over the file that `coppice prover init` wrote.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use coppice_backend::{Programs, Purpose};
+use coppice_market::Amount;
+use coppice_proof::{Address, StandIn, SystemName, Systems};
+use coppice_protocol::{GenesisFile, NetworkId};
+use serde::{Deserialize, Serialize};
+
+use crate::failure::{Failure, Outcome};
+use crate::options::{BackendOptions, KeystoreOptions};
+use crate::shell;
+
+/// What `prover.toml` holds. The template beside this file explains each key.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Settings {
+    pub(super) keystore: Option<PathBuf>,
+    pub(super) owner: Option<Address>,
+    pub(super) rpc_url: Vec<String>,
+    pub(super) network: Option<NetworkId>,
+    pub(super) slots: Option<u32>,
+    pub(super) stake: Option<Amount>,
+    pub(super) max_at_risk: Option<Amount>,
+    pub(super) metrics_listen: Option<SocketAddr>,
+    pub(super) stand_in: bool,
+    pub(super) backends: Programs,
+    pub(super) paces: BTreeMap<SystemName, f64>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct FileOption {
+    /// The prover's config file [default: prover.toml in ~/.coppice]
+    #[arg(long, env = "COPPICE_PROVER_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl FileOption {
+    pub(super) fn path(&self, keystore: &KeystoreOptions) -> PathBuf {
+        self.config.clone().unwrap_or_else(|| keystore.home().join("prover.toml"))
+    }
+
+    /// What another command must be given to read the same file.
+    pub(super) fn flag(&self) -> String {
+        let flag = |path: &PathBuf| format!(" --config {}", shell::quote(path.display()));
+        self.config.as_ref().map(flag).unwrap_or_default()
+    }
+
+    /// A file that the user did not name need not be there.
+    pub(super) fn load(&self, keystore: &KeystoreOptions) -> Outcome<Settings> {
+        let path = self.path(keystore);
+        if self.config.is_none() && !path.exists() {
+            return Ok(Settings::default());
+        }
+        let text = fs::read_to_string(&path).map_err(|error| Failure::unreadable(&path, &error))?;
+        let mut settings: Settings = toml::from_str(&text).map_err(|error| {
+            let advice = format!("{} is wrong; correct it and try again\n{error}", path.display());
+            Failure::bad_input("bad_config", advice)
+        })?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        settings.keystore = settings.keystore.map(|keystore| folder.join(keystore));
+        settings.backends.values_mut().for_each(|program| program.anchor(folder));
+        Ok(settings)
+    }
+}
+
+/// The flags that `init` and `run` share.
+#[derive(clap::Args)]
+pub(super) struct WorkOptions {
+    /// How many jobs to hold at once; each of the stand-in's takes one core
+    #[arg(long, env = "COPPICE_SLOTS", value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    slots: Option<u32>,
+    /// Keep the stake topped up to this amount, out of the balance
+    #[arg(long, env = "COPPICE_STAKE", value_name = "AMOUNT")]
+    stake: Option<Amount>,
+    /// Take no job that would bring the bonds in hand, plus losses not yet earned back, above this
+    #[arg(long, env = "COPPICE_MAX_AT_RISK", value_name = "AMOUNT")]
+    max_at_risk: Option<Amount>,
+    /// Serve /healthz, /readyz and /metrics here, such as 127.0.0.1:7600
+    #[arg(long, env = "COPPICE_METRICS_LISTEN", value_name = "IP:PORT")]
+    metrics_listen: Option<SocketAddr>,
+    #[command(flatten)]
+    backends: BackendOptions,
+    /// Do the stand-in's jobs as well as the backends' [default: only if there is no backend]
+    #[arg(long, env = "COPPICE_STAND_IN")]
+    stand_in: bool,
+}
+
+impl WorkOptions {
+    pub(super) fn over(self, file: Settings) -> Settings {
+        Settings {
+            slots: self.slots.or(file.slots),
+            stake: self.stake.or(file.stake),
+            max_at_risk: self.max_at_risk.or(file.max_at_risk),
+            metrics_listen: self.metrics_listen.or(file.metrics_listen),
+            stand_in: self.stand_in || file.stand_in,
+            backends: file.backends.into_iter().chain(self.backends.programs()).collect(),
+            ..file
+        }
+    }
+}
+
+impl Settings {
+    /// Starts the proof systems that this prover runs.
+    pub(super) fn systems(&self, genesis: &GenesisFile) -> Outcome<Systems> {
+        let is_wanted = |name: SystemName| match name.as_str() {
+            StandIn::NAME => self.stand_in || self.backends.is_empty(),
+            _ => self.backends.contains_key(&name),
+        };
+        Ok(genesis.start_systems(&self.backends, Purpose::Prove)?.only(is_wanted))
+    }
+
+    /// The template, with each example that has a value here replaced by it.
+    pub(super) fn commented(&self) -> String {
+        let values = toml::Table::try_from(self).expect("settings are plain data");
+        let fill = |line: &str| {
+            let key =
+                line.trim_start_matches(['#', '[']).split([' ', ']']).next().unwrap_or_default();
+            match values.get(key) {
+                Some(toml::Value::Table(table)) => format!("{line}\n{table}"),
+                Some(toml::Value::Array(list)) if list.is_empty() => format!("{line}\n"),
+                Some(value) => format!("{key} = {value}\n"),
+                None => format!("{line}\n"),
+            }
+        };
+        include_str!("prover.toml").lines().map(fill).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_template_has_a_place_for_every_setting() {
+        let system: SystemName = "plonky2".parse().unwrap();
+        let full = Settings {
+            keystore: Some("it's \"mine\"".into()),
+            owner: Some(Address::ZERO),
+            rpc_url: vec!["https://oak:7400".into()],
+            network: Some(NetworkId(coppice_proof::Digest::ZERO)),
+            slots: Some(3),
+            stake: Some(Amount(2)),
+            max_at_risk: Some(Amount(1)),
+            metrics_listen: "127.0.0.1:1".parse().ok(),
+            stand_in: true,
+            backends: [(system, "run --fast".parse().unwrap())].into(),
+            paces: [(system, 1.5)].into(),
+        };
+        for settings in [full, Settings::default()] {
+            assert_eq!(toml::from_str(&settings.commented()), Ok(settings));
+        }
+    }
+}

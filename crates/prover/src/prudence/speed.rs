@@ -1,0 +1,71 @@
+//! How long a job would take on this machine.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use coppice_market::{Assignment, Span};
+use coppice_proof::{RollupName, SystemName, Work};
+
+use super::Qualm;
+
+/// The quickest of this many counts, so that one outage in the middle of a job is not held against it.
+const SAMPLES: usize = 3;
+const MAX_KINDS: usize = 1_024;
+/// After this many passes on a kind of job, whatever slowed the machine may be over.
+const PASSES_TO_FORGET: u32 = 8;
+
+/// A rollup, and whether the job is a leaf. Jobs of one kind take alike, whatever work they declare.
+type Kind = (RollupName, bool);
+
+#[derive(Default)]
+struct Experience {
+    latest: VecDeque<(Work, Span)>,
+    passes: u32,
+}
+
+pub(super) struct Speed {
+    calibrated: BTreeMap<SystemName, f64>,
+    kinds: BTreeMap<Kind, Experience>,
+}
+
+impl Speed {
+    pub(super) fn new(calibrated: BTreeMap<SystemName, f64>) -> Self {
+        Self { calibrated, kinds: BTreeMap::new() }
+    }
+
+    pub(super) fn learn(&mut self, job: &Assignment, took: Span) {
+        if self.kinds.len() == MAX_KINDS {
+            self.kinds.pop_first();
+        }
+        let experience = self.kinds.entry(kind(job)).or_default();
+        experience.latest.truncate(SAMPLES - 1);
+        experience.latest.push_front((job.work, took));
+        experience.passes = 0;
+    }
+
+    /// A fifth of the time allowed is kept in hand, for a slow day and for the delivery.
+    pub(super) fn check(&mut self, offer: &Assignment) -> Result<(), Qualm> {
+        let allowed = offer.time_allowed;
+        let Some(expected) = self.expect(offer).filter(|time| *time > allowed.scaled(4, 5)) else {
+            return Ok(());
+        };
+        if let Some(experience) = self.kinds.get_mut(&kind(offer)) {
+            experience.passes += 1;
+            if experience.passes == PASSES_TO_FORGET {
+                self.kinds.remove(&kind(offer));
+            }
+        }
+        Err(Qualm::TooSlow { expected, allowed })
+    }
+
+    fn expect(&self, job: &Assignment) -> Option<Span> {
+        let Some(experience) = self.kinds.get(&kind(job)) else {
+            let pace = self.calibrated.get(&job.task.profile.system)?;
+            return Some(Span((job.work.0 as f64 * pace) as u64));
+        };
+        experience.latest.iter().map(|(work, took)| took.scaled(job.work.0, work.0)).min()
+    }
+}
+
+fn kind(job: &Assignment) -> Kind {
+    (job.lease.job.batch.rollup, job.task.children.is_none())
+}

@@ -1,0 +1,96 @@
+use coppice_proof::Work;
+
+use super::*;
+
+/// A job of 6 ms with a bond of 6, for which 30 ms are allowed.
+fn offer(index: u16) -> Assignment {
+    *crate::book::tests::offer(index)
+}
+
+struct Story {
+    prudence: Prudence,
+    now: Instant,
+}
+
+impl Story {
+    fn new(caution: Caution) -> Self {
+        let mut prudence = Prudence::new(caution);
+        prudence.welcomed(Amount(1_000));
+        Self { prudence, now: Instant::now() }
+    }
+
+    fn risking(most: u64) -> Self {
+        Self::new(Caution { max_at_risk: Some(Amount(most)), ..Caution::default() })
+    }
+
+    fn takes(&mut self, index: u16) -> bool {
+        let is_taken = self.prudence.weigh(&offer(index), self.now).is_ok();
+        if is_taken {
+            self.step(index, Step::Offered(&offer(index)));
+        }
+        is_taken
+    }
+
+    fn step(&mut self, index: u16, step: Step<'_>) {
+        self.prudence.follow(offer(index).lease, step, self.now);
+    }
+
+    fn wins_after(&mut self, index: u16, millis: u64) {
+        self.now += Duration::from_millis(millis);
+        self.step(index, Step::Delivering);
+        self.step(index, Step::Ended(LeaseOutcome::Won { reward: Amount(6) }));
+    }
+}
+
+#[test]
+fn bonds_and_losses_together_stay_within_the_limit() {
+    let mut story = Story::risking(12);
+    assert!(story.takes(0) && story.takes(1) && !story.takes(2));
+
+    story.step(0, Step::Ended(LeaseOutcome::Expired { slashed: Amount(6) }));
+    assert!(!story.takes(3));
+    story.wins_after(1, 5);
+    assert!(story.takes(4) && story.takes(5) && !story.takes(6));
+}
+
+#[test]
+fn a_slash_counts_once_whether_or_not_its_notice_came() {
+    let mut story = Story::risking(18);
+    assert!(story.takes(0) && story.takes(1));
+    story.step(0, Step::Ended(LeaseOutcome::Expired { slashed: Amount(6) }));
+    story.prudence.welcomed(Amount(1_012));
+    story.step(1, Step::Gone);
+    assert!(story.takes(2) && !story.takes(3));
+}
+
+#[test]
+fn rests_grow_longer_and_end_when_a_bond_is_freed() {
+    let mut story = Story::risking(6);
+    assert!(story.takes(0));
+    for seconds in [10, 20, 40] {
+        story.prudence.wake();
+        assert!(!story.takes(1));
+        assert_eq!(story.prudence.rests_until(), Some(story.now + Duration::from_secs(seconds)));
+    }
+    story.wins_after(0, 5);
+    assert_eq!(story.prudence.rests_until(), Some(story.now));
+}
+
+#[test]
+fn a_slow_machine_takes_only_what_it_can_finish() {
+    let paces = [(offer(0).task.profile.system, 5.0)].into();
+    let mut story = Story::new(Caution { paces, ..Caution::default() });
+    let too_slow = Qualm::TooSlow { expected: Span(30), allowed: Span(30) };
+    assert_eq!(story.prudence.weigh(&offer(0), story.now), Err(too_slow));
+    assert_eq!(story.prudence.weigh(&Assignment { work: Work(4), ..offer(1) }, story.now), Ok(()));
+}
+
+#[test]
+fn it_takes_three_slow_jobs_to_stop_and_then_it_tries_again() {
+    let mut story = Story::new(Caution::default());
+    for (index, millis) in (0..).zip([5, 28, 28, 28]) {
+        assert!(story.takes(index));
+        story.wins_after(index, millis);
+    }
+    assert_eq!((4..).find(|&index| story.takes(index)), Some(12));
+}
