@@ -1,0 +1,18 @@
+# From the repository's root: docker build --file deploy/docker/Dockerfile --tag coppice .
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN cargo build --release --locked --package coppice
+
+FROM debian:bookworm-slim
+RUN apt-get update \
+    && apt-get install --yes --no-install-recommends ca-certificates curl \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --system --create-home --home-dir /var/lib/coppice coppice \
+    && install --directory --owner coppice /cards
+COPY --from=build /source/target/release/coppice /usr/local/bin/
+USER coppice
+WORKDIR /var/lib/coppice
+EXPOSE 7400 7500
+ENTRYPOINT ["coppice"]
