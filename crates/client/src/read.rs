@@ -10,7 +10,7 @@ use coppice_protocol::{
 
 use crate::{
     Client, Error,
-    transport::{Stub, call, decode},
+    transport::{Haste, Stub, call, decode},
 };
 
 /// How much a proof or a job's inputs are expected to weigh, before they have arrived.
@@ -78,7 +78,10 @@ impl Client {
 
     /// An accepted batch's progress.
     pub async fn batch(&self, batch: BatchId) -> Result<BatchView, Error> {
-        call!(self, get_batch, batch).await
+        let ask = |_, mut stub: Stub, _| async move {
+            decode(stub.get_batch(tonic::Request::new(batch.to_wire())).await?.into_inner())
+        };
+        self.transport.race_with(Haste::Eager, 0, ask).await.map(|(_, view)| view)
     }
 
     /// A final batch's proof, unchecked. [`crate::Operator::verified_proof`] checks it too.

@@ -22,8 +22,12 @@ use tonic::Status;
 use crate::{
     Error, Signer,
     errands::{Errands, Shortcut},
-    transport::{Feed, Index, Messages, Stub, decode},
+    transport::{Feed, Haste, Index, Messages, Stub, decode},
 };
+
+/// A fleet tends to start all at once, and its handshakes take a while. A prover that is starting
+/// has had no answer to judge that by, and is in no hurry.
+const FIRST_LEISURE: Duration = Duration::from_secs(4);
 
 /// A prover's notices, on a stream that reconnects and sends heartbeats by itself.
 ///
@@ -137,6 +141,14 @@ impl Feed for Line {
 
     fn slowdown(&self) -> u32 {
         self.beat.borrow().slowdown
+    }
+
+    fn haste(&self) -> Haste {
+        if self.beat.borrow().interval.is_none() {
+            Haste::Leisurely(FIRST_LEISURE)
+        } else {
+            Haste::Usual
+        }
     }
 }
 

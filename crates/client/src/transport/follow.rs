@@ -7,7 +7,7 @@ use futures::{StreamExt, stream::BoxStream};
 use tokio::time::{Instant, sleep};
 use tonic::{Status, transport::Channel};
 
-use super::{Index, Stub, Transport, pace};
+use super::{Haste, Index, Stub, Transport, pace};
 use crate::Error;
 
 /// A coordinator's streams all break together. This spreads their return.
@@ -34,6 +34,11 @@ pub(crate) trait Feed: Send + Sync + 'static {
     /// How many times less often than once a [`PULSE`] an overloaded coordinator means to speak.
     fn slowdown(&self) -> u32 {
         1
+    }
+
+    /// How soon opening it is tried elsewhere too.
+    fn haste(&self) -> Haste {
+        Haste::Usual
     }
 }
 
@@ -105,7 +110,7 @@ impl Transport {
             let first = receive(&mut messages).await?;
             Ok((messages, first))
         };
-        let (index, (messages, first)) = self.race(0, open).await?;
+        let (index, (messages, first)) = self.race_with(feed.haste(), 0, open).await?;
         Ok((Anchor::new(self, index), messages, Ok(first)))
     }
 

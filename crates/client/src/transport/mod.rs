@@ -28,6 +28,7 @@ pub use dial::{Connection, Dial, Tcp};
 pub(crate) use dial::{Connector, parse_url};
 pub(crate) use follow::{Feed, Messages};
 use futures::future::join_all;
+pub(crate) use pace::Haste;
 use pace::Pace;
 use parking_lot::Mutex;
 pub(crate) use race::Progress;

@@ -5,12 +5,14 @@ use std::{pin::pin, time::Duration};
 use coppice_protocol::PULSE;
 use tokio::time::{Instant, timeout, timeout_at};
 
+const EAGER_HEDGE: Duration = Duration::from_millis(35);
 const QUICKEST_HEDGE: Duration = Duration::from_millis(500);
 const SLOWEST_HEDGE: Duration = Duration::from_secs(5);
 /// How much longer a call waits for another copy once a majority of the coordinators have one.
 const RELUCTANCE: u32 = 4;
 /// Two missed pulses mean that a coordinator is frozen or out of reach, unless all are as slow.
 const QUICKEST_DESERTION: Duration = PULSE.saturating_add(Duration::from_millis(200));
+const LEISURE: Duration = Duration::from_secs(15);
 const PUNCTUAL: Duration = Duration::from_millis(25);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -21,10 +23,29 @@ const USUAL_BYTES_PER_SECOND: f64 = 4e6;
 /// The rate of the thinnest link that still has to work.
 const THIN_BYTES_PER_SECOND: f64 = 1e5;
 
+/// How soon a call is tried elsewhere too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Haste {
+    /// Its first copy leaves early. This is for a cheap read that somebody is watching, which would
+    /// otherwise be as slow as the unluckiest coordinator.
+    Eager,
+    Usual,
+    /// Each attempt is given this much longer.
+    Leisurely(Duration),
+}
+
+impl Haste {
+    pub(super) fn leisure(self) -> Duration {
+        if let Haste::Leisurely(leisure) = self { leisure } else { Duration::ZERO }
+    }
+}
+
 /// How long answers have lately taken.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Pace {
     usual: Duration,
+    /// Whether a stream's coordinator last said that it is overloaded.
+    is_overloaded: bool,
 }
 
 impl Pace {
@@ -53,10 +74,16 @@ impl Pace {
     /// How long a stream may be silent that has promised to speak every `pulse`. A slow pulse says
     /// that the network is overloaded, which spares this client from finding it out with copies.
     pub(super) fn silence_after(&mut self, pulse: Duration) -> Duration {
-        if pulse > PULSE {
+        self.is_overloaded = pulse > PULSE;
+        if self.is_overloaded {
             self.usual = self.usual.max(QUICKEST_HEDGE * 2);
         }
         pulse + self.slow_answer().max(QUICKEST_DESERTION)
+    }
+
+    /// That of a call on which no bond depends.
+    pub(super) fn haste(self) -> Haste {
+        if self.is_overloaded { Haste::Leisurely(LEISURE) } else { Haste::Usual }
     }
 
     /// Whether the network has no time for connections that can be done without.
@@ -69,9 +96,18 @@ impl Pace {
     /// When every coordinator is slow, copies only add to their load. So the wait follows the usual
     /// answer, and grows with each copy. A majority of the `coordinators` is sure to include one
     /// that is well, so a further copy helps only a client whose own links are bad.
-    pub(super) fn hedge_after(self, size: usize, running: usize, coordinators: usize) -> Duration {
+    pub(super) fn hedge_after(
+        self,
+        size: usize,
+        haste: Haste,
+        running: usize,
+        coordinators: usize,
+    ) -> Duration {
+        if haste == Haste::Eager && running <= 1 {
+            return (self.usual * 4).clamp(EAGER_HEDGE, SLOWEST_HEDGE);
+        }
         let reluctance = if running > coordinators / 2 { RELUCTANCE } else { 1 };
-        let wait = self.slow_answer() + time_for(size, USUAL_BYTES_PER_SECOND);
+        let wait = self.slow_answer() + haste.leisure() + time_for(size, USUAL_BYTES_PER_SECOND);
         wait * running.max(1) as u32 * reluctance
     }
 

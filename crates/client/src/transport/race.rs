@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Response, Status};
 
-use super::{Index, Pace, Stub, Transport, decode, pace};
+use super::{Haste, Index, Pace, Stub, Transport, decode, pace};
 use crate::Error;
 
 /// When a call last got anywhere. An upload that is moving is neither hedged nor given up.
@@ -45,7 +45,9 @@ impl Transport {
             let reply = call(stub, query.clone());
             async move { decode(reply.await?.into_inner()) }
         };
-        self.race(size, attempt).await.map(|(_, answer)| answer)
+        // What a bond depends on either moves bytes or goes by the work stream's shortcut.
+        let haste = if size == 0 { self.state.lock().pace.haste() } else { Haste::Usual };
+        self.race_with(haste, size, attempt).await.map(|(_, answer)| answer)
     }
 
     /// Makes attempts until one is answered, and says by whom. `size` is the bytes that each moves.
@@ -57,12 +59,26 @@ impl Transport {
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
+        self.race_with(Haste::Usual, size, attempt).await
+    }
+
+    /// The same, with more or less than the usual `haste`.
+    pub(crate) async fn race_with<Answer, Attempt>(
+        self: &Arc<Self>,
+        haste: Haste,
+        size: usize,
+        attempt: impl Fn(Index, Stub, Progress) -> Attempt,
+    ) -> Result<(Index, Answer), Error>
+    where
+        Attempt: Future<Output = Result<Answer, ApiError>>,
+    {
         let ticket = self.ticket();
-        let mut race = Race::new(self, ticket.index, size);
+        let mut race = Race { haste, ..Race::new(self, ticket.index, size) };
         let mut attempts = FuturesUnordered::new();
         loop {
             if let Some(index) = race.start_next()? {
-                let (started, limit) = (Instant::now(), pace::attempt_limit(size, race.elapsed()));
+                let limit = pace::attempt_limit(size, race.elapsed()) + haste.leisure() * 4;
+                let started = Instant::now();
                 let attempt = attempt(index, self.stub(index), race.progress.clone());
                 attempts.push(async move {
                     (index, self.limit(index, limit, attempt).await, started.elapsed())
@@ -102,6 +118,7 @@ struct Race<'a> {
     retry_at: Option<Instant>,
     /// How far hedges are put off because this process is itself behind.
     grace: Duration,
+    haste: Haste,
 }
 
 impl<'a> Race<'a> {
@@ -121,6 +138,7 @@ impl<'a> Race<'a> {
             last_failure: None,
             retry_at: Some(started),
             grace: Duration::ZERO,
+            haste: Haste::Usual,
         }
     }
 
@@ -159,7 +177,8 @@ impl<'a> Race<'a> {
 
     fn hedge_at(&self) -> Instant {
         let state = self.transport.state.lock();
-        let wait = state.pace.hedge_after(self.size, self.running.len(), state.round.len());
+        let (running, coordinators) = (self.running.len(), state.round.len());
+        let wait = state.pace.hedge_after(self.size, self.haste, running, coordinators);
         self.launched.max(self.progress.last()) + wait + self.grace
     }
 

@@ -36,6 +36,10 @@ struct Outcome {
 
 /// Races one call, whose attempts meet `script` in turn, and its last reaction from then on.
 async fn race(transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
+    race_with(Haste::Usual, transport, script).await
+}
+
+async fn race_with(haste: Haste, transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
     let (started, attempts) = (Instant::now(), std::cell::Cell::new(0));
     let attempt = |_, _, progress: Progress| {
         let reaction = script[attempts.replace(attempts.get() + 1).min(script.len() - 1)];
@@ -55,7 +59,7 @@ async fn race(transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
             Ok(())
         }
     };
-    let winner = transport.race(0, attempt).await.map(|(index, ())| index);
+    let winner = transport.race_with(haste, 0, attempt).await.map(|(index, ())| index);
     Outcome { winner, attempts: attempts.get(), millis: started.elapsed().as_millis() }
 }
 
@@ -289,4 +293,22 @@ async fn a_coordinator_that_has_slowed_down_is_neither_left_nor_hedged() {
     let speakers = transport.follow(pulses(6_400, 0, 8)).take(3).try_collect::<Vec<_>>().await;
     assert_eq!(speakers.unwrap(), [0; 3]);
     assert_eq!(race(&transport, &[AnswerAfter(3_000)]).await.attempts, 1);
+
+    let unbonded = transport.state.lock().pace.haste();
+    assert_eq!(race_with(unbonded, &transport, &[AnswerAfter(18_000)]).await.attempts, 1);
+    let proof = race(&transport, &[Freeze, AnswerAfter(10)]).await;
+    assert_eq!(proof.millis, 5_010, "a liar cannot talk a prover into waiting out its lease");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_eager_read_sends_one_early_copy_until_it_knows_how_far_away_it_is() {
+    let lagging =
+        race_with(Haste::Eager, &transport(0), &[AnswerAfter(400), AnswerAfter(20)]).await;
+    assert_eq!(lagging.millis, 55);
+
+    let (transport, mut attempts) = (transport(0), Vec::new());
+    for _ in 0..5 {
+        attempts.push(race_with(Haste::Eager, &transport, &[AnswerAfter(300)]).await.attempts);
+    }
+    assert_eq!(attempts, [2, 2, 2, 1, 1]);
 }

@@ -46,6 +46,8 @@ impl Node {
             "It lacks a copy of something",
             status.repairing.is_some(),
         );
+        let delay = self.strain.delay().as_secs_f64();
+        scrape.gauge("coppice_queue_delay_seconds", "Above 0.3 it asks for fewer offers", delay);
         scrape.gauge("coppice_term", "Rises with every election", status.term as f64);
         scrape.gauge("coppice_applied_index", "The last log entry applied", status.applied as f64);
     }

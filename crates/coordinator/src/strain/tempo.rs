@@ -13,6 +13,8 @@ use super::TARGET;
 
 /// How many provers an overloaded node keeps at the full tempo. It shares that much among them all.
 const PROVERS_AT_FULL_TEMPO: usize = 256;
+/// For how long the queues must be long. A hiccup is not worth a minute of slower failovers.
+const ONSET: Duration = Duration::from_secs(2);
 /// For how long the queues must stay short. It is the slowdown itself that shortens them.
 const HOLD: Duration = Duration::from_secs(60);
 /// By when every prover has heard of a quicker tempo, and has sent a heartbeat at it.
@@ -20,6 +22,7 @@ const NOTICE: Duration = PULSE.saturating_mul(2 * MAX_SLOWDOWN);
 
 #[derive(Default)]
 pub(super) struct Tempo {
+    long_since: Option<Instant>,
     /// The slowdown, and when the queues were last long.
     slowed: Option<(u32, Instant)>,
 }
@@ -27,7 +30,8 @@ pub(super) struct Tempo {
 impl Tempo {
     /// The slowdown from `now` on. It only grows until the overload is over.
     pub(super) fn slowdown(&mut self, delay: Duration, provers: usize, now: Instant) -> u32 {
-        if delay > TARGET {
+        self.long_since = (delay > TARGET).then(|| self.long_since.unwrap_or(now));
+        if self.long_since.is_some_and(|since| since + ONSET <= now) {
             let wanted = (provers / PROVERS_AT_FULL_TEMPO).min(MAX_SLOWDOWN as usize) as u32;
             self.slowed = Some((wanted.max(self.in_force(now)), now));
         }
@@ -49,8 +53,9 @@ mod tests {
 
     #[test]
     fn only_a_crowded_node_with_long_queues_slows_down_and_only_for_a_while() {
-        let (mut tempo, start, long) = (Tempo::default(), Instant::now(), 2 * TARGET);
-        assert_eq!(tempo.slowdown(TARGET, 20_000, start), 1);
+        let (mut tempo, first, long) = (Tempo::default(), Instant::now(), 2 * TARGET);
+        assert_eq!(tempo.slowdown(long, 20_000, first), 1, "it may be a hiccup");
+        let start = first + ONSET;
         assert_eq!(tempo.slowdown(long, 300, start), 1);
         assert_eq!(tempo.slowdown(long, 20_000, start), MAX_SLOWDOWN);
         assert_eq!(tempo.slowdown(Duration::ZERO, 20_000, start + HOLD), 1);
