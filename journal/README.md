@@ -32,6 +32,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [Vetting: groups that size themselves, and whom to wait for](vetting.md)
 - [Blobs go in append-only segments, and nothing on disk records a deletion](blob-store.md)
 - [History is one chapter for each log entry](history-and-repair.md)
+- [A number for the data directory's layout, and a test that keeps it true](layout.md)
 - [Changing the coordinators](membership.md)
 - [Noticing that a replica has gone wrong](divergence.md)
 - [What one lying coordinator could still do](lying-coordinators.md)
@@ -57,4 +58,5 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [Overload must cost time, and not the leader](overload.md)
 - [Throughput on one machine: 7,500 jobs a second, and what is in the way](throughput.md)
 - [20,000 provers on five machines](scale.md)
+- [After 100,000 batches](longevity.md)
 - [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md)

@@ -33,7 +33,7 @@ pub enum NodeError {
     ForeignData(String),
     #[error(
         "the data directory has {0}, and this program reads only layout {LAYOUT}; nothing was \
-         changed. Run the version that wrote it, or give this one an empty directory"
+         changed. Run the version that wrote it, as the other coordinators do"
     )]
     ForeignLayout(String),
     #[error("cannot start threads: {0}; raise the limits on processes and files")]
