@@ -126,7 +126,7 @@ impl Rules {
 
     /// How long a check may wait for its turn before its coordinator asks for no more work.
     pub fn check_backlog_limit(&self) -> Span {
-        self.check_burst().scaled(2, 1)
+        self.check_burst().scaled(6, 1)
     }
 
     /// How long the reference prover takes over `work`.

@@ -23,7 +23,7 @@ const LULL: Duration = Duration::from_millis(100);
 const STANDBY_PATIENCE: Duration = Duration::from_millis(500);
 /// How much more a node without a backlog offers to check than its timings say that it can. A tenth
 /// of offers never come to a proof, and checks that come in a burst seem slower than they are.
-const OVERBOOKING: f64 = 1.4;
+const OVERBOOKING: f64 = 1.25;
 
 #[derive(Clone)]
 pub(crate) struct Checker {
@@ -144,8 +144,8 @@ impl Meter {
         self.waiting.values().next().map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// It falls by degrees with the backlog. Offers that stopped all at once would start all at
-    /// once, and build the next one.
+    /// It falls with the backlog, but gently. An offer's proof comes a whole proving time later, so
+    /// a sharp cut would leave the threads idle then, and the catching up build the next backlog.
     fn rate(&self, threads: usize, backlog_limit: Duration) -> u32 {
         let Some(room) = backlog_limit.checked_sub(self.backlog()) else { return 0 };
         let share = OVERBOOKING * room.div_duration_f64(backlog_limit.max(Duration::from_nanos(1)));
@@ -180,10 +180,10 @@ mod tests {
         assert_eq!(meter.rate(8, LIMIT), u32::MAX);
         [50, 150].map(Duration::from_millis).into_iter().for_each(|took| meter.learn(took));
         let ticket = meter.enqueue();
-        assert_eq!(meter.rate(8, LIMIT), 112);
+        assert_eq!(meter.rate(8, LIMIT), 100);
 
         tokio::time::advance(LIMIT * 3 / 4).await;
-        assert_eq!(meter.rate(8, LIMIT), 28);
+        assert_eq!(meter.rate(8, LIMIT), 25);
         tokio::time::advance(LIMIT).await;
         assert_eq!(meter.rate(8, LIMIT), 0);
         meter.waiting.remove(&ticket);

@@ -70,7 +70,7 @@ async fn a_backlog_neither_makes_everybody_check_nor_makes_them_seem_slower() {
     for node in &rush.stage.nodes {
         let view = node.inspect(|market, _| market.coordinator(node.address()).unwrap());
         let checks_for = CHECK * view.workload.checks_per_second;
-        assert!(checks_for > Duration::from_millis(2_000), "{checks_for:?} of checks a second");
+        assert!(checks_for > Duration::from_millis(1_750), "{checks_for:?} of checks a second");
     }
 }
 
