@@ -3,9 +3,11 @@
 //! Each reading carries its signer's [`Workload`], and the market acts on what a majority reports,
 //! so no one coordinator can hold back an offer or a slash, or hurry one.
 //!
-//! - Offers go out no faster than a majority can check the proofs that will come of them.
+//! - Offers go out about as fast as a majority can check the proofs that will come of them.
 //! - A slash for expiry waits while a majority still holds a proof that came in time, or is so
 //!   far behind with its clients that one may be waiting to be read.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,20 @@ impl Workload {
     /// That of a coordinator with nothing in hand at `now`, and no limit in sight.
     pub fn idle(now: LeaseTime) -> Workload {
         Workload { cleared_until: now, checks_per_second: u32::MAX, delay: Span::ZERO }
+    }
+
+    /// The rate to report, for a node that gets through a proof in `each` and has this `backlog`.
+    ///
+    /// It starts a quarter higher than that: a tenth of offers never come to a proof, and checks
+    /// that come in a burst seem slower than they are. It falls to zero at `limit`, which must be
+    /// far off. An offer's proof comes a whole proving time later, so a sharp cut would leave the
+    /// node idle then, and the catching up would build the next backlog.
+    pub fn rate(each: Duration, backlog: Duration, limit: Duration) -> u32 {
+        let Some(room) = limit.checked_sub(backlog) else { return 0 };
+        let overbooked = Duration::from_millis(1_250).as_nanos() * room.as_millis();
+        let rate = overbooked.checked_div(each.as_nanos() * limit.as_millis());
+        // Never zero for slowness alone, or no check would come to correct the estimate.
+        rate.and_then(|rate| rate.max(1).try_into().ok()).unwrap_or(u32::MAX)
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::Rules;
+use coppice_market::{Rules, Workload};
 use coppice_telemetry::Scrape;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -21,9 +21,6 @@ const LULL: Duration = Duration::from_millis(100);
 /// How long a node that stands by waits for those on duty. Under a backlog its check then queues so
 /// far behind theirs that the proof is in the log before its turn comes.
 const STANDBY_PATIENCE: Duration = Duration::from_millis(500);
-/// How much more a node without a backlog offers to check than its timings say that it can. A tenth
-/// of offers never come to a proof, and checks that come in a burst seem slower than they are.
-const OVERBOOKING: f64 = 1.25;
 
 #[derive(Clone)]
 pub(crate) struct Checker {
@@ -144,15 +141,8 @@ impl Meter {
         self.waiting.values().next().map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// It falls with the backlog, but gently. An offer's proof comes a whole proving time later, so
-    /// a sharp cut would leave the threads idle then, and the catching up build the next backlog.
     fn rate(&self, threads: usize, backlog_limit: Duration) -> u32 {
-        let Some(room) = backlog_limit.checked_sub(self.backlog()) else { return 0 };
-        let share = OVERBOOKING * room.div_duration_f64(backlog_limit.max(Duration::from_nanos(1)));
-        let each_second = Duration::from_secs(threads as u64).mul_f64(share);
-        // Never zero for slowness alone, or no check would come to correct the mean.
-        let rate = each_second.as_nanos().checked_div(self.mean.as_nanos());
-        rate.and_then(|rate| rate.max(1).try_into().ok()).unwrap_or(u32::MAX)
+        Workload::rate(self.mean / threads as u32, self.backlog(), backlog_limit)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use coppice_market::Workload;
 use rand::Rng;
 
 use crate::cast::{Draws, Seed};
@@ -88,13 +89,8 @@ impl Latency {
 
     /// What a coordinator reports. It knows no limit until it has timed a check.
     pub(super) fn checks_per_second(&self, now: Duration, backlog_limit: Duration) -> u32 {
-        if self.checks_done.is_zero() {
-            u32::MAX
-        } else if self.checks_done > now + backlog_limit {
-            0
-        } else {
-            (f64::from(CORES) / self.check.as_secs_f64()).max(1.0) as u32
-        }
+        let each = if self.checks_done.is_zero() { Duration::ZERO } else { self.check / CORES };
+        Workload::rate(each, self.checks_done.saturating_sub(now), backlog_limit)
     }
 
     /// From losing a leader until another has been elected and has committed.
