@@ -137,5 +137,8 @@ fn a_gap_counts_from_the_fault_until_thirty_seconds_after_it_in_real_time() {
     run.at(110.0, Fact::FaultEnded { fault: 0 });
     run.probe(&[111.0, 117.0, 123.0, 129.0, 135.0, 200.0]);
     let faults = serde_json::to_value(run.0.finish().faults).unwrap();
-    assert_eq!(faults, json!([{ "kind": "pause", "at_s": 100.0, "longest_gap_s": 3.5 }]));
+    assert_eq!(
+        faults,
+        json!([{ "kind": "pause", "at_s": 100.0, "duration_s": 10.0, "longest_gap_s": 3.5 }])
+    );
 }
