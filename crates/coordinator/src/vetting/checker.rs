@@ -7,7 +7,7 @@ use std::time::Duration;
 use coppice_market::{Rules, Workload};
 use coppice_telemetry::Scrape;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::machine::Workers;
@@ -18,9 +18,11 @@ const MEMORY: u32 = 256;
 const COSTLY: Duration = Duration::from_millis(2);
 /// A node that has queued no check for this long has time for one more.
 const LULL: Duration = Duration::from_millis(100);
-/// How long a node that stands by waits for those on duty. Under a backlog its check then queues so
-/// far behind theirs that the proof is in the log before its turn comes.
-const STANDBY_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a node that stands by waits for those on duty: when all is quick, and at the most.
+const LEAST_STANDBY: Duration = Duration::from_millis(500);
+const MOST_STANDBY: Duration = Duration::from_secs(10);
+/// About how many of those waits it takes to be usual.
+const STANDBY_MEMORY: u32 = 64;
 
 #[derive(Clone)]
 pub(crate) struct Checker {
@@ -37,6 +39,8 @@ struct Meter {
     /// What a proof costs this node, counting those that it is spared.
     mean: Duration,
     samples: u32,
+    /// How long it has lately stood by for a proof.
+    usual_standby: Duration,
     checked: u64,
     spared: u64,
     abstentions: u64,
@@ -78,8 +82,16 @@ impl Checker {
     }
 
     /// Gives those on duty time to have a proof `accepted`, and says whether they did.
+    ///
+    /// To step in whenever they are slow would add to the work just when there is too much of it.
+    /// So this node does only for a proof that takes much longer than the others around it.
     pub(super) async fn stand_by(&self, accepted: &CancellationToken) -> bool {
-        let is_spared = timeout(STANDBY_PATIENCE, accepted.cancelled()).await.is_ok();
+        let since = Instant::now();
+        let until = || since + self.meter.lock().standby_patience();
+        while until() > Instant::now() && timeout_at(until(), accepted.cancelled()).await.is_err() {
+        }
+        self.meter.lock().learn_standby(since.elapsed());
+        let is_spared = accepted.is_cancelled();
         if is_spared {
             self.note_spared();
         } else {
@@ -139,6 +151,14 @@ impl Meter {
     /// How long the oldest check has waited for a thread.
     fn backlog(&self) -> Duration {
         self.waiting.values().next().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    fn learn_standby(&mut self, took: Duration) {
+        self.usual_standby = (self.usual_standby * (STANDBY_MEMORY - 1) + took) / STANDBY_MEMORY;
+    }
+
+    fn standby_patience(&self) -> Duration {
+        (LEAST_STANDBY + 2 * self.usual_standby.max(self.backlog())).min(MOST_STANDBY)
     }
 
     fn rate(&self, threads: usize, backlog_limit: Duration) -> u32 {

@@ -16,10 +16,10 @@ use crate::peers::Peers;
 /// How long a coordinator is given to report on a group. One that is merely backlogged will, and to
 /// give up sooner would waste its work. A client does not wait for this, but tries elsewhere.
 pub(super) const PATIENCE: Duration = Duration::from_secs(30);
-/// The most that may be on its way to one peer in one lane.
-const CAPACITY_BYTES: usize = 64 << 20;
+/// The most that may be on its way to one peer in one lane, or wait there for its report.
+const CAPACITY_BYTES: usize = 128 << 20;
 /// What the smallest group counts as, which bounds the number of calls as well.
-const LEAST_BYTES: usize = CAPACITY_BYTES / 512;
+const LEAST_BYTES: usize = CAPACITY_BYTES / 1024;
 
 /// An encoded group.
 #[derive(Clone)]
