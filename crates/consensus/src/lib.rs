@@ -37,6 +37,6 @@ pub use error::{BoxError, Fatal, Unavailable};
 pub use member::{Member, Members, NodeId};
 pub use propose::MAX_COMMAND_BYTES;
 pub use replica::Replica;
-pub use state_machine::{Committed, LogIndex, StateMachine};
+pub use state_machine::{Committed, LogIndex, Lookout, StateMachine};
 pub use status::{Gate, Status};
 pub use transport::{Lane, MAX_MESSAGE_BYTES, Transport};

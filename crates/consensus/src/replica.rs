@@ -47,7 +47,7 @@ impl<R: Send + 'static> Replica<R> {
     ) -> Result<Self, Fatal> {
         let alarm = Alarm::default();
         let awaited = Arc::new(Awaited::new());
-        let log = Log::open(disk.log, alarm.clone()).await?;
+        let log = Log::open(disk.log, alarm.clone()).await?.watched_by(state_machine.lookout());
         let snapshots = Snapshots::new(disk.snapshots, config.snapshot_after_bytes, alarm.clone());
         let mut machine =
             Machine::new(state_machine, awaited.clone(), snapshots.clone(), alarm.clone());

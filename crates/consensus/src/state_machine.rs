@@ -1,5 +1,7 @@
 //! What the application does with the log.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use derive_more::Display;
@@ -24,6 +26,12 @@ pub struct Committed {
     pub commands: Vec<Bytes>,
 }
 
+/// Sees entries as they are written here, before they are committed, which they may never be.
+pub trait Lookout: Send + Sync {
+    /// It runs on Raft's own task, so it should only set work going elsewhere.
+    fn sight(&self, index: LogIndex, commands: &[Bytes]);
+}
+
 /// A deterministic function of the log. Any error that it returns stops the replica.
 ///
 /// The machine lives in memory. After a restart it is given the last snapshot, if there is one,
@@ -32,6 +40,11 @@ pub struct Committed {
 pub trait StateMachine: Send + Sync + 'static {
     /// What a command's proposer is told. It never leaves the process.
     type Response: Send + 'static;
+
+    /// What gets a head start on entries, if anything does.
+    fn lookout(&self) -> Option<Arc<dyn Lookout>> {
+        None
+    }
 
     /// Applies the entries and returns one response for each of their commands, in order.
     /// Readers must be able to see the effects by the time this returns.

@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, Semaphore, SetOnce, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::gateway::RollCall;
-use crate::log::Log;
+use crate::log::{Log, Recovery};
 use crate::machine::Workers;
 use crate::peers::{self, Peers, contacts};
 use crate::replica::{Applier, Replica};
@@ -122,7 +122,7 @@ impl Node {
         let applier = Applier {
             replica: replica.clone(),
             storage: storage.clone(),
-            opener: opener.clone(),
+            recovery: Arc::new(Recovery::new(opener.clone(), log_workers.clone())),
             workers: log_workers,
             address: key.address(),
             uncaptured: 0,

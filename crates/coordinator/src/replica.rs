@@ -5,20 +5,18 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_consensus::{BoxError, Committed, LogIndex, StateMachine};
+use coppice_consensus::{BoxError, Committed, LogIndex, Lookout, StateMachine};
 use coppice_market::{Command, Event, Genesis, Market, VERSION};
 use coppice_proof::{Address, Digest};
-use coppice_protocol::Opener;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::stream::FuturesOrdered;
-use futures::{FutureExt, StreamExt};
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use crate::codec;
 use crate::divergence::Trail;
 use crate::layout::LAYOUT;
-use crate::log::{Outcome, Record};
+use crate::log::{Outcome, Recovered, Recovery};
 use crate::machine::Workers;
 use crate::metrics::Activity;
 use crate::storage::{Chapter, Storage};
@@ -27,10 +25,6 @@ use crate::work::Switchboard;
 
 /// Peers send each other snapshots, so each says its layout itself.
 const SNAPSHOT_FORMAT: &[u8] = &LAYOUT.to_be_bytes();
-/// Up to this much of the log is recovered in place, which takes under a millisecond. Raft hands
-/// over a short backlog an entry at a time, and on a busy machine a trip to the workers for each
-/// takes as long as the next needs to arrive.
-const LIGHT_BYTES: usize = 4 << 10;
 
 /// The market, and all that must move in step with it. Lock the market before anything else.
 pub(crate) struct Replica {
@@ -89,12 +83,18 @@ impl Replica {
         for Recovered { encoded, commands } in records {
             let first = events.len();
             let decide = |command| self.decide(&mut market, command, &mut events);
-            outcomes.push(commands.into_iter().map(decide).collect());
+            outcomes.push(commands.into_iter().flatten().map(decide).collect());
             events[first..].iter().for_each(|event| chapter.note(event, &encoded));
         }
         storage.record(index, market.now(), chapter);
+        self.publish(index, &market, &events);
+        // Readers need not wait for the rest. But no stream may be welcomed to this market before
+        // the others have been told of it, or it would be told twice.
+        let mut switchboard = self.switchboard.lock();
+        let market = RwLockWriteGuard::downgrade(market);
+        events.iter().for_each(|event| switchboard.tell(event));
+        drop(switchboard);
         self.trail.lock().extend(index, before, &market, &events);
-        self.tell(index, &events);
         self.activity.note(&events);
         outcomes
     }
@@ -112,15 +112,11 @@ impl Replica {
         Ok(receipt)
     }
 
-    fn tell(&self, index: u64, events: &[Event]) {
-        let mut switchboard = self.switchboard.lock();
-        for event in events {
-            switchboard.tell(event);
-            match event {
-                Event::Entry(entry) => _ = self.next_serial.send_replace(entry.serial + 1),
-                Event::Rollup(_) => _ = self.rollup_news.send_replace(index),
-                _ => {}
-            }
+    fn publish(&self, index: u64, market: &Market, events: &[Event]) {
+        let serial = market.supply().next_serial;
+        self.next_serial.send_if_modified(|next| std::mem::replace(next, serial) != serial);
+        if events.iter().any(|event| matches!(event, Event::Rollup(_))) {
+            self.rollup_news.send_replace(index);
         }
         self.applied.send_replace(index);
     }
@@ -138,46 +134,16 @@ impl Replica {
     }
 }
 
-/// A record, and the commands in it.
-struct Recovered {
-    encoded: Bytes,
-    commands: Vec<Command>,
-}
-
 /// Feeds the log to a [`Replica`].
 pub(crate) struct Applier {
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
-    pub(crate) opener: Arc<Opener>,
+    pub(crate) recovery: Arc<Recovery>,
     pub(crate) workers: Workers,
     /// This node's own.
     pub(crate) address: Address,
     /// The first entry that the last snapshot does not stand for.
     pub(crate) uncaptured: u64,
-}
-
-impl Applier {
-    fn recover(
-        &self,
-        entry: Committed,
-        is_light: bool,
-    ) -> impl Future<Output = (u64, Vec<Recovered>)> + use<> {
-        let Committed { index, origin, commands: records } = entry;
-        let (opener, workers) = (self.opener.clone(), self.workers.clone());
-        let recover = move |encoded: Bytes| {
-            let commands = Record::recover(&encoded, &opener);
-            if commands.is_none() {
-                tracing::warn!(%index, %origin, "skipped a record that is garbage");
-            }
-            Recovered { encoded, commands: commands.unwrap_or_default() }
-        };
-        async move {
-            if is_light {
-                return (index.0, records.into_iter().map(recover).collect());
-            }
-            (index.0, workers.map(records, recover).await)
-        }
-    }
 }
 
 /// Under rules that it does not know, a node would skip good records as garbage, and diverge.
@@ -195,17 +161,23 @@ fn check_version(market: &Market) -> Result<(), String> {
 impl StateMachine for Applier {
     type Response = Vec<Outcome>;
 
+    fn lookout(&self) -> Option<Arc<dyn Lookout>> {
+        Some(self.recovery.clone())
+    }
+
     async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<Vec<Outcome>>, BoxError> {
         self.storage.room().await?;
-        let records = entries.iter().flat_map(|entry| &entry.commands);
-        let is_light = records.map(Bytes::len).sum::<usize>() <= LIGHT_BYTES;
         // Later entries are recovered while earlier ones are applied.
-        let mut entries: FuturesOrdered<_> =
-            entries.into_iter().map(|it| self.recover(it, is_light)).collect();
         let mut outcomes = Vec::new();
-        while let Some((index, records)) = entries.next().await {
+        for (Committed { index, origin, .. }, records) in
+            entries.iter().zip(self.recovery.of(&entries))
+        {
+            let records = records.await;
+            if records.iter().any(|record| record.commands.is_none()) {
+                tracing::warn!(%index, %origin, "skipped a record that is garbage");
+            }
             check_version(&self.replica.market())?;
-            outcomes.extend(self.replica.apply(index, records, &self.storage));
+            outcomes.extend(self.replica.apply(index.0, records, &self.storage));
         }
         Ok(outcomes)
     }
@@ -249,7 +221,7 @@ mod tests {
 
     use coppice_consensus::NodeId;
     use coppice_market::Span;
-    use coppice_protocol::{GenesisFile, Member};
+    use coppice_protocol::{GenesisFile, Member, Opener};
     use tokio::time::timeout;
 
     use super::*;
@@ -284,7 +256,8 @@ mod tests {
         tokio::spawn(upkeep.run(|| None));
         let replica = Arc::new(Replica::new(&genesis.market(), &storage));
         let (opener, address) = (Arc::new(Opener::new(genesis.id())), member(0).address);
-        Applier { replica, storage, opener, workers, address, uncaptured: 0 }
+        let recovery = Arc::new(Recovery::new(opener, workers.clone()));
+        Applier { replica, storage, recovery, workers, address, uncaptured: 0 }
     }
 
     #[tokio::test(start_paused = true)]

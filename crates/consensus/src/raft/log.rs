@@ -6,13 +6,14 @@ use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{LogState, RaftLogReader};
+use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use super::{Entry, LogId, Types, Vote, weigh};
 use crate::disk::{Change, LogStore, Summary};
 use crate::error::Alarm;
+use crate::{LogIndex, Lookout};
 
 /// An append is closed by the entry that takes it to this weight.
 const FULL_APPEND_WEIGHT: usize = 1 << 20;
@@ -24,17 +25,28 @@ pub(crate) struct Log {
     written: watch::Sender<Option<LogId>>,
     synced: watch::Sender<Option<LogId>>,
     alarm: Alarm,
+    lookout: Option<Arc<dyn Lookout>>,
 }
 
 impl Log {
     pub(crate) async fn open(store: Box<dyn LogStore>, alarm: Alarm) -> Result<Self, crate::Fatal> {
         let store = Arc::new(Mutex::new(Some(store)));
-        let log = Self { store, written: Default::default(), synced: Default::default(), alarm };
+        let log = Self {
+            store,
+            written: Default::default(),
+            synced: Default::default(),
+            alarm,
+            lookout: None,
+        };
         // What a killed process wrote may have reached no further than the page cache.
         match log.write_and_sync([]).await {
             Ok(()) => Ok(log),
             Err(_) => Err(log.alarm.raised().await),
         }
+    }
+
+    pub(crate) fn watched_by(self, lookout: Option<Arc<dyn Lookout>>) -> Self {
+        Self { lookout, ..self }
     }
 
     pub(crate) fn close(&self) {
@@ -156,7 +168,12 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        self.write(entries.into_iter().map(Change::Append), |outcome| flushed.io_completed(outcome))
+        let entries = entries.into_iter().inspect(|entry| {
+            if let (Some(lookout), EntryPayload::Normal(batch)) = (&self.lookout, &entry.payload) {
+                lookout.sight(LogIndex(entry.log_id.index), &batch.commands);
+            }
+        });
+        self.write(entries.map(Change::Append), |outcome| flushed.io_completed(outcome))
     }
 
     /// Synced, because a snapshot that contradicts the dropped entries may be saved next.

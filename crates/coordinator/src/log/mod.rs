@@ -4,6 +4,7 @@
 
 mod accusers;
 mod record;
+mod recovery;
 mod sealed;
 
 use coppice_consensus::Unavailable;
@@ -13,6 +14,7 @@ use coppice_protocol::ApiError;
 pub use self::accusers::accusers;
 pub(crate) use self::record::MAX_GROUP;
 pub use self::record::Record;
+pub(crate) use self::recovery::{Recovered, Recovery};
 pub use self::sealed::{Attestation, Finding, Sealed, Testimony};
 use crate::Node;
 
