@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,8 +22,13 @@ use crate::raft::{Entry, LogId, Vote};
 /// Space is given back a whole file at a time.
 const FILE_BYTES: usize = 8 << 20;
 const CACHE_BYTES: usize = 16 << 20;
+const MOST_FILES_FREED: usize = 16;
+const FREEING_PAUSE: Duration = Duration::from_millis(100);
 
-pub(super) struct WriteAheadLog(RaftLog<Records>);
+pub(super) struct WriteAheadLog {
+    log: RaftLog<Records>,
+    directory: PathBuf,
+}
 
 impl WriteAheadLog {
     pub(super) fn open(directory: &Path) -> io::Result<Self> {
@@ -33,12 +39,26 @@ impl WriteAheadLog {
         // Commands are batched before they get here; waiting for more would only add latency.
         config.wal.flush_batch_wait = Some(Duration::ZERO);
         let config = Arc::new(config);
-        match RaftLog::open(config.clone()) {
+        let log = match RaftLog::open(config.clone()) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData && cut_torn_tail(&config)? => {
-                RaftLog::open(config).map(Self)
+                RaftLog::open(config)
             }
-            opened => opened.map(Self),
-        }
+            opened => opened,
+        };
+        Ok(Self { log: log?, directory: directory.into() })
+    }
+
+    /// Keeps the oldest files open for a moment, so that deleting them only removes their names.
+    ///
+    /// raft-log deletes on the thread that syncs, and freeing the blocks can take tens of
+    /// milliseconds, on every node at once. This way it is done by whoever closes them last.
+    fn free_space_elsewhere(&self) -> io::Result<()> {
+        let mut paths =
+            Vec::from_iter(fs::read_dir(&self.directory)?.flatten().map(|it| it.path()));
+        paths.sort_unstable();
+        let files = Vec::from_iter(paths.iter().take(MOST_FILES_FREED).flat_map(File::open));
+        let close = move || files.into_iter().for_each(|_file| thread::sleep(FREEING_PAUSE));
+        thread::Builder::new().name("log-freeing".into()).spawn(close).map(drop)
     }
 }
 
@@ -79,7 +99,7 @@ fn cut_torn_tail(config: &Arc<raft_log::Config>) -> io::Result<bool> {
 
 impl LogStore for WriteAheadLog {
     fn summary(&self) -> Summary {
-        let state = self.0.log_state();
+        let state = self.log.log_state();
         Summary {
             vote: state.vote().map(|vote| vote.0),
             purged: state.purged().map(|id| id.0),
@@ -88,7 +108,7 @@ impl LogStore for WriteAheadLog {
     }
 
     fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_> {
-        Box::new(self.0.read(indexes.start, indexes.end).map(|record| {
+        Box::new(self.log.read(indexes.start, indexes.end).map(|record| {
             let (Field(log_id), Field(payload)) = record?;
             Ok(Entry { log_id, payload: postcard::from_bytes(&payload).map_err(damaged)? })
         }))
@@ -96,22 +116,26 @@ impl LogStore for WriteAheadLog {
 
     fn write(&mut self, change: Change) -> io::Result<()> {
         match change {
-            Change::Vote(vote) => self.0.save_vote(Field(vote))?,
+            Change::Vote(vote) => self.log.save_vote(Field(vote))?,
             Change::Append(entry) => {
                 let payload = postcard::to_stdvec(&entry.payload).map_err(io::Error::other)?;
-                self.0.append([(Field(entry.log_id), Field(payload.into()))])?
+                self.log.append([(Field(entry.log_id), Field(payload.into()))])?
             }
             Change::TruncateAfter(last) if last >= self.summary().last => return Ok(()),
             Change::TruncateAfter(last) => {
-                self.0.truncate(last.map_or(0, |last| last.index + 1))?
+                self.log.truncate(last.map_or(0, |last| last.index + 1))?
             }
-            Change::Purge(through) => self.0.purge(Field(through))?,
+            Change::Purge(through) => {
+                // It only saves time, so a failure costs no more than that.
+                _ = self.free_space_elsewhere();
+                self.log.purge(Field(through))?
+            }
         };
         Ok(())
     }
 
     fn sync(&mut self, done: Synced) -> io::Result<()> {
-        self.0.flush(true, Some(WhenSynced(Some(done))))
+        self.log.flush(true, Some(WhenSynced(Some(done))))
     }
 }
 
