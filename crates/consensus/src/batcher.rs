@@ -3,52 +3,141 @@
 //! A batch leaves at once when none is in flight. Otherwise it waits a little for each one that
 //! is. On a fast network that means one batch at a time; on a slow one, batches spread evenly
 //! over the round trip instead of leaving in a burst and then stalling.
+//!
+//! Every batch costs every replica calls and a sync. So a request that is in no hurry does not set
+//! one going soon after the last: it waits a while to ride with a request that is.
 
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::sync::mpsc;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::time::{Instant, sleep_until};
 
 const MAX_IN_FLIGHT: usize = 16;
 const GAP_PER_BATCH_IN_FLIGHT: Duration = Duration::from_millis(6);
+/// The unhurried wait for twice as long as the last batch took, which on a quiet log is next to
+/// nothing, and never for longer than this.
+const LONGEST_LINGER: Duration = Duration::from_millis(40);
 
 /// A batch is closed by the request that takes it to this weight.
 pub(crate) const FULL_WEIGHT: usize = 256 << 10;
 
-/// Runs until the queue closes.
+/// Whether a request is worth a batch of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haste {
+    /// Somebody is idle until it is answered.
+    Urgent,
+    /// It can wait some tens of milliseconds for company.
+    Unhurried,
+}
+
+/// One end of a queue for each kind of [`Haste`].
+pub(crate) struct Queues<End> {
+    urgent: End,
+    unhurried: End,
+}
+
+pub(crate) type Senders<T> = Queues<mpsc::Sender<T>>;
+
+pub(crate) fn queues<T>(capacity: usize) -> (Senders<T>, Queues<mpsc::Receiver<T>>) {
+    let (urgent, unhurried) = (mpsc::channel(capacity), mpsc::channel(capacity));
+    let senders = Queues { urgent: urgent.0, unhurried: unhurried.0 };
+    (senders, Queues { urgent: urgent.1, unhurried: unhurried.1 })
+}
+
+impl<T> Senders<T> {
+    pub(crate) fn try_send(&self, request: T, haste: Haste) -> Result<(), TrySendError<T>> {
+        match haste {
+            Haste::Urgent => self.urgent.try_send(request),
+            Haste::Unhurried => self.unhurried.try_send(request),
+        }
+    }
+}
+
+impl<T> Queues<mpsc::Receiver<T>> {
+    /// The unhurried come first, having waited longest.
+    fn try_recv(&mut self) -> Option<(T, Haste)> {
+        let unhurried = self.unhurried.try_recv().map(|request| (request, Haste::Unhurried));
+        unhurried.or_else(|_| self.urgent.try_recv().map(|request| (request, Haste::Urgent))).ok()
+    }
+}
+
+/// Runs until the queues close.
 pub(crate) async fn run<T, Sent: Future<Output = ()>>(
-    mut queue: mpsc::Receiver<T>,
+    mut queues: Queues<mpsc::Receiver<T>>,
     weigh: impl Fn(&T) -> usize,
     mut send: impl FnMut(Vec<T>) -> Sent,
 ) {
     let mut in_flight = FuturesUnordered::new();
-    let (mut batch, mut weight) = (Vec::new(), 0);
-    let mut last_sent = Instant::now();
+    let (mut batch, mut weight, mut is_urgent) = (Vec::new(), 0, false);
+    let (mut last_sent, mut linger, mut arrived) = (Instant::now(), Duration::ZERO, None);
     loop {
         while weight < FULL_WEIGHT
-            && let Ok(request) = queue.try_recv()
+            && let Some((request, haste)) = arrived.take().or_else(|| queues.try_recv())
         {
             weight += weigh(&request);
+            is_urgent |= haste == Haste::Urgent;
             batch.push(request);
         }
         let could_leave = !batch.is_empty() && in_flight.len() < MAX_IN_FLIGHT;
-        let due = last_sent + GAP_PER_BATCH_IN_FLIGHT * in_flight.len() as u32;
-        if could_leave && (weight >= FULL_WEIGHT || due <= Instant::now()) {
-            in_flight.push(send(std::mem::take(&mut batch)));
-            (weight, last_sent) = (0, Instant::now());
+        let gap = GAP_PER_BATCH_IN_FLIGHT * in_flight.len() as u32;
+        let due = last_sent + if is_urgent { gap } else { gap.max(linger) };
+        let is_full = weight >= FULL_WEIGHT;
+        if could_leave && (is_full || due <= Instant::now()) {
+            (weight, is_urgent, last_sent) = (0, false, Instant::now());
+            in_flight.push(send(std::mem::take(&mut batch)).map(move |()| last_sent.elapsed()));
             continue;
         }
         tokio::select! {
             biased;
-            Some(()) = in_flight.next() => {}
+            Some(took) = in_flight.next() => linger = LONGEST_LINGER.min(2 * took),
             () = sleep_until(due), if could_leave => {}
-            request = queue.recv(), if batch.is_empty() => {
+            request = queues.urgent.recv(), if !is_urgent && !is_full => {
                 let Some(request) = request else { return };
-                weight = weigh(&request);
-                batch.push(request);
+                arrived = Some((request, Haste::Urgent));
+            }
+            Some(request) = queues.unhurried.recv(), if batch.is_empty() => {
+                arrived = Some((request, Haste::Unhurried));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// When each batch leaves, and what is in it, if each `takes` so long. All are in milliseconds,
+    /// and a request is known by when it comes.
+    async fn departures(takes: u64, requests: &[(u64, Haste)]) -> Vec<(u128, Vec<u64>)> {
+        let ((senders, receivers), start, mut sent) = (queues(8), Instant::now(), Vec::new());
+        let send = |batch| {
+            sent.push((start.elapsed().as_millis(), batch));
+            sleep(Duration::from_millis(takes))
+        };
+        let arrive = async move {
+            for &(at, haste) in requests {
+                sleep_until(start + Duration::from_millis(at)).await;
+                senders.try_send(at, haste).unwrap();
+            }
+            sleep(2 * LONGEST_LINGER).await;
+        };
+        tokio::join!(run(receivers, |_| 1, send), arrive);
+        sent
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_unhurried_ride_with_the_urgent_or_leave_by_themselves_soon_after() {
+        use Haste::*;
+        let requests =
+            [(0, Unhurried), (11, Unhurried), (15, Urgent), (26, Unhurried), (99, Unhurried)];
+        let expected = [(0, vec![0]), (15, vec![11, 15]), (35, vec![26]), (99, vec![99])];
+        assert_eq!(departures(10, &requests).await, expected);
+
+        let after_a_slow_batch = departures(900, &[(0, Urgent), (901, Urgent), (902, Unhurried)]);
+        assert_eq!(after_a_slow_batch.await[2], (941, vec![902]));
     }
 }

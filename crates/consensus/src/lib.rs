@@ -31,6 +31,7 @@ mod status;
 mod transport;
 mod wire;
 
+pub use batcher::Haste;
 pub use config::Config;
 pub use disk::{Disk, SimulatedDisk};
 pub use error::{BoxError, Fatal, Unavailable};

@@ -11,12 +11,12 @@ use bytes::Bytes;
 use derive_more::Display;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::member::Boot;
 use crate::node::Node;
 use crate::wire::Request;
-use crate::{NodeId, Unavailable, batcher, leader};
+use crate::{Haste, NodeId, Unavailable, batcher, leader};
 
 /// The largest command that the log takes.
 pub const MAX_COMMAND_BYTES: usize = 1 << 20;
@@ -73,7 +73,7 @@ struct Proposal<R> {
 }
 
 pub(crate) struct Proposer<R> {
-    queue: mpsc::Sender<Proposal<R>>,
+    queue: batcher::Senders<Proposal<R>>,
     room: Arc<Semaphore>,
 }
 
@@ -83,7 +83,7 @@ impl<R: Send + 'static> Proposer<R> {
         node: Arc<Node>,
         awaited: Arc<Awaited<R>>,
     ) -> (Self, impl Future<Output = ()>) {
-        let (queue, proposals) = mpsc::channel(MAX_WAITING_WEIGHT / COMMAND_OVERHEAD);
+        let (queue, proposals) = batcher::queues(MAX_WAITING_WEIGHT / COMMAND_OVERHEAD);
         let mut id = BatchId { origin: node.config.id, boot: node.boot(), number: 0 };
         let task = batcher::run(
             proposals,
@@ -96,14 +96,14 @@ impl<R: Send + 'static> Proposer<R> {
         (Self { queue, room: Arc::new(Semaphore::new(MAX_WAITING_WEIGHT)) }, task)
     }
 
-    pub(crate) async fn propose(&self, command: Bytes) -> Result<R, Unavailable> {
+    pub(crate) async fn propose(&self, command: Bytes, haste: Haste) -> Result<R, Unavailable> {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(Unavailable::TooLarge);
         }
         let room = self.room.clone().try_acquire_many_owned(weigh(&command) as u32);
         let (respond, response) = oneshot::channel();
         let proposal = Proposal { command, respond, _room: room.or(Err(Unavailable::Overloaded))? };
-        self.queue.try_send(proposal).or(Err(Unavailable::Stopped))?;
+        self.queue.try_send(proposal, haste).or(Err(Unavailable::Stopped))?;
         response.await.unwrap_or(Err(Unavailable::Stopped))
     }
 }

@@ -10,25 +10,25 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::node::Node;
 use crate::wire::Request;
-use crate::{Unavailable, batcher, leader};
+use crate::{Haste, Unavailable, batcher, leader};
 
 const MAX_WAITING_READERS: usize = 1 << 16;
 
 type Reader = oneshot::Sender<Result<(), Unavailable>>;
 
-pub(crate) struct ReadBarrier(mpsc::Sender<Reader>);
+pub(crate) struct ReadBarrier(batcher::Senders<Reader>);
 
 impl ReadBarrier {
     /// Returns the barrier and the task that serves it.
     pub(crate) fn new(node: Arc<Node>) -> (Self, impl Future<Output = ()>) {
-        let (queue, readers) = mpsc::channel(MAX_WAITING_READERS);
+        let (queue, readers) = batcher::queues(MAX_WAITING_READERS);
         let weigh = |_: &Reader| batcher::FULL_WEIGHT / MAX_WAITING_READERS;
         (Self(queue), batcher::run(readers, weigh, move |readers| release(node.clone(), readers)))
     }
 
     pub(crate) async fn pass(&self) -> Result<(), Unavailable> {
         let (reader, released) = oneshot::channel();
-        self.0.try_send(reader).map_err(|error| match error {
+        self.0.try_send(reader, Haste::Urgent).map_err(|error| match error {
             mpsc::error::TrySendError::Full(_) => Unavailable::Overloaded,
             mpsc::error::TrySendError::Closed(_) => Unavailable::Stopped,
         })?;

@@ -20,7 +20,7 @@ use crate::raft::{Log, Machine, Runtime, Snapshots};
 use crate::read::ReadBarrier;
 use crate::wire::{self, Answer, Peers};
 use crate::{
-    Config, Disk, Fatal, Gate, LogIndex, Members, NodeId, StateMachine, Status, Transport,
+    Config, Disk, Fatal, Gate, Haste, LogIndex, Members, NodeId, StateMachine, Status, Transport,
     Unavailable, lifecycle, membership, serve,
 };
 
@@ -94,8 +94,13 @@ impl<R: Send + 'static> Replica<R> {
     /// A command is sent again if the leader changes under it, so it may be applied more than once
     /// and must be safe to repeat. Commands in flight together may be applied in any order.
     pub async fn propose(&self, command: Bytes) -> Result<R, Unavailable> {
+        self.propose_with(Haste::Urgent, command).await
+    }
+
+    /// The same, for a command that may be in no hurry.
+    pub async fn propose_with(&self, haste: Haste, command: Bytes) -> Result<R, Unavailable> {
         self.check_open()?;
-        self.proposer.propose(command).await
+        self.proposer.propose(command, haste).await
     }
 
     /// Returns once this replica has applied all that any replica had applied before the call.

@@ -8,6 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coppice_consensus::Haste;
 use coppice_market::{Reading, Span, Timestamp, Workload};
 use tokio::time::{self, Instant, MissedTickBehavior};
 
@@ -87,7 +88,7 @@ impl Node {
         loop {
             let reading = self.read(clock);
             let record = Record::Reading(Sealed::new(&self.key, self.network, reading));
-            if let Ok(Ok(_)) = self.commit_one(&record).await {
+            if let Ok(Ok(_)) = self.commit_one(&record, Haste::Urgent).await {
                 return;
             }
             time::sleep(RETRY_PAUSE).await;

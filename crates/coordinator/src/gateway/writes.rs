@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use coppice_consensus::Haste;
 use coppice_market::{Blob, Instruction, Preview, Receipt, Refusal};
 use coppice_proof::CheckError;
 use coppice_protocol::{ApiError, Malformed, ProofUpload, SignedRequest};
@@ -36,12 +37,17 @@ impl Node {
                 return Ok(receipt);
             }
             self.validate_profile(&request).await?;
-            let _turn = self.turn_for(&request).await;
+            let turn = self.turn_for(&request).await;
             // A copy that was sent to another coordinator may have gone in meanwhile.
-            if let Some(receipt) = self.screen(&request).await? {
+            if turn.is_some()
+                && let Some(receipt) = self.screen(&request).await?
+            {
                 return Ok(receipt);
             }
-            let outcome = self.commit_one(&Record::Request(sealed)).await?;
+            // A prover is already proving while its claim is on the way.
+            let haste =
+                if matches!(request, Request::Claim(_)) { Haste::Unhurried } else { Haste::Urgent };
+            let outcome = self.commit_one(&Record::Request(sealed), haste).await?;
             self.conclude(&request, outcome).await
         })
         .await

@@ -7,7 +7,7 @@ mod record;
 mod recovery;
 mod sealed;
 
-use coppice_consensus::Unavailable;
+use coppice_consensus::{Haste, Unavailable};
 use coppice_market::{Receipt, Refusal};
 use coppice_protocol::ApiError;
 
@@ -31,8 +31,12 @@ impl Node {
     }
 
     /// Commits a record that holds one command.
-    pub(crate) async fn commit_one(&self, record: &Record) -> Result<Outcome, ApiError> {
-        let outcome = self.commit(record).await?.pop();
+    pub(crate) async fn commit_one(
+        &self,
+        record: &Record,
+        haste: Haste,
+    ) -> Result<Outcome, ApiError> {
+        let outcome = self.log.propose_with(haste, record.encode()).await.map_err(explain)?.pop();
         outcome
             .ok_or_else(|| ApiError::unavailable("the request was damaged on its way to the log"))
     }
