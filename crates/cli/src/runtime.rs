@@ -3,13 +3,23 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::failure::{Exit, Failure, Outcome};
 
 /// Runs `command` to its end on a multi-threaded runtime.
 pub(crate) fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
-    let runtime = tokio::runtime::Runtime::new().context("cannot start the runtime")?;
+    run(&mut Builder::new_multi_thread(), command)
+}
+
+/// The same on just so many `threads`.
+pub(crate) fn block_on_threads(threads: usize, command: impl Future<Output = Outcome>) -> Outcome {
+    run(Builder::new_multi_thread().worker_threads(threads), command)
+}
+
+fn run(builder: &mut Builder, command: impl Future<Output = Outcome>) -> Outcome {
+    let runtime = builder.enable_all().build().context("cannot start the runtime")?;
     let outcome = runtime.block_on(command);
     // Work that nobody waits for any more, such as a cancelled proof, must not delay the exit.
     runtime.shutdown_background();

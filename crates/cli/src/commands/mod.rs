@@ -27,7 +27,7 @@ use tracing::Level;
 
 use crate::failure::Outcome;
 use crate::output::Output;
-use crate::runtime::block_on;
+use crate::runtime::{block_on, block_on_threads};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -98,7 +98,7 @@ impl Command {
             Self::Ledger(command) => block_on(command.run(output)),
             Self::Audit(arguments) => block_on(audit::run(arguments, output)),
             Self::Genesis(command) => block_on(command.run(output)),
-            Self::Node(arguments) => block_on(node::run(arguments, output)),
+            Self::Node(arguments) => block_on_threads(node::THREADS, node::run(arguments, output)),
             Self::Coordinator(command) => block_on(command.run(output)),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Completions(arguments) => completions::run(&arguments, output),

@@ -15,6 +15,10 @@ Examples:
   coppice node --config north/node.toml --password-file /etc/coppice/password
   coppice node --genesis genesis.toml --data-dir data --account north";
 
+/// For the log and the clock alone: one applies entries, and Raft goes on beside it. The node
+/// starts others for all else.
+pub(crate) const THREADS: usize = 3;
+
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {

@@ -29,10 +29,11 @@ use crate::{Config, Machine, Node, NodeError, Settings};
 
 /// When a coordinator dies, thousands of its provers knock at once.
 const LISTEN_BACKLOG: u32 = 8_192;
-const MAX_CLIENT_THREADS: usize = 8;
+/// More threads than these only wake each other, and each keeps a heap of its own.
+const MAX_CLIENT_THREADS: usize = 4;
 const MAX_HEAVY_THREADS: usize = 4;
-/// Enough to recover 200,000 signatures a second.
-const MAX_QUICK_THREADS: usize = 8;
+/// Enough to recover some 100,000 signatures a second.
+const MAX_QUICK_THREADS: usize = 4;
 const MAX_CHECK_THREADS: usize = 16;
 
 /// Makes this coordinator a founder of a new network. Do it once, before its first [`run`].

@@ -16,6 +16,8 @@ use crate::machine::Workers;
 const MEMORY: u32 = 256;
 /// It is not worth risking a delay to spare checks that are cheaper than this.
 const COSTLY: Duration = Duration::from_millis(2);
+/// Handing a check to another thread and back costs a good part of this.
+const TRIVIAL: Duration = Duration::from_micros(100);
 /// A node that has queued no check for this long has time for one more.
 const LULL: Duration = Duration::from_millis(100);
 /// How long a node that stands by waits for those on duty: when all is quick, and at the most.
@@ -62,6 +64,12 @@ impl Checker {
             work()
         };
         self.workers.run(in_turn).await
+    }
+
+    /// Whether proofs have lately been so quick to check that they need no thread of their own.
+    pub(super) fn has_trivial_checks(&self) -> bool {
+        let meter = self.meter.lock();
+        meter.samples == MEMORY && meter.mean < TRIVIAL
     }
 
     /// Does one proof's `check`, and learns from how long it took unless it failed.

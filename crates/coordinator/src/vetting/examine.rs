@@ -178,6 +178,9 @@ impl Node {
         {
             return None;
         }
+        // A backend may hang, however quick it has been.
+        let is_trivial =
+            desk.is_none() && matches!(terms, Terms::Proof(_)) && checker.has_trivial_checks();
         let (systems, meter) = (self.systems.clone(), checker.clone());
         let in_turn = move || {
             let _turn = turn;
@@ -188,7 +191,7 @@ impl Node {
             }
             docket.form_opinion(|| check(&systems, &meter, terms, bytes))
         };
-        checker.run(in_turn).await
+        if is_trivial { in_turn() } else { checker.run(in_turn).await }
     }
 }
 
