@@ -9,7 +9,7 @@ use std::mem;
 use std::time::Duration;
 
 use coppice_client::Signer;
-use coppice_market::{Assignment, Claim, LeaseId, ProverView};
+use coppice_market::{Assignment, Claim, LeaseId, ProverView, Span};
 use tokio::time::Instant;
 
 /// The least time between two looks.
@@ -41,8 +41,8 @@ pub(crate) enum Finding {
 impl Promises {
     pub(crate) fn make(&mut self, assignment: &Assignment) {
         // A lease that is taken up again has used an unknown part of its time.
-        let slack = if assignment.expires_at.is_some() { 0 } else { 1 };
-        let confirm_by = Instant::now() + assignment.time_allowed.scaled(slack, 3).into();
+        let slack = if assignment.expires_at.is_some() { Span::ZERO } else { slack(assignment) };
+        let confirm_by = Instant::now() + slack.into();
         self.held.insert(assignment.lease, (assignment.into(), confirm_by));
     }
 
@@ -93,6 +93,13 @@ impl Promises {
         }
         Vec::new()
     }
+}
+
+/// From a quarter to a third of a lease, by the prover's address. A batch's leaves are all offered
+/// at one instant, and their provers must not all knock at the next.
+fn slack(assignment: &Assignment) -> Span {
+    let [lot, ..] = assignment.prover().0;
+    assignment.time_allowed.scaled(3 * 256 + u64::from(lot), 12 * 256)
 }
 
 async fn look(signer: Signer, doubted: BTreeSet<LeaseId>) -> Finding {
