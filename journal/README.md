@@ -57,6 +57,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [The baseline](baseline.md)
 - [Overload must cost time, and not the leader](overload.md)
 - [Throughput on one machine: 7,500 jobs a second, and what is in the way](throughput.md)
+- [A job's calls ride on its work stream](errands.md)
 - [20,000 provers on five machines](scale.md)
 - [After 100,000 batches](longevity.md)
 - [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md)
