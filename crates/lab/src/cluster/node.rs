@@ -43,8 +43,14 @@ impl Node {
         Self { directory, config, state: Mutex::default() }
     }
 
+    /// Paths are written as they were before loading, so that the directory can be moved.
     pub(super) fn save_config(&self) -> Result<()> {
-        Ok(fs::write(self.directory.join(Self::CONFIG), self.config.to_toml())?)
+        let mut config = self.config.clone();
+        let required = [&mut config.data_dir, &mut config.key, &mut config.genesis];
+        for path in required.into_iter().chain(&mut config.clock_offset_file) {
+            *path = path.strip_prefix(&self.directory).unwrap_or(path).to_owned();
+        }
+        Ok(fs::write(self.directory.join(Self::CONFIG), config.to_toml())?)
     }
 
     /// Where it listens for clients.
@@ -79,7 +85,11 @@ impl Node {
     /// Fails if the process has ended by itself.
     pub(crate) async fn check(&self) -> Result<()> {
         match self.state.lock().await.process.as_mut().and_then(Process::exit_status) {
-            Some(status) => bail!("a coordinator ended ({status}): see {}", self.log().display()),
+            Some(status) => {
+                let log = std::fs::read_to_string(self.log()).unwrap_or_default();
+                let last_words = log.lines().last().unwrap_or_default();
+                bail!("a coordinator ended ({status}); {} ends: {last_words}", self.log().display())
+            }
             None => Ok(()),
         }
     }

@@ -76,9 +76,9 @@ impl Pages {
         *self.endings.entry(ending).or_default() += 1;
         let (earned, lost) = (self.earned.0, self.lost.0);
         if matches!(outcome, LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. }) {
-            tracing::warn!(%lease, earned, lost, "{story}; `coppice ledger slash {lease}` has the evidence");
+            tracing::warn!(%lease, ending, earned, lost, "{story}; `coppice ledger slash {lease}` has the evidence");
         } else {
-            tracing::info!(%lease, earned, lost, "{story}");
+            tracing::info!(%lease, ending, earned, lost, "{story}");
         }
     }
 }
