@@ -69,7 +69,7 @@ function forecast({ isFinal, left, expectedIn, proved, jobs, record }) {
   if (proved === jobs) return 'Proved, and waiting for the batch before it.';
   if (expectedIn === null) return 'No prover is available for it.';
   const wait = expectedIn < 1000 ? 'any moment' : `in about ${length(Math.round(expectedIn / 1000) * 1000)}`;
-  return `Expected ${wait}${left < expectedIn ? `, ${margin(left - expectedIn)}` : ''}.`;
+  return `Expected ${wait}${left < expectedIn ? `, which is ${margin(left - expectedIn)}` : ''}.`;
 }
 
 function levels({ levels: all, proved, jobs }) {

@@ -20,9 +20,11 @@ export async function clusterPage(_, { signal, draw }) {
     const leader = members.find(it => it.status?.ready && it.status.leader === it.member.address);
     const serving = members.filter(it => it.status?.ready && voters.includes(it.member.address)).length;
     const majority = (voters.length >> 1) + 1;
-    const role = ({ member: { address } }) => {
+    const role = ({ member: { address }, status }) => {
       if (address === leader?.member.address) return h('b', {}, 'Leader');
-      return !voters.includes(address) ? 'Joining' : staying.includes(address) ? 'Follower' : 'Leaving';
+      if (!voters.includes(address)) return 'Joining';
+      if (!staying.includes(address)) return 'Leaving';
+      return status ? 'Follower' : muted('–');
     };
     const highest = field => Math.max(...statuses.map(status => Number(status[field])), 0);
     draw('Cluster',

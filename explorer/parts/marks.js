@@ -11,7 +11,8 @@ const SHAPES = {
   idle: 'M-3.5 0h7',
   raced: circle(3.4),
   stalled: 'M0-4.4l4.8 8.4h-9.6z',
-  forged: 'M-3.6-3.6l7.2 7.2m0-7.2l-7.2 7.2',
+  // The heaviest of them, since many readers cannot tell its red from the green around it.
+  forged: `${circle(6)}M0-1.2l2.1-2.1 1.2 1.2L1.2 0l2.1 2.1-1.2 1.2L0 1.2l-2.1 2.1-1.2-1.2L-1.2 0l-2.1-2.1 1.2-1.2z`,
 };
 
 export const shape = (tone, attributes = {}) => h('path.shape', { class: tone, d: SHAPES[tone], ...attributes });

@@ -35,17 +35,17 @@ export class Crown {
   describe() {
     const degrees = narrow.matches ? 290 : 224;
     if (degrees !== this.#degrees) [this.#places, this.#degrees] = [layOut(this.#tree.depth, degrees), degrees];
-    const [{ jobs, criticalPath }, { box, leafGirth, of }] = [this.#tree, this.#places];
-    const stroke = (kind, job, d, girth) => h(`path.${kind}`, { class: job.state, d, 'stroke-width': girth });
-    const branch = job => stroke('branch', job, of(job).branch, of(job).girth);
+    const [{ jobs, criticalPath }, { box, of }] = [this.#tree, this.#places];
+    const branch = job => h('path.branch', { class: job.state, d: of(job).branch, 'stroke-width': of(job).girth });
+    const leaf = job => h('path.leaf', { class: job.state, d: of(job).leaf });
     const marked = job => h('g.trouble', { '--x': of(job).markAt.x, '--y': of(job).markAt.y, class: job.trouble },
       h('circle', { r: job.trouble === 'raced' ? 3.4 : 7.5 }), shape(job.trouble));
     const marks = kind => h('g', {}, jobs.filter(job => job.trouble === kind).map(marked));
     return h('div.crown', {},
       h('svg', { viewBox: Object.values(box).join(' '), ...this.#controls() },
-        h('g.critical', {}, criticalPath.map(job => h('path', { d: of(job).branch + (of(job).leaf ?? ''), 'stroke-width': Number(of(job).girth) + 9 }))),
+        h('g.critical', {}, criticalPath.map(job => h('path', { d: of(job).branch + of(job).leaf, 'stroke-width': Number(of(job).girth) + 9 }))),
         h('g', {}, jobs.map(branch)),
-        h('g', {}, this.#tree.levels[0].map(job => stroke('leaf', job, of(job).leaf, leafGirth))),
+        h('g', {}, this.#tree.levels[0].map(leaf)),
         ['raced', 'stalled', 'forged'].map(marks),
         this.#chosen && h('circle.chosen', { cx: of(this.#chosen).x, cy: of(this.#chosen).y, r: 12 })),
       h('div', { 'aria-live': 'polite' }, this.#chosen && this.#tip(this.#chosen)));

@@ -5,7 +5,7 @@ import { attemptsIn, isUnderWay, troubleIn } from '../lib/attempts.js';
 export class Tree {
   /** For each level from the leaves up, its jobs from the left. */
   levels = [];
-  /** The jobs that held it up, from the root down. */
+  /** The jobs that held it up, from the root down. None until one has been offered. */
   criticalPath = [];
 
   /** Takes in a `TreeUpdate`. */
@@ -19,7 +19,8 @@ export class Tree {
       job.trouble = troubleIn(job.attempts);
       job.state = this.#stateOf(job);
     }
-    this.criticalPath = update.critical_path.map(position => this.at(position));
+    const hasBegun = this.levels[0].some(job => job.attempts.length);
+    this.criticalPath = hasBegun ? update.critical_path.map(position => this.at(position)) : [];
   }
 
   /** Children come before their parent. */

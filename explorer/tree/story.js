@@ -30,9 +30,9 @@ export function legend({ jobs }) {
 
 export function criticalPath(tree, now, expectedIn) {
   const root = tree.criticalPath[0];
-  const title = root.winner ? 'The path that held it up' : 'The path that is holding it up';
+  const title = root?.winner ? 'The path that held it up' : 'The path that is holding it up';
+  if (!root) return card(title, null, empty('No job has been offered yet', 'Its leaves are waiting for provers.'));
   const offers = tree.levels[0].flatMap(job => job.attempts.slice(0, 1));
-  if (!offers.length) return card(title, null, empty('No job has been offered yet'));
   const start = Math.min(...offers.map(attempt => attempt.offeredAt));
   // Room for the jobs to come, unless so long a wait is expected that the past would be a sliver.
   const ahead = Math.min(expectedIn ?? 0, 4 * (now - start));

@@ -24,7 +24,7 @@ pub struct MemberStatus {
     pub status: Option<NodeStatus>,
     /// Why it may not vote yet after starting.
     pub catching_up: Option<String>,
-    /// How many log entries it is behind the one that is furthest on, if it answered.
+    /// How many log entries it is behind the leader, or else the furthest on, if it answered.
     pub lag: Option<u64>,
     /// The time by its own clock, in its latest reading that reached the log.
     pub last_reading: Timestamp,

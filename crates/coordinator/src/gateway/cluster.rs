@@ -47,12 +47,14 @@ impl Node {
     async fn call_the_roll(&self) -> Cluster {
         let members: Vec<Member> = self.replica.market().membership().enrolled().cloned().collect();
         let answers = join_all(members.iter().map(|member| self.ask_after(member))).await;
-        let furthest = answers.iter().flatten().map(|answer| answer.status.applied).max();
+        let (leader, statuses) = (self.status().leader, answers.iter().flatten().map(|it| &it.status));
+        let front = statuses.max_by_key(|it| (Some(it.coordinator) == leader, it.applied));
+        let front = front.map_or(0, |status| status.applied);
         let market = self.replica.market();
         let describe = |(member, answer): (Member, Option<Answer>)| {
             let (status, catching_up) = answer.map(|it| (it.status, it.catching_up)).unzip();
             MemberStatus {
-                lag: status.as_ref().zip(furthest).map(|(it, furthest)| furthest - it.applied),
+                lag: status.as_ref().map(|status| front.saturating_sub(status.applied)),
                 last_reading: market.coordinator(member.address).unwrap_or_default().time,
                 catching_up: catching_up.flatten(),
                 status,
