@@ -47,7 +47,8 @@ impl Node {
     async fn call_the_roll(&self) -> Cluster {
         let members: Vec<Member> = self.replica.market().membership().enrolled().cloned().collect();
         let answers = join_all(members.iter().map(|member| self.ask_after(member))).await;
-        let (leader, statuses) = (self.status().leader, answers.iter().flatten().map(|it| &it.status));
+        let (leader, statuses) =
+            (self.status().leader, answers.iter().flatten().map(|it| &it.status));
         let front = statuses.max_by_key(|it| (Some(it.coordinator) == leader, it.applied));
         let front = front.map_or(0, |status| status.applied);
         let market = self.replica.market();

@@ -13,15 +13,16 @@ use std::time::Duration;
 use coppice_market::{Attempts, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime, OpenLease};
 use coppice_proof::{BatchId, Depth, JobId};
 use coppice_protocol::{ApiError, AttemptPage, AttemptsQuery, MAX_PAGE, PULSE, TreeUpdate};
-use futures::{StreamExt, stream};
+use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use self::critical_path::critical_path;
-use super::Feed;
 use super::reads::{missing_from_history, rollup_of};
 use crate::Node;
 
-const ATTEMPTS_PER_PAGE: u32 = 100;
+const ATTEMPTS_PER_PAGE: usize = 100;
+/// Each look at history waits for the write in progress, and these share that wait.
+const JOBS_AT_ONCE: usize = 16;
 /// How often a stream looks at its tree.
 const GLANCE: Duration = PULSE.checked_div(4).expect("four is not zero");
 
@@ -41,6 +42,8 @@ struct Told {
 struct News {
     open: Vec<OpenLease>,
     ended: Vec<LeaseRecord>,
+    /// Whether there was more than fitted.
+    more: bool,
 }
 
 impl News {
@@ -50,32 +53,24 @@ impl News {
 }
 
 /// A reader's place in a tree.
-struct Watch {
+pub(crate) struct TreeWatch {
     node: Arc<Node>,
     batch: BatchId,
     depth: Depth,
     jobs: Vec<Told>,
-    rest: Duration,
+    has_more: bool,
 }
 
 impl Node {
     /// A batch's every offer and lease so far, and then as they change, until the last has ended.
-    pub async fn watch_tree(
+    pub(crate) async fn watch_tree(
         self: &Arc<Self>,
         batch: BatchId,
-    ) -> Result<Feed<TreeUpdate>, ApiError> {
+    ) -> Result<TreeWatch, ApiError> {
         let rollup = self.consult(|market| rollup_of(market, batch)).await??;
         let depth = rollup.registration.profile.depth;
         let jobs = vec![Told::default(); depth.jobs()];
-        let watch = Watch { node: self.clone(), batch, depth, jobs, rest: Duration::ZERO };
-        let updates = stream::try_unfold(watch, |mut watch| async move {
-            if watch.jobs.iter().all(|job| job.is_complete) {
-                return Ok(None);
-            }
-            let update = watch.node.clone().serve(watch.next_update()).await?;
-            Ok(Some((update, watch)))
-        });
-        Ok(updates.boxed())
+        Ok(TreeWatch { node: self.clone(), batch, depth, jobs, has_more: true })
     }
 
     /// A page of one job's offers and leases.
@@ -89,50 +84,46 @@ impl Node {
         if rollup?.registration.profile.depth.slot(job.position).is_none() {
             return Err(ApiError::not_found(format!("job {job}")));
         }
-        let (mut told, mut news) = (Told { next: from, ..Told::default() }, News::default());
-        let room = ATTEMPTS_PER_PAGE as usize;
-        let is_all = self.tell(job, attempts.as_ref(), &mut told, &mut news, room).await?;
-        let News { open, ended } = news;
-        Ok(AttemptPage { lease_time, open, ended, next: (!is_all).then_some(told.next) })
+        let mut told = Told { next: from, ..Told::default() };
+        let News { open, ended, more } = self.tell(job, attempts.as_ref(), &mut told).await?;
+        Ok(AttemptPage { lease_time, open, ended, next: more.then_some(told.next) })
     }
 
-    /// Adds what has changed for one job to `news`, and says whether that all fitted in `room`.
-    /// The market's `attempts` are gone once the batch is closed.
+    /// A page of what has changed for one job. The market's `attempts` go when its batch is closed.
     async fn tell(
         &self,
         job: JobId,
         attempts: Option<&Attempts>,
         told: &mut Told,
-        news: &mut News,
-        room: usize,
-    ) -> Result<bool, ApiError> {
+    ) -> Result<News, ApiError> {
+        let mut news = News::default();
         let open = |lease| attempts?.open.iter().find(|open| open.lease == lease).copied();
         for earlier in std::mem::take(&mut told.open) {
             match open(earlier.lease) {
                 Some(now) if now == earlier => told.open.push(now),
-                Some(now) => told.hear_open(now, news),
+                Some(now) => told.hear_open(now, &mut news),
                 None => {
                     let record = self.storage.lease(earlier.lease).await?;
-                    told.hear_ended(record.ok_or_else(missing_from_history)?, news);
+                    told.hear_ended(record.ok_or_else(missing_from_history)?, &mut news);
                 }
             }
         }
         while !told.is_complete && attempts.is_none_or(|attempts| told.next < attempts.count) {
-            if news.len() >= room {
-                return Ok(false);
+            if news.len() >= ATTEMPTS_PER_PAGE {
+                return Ok(News { more: true, ..news });
             }
             let lease = LeaseId { job, attempt: told.next };
             match open(lease) {
-                Some(now) => told.hear_open(now, news),
+                Some(now) => told.hear_open(now, &mut news),
                 None => match self.storage.lease(lease).await? {
-                    Some(record) => told.hear_ended(record, news),
+                    Some(record) => told.hear_ended(record, &mut news),
                     None if attempts.is_none() => told.is_complete = true,
                     None => return Err(missing_from_history()),
                 },
             }
             told.next = told.next.saturating_add(1);
         }
-        Ok(true)
+        Ok(news)
     }
 }
 
@@ -150,29 +141,62 @@ impl Told {
     }
 }
 
-impl Watch {
-    async fn next_update(&mut self) -> Result<TreeUpdate, ApiError> {
-        sleep(self.rest).await;
-        let Watch { node, batch, depth, jobs, .. } = self;
-        let (status, tree, time, lease_time) = {
-            let market = node.replica.market();
-            (market.batch(*batch), market.tree(*batch), market.now(), market.lease_time())
-        };
-        let status = match status {
-            Some(status) => status,
-            None => node.accepted_batch(*batch, *depth).await?,
-        };
-        let (mut news, mut more) = (News::default(), false);
-        for (slot, (position, told)) in depth.positions().zip(jobs.iter_mut()).enumerate() {
-            let attempts = tree.as_ref().map(|tree| &tree[slot]);
-            if !node.tell(batch.job(position), attempts, told, &mut news, MAX_PAGE).await? {
-                more = true;
-                break;
+impl TreeWatch {
+    /// How many jobs the tree has.
+    pub(crate) fn size(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// Whether the reader has heard all that there will ever be.
+    pub(crate) fn is_over(&self) -> bool {
+        !self.has_more && self.jobs.iter().all(|job| job.is_complete)
+    }
+
+    /// Waits until the next update is due.
+    pub(crate) async fn rest(&self) {
+        if !self.has_more {
+            sleep(GLANCE).await;
+        }
+    }
+
+    pub(crate) async fn next_update(&mut self) -> Result<TreeUpdate, ApiError> {
+        let (node, batch) = (self.node.clone(), self.batch);
+        node.serve(async {
+            let (status, tree, time, lease_time) = {
+                let market = node.replica.market();
+                (market.batch(batch), market.tree(batch), market.now(), market.lease_time())
+            };
+            let status = match status {
+                Some(status) => status,
+                None => node.accepted_batch(batch, self.depth).await?,
+            };
+            let News { open, ended, more } = self.catch_up(tree.as_deref()).await?;
+            let critical_path =
+                if more { Vec::new() } else { critical_path(self.depth, &self.jobs) };
+            self.has_more = more;
+            Ok(TreeUpdate { status, time, lease_time, open, ended, more, critical_path })
+        })
+        .await
+    }
+
+    async fn catch_up(&mut self, tree: Option<&[Attempts]>) -> Result<News, ApiError> {
+        let TreeWatch { node, batch, depth, jobs, .. } = self;
+        let (mut all, mut jobs) =
+            (News::default(), depth.positions().zip(jobs).enumerate().peekable());
+        while jobs.peek().is_some() {
+            if all.len() >= MAX_PAGE {
+                return Ok(News { more: true, ..all });
+            }
+            let mut group = Vec::new();
+            for (slot, (position, told)) in jobs.by_ref().take(JOBS_AT_ONCE) {
+                group.push(node.tell(batch.job(position), tree.map(|tree| &tree[slot]), told));
+            }
+            for news in try_join_all(group).await? {
+                all.open.extend(news.open);
+                all.ended.extend(news.ended);
+                all.more |= news.more;
             }
         }
-        let critical_path = if more { Vec::new() } else { critical_path(*depth, jobs) };
-        self.rest = if more { Duration::ZERO } else { GLANCE };
-        let News { open, ended } = news;
-        Ok(TreeUpdate { status, time, lease_time, open, ended, more, critical_path })
+        Ok(all)
     }
 }

@@ -8,7 +8,7 @@ use coppice_market::Receipt;
 use coppice_protocol::proto::coordinator_server::Coordinator;
 use coppice_protocol::{ApiError, BatchPiece, Malformed, SignedRequest, Wire, WorkReport, proto};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::work;
@@ -21,7 +21,7 @@ const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 /// What an order or an announcement costs on top of its call, for the work of every coordinator.
 const LOG_COST: u64 = 4 * CALL;
 /// What finding one record in history costs, on top of its bytes.
-const LOOKUP_COST: u64 = CALL;
+const LOOKUP_COST: u64 = CALL / 2;
 
 /// The service, as one connection has it.
 #[derive(Clone)]
@@ -49,17 +49,6 @@ impl Service {
         }
         Ok(receipt)
     }
-
-    /// Does a `read` that looks up records one by one, and charges for as many as `count` finds.
-    async fn list<T>(
-        &self,
-        read: impl Future<Output = Result<T, ApiError>>,
-        count: impl FnOnce(&T) -> usize,
-    ) -> Result<T, ApiError> {
-        let page = self.visitor.long_read(read).await?;
-        self.visitor.charge(count(&page) as u64 * LOOKUP_COST).await;
-        Ok(page)
-    }
 }
 
 type Answer<W> = Result<Response<W>, Status>;
@@ -81,6 +70,17 @@ fn take_each<T: Wire<W>, W>(
 
 fn give_each<T: Wire<W> + 'static, W: 'static>(feed: Feed<T>) -> Answer<Answers<W>> {
     Ok(Response::new(feed.map_ok(T::to_wire).err_into().boxed()))
+}
+
+/// Does a `read` that looks up records one by one, and charges for as many as `count` finds.
+async fn list<T>(
+    visitor: &Arc<Visitor>,
+    read: impl Future<Output = Result<T, ApiError>>,
+    count: impl FnOnce(&T) -> usize,
+) -> Result<T, ApiError> {
+    let page = visitor.long_read(read).await?;
+    visitor.charge((1 + count(&page) as u64) * LOOKUP_COST).await;
+    Ok(page)
 }
 
 async fn greeting<T>(
@@ -144,13 +144,18 @@ impl Coordinator for Service {
     }
 
     async fn list_entries(&self, query: Request<proto::RecentQuery>) -> Answer<proto::EntryPage> {
-        give(self.list(self.node.recent_entries(take(query)?), |page| page.entries.len()).await?)
+        give(
+            list(&self.visitor, self.node.recent_entries(take(query)?), |page| page.entries.len())
+                .await?,
+        )
     }
 
     async fn list_slashes(&self, query: Request<proto::RecentQuery>) -> Answer<proto::SlashPage> {
         give(
-            self.list(self.node.recent_slashes(take(query)?), |page| 2 * page.slashes.len())
-                .await?,
+            list(&self.visitor, self.node.recent_slashes(take(query)?), |page| {
+                2 * page.slashes.len()
+            })
+            .await?,
         )
     }
 
@@ -197,15 +202,23 @@ impl Coordinator for Service {
     }
 
     async fn list_batches(&self, query: Request<proto::BatchesQuery>) -> Answer<proto::BatchPage> {
-        give(self.list(self.node.recent_batches(take(query)?), Vec::len).await?)
+        give(list(&self.visitor, self.node.recent_batches(take(query)?), Vec::len).await?)
     }
 
     async fn watch_tree(&self, batch: Request<proto::BatchId>) -> Answer<Self::WatchTreeStream> {
-        let visitor = self.visitor.clone();
-        let updates = self.node.watch_tree(take(batch)?).await?.and_then(move |update| {
-            let lookups = update.ended.len() as u64 + 1;
-            visitor.charge(lookups * LOOKUP_COST).map(|()| Ok(update))
-        });
+        let watch = self.node.watch_tree(take(batch)?).await?;
+        // Paid first, or a reader could hang up on each tree just before the bill.
+        self.visitor.charge(watch.size() as u64 * LOOKUP_COST).await;
+        let updates =
+            stream::try_unfold((self.visitor.clone(), watch), |(visitor, mut watch)| async {
+                if watch.is_over() {
+                    return Ok(None);
+                }
+                watch.rest().await;
+                let update =
+                    list(&visitor, watch.next_update(), |update| update.ended.len()).await?;
+                Ok(Some((update, (visitor, watch))))
+            });
         give_each(updates.boxed())
     }
 
@@ -213,7 +226,7 @@ impl Coordinator for Service {
         &self,
         query: Request<proto::AttemptsQuery>,
     ) -> Answer<proto::AttemptPage> {
-        give(self.list(self.node.attempts(take(query)?), |page| page.ended.len()).await?)
+        give(list(&self.visitor, self.node.attempts(take(query)?), |page| page.ended.len()).await?)
     }
 
     async fn watch_rollup(
