@@ -18,6 +18,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [What a client signs, and how errors travel](signed-requests.md)
 - [The client hedges, and does not time out and retry](client-hedging.md)
 - [JSON is the gRPC service, called from inside](json-api.md)
+- [The explorer: a crown of 511 jobs, from reads that write nothing](explorer.md)
 - [Writing down what only the Rust knew](other-languages.md)
 - [The prover daemon](prover-daemon.md)
 - [The command line, and the dev network](command-line.md)

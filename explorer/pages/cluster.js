@@ -51,6 +51,8 @@ function condition({ status, catching_up }) {
   if (!status) return [['Not answering', 'forged']];
   if (catching_up) return [['Catching up', 'working'], catching_up];
   if (!status.ready) return [['Out of service', 'stalled'], 'not in touch with a majority'];
+  const checker = status.backends.find(backend => backend.outage !== null);
+  if (checker) return [['Abstaining', 'stalled'], `it cannot check ${checker.system}: ${checker.outage}`];
   return status.repairing ? [['Repairing', 'working'], status.repairing] : [['Serving', 'proved']];
 }
 

@@ -1,28 +1,30 @@
 //! The reads behind the explorer: trees, attempts, reports and lists.
 
 use anyhow::Result;
-use coppice_market::{Entry, LeaseOutcome, OpenPhase, Outlook};
+use coppice_client::Operator;
+use coppice_market::{Entry, Instruction, LeaseId, LeaseOutcome, OpenPhase, Outlook, Span};
 use coppice_proof::{Address, Position, Sequence};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{
-    AttemptsQuery, BatchesQuery, LedgerQuery, ProversQuery, RecentQuery, TreeUpdate, Wire, proto,
+    AttemptsQuery, BatchesQuery, GenesisFile, LedgerQuery, ProversQuery, RecentQuery, TreeUpdate,
+    Wire, proto,
 };
-use coppice_testbed::eventually;
+use coppice_testbed::{Cluster, eventually};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::scene::{NODES, Scene, batch, kestrel, transactions};
 
 async fn watch_tree(
-    scene: &Scene,
+    cluster: &Cluster,
 ) -> Result<impl futures::Stream<Item = Result<TreeUpdate>> + use<>> {
-    let mut stub = CoordinatorClient::connect(scene.cluster.cleartext_urls().remove(0)).await?;
+    let mut stub = CoordinatorClient::connect(cluster.cleartext_urls().remove(0)).await?;
     let query: proto::BatchId = batch(0).to_wire();
     let updates = stub.watch_tree(query).await?.into_inner();
     Ok(updates.map(|update| Ok(TreeUpdate::from_wire(update?)?)))
 }
 
 /// Forges the job in hand, and stakes again what that cost.
-async fn forge(scene: &mut Scene) -> Result<coppice_market::LeaseId> {
+async fn forge(scene: &mut Scene) -> Result<LeaseId> {
     let lease = scene.offer().await?.lease;
     scene.prover.claim(lease).await?;
     let LeaseOutcome::Forged { slashed } = scene.prover.deliver(lease, "junk".into()).await? else {
@@ -30,7 +32,7 @@ async fn forge(scene: &mut Scene) -> Result<coppice_market::LeaseId> {
     };
     let report = scene.client.prover_report(scene.prover.account()).await?;
     assert_eq!(report.outlook, Outlook::ShortOfStake, "{}", report.explanation);
-    scene.prover.order(coppice_market::Instruction::Stake(slashed)).await?;
+    scene.prover.order(Instruction::Stake(slashed)).await?;
     Ok(lease)
 }
 
@@ -38,7 +40,7 @@ async fn forge(scene: &mut Scene) -> Result<coppice_market::LeaseId> {
 async fn a_tree_reads_the_same_as_it_fills_in_and_from_history() -> Result<()> {
     let mut scene = Scene::start().await?;
     scene.operator.submit(&transactions("first")).await?;
-    let mut live = Box::pin(watch_tree(&scene).await?);
+    let mut live = Box::pin(watch_tree(&scene.cluster).await?);
     let offer = scene.offer().await?;
     let first = live.try_next().await?.expect("the stream starts with how things stand");
     assert_eq!(
@@ -53,7 +55,7 @@ async fn a_tree_reads_the_same_as_it_fills_in_and_from_history() -> Result<()> {
     told.sort_by_key(|record| record.lease);
     assert_eq!(told.len(), 4, "three wins and a forgery, each told once");
 
-    let [past] = &watch_tree(&scene).await?.try_collect::<Vec<_>>().await?[..] else {
+    let [past] = &watch_tree(&scene.cluster).await?.try_collect::<Vec<_>>().await?[..] else {
         panic!("a closed batch takes one message")
     };
     assert_eq!((&past.ended, past.open.len()), (&told, 0));
@@ -70,6 +72,41 @@ async fn a_tree_reads_the_same_as_it_fills_in_and_from_history() -> Result<()> {
     assert_eq!(page.next, None);
     let nowhere = AttemptsQuery { job: batch(0).job(Position::leaf(2)), from: 0 };
     assert_eq!(scene.client.attempts(nowhere).await.unwrap_err().code(), "not_found");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_job_with_more_lapsed_offers_than_fit_in_a_page_is_told_in_full() -> Result<()> {
+    let hasty = |genesis: &mut GenesisFile| {
+        (genesis.rules.offer_lifetime, genesis.rules.reading_interval) = (Span(1), Span(10));
+    };
+    let cluster = Cluster::builder(1).genesis(hasty).start().await;
+    let (client, sleeper) = (cluster.client(), cluster.signer().await);
+    Operator::register(cluster.signer().await, kestrel())
+        .await?
+        .submit(&transactions("first"))
+        .await?;
+    sleeper.order(Instruction::Stake(cluster.genesis().rules.minimum_stake)).await?;
+    for _ in 0..120 {
+        sleeper.announce(1, vec![kestrel().profile.system]).await?;
+        let report = async || client.prover_report(sleeper.account()).await.ok();
+        eventually("a lapse", async || report().await.filter(|it| it.outlook == Outlook::Paused))
+            .await;
+    }
+
+    let job = batch(0).job(Position::leaf(0));
+    let first = client.attempts(AttemptsQuery { job, from: 0 }).await?;
+    let last = client.attempts(AttemptsQuery { job, from: 100 }).await?;
+    assert_eq!((first.next, last.next), (Some(100), None));
+    let ended = [first.ended, last.ended].concat();
+    let attempts = ended.iter().map(|it| it.lease).chain(last.open.iter().map(|it| it.lease));
+    assert!(attempts.map(|lease| lease.attempt).eq(0..120));
+    assert!(ended.iter().all(|record| record.outcome == LeaseOutcome::Lapsed));
+
+    let updates: Vec<_> = watch_tree(&cluster).await?.take(2).try_collect().await?;
+    let [start, rest] = &updates[..] else { panic!("the batch is still open") };
+    assert_eq!((start.more, rest.more), (true, false));
+    assert_eq!(([&start.ended[..], &rest.ended].concat(), &rest.open), (ended, &last.open));
     Ok(())
 }
 

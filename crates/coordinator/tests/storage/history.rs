@@ -15,7 +15,7 @@ fn payments(serials: impl IntoIterator<Item = u64>) -> Result<Vec<Entry>, Unavai
     Ok(serials.into_iter().map(payment).collect())
 }
 
-/// Every way of paging the first `count` payments gives exactly those payments.
+/// Every way of paging the first `count` payments, in either direction, gives exactly those payments.
 pub(crate) async fn check_ledger(world: &World, node: usize, count: u64) {
     let node = world.node(node);
     for from in (0..count + 2).step_by(7) {
@@ -23,6 +23,14 @@ pub(crate) async fn check_ledger(world: &World, node: usize, count: u64) {
             assert_eq!(node.ledger(from, None, limit).await, payments((from..count).take(limit)));
             let own = (from..count).filter(|serial| serial % 3 == 1).take(limit);
             assert_eq!(node.ledger(from, Some(address(1)), limit).await, payments(own));
+
+            let before = from.min(count);
+            assert_eq!(
+                node.recent_entries(None, before, limit).await,
+                payments((0..before).rev().take(limit))
+            );
+            let own = (0..before).rev().filter(|serial| serial % 3 == 1).take(limit);
+            assert_eq!(node.recent_entries(Some(address(1)), before, limit).await, payments(own));
         }
     }
 }
@@ -91,6 +99,7 @@ async fn a_node_alone_with_gaps_answers_only_what_they_cannot_affect() {
     assert_eq!(node.ledger(200, None, 100).await, payments([]));
     assert_eq!(node.ledger(30, None, 20).await, Err(Unavailable::History));
     assert_eq!(node.ledger(50, Some(address(1)), 1).await, Err(Unavailable::History));
+    assert_eq!(node.recent_entries(Some(address(1)), 170, 10).await, Err(Unavailable::History));
     assert_eq!(node.order(address(1), 0).await, Err(Unavailable::History));
 }
 
