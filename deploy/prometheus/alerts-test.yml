@@ -29,6 +29,7 @@ tests:
     interval: 1m
     input_series:
       - { series: coppice_repairing, values: 1x90 }
+      - { series: coppice_backends_out, values: 1x90 }
       - { series: coppice_term, values: 1+1x90 }
       - { series: coppice_slots, values: 600x90 }
       - { series: coppice_busy_slots, values: 500x90 }
@@ -41,6 +42,7 @@ tests:
         eval_time: 90m
         exp_samples:
           - { labels: '{alertname="CoppiceRepairStuck"}', value: 1 }
+          - { labels: '{alertname="CoppiceBackendOut"}', value: 1 }
           - { labels: '{alertname="CoppiceLeaderFlapping"}', value: 1 }
           - { labels: '{alertname="CoppiceFleetShort"}', value: 1 }
           - { labels: '{alertname="CoppiceBacklogFilling"}', value: 1 }

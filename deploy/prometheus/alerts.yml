@@ -77,6 +77,13 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} still lacks some data. Do not wipe or remove another node.'
 
+      - alert: CoppiceBackendOut
+        expr: coppice_backends_out > 0
+        for: 2m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} cannot check some proof system. `coppice status` says why.'
+
       - alert: CoppiceLeaderFlapping
         expr: max(changes(coppice_term[10m])) > 3
         labels: { severity: warn }

@@ -41,10 +41,10 @@ impl Program {
         }
     }
 
-    /// The command that runs it.
+    /// The command that runs it. It parses strangers' bytes, so it is not told the wallet's password.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.path);
-        command.args(&self.arguments);
+        command.args(&self.arguments).env_remove("COPPICE_PASSWORD");
         command
     }
 }

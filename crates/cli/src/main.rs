@@ -48,11 +48,14 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    coppice_lab::process::die_with_parent();
     let Cli { command, output } = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) => return reject(&error),
     };
+    // A backend is at most the lab's grandchild, and ends when its input does.
+    if !matches!(command, Command::Backend(_)) {
+        coppice_lab::process::die_with_parent();
+    }
     logging::start(command.log_level(), output);
     command.run(output).map_or_else(|failure| output.fail(&failure), |()| ExitCode::SUCCESS)
 }

@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use coppice_backend::Program;
 use coppice_lab::dev::{self, DevNetwork, News, Options, Pulse, SetupError};
 use coppice_market::BatchChange;
+use coppice_proof::SystemName;
 use coppice_protocol::RpcUrl;
 use serde_json::json;
 
@@ -22,6 +24,7 @@ rollups. Other commands find this network without any flag. Ctrl-C stops every p
 Examples:
   coppice dev
   coppice dev --data-dir .coppice/dev     keep the network, and carry on with it next time
+  coppice dev --backend NAME=PROGRAM      add a real proof system, and three provers that run it
   coppice dev --port 8400                 use ports 8400 to 8409";
 
 #[derive(clap::Args)]
@@ -109,7 +112,7 @@ Prove a batch of your own, with a transaction on each line:
   {coppice} rollup register demo
   seq 1000 > transactions.txt
   {coppice} batch submit --wait transactions.txt
-
+{real_proofs}
 Or join as a prover, and earn:
   {coppice} stake deposit
   {coppice} prover run
@@ -118,6 +121,7 @@ Ctrl-C stops everything. Meanwhile, here is what happens:",
         coordinators = urls.len(),
         names = rollups.join(", "),
         first = urls[0],
+        real_proofs = network.programs().iter().map(how_to_use).collect::<String>(),
         coppice = shell::program(),
     );
     let data = json!({
@@ -125,6 +129,18 @@ Ctrl-C stops everything. Meanwhile, here is what happens:",
         "provers": provers, "rollups": rollups, "explorer": explorer,
     });
     output.print(&data, text);
+}
+
+fn how_to_use((system, program): (&SystemName, &Program)) -> String {
+    let (coppice, name) = (shell::program(), shell::quote(system));
+    let backend = shell::quote(format!("{system}={program}"));
+    format!(
+        "
+Prove it with {system}, in a small tree:
+  {coppice} rollup register {name} --system {name} --depth 2
+  {coppice} batch submit --rollup {name} --wait transactions.txt --backend {backend}
+"
+    )
 }
 
 impl From<SetupError> for Failure {

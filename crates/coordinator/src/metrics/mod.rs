@@ -48,6 +48,8 @@ impl Node {
         );
         let delay = self.strain.delay().as_secs_f64();
         scrape.gauge("coppice_queue_delay_seconds", "Above 0.3 it asks for fewer offers", delay);
+        let out = status.backends.iter().filter(|backend| backend.outage.is_some()).count();
+        scrape.gauge("coppice_backends_out", "Proof systems on which it abstains", out as f64);
         scrape.gauge("coppice_term", "Rises with every election", status.term as f64);
         scrape.gauge("coppice_applied_index", "The last log entry applied", status.applied as f64);
     }

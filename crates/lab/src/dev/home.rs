@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use coppice_market::{Amount, Rules};
+use coppice_proof::SystemName;
 
 use super::{DEFAULT_PORT, Options};
 use crate::backends::Backends;
@@ -54,9 +55,9 @@ pub(super) async fn found_or_open(
     if fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(SetupError::ForeignDirectory(directory.into()));
     }
-    let (text, port) =
-        (chosen.as_deref().unwrap_or(BUILT_IN), options.port.unwrap_or(DEFAULT_PORT));
-    let stage = stage(text, &options.backends)?;
+    let text = chosen.unwrap_or_else(|| built_in(&options.backends));
+    let port = options.port.unwrap_or(DEFAULT_PORT);
+    let stage = stage(&text, &options.backends)?;
     let size = stage.scenario.coordinators;
     require_free(port, size)?;
 
@@ -85,6 +86,17 @@ fn open(
     }
     require_free(first_port, cluster.nodes().len())?;
     Ok((stage(&text, &options.backends)?, cluster))
+}
+
+/// The usual world, and a few provers for each backend: each of them takes a core while it works.
+fn built_in(backends: &Backends) -> String {
+    let provers = |system: SystemName| {
+        let name = toml::Value::from(system.as_str());
+        format!(
+            "\n[[provers]]\nname = {name}\nsystem = {name}\ncount = 3\nspeed = [2, 2]\nstake = 10\n"
+        )
+    };
+    BUILT_IN.to_owned() + &backends.names().into_iter().map(provers).collect::<String>()
 }
 
 fn read(path: &Path) -> Result<String, ScenarioError> {
@@ -129,5 +141,15 @@ mod tests {
         assert_eq!(cast.provers.len(), 600);
         assert_eq!((100.0 * slots_needed.sum::<f64>() / 600.0).round(), 38.0);
         assert_eq!(scenario.coordinators, crate::dev::default_urls().len());
+    }
+
+    #[test]
+    fn a_backend_brings_provers_that_run_it() {
+        let (name, mut backends) = ("my \"own\"".parse().unwrap(), Backends::default());
+        let pin = coppice_backend::Pin { identity: coppice_proof::Digest::ZERO, seal_bytes: 0 };
+        let greeting = coppice_backend::Greeting { name, version: String::new(), pin };
+        backends.add("program".parse().unwrap(), &greeting);
+        let provers = stage(&built_in(&backends), &backends).unwrap().cast.provers;
+        assert_eq!(provers.iter().filter(|prover| prover.group.system == name).count(), 3);
     }
 }

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use coppice_backend::Programs;
 use coppice_client::Client;
 use coppice_protocol::GenesisFile;
 use futures::future::try_join_all;
@@ -82,6 +83,11 @@ impl DevNetwork {
     /// The network's founding document.
     pub fn genesis(&self) -> &GenesisFile {
         self.cluster.genesis()
+    }
+
+    /// The program for each of its backends.
+    pub fn programs(&self) -> Programs {
+        self.stage.backends.programs()
     }
 
     /// Where the data and every process's log are.

@@ -26,6 +26,11 @@ fn the_example_passes_every_test() {
 }
 
 #[test]
+fn the_example_also_serves_a_coordinator_that_the_lab_has_started() {
+    User::new().run("COPPICE_LAB_PARENT=1 coppice backend example");
+}
+
+#[test]
 fn each_flaw_is_found_by_the_test_that_is_there_for_it() {
     let (hasty, patient) = ("--check-within 2s --cancel-within 1s", "");
     let cases = [
