@@ -15,6 +15,8 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 ## Proofs, clients and the command line
 
 - [The stand-in proof](stand-in-proofs.md)
+- [A backend is a program on a pipe](backend-protocol.md)
+- [When a checker gives no answer](backend-failures.md)
 - [What a client signs, and how errors travel](signed-requests.md)
 - [The client hedges, and does not time out and retry](client-hedging.md)
 - [JSON is the gRPC service, called from inside](json-api.md)
