@@ -157,10 +157,7 @@ impl Cluster {
 
     /// Has every node check proofs with `backends`, from its next start.
     pub(crate) fn check_with(&mut self, backends: &Backends) -> Result<()> {
-        self.nodes.iter_mut().try_for_each(|node| {
-            node.config.backends = backends.programs();
-            node.save_config()
-        })
+        self.nodes.iter_mut().try_for_each(|node| node.check_with(backends.programs()))
     }
 
     /// The number of the leader in the latest term that any running node knows a leader of.

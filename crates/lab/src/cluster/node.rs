@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
+use coppice_backend::Programs;
 use coppice_coordinator::Config;
 use nix::sys::signal::Signal;
 use tokio::sync::Mutex;
@@ -51,6 +52,14 @@ impl Node {
             *path = path.strip_prefix(&self.directory).unwrap_or(path).to_owned();
         }
         Ok(fs::write(self.directory.join(Self::CONFIG), config.to_toml())?)
+    }
+
+    /// The file's own paths are left relative, so that the directory can still be moved.
+    pub(super) fn check_with(&mut self, backends: Programs) -> Result<()> {
+        let path = self.directory.join(Self::CONFIG);
+        let written: Config = toml::from_str(&fs::read_to_string(&path)?)?;
+        self.config.backends = backends.clone();
+        Ok(fs::write(path, Config { backends, ..written }.to_toml())?)
     }
 
     /// Where it listens for clients.
