@@ -17,6 +17,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [The stand-in proof](stand-in-proofs.md)
 - [A backend is a program on a pipe](backend-protocol.md)
 - [When a checker gives no answer](backend-failures.md)
+- [A real proof system, and what it showed to be wrong with the interface](plonky2.md)
 - [What a client signs, and how errors travel](signed-requests.md)
 - [The client hedges, and does not time out and retry](client-hedging.md)
 - [JSON is the gRPC service, called from inside](json-api.md)
