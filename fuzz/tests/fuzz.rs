@@ -32,6 +32,7 @@ briefly! {
     transactions: 1_000,
     proof: 3_000,
     final_proof: 1_000,
+    backend: 1_000,
     genesis: 2_000,
     scenario: 2_000,
     config: 1_000,

@@ -32,7 +32,7 @@ impl Bench {
 
     /// Behind a shell, which does not pass a signal on.
     fn program(&self) -> Program {
-        let script = r#"cd "$1"; sh -c 'echo $$ >> starts; exec "$0" backend example --flaw-file flaw' "$0"; exit"#;
+        let script = r#"cd "$1" && sh -c 'echo $$ >> starts; exec "$0" backend example --flaw-file flaw' "$0"; exit"#;
         let folder = self.0.path().to_str().unwrap();
         Program::new("sh", ["-c", script, env!("CARGO_BIN_EXE_coppice"), folder])
     }
