@@ -28,7 +28,7 @@ const FILE_BYTES: u64 = 64 << 20;
 const BURST: Range<Duration> = Duration::ZERO..Duration::from_secs(2);
 const BURST_ENDS_BY: Duration = Duration::from_secs(10);
 /// About how long a coordinator takes to give back the space of a final batch.
-const PRUNING: Duration = Duration::from_secs(8);
+const PRUNING: Duration = Duration::from_secs(10);
 /// However fast the disk, coordinators that share one machine write no more than about this.
 const FASTEST_BYTES_PER_SECOND: f64 = 2e9;
 
