@@ -16,7 +16,7 @@ Five real coordinators run with fsync, signatures and vetting on. They are satur
 whose proofs take next to no work, on batches of 256 transactions, and every final proof is checked.
 
 The coordinators' data goes under TMPDIR, which should be on the disk that you mean to measure. \
-With --proof-bytes 250000 it needs 11 GB free, and up to 20 GB more on a fast disk.
+With --proof-bytes 250000 it needs 11 GB free, and on a fast disk 0.6 GB more for each core.
 
 Examples:
   coppice bench

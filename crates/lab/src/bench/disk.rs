@@ -29,8 +29,8 @@ const BURST: Range<Duration> = Duration::ZERO..Duration::from_secs(2);
 const BURST_ENDS_BY: Duration = Duration::from_secs(10);
 /// About how long a coordinator takes to give back the space of a final batch.
 const PRUNING: Duration = Duration::from_secs(10);
-/// However fast the disk, coordinators that share one machine write no more than about this.
-const FASTEST_BYTES_PER_SECOND: f64 = 2e9;
+/// However fast the disk, coordinators write no more than about this each second for each core.
+const BYTES_PER_CORE: f64 = 64e6;
 
 /// The benchmark's throughput beside the disk's own. Rates are in millions of bytes a second.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -96,7 +96,8 @@ impl Yardstick {
     }
 
     fn ensure_room(&self) -> Result<()> {
-        let unpruned = self.sustained.min(FASTEST_BYTES_PER_SECOND) * PRUNING.as_secs_f64();
+        let cores = std::thread::available_parallelism()?.get() as f64;
+        let unpruned = self.sustained.min(cores * BYTES_PER_CORE) * PRUNING.as_secs_f64();
         let needed = (self.writers * self.kept_bytes) as f64 + unpruned;
         let directory = std::env::temp_dir();
         let disk = statvfs(&directory)?;
