@@ -1,19 +1,16 @@
 # Big proofs: a majority checks, everyone stores, and dead proofs are punched out
 
-## The misses
+## Where it stands
 
-1. **`real-bytes.toml` met its `[expect]` in one run of two, and the miss is the later code.** Both
-   had every batch on time and broke no promise. The second missed `stretch_p99`, at 2.55 against 2.
-2. **`coppice bench --proof-bytes 250000` reaches 7 to 11% of the disk's figure, not 70%.**
-3. **The scenario does not fit on a disk of 8 GiB.** Use levels off at 6.7 GiB, but is near 10 in the
-   first three minutes, and reaches 13.5 on a node that restarts. We ran it with 24 GiB free.
+1. **`real-bytes.toml` meets its `[expect]`**, with a stretch of 1.2 to 1.5 against 2, and under 8 GiB of
+   blobs on every node. It has little slack: with checks 30% dearer than it asks for, it misses.
+2. **`coppice bench --proof-bytes 250000` reaches 42 to 65% of what the disk allows, not 70%.**
 
 ## `real-bytes.toml` on separate machines
 
 Five coordinators and four machines for the provers, each a VM with 8 AMD EPYC vCPUs and 32 GiB.
-Their traffic went through tunnels that use the VMs' own CPU: about 1.3 cores of each coordinator
-went on that and on whatever else is outside our process. A check was 96,797 hashes, which is 10 ms at
-the best of an idle machine. Follow [the guide](../docs/drills.md), with `retention = "15s"` in each `node.toml`:
+Their traffic went through tunnels that use the VMs' own CPU, about 0.7 of a core on each coordinator.
+Follow [the guide](../docs/drills.md), with `retention = "15s"` in each `node.toml`:
 
 ```sh
 coppice drill prepare scenarios/real-bytes.toml --hosts ash,elm,fir,oak,yew --shares 4 --out plan
@@ -21,32 +18,28 @@ coppice drill prepare scenarios/real-bytes.toml --hosts ash,elm,fir,oak,yew --sh
 coppice drill check *.history --faults faults.txt --clock-error 50ms
 ```
 
-Traffic is from `/proc/net/dev`, and disk use is the blocks of `data/blobs`, both read every 5 s.
+`prepare` sizes a check by the machine that it runs on, and these differ by a third. For the rows marked
+10 ms we gave it the figure of the median coordinator. The others use the 96,797 hashes of our first runs,
+which were 10 ms there. Here is every run, in order. A letter is one set of machines, and † a kill at
+2 minutes. Each that was judged had every batch on time, at most 5.4% extra work, and no broken promise.
 
-| | `4a4c517` | its three commits, on `f854b92` |
-|---|---|---|
-| follower killed at | 232 s | 242 s |
-| on time, refused | 480 of 480, 0 | 480 of 480, 0 |
-| stretch at p99 (limit 2) | **2.55** | 1.24 |
-| batch time: median, worst | 56.5 s, 117.5 s | 48.9 s, 55.7 s |
-| extra work (limit 10%) | 4.7% | 5.2% |
-| writes paused by the kill | 0.14 s | 0.28 s |
-| the leader: GB in, out | 75.4, 84.4 | 65.1, 69.1 |
-| followers: GB in, out | 75.2–75.8, 68.9–77.9 | 64.9–65.4, 62.5–77.2 |
-| cores busy, of 8 | 6.7–7.1 | 6.0–6.7 |
-| most memory | 2,053 MiB | 1,268 MiB |
-| most disk: the others, the restarted node | 9.6, 13.2 GiB | 9.8, 13.5 GiB |
+| code | set | a check | stretch, p99 | cores busy | most blobs, GiB: others, restarted |
+|---|---|---|---|---|---|
+| before `4a4c517` | A | 10 ms | 1.24 | 6.0–6.7 | 9.8, 13.5 |
+| `4a4c517` | A | 10 ms | **2.55** | 6.7–7.1 | 9.6, 13.2 |
+| `a0a5d6a` † | B | 13 ms | **4.87** | 5.4–7.9 | 11.1, 17.9 |
+| a longer standby, 4 minutes † | B | 13 ms | **2.30** | 5.7–7.9 | 9.3, 16.5 |
+| as `4ccfa5a` | B | 13 ms | **2.97** | 4.9–7.9 | 8.3, 8.0 |
+| as `423a583` | C | 12 ms | **stopped, far behind** | 6.3–7.7 | 10.6 |
+| as `423a583` | B | 10 ms | 1.22 | 5.7–6.4 | 7.0, 6.7 |
+| `314417d` | C | 10 ms | 1.46 | 6.0–6.8 | 7.6, 7.6 |
 
-**Nothing funnels through the leader.** It takes in what everyone does. One machine sent the most in
-both runs, and it led in only one of them.
+[The swings](swings.md) tells what was wrong. In the last two of those runs the longest wait for a check
+was 0.3 and 0.9 s, the most memory 785 and 1,146 MiB, and the kill paused writes for 0.14 and 0.19 s.
+Checks are over half of the CPU, and with a node down the other four must do a quarter more each.
 
-**The miss.** Until the kill, the two runs look alike. Afterwards the later one never settled: every
-30 to 50 s, CPU rose to 8 cores and intake to 170–310 MB a second (135 is the load), and then fell to 5
-cores and 100 MB. We read that as resends adding to a backlog until offers pause, and the pause building
-the next burst. Two runs cannot tell chance from a regression. What came between them includes a spare
-connection for busy clients (`4d5a0c3`) and another allocator (`bb5fc3b`). Neither run has `aa36e7a`.
-The next things to try are to send a resend's digest before its bytes, and to slow offers by degrees
-where they now stop.
+**Nothing funnels through the leader.** By `/proc/net/dev`, the nodes that stayed up sent 68 to 77 GB each.
+The first in the genesis file sent the most in both runs, and it led in only one of them.
 
 ## Who checks
 
@@ -58,14 +51,12 @@ allowed for 2.5 cores of network and storage, or for checks being slower on a bu
   queues check the same proofs at the same moment, and capacity stays that of the third-fastest node.
 - *Let the digest pick three checkers.* Not built. With a node down, three proofs in five would wait.
 - *Let the gateway pick, for each group, the majority with the fewest groups in hand.* Chosen, together
-  with the first. The rest store the bytes, and check only what the log lacks 500 ms later.
+  with the first. The rest store the bytes, and check only what the log lacks 500 ms later,
+  or longer when every proof is slow.
 
 A verdict still means that its signer checked and synced, and the log still needs a majority of them.
 A node stands by only while it is busy with checks of 2 ms or more, so cheap or rare proofs never wait.
-A spared check counts as free in the rate to which offers are paced. Before the kill, both runs took in a
-steady 135 MB a second, so pacing did not hold back a load that fits. Checks were half of a node's CPU.
-**A gap:** simulated checks take no time, so no simulation ever stands by. Only unit tests of the choice,
-and these two runs, cover it.
+A spared check counts as free in the rate to which offers are paced.
 
 ## What stays on disk
 
@@ -77,33 +68,53 @@ We expected that to be the whole fix. But a leaf has to stay for some 55 s and a
 segment goes only with its last blob. So the sweep also punches out each dead blob of 32 KiB or more, in
 whole blocks, and leaves its header. The level of 6.7 GiB is about what must be kept: 50 s of intake.
 
-We did not find the cause of the early hump. Our guess is that batches close later until the market has
-learnt how long jobs take. The restart's peak is by design: a node keeps all that it finds for a minute
-after it has caught up. Verdicts die with their boot, so the retention alone would be enough, but by our
-estimate that still peaks above 11 GiB. **Allow twice the level.**
+That left two peaks, and `5577be5` removed both.
+
+- **An early hump of 10 GiB.** A batch kept every proof until its last lease had ended, and nearly every
+  batch has a staller, whose expiry is generous until the market has learnt how long jobs take. A lease
+  that outlasts finality now keeps only its own inputs.
+- **Twice the level after a restart.** A node kept all that it found for a verdict's lifetime. But verdicts
+  die with their boot, and it prunes nothing until the log knows of the new one. Retention also began
+  again, and now counts from finality: a replayed entry gives that time, and a snapshot's is no earlier.
+  A test demanded the old minute. It now demands that nothing goes while the node is out of service,
+  for ten times as long, and that what the log took meanwhile stays.
+
+Pruning a child once its parent is proved would halve the level, but the stand-in's final proof needs them all.
+
+## What a byte costs
+
+| cost | what was done |
+|---|---|
+| Fresh pages for the page cache, 5.7% of a machine and the largest item after checks | Older segments are dropped from it, so pages are reused |
+| gRPC copied a group for each peer, and it was copied again to be decoded | A message is a plain HTTP/2 body, and proofs are slices of it |
+| TLS read the peers' sockets 4 kB at a time | A buffer of 128 KiB beneath it |
+| A resend went to everybody again, and could be written twice | It goes by name, and the writer drops copies |
+
+They were measured only together. In `perf record -a` under `real-bytes.toml`, the threads that vet and
+store went from 12.8% of a machine to 7.3%. Direct I/O would save one more copy, but needs aligned records
+and a cache of our own for merges. It was not built.
 
 ## The benchmark
 
-With `--proof-bytes`, five plain writers append and sync 8 MiB at a time, before the run and after it, and
-the better figure gives `disk_mb_per_s`, `disk_jobs_per_s` and `disk_share`. **The run needs 45 GB free,
-and more on a fast disk**, since even the shortest finishes 64 batches on five nodes.
+With `--proof-bytes`, five plain writers append and sync 8 MiB at a time. They used to write 5 GiB, and so
+saw only a burst: one disk took 13 GiB in 8 s, and 470 MB a second from then on. Now they spend 10 s using
+that up. Then they get the coordinators' warm-up and duration, and keep as much on disk as open batches do.
+They do so before the run and after it, and the better turn counts. The burst is reported beside it, and so
+is what the coordinators really wrote, since a node that fell behind could otherwise flatter the result.
 
-Single runs at `4a4c517`, on an otherwise idle VM with 32 AMD EPYC vCPUs:
+The run needed 45 GB. With such proofs it now opens 16 batches and not 64, and retains nothing. It refuses
+to start without 11 GB and 0.6 GB for each core, and took 12 GB on 8 cores and 22 to 27 GB on 32.
 
-| `coppice bench --proof-bytes 250000` | jobs/s | ack p50, p99 | CPU a job | the disk alone | share |
-|---|---|---|---|---|---|
-| on one VM | 111 | 1.6, 4.3 s | 88 ms | 2,069 MB/s | 7% |
-| on another | 297 | 0.5, 5.1 s | 33 ms | 3,408 MB/s | 11% |
-| there, `TMPDIR=/dev/shm`, `--seconds 6` | 602 | 0.5, 0.9 s | 36 ms | 11,567 MB/s | 7% |
+| otherwise idle VMs, AMD EPYC | jobs/s | ack p99 | CPU a job | the disk, MB/s | share | of its burst |
+|---|---|---|---|---|---|---|
+| `4a4c517`, 32 cores, two machines | 111, 297 | 4.3, 5.1 s | 88, 33 ms | not measured | | 7, 11% |
+| `fdaf5d1`, 32 cores | 709, 813, 913 | 1.4, 1.1, 2.0 s | 16, 16, 14 ms | 2,087, 2,054, 1,754 | **42, 49, 65%** | 71, 53, 63% |
+| `314417d`, 8 cores, three machines | 355, 308, 309 | 1.6, 2.6, 2.9 s | 14, 18, 17 ms | 1,796, 1,186, 1,325 | 25, 32, 29% | 42, 38, 38% |
 
-The baseline (`3d69505`) had not finished after 140 s on the second VM, where this took 96 s.
+**We expected the honest measure to do most of the work, and it did none.** These disks had no burst to
+speak of, and kept up 2 GB a second. What rose is the system, to three times the jobs at half the CPU.
 
-**The measurement sees this disk's burst.** It writes 5 GiB. Five `dd bs=8M oflag=dsync` on the second
-VM wrote 13 GiB in the first 8 s, and a steady 470 MB a second from then on, which allows 375 jobs a
-second. The 297 is 79% of that, but the benchmark had the burst too, so we do not claim it. The
-measurement should write as much as the run does.
-
-**The disk is not the only limit.** With none in the way, 602 jobs a second took 28 of the 32 cores. The
-largest items in the profiles were copying and fresh pages, ahead of hashing and TLS. A proof is copied
-into a parcel, again for each peer, and again when it is decoded. We have not counted the resends and
-races among those 36 ms. A resend that comes before the first copy is synced is also written twice.
+**What is in the way.** At 70% the machine would do 1,150 jobs a second, on 23 of its 32 cores, and it had
+17 to 32% idle and as much waiting for the disk. It was reading nearly every proof back, with only 512 MiB
+a node left in the page cache. That is now 2 GiB. A tenth of the machine draws and checks the stand-in's
+padding, and the coordinators write a tenth more than the winning proofs.

@@ -28,6 +28,7 @@ grows and shrinks has the same lag. Instead each node times its checks and repor
 do in a second, and the market paces offers to the majority's figure, with 2 s of burst. A node
 whose oldest check has waited 4 s reports zero, which covers a wrong estimate and the first burst,
 before anything has been timed. With microsecond checks the limit is never reached.
+That sharp stop later proved to [make a busy cluster swing](swings.md), and is now a slope of 12 s.
 
 ## Measured
 

@@ -29,6 +29,7 @@ needs no handling of its own.
 **Peers speak gRPC, on a connection for each lane** (control, log, proofs, bulk). Streams on one
 HTTP/2 connection share a TCP queue, so a 64 MB batch would hold up a Raft heartbeat. Our own
 framing would be lighter, but would need its own flow control, pings, reconnection and TLS.
+Later gRPC went and HTTP/2 stayed, to [spare a copy for each peer](big-proofs.md).
 
 **A record in an unknown format is garbage, not a reason to stop.** Otherwise anyone who can propose
 could halt every replica with one byte. The genesis file's version decides the format, and the data
