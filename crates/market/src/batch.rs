@@ -4,7 +4,7 @@ use coppice_proof::{Address, BatchId, Depth, Manifest, Position, Profile, Statem
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{Lease, Phase};
-use crate::schedule::Aim;
+use crate::schedule::{Aim, Length};
 use crate::{AcceptedProof, BatchRecord, Blob, Child, Inputs, LeaseTime};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub(crate) struct Contest {
     pub leases: Vec<Lease>,
     pub next_attempt: u32,
     pub expiries: u32,
+    /// How often it has let a slow prover go by, in the hope of a faster one.
+    pub passes: u8,
     /// The latest few provers that forged it or let it expire.
     failed: Vec<Address>,
     /// This job's entry among the market's alarms.
@@ -108,6 +110,10 @@ impl Batch {
 
     pub(crate) fn depth(&self) -> Depth {
         self.profile.depth
+    }
+
+    pub(crate) fn leaf_length(&self) -> Length {
+        Length::of(self.manifest.leaf_work)
     }
 
     pub(crate) fn contest(&self, position: Position) -> Option<&Contest> {

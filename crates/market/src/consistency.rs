@@ -17,6 +17,7 @@ impl Market {
         let batches = || self.rollups.iter().flat_map(|rollup| rollup.batches.values());
         let mut held: BTreeMap<Address, Vec<_>> = BTreeMap::new();
         let (mut alarms, mut waiting) = (BTreeSet::new(), 0);
+        let mut timely_leaves = Vec::new();
         for batch in batches() {
             let mut open_leases = 0;
             for job in batch.depth().positions().map(|position| batch.id().job(position)) {
@@ -29,13 +30,16 @@ impl Market {
                     assert!(contest.alarm.is_some(), "nothing will ever end a lease on {job}");
                     let id = LeaseId { job, attempt: lease.attempt };
                     held.entry(lease.prover).or_default().push((id, lease));
+                    if job.position.is_leaf() && lease.is_timely() {
+                        timely_leaves.push((batch.profile.system, batch.leaf_length()));
+                    }
                 }
             }
             assert_eq!(batch.open_leases as usize, open_leases);
             assert!(batch.record.finality.is_none() || open_leases > 0, "it should have closed");
         }
         assert_eq!(self.alarms, alarms);
-        self.queue.assert_consistent(waiting);
+        self.queue.assert_consistent(waiting, timely_leaves);
 
         let pending = batches().map(|it| it.record).filter(|it| it.finality.is_none() && !it.late);
         let deadlines = pending.map(|record| (record.admission.deadline, record.admission.batch));

@@ -108,7 +108,7 @@ impl Tally {
 
 impl Market {
     /// Changes a prover, and brings its place among the idle provers up to date. Whatever changes
-    /// a prover or its stake goes through here.
+    /// a prover's bonds or its stake goes through here.
     pub(crate) fn update_prover(&mut self, address: Address, change: impl FnOnce(&mut Prover)) {
         let stake = self.ledger.amount(Pot::Stake(address));
         let needed = self.rules.working_stake();

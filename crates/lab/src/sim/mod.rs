@@ -301,3 +301,5 @@ fn address(seed: Seed, role: &str, number: u64) -> Address {
 mod shared_scenarios;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod uneven;

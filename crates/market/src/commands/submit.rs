@@ -1,6 +1,6 @@
 //! An operator submits a sealed batch.
 
-use coppice_proof::{BatchId, Position};
+use coppice_proof::BatchId;
 
 use crate::batch::Batch;
 use crate::{
@@ -83,7 +83,6 @@ impl Market {
             late: false,
             finality: None,
         };
-        let leaves = profile.depth.leaves();
         rollup.batches.insert(id.sequence, Batch::new(record, profile, manifest).into());
         rollup.next_sequence = id.sequence.next();
         rollup.state = end;
@@ -92,7 +91,7 @@ impl Market {
         self.tell_readers(id, BatchChange::Admitted);
         self.deadlines.insert((deadline, id));
         self.mark_late();
-        self.enqueue_new((0..leaves).map(|index| id.job(Position::leaf(index))));
+        self.enqueue_leaves(id);
         Ok(Receipt::Admitted(admission))
     }
 }

@@ -96,21 +96,22 @@ impl Market {
             outcome,
             proof,
         };
-        self.enter_phase(id, Phase::Lapsed);
         self.learn_from_end(id, &lease, outcome, proof);
-
-        let batch = self.rollups.batch_mut(id.job.batch);
-        let system = batch.profile.system;
-        batch.open_leases -= 1;
-        let leases = &mut batch.contest_mut(id.job.position).leases;
-        leases.retain(|lease| lease.attempt != id.attempt);
-        leases.shrink_to_fit();
+        let system = self.rollups.system(id.job);
         self.update_prover(lease.prover, |prover| {
             prover.tally.add(outcome);
             let career = prover.career_mut(system);
             career.has_won |= matches!(outcome, LeaseOutcome::Won { .. });
             career.stuck_leases -= u32::from(lease.stuck_since().is_some());
         });
+        // The slot is freed last, since every change to an idle prover means listing it anew.
+        self.enter_phase(id, Phase::Lapsed);
+
+        let batch = self.rollups.batch_mut(id.job.batch);
+        batch.open_leases -= 1;
+        let leases = &mut batch.contest_mut(id.job.position).leases;
+        leases.retain(|lease| lease.attempt != id.attempt);
+        leases.shrink_to_fit();
         self.events.push(Event::Ended(Box::new(record)));
     }
 }

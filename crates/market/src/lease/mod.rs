@@ -74,6 +74,15 @@ impl Lease {
         self.overdue || self.hinted_by.is_some()
     }
 
+    /// Whether it holds a slot, which should be free again soon.
+    pub(crate) fn is_timely(&self) -> bool {
+        self.phase.takes_a_slot() && !self.overdue
+    }
+
+    pub(crate) fn time_to_due(&self) -> Span {
+        self.due_at - self.offered_at
+    }
+
     /// When its present phase runs out.
     fn phase_ends_at(&self, rules: &Rules) -> Option<LeaseTime> {
         match self.phase {
@@ -88,7 +97,7 @@ impl Lease {
 
     /// When it will become overdue, if it still can.
     fn falls_due_at(&self) -> Option<LeaseTime> {
-        (self.phase.takes_a_slot() && !self.overdue).then_some(self.due_at)
+        self.is_timely().then_some(self.due_at)
     }
 
     pub(crate) fn assignment(&self, id: LeaseId, batch: &Batch) -> Assignment {
@@ -153,11 +162,17 @@ impl Market {
             [slot, slot && lease.overdue, lease.phase.locks_a_bond()]
         };
         let lease = self.lease_mut(id);
-        let before = holdings(lease);
+        let (before, was_timely) = (holdings(lease), lease.is_timely());
         change(lease);
+        let is_timely = lease.is_timely();
         let (address, bond, after) = (lease.prover, lease.bond, holdings(lease));
         if before == after {
             return;
+        }
+        if id.job.position.is_leaf() && is_timely != was_timely {
+            let batch = self.rollups.batch(id.job.batch);
+            let (room, length) = (self.queue.room(batch.profile.system), batch.leaf_length());
+            if is_timely { room.take(length) } else { room.free(length) }
         }
         let ([had_slot, was_overdue, _], [has_slot, is_overdue, has_bond]) = (before, after);
         self.update_prover(address, |prover| {

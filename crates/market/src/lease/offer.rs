@@ -39,9 +39,11 @@ impl Market {
         batch.open_leases += 1;
         let contest = batch.contest_mut(job.position);
         contest.next_attempt += 1;
+        contest.leases.reserve_exact(1);
         contest.leases.push(lease);
-        self.update_prover(prover, |prover| prover.career_mut(system).last_offer_at = Some(now));
         self.enter_phase(id, Phase::Offered);
+        self.fleet
+            .update(prover, &self.rules, |it| it.career_mut(system).last_offer_at = Some(now));
     }
 
     /// Frees the job and pauses the prover, which has probably gone away.

@@ -11,6 +11,10 @@
 //! | any other merge with time to spare | the slowest that is not much worse than usual |
 //! | a merge in a hurry, or a job's second offer | the best of all |
 //! | any later offer | the best of a few drawn by lot |
+//!
+//! In a busy fleet the only idle prover is the one that has just finished, so a slow one would be
+//! handed the next merge up, and the next, all the way to the root. A job in a hurry *passes*
+//! instead: the slow prover gets a leaf, and the job takes the next slot that comes free.
 
 use coppice_proof::{Address, JobId, Position};
 
@@ -23,6 +27,8 @@ use crate::batch::{Batch, Contest};
 const LEAVES_PER_TRIAL: u64 = 8;
 /// How many provers are drawn for a job that has not failed yet. Each failure halves it.
 const DRAWS: usize = 32;
+/// How often one job may pass, which bounds its wait if the faster provers have all gone.
+const MAX_PASSES: u8 = 8;
 
 pub(super) enum Choice {
     Prover(Address),
@@ -30,7 +36,9 @@ pub(super) enum Choice {
     Trial(Address),
     /// A better prover than any that is idle should be free soon enough.
     Wait,
-    /// Only provers that already hold this job are idle.
+    /// The same, but the jobs behind it should have those that are idle.
+    Pass,
+    /// No idle prover would add to the job's chances.
     Nobody,
 }
 
@@ -76,6 +84,13 @@ impl Candidates<'_> {
         if !is_good(&best) {
             return Choice::Wait;
         }
+        if self.would_pass(position, best) {
+            return Choice::Pass;
+        }
+        // A third copy starts last, so it has to be fast to be of any use.
+        if self.contest.trusted().count() >= 2 && self.score(best) > timing.usual_score {
+            return Choice::Nobody;
+        }
         let thrifty = || self.pool.nearest_the_reserve().find(is_good);
         let chosen = match attempt {
             0 if position.is_leaf() && timing.leaves_offered % LEAVES_PER_TRIAL == 1 => {
@@ -89,7 +104,33 @@ impl Candidates<'_> {
             0 | 1 => None,
             _ => self.best_by_lot(lots).filter(is_good),
         };
-        Choice::Prover(self.or_untried(chosen.unwrap_or(best)))
+        let chosen = self.or_untried(chosen.unwrap_or(best));
+        if attempt == 0 || !self.is_new(chosen) {
+            return Choice::Prover(chosen);
+        }
+        // A race is no place to try a stranger, unless there is nobody else.
+        let best = self.pool.best_first().find(|&prover| self.is_fresh(prover));
+        match best.filter(|prover| !self.is_new(*prover) && is_good(prover)) {
+            Some(measured) => Choice::Prover(measured),
+            None if self.market.has_a_head_start(self.batch, self.contest) => Choice::Nobody,
+            None => Choice::Prover(chosen),
+        }
+    }
+
+    /// Whether a fast prover would save the job well over the time that it takes one to come free.
+    fn would_pass(&self, position: Position, best: Address) -> bool {
+        let Candidates { market, batch, contest, .. } = self;
+        let is_first_leaf = position.is_leaf() && contest.next_attempt == 0;
+        if is_first_leaf || contest.passes == MAX_PASSES || contest.trusted().next().is_some() {
+            return false;
+        }
+        let (timing, score) = (market.timing(batch), self.score(best));
+        let time = |pace: Pace, job| pace.over(market.rules.time_for(batch.manifest.work(job)));
+        let saving = time(score, position) - time(timing.usual_score.scaled(4, 5), position);
+        let timely = market.fleet.totals_for(batch.profile.system).timely_slots;
+        let next_slot = time(timing.usual, Position::leaf(0)).scaled(1, timely.max(1));
+        saving > (next_slot + market.rules.reading_interval).scaled(3, 1)
+            && !self.has_time_for(position, score)
     }
 
     /// The best that may take the job. One that failed it before is a last resort.
@@ -110,8 +151,9 @@ impl Candidates<'_> {
     /// sabotaging it evidently has one. No owner can count on holding every copy.
     fn best_by_lot(&self, lots: &mut Lots) -> Option<Address> {
         let draws = (DRAWS >> self.contest.failures().min(8)).max(2);
-        let drawn = (0..draws).filter_map(|_| self.pool.by_lot(lots.draw()));
-        drawn.filter(|&prover| self.is_fresh(prover)).min_by_key(|&prover| self.score(prover))
+        let drawn = self.pool.by_lot(lots.draw()).take(draws).filter(|it| self.is_fresh(it.0));
+        let newcomers = self.market.timing(self.batch).newcomers;
+        drawn.min_by_key(|(_, score)| score.unwrap_or(newcomers)).map(|(prover, _)| prover)
     }
 
     /// The worst score at which starting now beats waiting for a usual prover. The wait is the time
@@ -137,6 +179,10 @@ impl Candidates<'_> {
         let reference = market.rules.time_for(batch.manifest.work(position));
         let done_at = market.lease_time() + market.timing(batch).expected(pace, reference);
         done_at < market.last_call(batch, position, 0)
+    }
+
+    fn is_new(&self, prover: Address) -> bool {
+        self.market.fleet.record(prover, self.batch.profile.system).is_new()
     }
 
     fn is_fresh(&self, prover: Address) -> bool {

@@ -118,7 +118,9 @@ impl Fleet {
         for system in &prover.systems {
             let (pool, totals) = self.systems.get_mut(system).expect("announced systems are known");
             totals.count(prover, u64::strict_sub);
-            pool.remove(address);
+            if prover.idle_in(*system).is_some() {
+                pool.remove(address);
+            }
         }
 
         change(prover);

@@ -46,8 +46,9 @@ impl Market {
     /// The miss counts at once. Waiting for expiry would let a hoarder collect jobs meanwhile.
     pub(crate) fn learn_from_overdue(&mut self, id: LeaseId) {
         let (prover, level) = (self.lease_mut(id).prover, id.job.position.level);
-        if self.fleet.record(prover, self.rollups.system(id.job)).is_new() {
-            let timing = self.timing_mut(id.job);
+        let is_new = self.fleet.record(prover, self.rollups.system(id.job)).is_new();
+        let timing = self.timing_mut(id.job);
+        if is_new && !timing.is_warming_up() {
             timing.newcomers.approach(timing.usual.scaled(3, 1), 1, 32);
         }
         self.update_record(id.job, prover, |record| record.missed(Miss::Overdue { level }));
@@ -118,10 +119,11 @@ impl Market {
         });
 
         let timing = self.timing_mut(job);
-        timing.lease_ended(held_back);
-        if before.is_new() && !lease.overdue {
+        timing.lease_ended(held_back && !before.is_new());
+        timing.warm_up(pace);
+        if before.is_new() {
             timing.newcomers.approach(pace, 1, 32);
-        } else if !before.is_new() && !held_back {
+        } else if !held_back {
             timing.proof_arrived(job.position, timing.expected(before.pace, reference), taken);
         }
     }
@@ -152,7 +154,7 @@ impl Market {
     /// A proof that ran a little long is noise. One that took twice its time was held back, and
     /// must not stretch what is expected of everyone else.
     fn was_held_back(&self, lease: &Lease) -> bool {
-        self.clock.lease_time() > lease.due_at + (lease.due_at - lease.offered_at)
+        self.clock.lease_time() > lease.due_at + lease.time_to_due()
     }
 
     pub(super) fn reference_time(&self, job: JobId) -> Span {
@@ -162,7 +164,7 @@ impl Market {
     /// Changes the prover's record in the job's proof system.
     fn update_record(&mut self, job: JobId, prover: Address, change: impl FnOnce(&mut Record)) {
         let system = self.rollups.system(job);
-        self.update_prover(prover, |prover| change(&mut prover.career_mut(system).record));
+        self.fleet.update(prover, &self.rules, |it| change(&mut it.career_mut(system).record));
     }
 
     fn timing_mut(&mut self, job: JobId) -> &mut Timing {

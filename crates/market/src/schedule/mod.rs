@@ -4,8 +4,10 @@
 //! prover, and it joins or leaves the [`Queue`]. After every command, waiting jobs are offered to
 //! idle provers from the [`Fleet`] until one or the other runs out.
 //!
-//! - `race` says when a job wants another prover, within the rollup's `budget`.
+//! - `race` says when a job wants another prover, within the rollup's `budget`. `strangers` has the
+//!   exceptions for provers that have not been measured.
 //! - `queue` says which job goes first, `choose` which prover gets it, and `times` for how long.
+//!   `room` keeps long jobs from taking every slot.
 //! - `learn` keeps each prover's `record` and each rollup's `timing`, on which all of that rests.
 //! - `report` and `outlook` tell a prover what has been measured, and what follows from it.
 //!
@@ -25,10 +27,12 @@ mod queue;
 mod race;
 mod record;
 mod report;
+mod room;
+mod strangers;
 mod times;
 mod timing;
 
-use coppice_proof::{Address, JobId, SystemName};
+use coppice_proof::{Address, BatchId, JobId, Position, SystemName};
 
 use self::choose::Choice;
 pub(crate) use self::fleet::Fleet;
@@ -37,10 +41,11 @@ pub(crate) use self::queue::Queue;
 pub(crate) use self::race::Aim;
 pub(crate) use self::record::Record;
 pub use self::report::{Performance, ProverPage, ProverReport, ProverSummary};
+pub(crate) use self::room::Length;
 pub(crate) use self::times::Times;
 pub(crate) use self::timing::Timing;
 use crate::batch::Batch;
-use crate::{Amount, LeaseTime, Market, Policy};
+use crate::{Amount, LeaseTime, Market, Policy, Span};
 
 /// What a job wants, as things stand.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,9 +69,13 @@ impl Policy {
 }
 
 impl Market {
-    /// Queues jobs that have never been offered, without giving each a contest yet.
-    pub(crate) fn enqueue_new(&mut self, jobs: impl Iterator<Item = JobId>) {
-        jobs.for_each(|job| self.queue.set(job, true));
+    /// Queues a new batch's leaves, without giving each a contest yet.
+    pub(crate) fn enqueue_leaves(&mut self, id: BatchId) {
+        let batch = self.rollups.batch(id);
+        self.queue.set_leaf_length(id.rollup, batch.leaf_length());
+        for index in 0..batch.depth().leaves() {
+            self.queue.set(id.job(Position::leaf(index)), true);
+        }
     }
 
     /// Brings a ready job's place in the queue, and its alarm, up to date.
@@ -113,7 +122,8 @@ impl Market {
 
     /// Deals with the job at the head of the queue, and says whether to go on to the next.
     fn make_offer(&mut self, system: SystemName) -> bool {
-        let Some(job) = self.queue.next(system) else { return false };
+        let slots = self.fleet.totals_for(system).slots;
+        let Some(job) = self.queue.next(system, slots) else { return false };
         let mut lots = self.fleet.lots;
         let choice = self.choose(job, &mut lots);
         self.fleet.lots = lots;
@@ -121,12 +131,13 @@ impl Market {
             Choice::Prover(prover) => (prover, true),
             Choice::Trial(prover) => (prover, false),
             Choice::Wait => return false,
+            Choice::Pass => {
+                self.rollups.contest_mut(job).passes += 1;
+                self.step_aside(job, Span(1));
+                return true;
+            }
             Choice::Nobody => {
-                // It must not hold up the jobs behind it.
-                self.grant(
-                    job,
-                    Want::Review(self.clock.lease_time() + self.rules.heartbeat_interval),
-                );
+                self.step_aside(job, self.rules.heartbeat_interval);
                 return true;
             }
         };
@@ -145,6 +156,11 @@ impl Market {
         self.offer(job, prover, self.times(job, prover), reward);
         self.review(job);
         true
+    }
+
+    /// Takes a job out of the queue for `span`, so that it does not hold up those behind it.
+    fn step_aside(&mut self, job: JobId, span: Span) {
+        self.grant(job, Want::Review(self.clock.lease_time() + span));
     }
 
     /// The reserve waits for races and often loses them, so its jobs pay a premium, or it would pay

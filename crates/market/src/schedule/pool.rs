@@ -45,7 +45,7 @@ pub(super) struct Pool {
     rest: BTreeSet<Rank>,
     unpaid: BTreeSet<Rank>,
     untried: BTreeSet<(u64, Address)>,
-    by_ticket: BTreeSet<(u64, Address)>,
+    by_ticket: BTreeMap<(u64, Address), Option<Pace>>,
     by_trial: BTreeSet<(Trial, u64, Address)>,
 }
 
@@ -63,15 +63,14 @@ impl Pool {
             Some(rank) => self.rest.insert(rank),
             None => self.untried.insert((ticket, address)),
         };
-        self.by_ticket.insert((ticket, address));
+        self.by_ticket.insert((ticket, address), score);
         self.by_trial.insert((trial, ticket, address));
         self.listings.insert(address, listing);
     }
 
     pub(super) fn remove(&mut self, address: Address) {
-        let Some(Listing { score, ticket, trial, .. }) = self.listings.remove(&address) else {
-            return;
-        };
+        let Listing { score, ticket, trial, .. } =
+            self.listings.remove(&address).expect("an idle prover is listed");
         self.unpaid.remove(&(score.unwrap_or_default(), ticket, address));
         match score.map(|score| (score, ticket, address)) {
             Some(rank) => self.reserve.remove(&rank) || self.rest.remove(&rank),
@@ -144,9 +143,10 @@ impl Pool {
             .map(|entry| entry.2)
     }
 
-    /// The prover whose ticket is the next from `draw`.
-    pub(super) fn by_lot(&self, draw: u64) -> Option<Address> {
-        let next = self.by_ticket.range((draw, Address::ZERO)..).next();
-        next.or(self.by_ticket.first()).map(|entry| entry.1)
+    /// Every prover and its score, in the order of their tickets from `draw` round.
+    pub(super) fn by_lot(&self, draw: u64) -> impl Iterator<Item = (Address, Option<Pace>)> {
+        let start = (draw, Address::ZERO);
+        let round = self.by_ticket.range(start..).chain(self.by_ticket.range(..start));
+        round.map(|(&(_, address), &score)| (address, score))
     }
 }

@@ -31,6 +31,8 @@ const CUSHION: u64 = 42;
 const TRAIL: u64 = 100;
 /// How far past its last call a job gets one lease more.
 const WELL_PAST: u64 = 50;
+/// How often a job that may not race for now asks again.
+const SECOND_LOOK: u64 = 25;
 /// How far ahead of its deadline a batch aims, if its target is not sooner anyway.
 const SAFETY: u64 = 120;
 /// The most that a deadline brings a target forward, which bounds what a short window can buy.
@@ -54,6 +56,9 @@ pub(crate) struct Aim {
 
 impl Market {
     pub(super) fn race(&self, batch: &Batch, position: Position, contest: &Contest) -> Want {
+        if let Some(until) = self.benefit_of_doubt(batch, position, contest) {
+            return Want::Review(until);
+        }
         let trusted = contest.trusted().count();
         if trusted == 0 {
             return Want::Prover;
@@ -64,8 +69,9 @@ impl Market {
         if now < last_call {
             return Want::Review(last_call);
         }
-        if self.is_overloaded(batch.profile.system) {
-            return Want::Nothing;
+        if self.is_backed_up(batch) {
+            let pause = self.critical_path(batch).scaled(SECOND_LOOK, 1_000);
+            return Want::Review(now + pause.max(self.rules.reading_interval));
         }
         let well_past = last_call + self.critical_path(batch).scaled(WELL_PAST, 1_000);
         let widening = contest.failures().saturating_sub(1).min(MAX_WIDENING);
@@ -76,15 +82,6 @@ impl Market {
         } else {
             Want::Nothing
         }
-    }
-
-    /// While throwaway identities flood the trials, a trial's last call comes partway through it:
-    /// late enough that an honest newcomer still finishes first.
-    fn trial_call(&self, batch: &Batch, contest: &Contest) -> Option<LeaseTime> {
-        let [lease] = &contest.leases[..] else { return None };
-        (self.timing(batch).doubts_newcomers()
-            && self.fleet.record(lease.prover, batch.profile.system).is_new())
-        .then(|| lease.offered_at + (lease.due_at - lease.offered_at).scaled(3, 5))
     }
 
     /// Moves the batch's aim for a job that is starting with no other lease to count on.
@@ -136,6 +133,13 @@ impl Market {
             time(batch.manifest.leaf_work)
                 + time(batch.manifest.merge_work).scaled(merges.into(), 1)
         })
+    }
+
+    /// Whether the fleet is overloaded, and this rollup has a queue of its own. One that has none
+    /// is getting less than its share, and goes on racing however others flood the fleet.
+    fn is_backed_up(&self, batch: &Batch) -> bool {
+        let waiting = self.queue.jobs_waiting_in(batch.id().rollup);
+        8 * waiting >= batch.depth().leaves().into() && self.is_overloaded(batch.profile.system)
     }
 
     /// Whether the queue is so long that a second copy of one job would be another's only copy.

@@ -18,6 +18,10 @@ const MILLION: u64 = 1_000_000;
 const ON_TIME_ODDS: u64 = 9;
 /// The chance, in millionths, that all of a job's leases miss, which is too small to pay to avoid.
 const NEGLIGIBLE: u64 = 2_000;
+/// How many proofs it takes to know roughly what pace to expect.
+const WARM_UP: u64 = 256;
+/// So many leaves that they cannot all have stalled by chance.
+const MANY_LEAVES: u64 = 32;
 pub(super) const MAX_SAFE_COPIES: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +46,8 @@ pub(crate) struct Timing {
     /// of throwaway identities raises it, and then gets nothing but trials.
     pub(super) newcomers: Pace,
     pub(super) leaves_offered: u64,
+    /// How many proofs it has had, as far as [`WARM_UP`].
+    proofs: u64,
     pub(super) budget: Budget,
 }
 
@@ -58,6 +64,7 @@ impl Default for Timing {
             brisk: Pace::REFERENCE,
             newcomers: Pace::REFERENCE,
             leaves_offered: 0,
+            proofs: 0,
             budget: Budget::default(),
         }
     }
@@ -82,6 +89,28 @@ impl Timing {
 
     pub(super) fn slot_freed(&mut self, held: Span, reference: Span) {
         self.overrun = average(self.overrun, (held - reference).0.saturating_mul(1_000), 256);
+    }
+
+    pub(super) fn has_tried_many(&self) -> bool {
+        self.leaves_offered >= MANY_LEAVES
+    }
+
+    pub(super) fn has_had_a_proof(&self) -> bool {
+        self.proofs > 0
+    }
+
+    pub(super) fn is_warming_up(&self) -> bool {
+        self.proofs < WARM_UP
+    }
+
+    /// The usual pace follows the records of those who take leaves, and at first there are none.
+    /// So it starts as the mean of the proofs so far.
+    pub(super) fn warm_up(&mut self, pace: Pace) {
+        if self.is_warming_up() {
+            self.proofs += 1;
+            self.usual.approach(pace, 1, self.proofs);
+            self.usual_score.approach(pace, 1, self.proofs);
+        }
     }
 
     /// Whether most newcomers have been failing their trials, as throwaway identities do.
