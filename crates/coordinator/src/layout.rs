@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 3; // 9a126bcf07f566ed
+pub(crate) const LAYOUT: u32 = 4; // fd4cddf7a42e509f
