@@ -1,6 +1,7 @@
 # Throughput on one machine: 7,500 jobs a second, and what is in the way
 
 **The problem.** The target is 10,000 jobs/s with a p99 acknowledgement under 100 ms. It is not met.
+([A later entry](saturation.md) takes this further.)
 
 `coppice bench --seconds 8` on a virtual machine of 32 cores (AMD EPYC) that ran nothing else, three
 runs each, in turn. Medians, with the range:
