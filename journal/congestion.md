@@ -32,7 +32,8 @@ Each cell is one run, on its own machine; runs were stopped after 500 s.
 
 So it is fixed where we could see it, and unknown under a worse overload. The machines differ in
 speed, so the table says nothing about throughput. On 4 cores goodput falls to a seventh of the load
-or less in the worst runs, with or without this change; that collapse is still open.
+or less in the worst runs, with or without this change; that collapse was still open.
+It did bring wrong slashes back, and [has since been traced and cured](collapse.md).
 
 **The cost.** Provers who make about half of all claims can bring the grace on by claiming slowly.
 That delays slashes by up to five minutes and excuses late valid proofs. It never excuses a forgery.

@@ -31,7 +31,7 @@ fleet's processes take three quarters of the CPU and starve each other. They hol
 a prover, all from one address, and 39% of the machine goes on the kernel's search for a free port.
 The checker counts a proof from when its prover began to send it, so those that were slashed may
 never have had a connection to leave by. That has not been confirmed. A budget of new connections
-for each client is the next thing to try.
+for each client is the next thing to try. (The guess was right: see [the cure](collapse.md).)
 
 ## The causes, in the order that they showed
 

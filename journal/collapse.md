@@ -1,0 +1,76 @@
+# The collapse was a queue for handshakes
+
+**The problem.** [The grace past expiry](congestion.md) left two things open: where late proofs had
+waited, and why goodput collapsed on a machine that was too small. On four cores the grace did not
+hold either. One run slashed 149 valid proofs and another 1.
+
+The rig is `scale.toml` with every count cut to 40% (8,000 provers, 41,400 jobs) and no fault, on
+virtual machines that ran nothing else:
+
+```sh
+taskset -c 0-3 coppice drill scale-40.toml --duration 60s --provers-per-process 200
+```
+
+## The queue, and the loop
+
+`ss -ltn` showed up to 1,877 connections waiting in one coordinator's listen queue. The 8,000
+provers held 28,000 connections, and a run opened 430,000 to 1,600,000 of them.
+
+1. After each job a prover asks two coordinators for a second opinion, and gave each 2 s. On a
+   timeout it dropped that connection, **even the one that its work stream was on**.
+2. So its next proof needed a new connection. The task that accepts them takes a few dozen in a turn,
+   and a turn took seconds. After 8 s the client gave up, and joined the back of the queue again.
+3. A failed opinion tried all five coordinators, and started over 2 s later. A stream that was
+   2.2 s late was dropped. Slow calls were copied, and a client needed three or more to learn
+   better. Each of these cost a handshake, which lengthened the turn.
+4. The market saw none of it. Checks were quick, so it made offers as fast as ever.
+
+The grace failed because it is measured on claims, which mostly had a connection already.
+
+## What was done
+
+- **Keep connections** (`7963909`). Calls use the connection that a stream is on, for as long as it
+  speaks. A late stream is hedged and not dropped, and so is a slow second opinion. One needless copy
+  is enough to make a client patient. A coordinator shakes no hands with a client that has left.
+- **Hold offers back** (the same). Each coordinator times its own queues. Above 300 ms it reports a
+  lower rate of checks, so the [pacing](check-backlog.md) that was there already does the rest. A
+  majority's delay also sets the grace.
+- **Slow the pulses** (the same). With no job open, 8,000 idle provers used 2.5 of the 4 cores, on
+  pulses alone. A crowded node that is overloaded now spaces them out, and heartbeats too, and says so.
+- **Start at leisure** (`7ca06ac`). A new client has had no answer to learn from, and its copies made
+  the first minute a storm. Calls on which no bond depends now wait longer.
+
+Seconds until every batch was final. Each cell is one run, and each column one machine. The machines
+differ in speed, and other changes lie between the rows, among them claims on the work stream.
+
+| | 4 cores | 4 cores | 3 cores | 2 cores | all 20,000 provers, 8 cores |
+|---|---|---|---|---|---|
+| before (`a0a5d6a`) | broke down, **149 wrong slashes** | 288, **1 wrong slash** | none final at 582 | | |
+| connections and offers | 65 of 81 at 277 | 287 | 35 of 81 at 347 | | |
+| and pulses | | 165 | 246 | | 240 |
+| and a leisurely first connection | | 186 | 277 | 389 | 170 |
+| and leisurely upkeep | 135 | 166 | 246 | 389 | 230 |
+
+From the third row on, every run ended with all batches on time and no broken promise. Extra work was
+2.6 to 8.4%, against 29 and 52% before. In the last row the 8,000 provers made 9,000 to 20,000
+connections before their first job, against some 50,000 in the second.
+
+## Options not taken
+
+- **Pace by the delay of claims**, which the market has already. It includes distance and the
+  provers' own slowness, so a far fleet or a spiteful one could throttle everybody.
+- **A window of open leases.** A burst of offers comes back as a burst of proofs, and frees the next.
+- **Refuse connections or proofs when busy.** A refusal brings the retry sooner.
+- **No races while offers are held back.** It was in the runs of the second and third rows. I could
+  not write a test in which it changed anything, and took it out. Extra work rose by about a point.
+
+## What it costs, and what is left
+
+- For a minute after an overload, provers of a node that has over 500 take up to 13 s to leave it if
+  it freezes, and a stall is noticed that much later. No lease is at risk: proofs are still hedged
+  within 5 s.
+- Whoever can keep a majority's threads busy can slow the offers, and bring on the grace.
+- A proof that never leaves a starved prover is still late, unless claims in general are slow too.
+- Second opinions still cost a handshake for each job of a prover with one slot.
+
+**A wrong guess:** that jobs were the load. Idle streams were most of it.
