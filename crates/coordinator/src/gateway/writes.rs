@@ -155,8 +155,12 @@ impl Node {
         case: Arc<Case>,
         room: Arc<OwnedSemaphorePermit>,
     ) -> Result<Receipt, ApiError> {
-        let largest_minority = self.replica.market().membership().enrolled().count() / 2;
-        for spare in iter::once(0).chain(0..=largest_minority) {
+        // The market is looked at only if need be, since that may mean waiting for an entry.
+        let largest_minority = || self.replica.market().membership().enrolled().count() / 2;
+        for spare in iter::once(0).chain(0..) {
+            if spare > 0 && spare > largest_minority() {
+                break;
+            }
             match self.vet(case.clone(), spare, room.clone()).await? {
                 Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)) => {
                 }
