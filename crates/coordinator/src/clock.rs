@@ -99,7 +99,7 @@ impl Node {
         let (coordinator, market) = (self.address(), self.replica.market());
         let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
         let provers = self.replica.switchboard.lock().provers();
-        let (delay, bearable) = self.strain.assess(market.offers_made(), provers);
+        let (delay, bearable) = self.strain.assess(&market, provers);
         let workload = Workload {
             cleared_until: self.replica.holdings.lock().cleared_until(&market, coordinator),
             checks_per_second: self.checker.checks_per_second(market.rules()).min(bearable),

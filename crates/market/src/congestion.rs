@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, Rules, Span};
+use crate::{LeaseTime, Market, Rules, Span};
 
 /// How many claims the mean is taken over.
 const MEMORY: u64 = 256;
@@ -25,10 +25,21 @@ pub(crate) struct Congestion {
     clears_at: LeaseTime,
 }
 
+impl Market {
+    /// The mean time from an offer to its claim, over all rollups.
+    pub fn claim_delay(&self) -> Span {
+        self.congestion.usual_delay()
+    }
+}
+
 impl Congestion {
+    fn usual_delay(&self) -> Span {
+        self.total_delay.scaled(1, MEMORY)
+    }
+
     /// A claim counts as no more than twice the mean and a tick, so a few slow provers move little.
     pub(crate) fn claimed_after(&mut self, delay: Span, now: LeaseTime, rules: &Rules) {
-        let mean = self.total_delay.scaled(1, MEMORY);
+        let mean = self.usual_delay();
         let credible = mean.scaled(2, 1) + rules.reading_interval;
         self.total_delay = (self.total_delay - mean) + delay.min(credible);
         self.allow_for(mean, now, rules);

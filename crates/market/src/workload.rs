@@ -78,6 +78,11 @@ impl Market {
         self.congestion.allow_for(self.pacer.majority.delay, self.clock.lease_time(), &self.rules);
     }
 
+    /// How long a majority of the coordinators say that a request waits.
+    pub(crate) fn queue_delay(&self) -> Span {
+        self.pacer.majority.delay
+    }
+
     /// Whether the coordinators could check one more proof.
     pub(crate) fn has_time_to_check(&self) -> bool {
         let horizon = self.clock.lease_time() + self.rules.check_burst();

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use coppice_market::Market;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,6 +28,8 @@ use crate::Node;
 
 /// The delay to settle at. Clients start to send copies elsewhere at half a second.
 const TARGET: Duration = Duration::from_millis(300);
+/// If claims take this long though the queues here are short, it is the provers that lack CPU.
+const SLOW_CLAIM: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
 /// A queue's wait is the median of so many samples. An election or a pause makes one long sample,
@@ -102,13 +105,15 @@ impl Strain {
         self.gauges.lock().tempo.in_force(Instant::now())
     }
 
-    /// The delay, and how many offers a second this node can bear, given how many the market has
-    /// made so far and how many `provers` are connected here.
-    pub(crate) fn assess(&self, offers_made: u64, provers: usize) -> (Duration, u32) {
+    /// The delay, and how many offers a second this node can bear, given how many `provers` are
+    /// connected here.
+    pub(crate) fn assess(&self, market: &Market, provers: usize) -> (Duration, u32) {
         let (gauges, now) = (&mut *self.gauges.lock(), Instant::now());
         let delay = gauges.delay();
-        self.slowdown.store(gauges.tempo.slowdown(delay, provers, now), Ordering::Relaxed);
-        let limit = gauges.governor.limit(delay, offers_made, now);
+        let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
+        let crowd = tempo::crowd(provers, market.rules());
+        self.slowdown.store(gauges.tempo.slowdown(is_jammed, crowd, now), Ordering::Relaxed);
+        let limit = gauges.governor.limit(delay, market.offers_made(), now);
         if delay > TARGET && gauges.quiet_until.is_none_or(|until| until <= now) {
             gauges.quiet_until = Some(now + WARNING_INTERVAL);
             tracing::warn!(?delay, offers_per_second = limit, "overloaded; asking for less work");

@@ -6,10 +6,9 @@
 
 use std::time::Duration;
 
+use coppice_market::Rules;
 use coppice_protocol::{MAX_SLOWDOWN, PULSE};
 use tokio::time::Instant;
-
-use super::TARGET;
 
 /// How many provers an overloaded node keeps at the full tempo. It shares that much among them all.
 const PROVERS_AT_FULL_TEMPO: usize = 256;
@@ -20,6 +19,12 @@ const HOLD: Duration = Duration::from_secs(60);
 /// By when every prover has heard of a quicker tempo, and has sent a heartbeat at it.
 const NOTICE: Duration = PULSE.saturating_mul(2 * MAX_SLOWDOWN);
 
+/// How many provers at the usual heartbeat would cost as much as these `provers` under `rules`.
+pub(super) fn crowd(provers: usize, rules: &Rules) -> usize {
+    let haste = Rules::default().heartbeat_interval.0 / rules.heartbeat_interval.0.max(1);
+    provers * haste.max(1) as usize
+}
+
 #[derive(Default)]
 pub(super) struct Tempo {
     long_since: Option<Instant>,
@@ -29,10 +34,10 @@ pub(super) struct Tempo {
 
 impl Tempo {
     /// The slowdown from `now` on. It only grows until the overload is over.
-    pub(super) fn slowdown(&mut self, delay: Duration, provers: usize, now: Instant) -> u32 {
-        self.long_since = (delay > TARGET).then(|| self.long_since.unwrap_or(now));
+    pub(super) fn slowdown(&mut self, is_jammed: bool, crowd: usize, now: Instant) -> u32 {
+        self.long_since = is_jammed.then(|| self.long_since.unwrap_or(now));
         if self.long_since.is_some_and(|since| since + ONSET <= now) {
-            let wanted = (provers / PROVERS_AT_FULL_TEMPO).min(MAX_SLOWDOWN as usize) as u32;
+            let wanted = (crowd / PROVERS_AT_FULL_TEMPO).min(MAX_SLOWDOWN as usize) as u32;
             self.slowed = Some((wanted.max(self.in_force(now)), now));
         }
         self.lasting(HOLD, now)
@@ -53,13 +58,19 @@ mod tests {
 
     #[test]
     fn only_a_crowded_node_with_long_queues_slows_down_and_only_for_a_while() {
-        let (mut tempo, first, long) = (Tempo::default(), Instant::now(), 2 * TARGET);
-        assert_eq!(tempo.slowdown(long, 20_000, first), 1, "it may be a hiccup");
+        let (mut tempo, first) = (Tempo::default(), Instant::now());
+        assert_eq!(tempo.slowdown(true, 20_000, first), 1, "it may be a hiccup");
         let start = first + ONSET;
-        assert_eq!(tempo.slowdown(long, 300, start), 1);
-        assert_eq!(tempo.slowdown(long, 20_000, start), MAX_SLOWDOWN);
-        assert_eq!(tempo.slowdown(Duration::ZERO, 20_000, start + HOLD), 1);
+        assert_eq!(tempo.slowdown(true, 300, start), 1);
+        assert_eq!(tempo.slowdown(true, 20_000, start), MAX_SLOWDOWN);
+        assert_eq!(tempo.slowdown(false, 20_000, start + HOLD), 1);
         assert_eq!(tempo.in_force(start + HOLD), MAX_SLOWDOWN, "not every prover knows yet");
         assert_eq!(tempo.in_force(start + HOLD + NOTICE), 1);
+    }
+
+    #[test]
+    fn quicker_heartbeats_make_a_crowd_of_fewer_provers() {
+        assert_eq!(crowd(120, &Rules::default()), 120);
+        assert_eq!(crowd(120, &Rules::default().sped_up(10)), 1_200);
     }
 }

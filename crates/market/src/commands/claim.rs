@@ -38,6 +38,7 @@ impl Market {
                 return Ok(Receipt::NotNeeded);
             }
             if !self.accepts_late_claim(id, prover) {
+                self.learn_from_any_claim(id);
                 self.end_lease(id, LeaseOutcome::Lapsed, None);
                 return Ok(Receipt::NotNeeded);
             }

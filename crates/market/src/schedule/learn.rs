@@ -33,10 +33,16 @@ impl Market {
     }
 
     pub(crate) fn learn_from_claim(&mut self, id: LeaseId) {
-        let delay = self.clock.lease_time() - self.lease_mut(id).offered_at;
-        self.congestion.claimed_after(delay, self.clock.lease_time(), &self.rules);
+        let delay = self.learn_from_any_claim(id);
         let tick = self.rules.reading_interval;
         self.timing_mut(id.job).claimed_after(delay, tick);
+    }
+
+    /// Claims that came too late count as well, or the worst congestion would look like none.
+    pub(crate) fn learn_from_any_claim(&mut self, id: LeaseId) -> Span {
+        let delay = self.clock.lease_time() - self.lease_mut(id).offered_at;
+        self.congestion.claimed_after(delay, self.clock.lease_time(), &self.rules);
+        delay
     }
 
     pub(crate) fn learn_from_lapse(&mut self, job: JobId, prover: Address) {

@@ -22,6 +22,8 @@ impl Market {
             (self.timing(batch), self.fleet.record(prover, batch.profile.system));
         let reference = rules.time_for(batch.manifest.work(job.position));
         let due = timing.due(record, reference, job.position) + rules.reading_interval.scaled(1, 2);
+        // A rollup's own timing follows a jam too slowly, and races would only add to it.
+        let due = due + (self.queue_delay().scaled(2, 1) - timing.overhead());
         // A job that keeps expiring may be harder than it looks, so no limit is final.
         let expiries = u64::from(batch.contest(job.position).map_or(0, |contest| contest.expiries));
         let tight =
@@ -41,6 +43,9 @@ impl Market {
             Policy::Timeout => tight(13),
             Policy::Duplicate => tight(11),
         };
-        Times { to_claim: rules.offer_lifetime.max(timing.overhead().scaled(2, 1)), due, allowed }
+        // An offer that lapses with its claim on the way is made again, and does no better.
+        let jam = self.claim_delay().max(self.queue_delay()).min(rules.lease_allowance);
+        let to_claim = timing.overhead().scaled(2, 1).max(jam.scaled(4, 1));
+        Times { to_claim: to_claim.max(rules.offer_lifetime), due, allowed }
     }
 }

@@ -92,3 +92,34 @@ fn a_proof_may_be_late_while_a_majority_is_behind_with_its_clients() {
     assert!(is_late_proof_taken(3));
     assert!(!is_late_proof_taken(2));
 }
+
+#[test]
+fn offers_stop_lapsing_when_every_claim_comes_too_late() {
+    let mut world = World::new(Policy::Race, 8);
+    world.join(ADA, 768);
+    (0..3).for_each(|number| _ = world.submit(kestrel(number)).unwrap());
+    world.join(BEN, 768);
+    // The first offers lapse, and their jobs go to Ben before Ada's claims arrive.
+    let offers = world.assignments(ADA);
+    world.wait(Span::seconds(3));
+    offers.iter().for_each(|offer| assert_eq!(world.claim(offer), Ok(Receipt::NotNeeded)));
+
+    world.announce(BEN, 0).unwrap();
+    world.wait(Span::seconds(2));
+    let offered = world.assignments(ADA);
+    assert!(!offered.is_empty(), "Ben has let them lapse too");
+    world.wait(Span::seconds(3));
+    assert_eq!(world.assignments(ADA), offered);
+}
+
+#[test]
+fn an_offer_outlasts_the_queues_that_a_majority_reports() {
+    let mut world = World::new(Policy::Race, 0);
+    let workload = Workload { delay: Span::seconds(2), ..Workload::idle(LeaseTime(u64::MAX)) };
+    world.workloads.extend(COORDINATORS[..3].iter().map(|&node| (node, workload)));
+    world.wait(Span::seconds(1));
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    world.wait(Span::seconds(6));
+    assert_eq!(world.assignments(ADA).len(), 1);
+}
