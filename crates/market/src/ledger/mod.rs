@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Entry, Pot, Reason, Refusal, Supply, Timestamp};
+use crate::{Amount, Market, Entry, Pot, Reason, Refusal, Supply, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -15,6 +15,14 @@ pub(crate) struct Ledger {
     pots: BTreeMap<Pot, Amount>,
     minted: Amount,
     next_serial: u64,
+}
+
+impl Market {
+    /// The serial that the next ledger entry will carry. Unlike [`Market::supply`], which adds up
+    /// every account, this is cheap enough to ask after each command.
+    pub fn next_serial(&self) -> u64 {
+        self.ledger.next_serial
+    }
 }
 
 impl Ledger {
