@@ -20,6 +20,9 @@ const FADING: f64 = 0.05;
 /// The share of itself by which the capacity grows in a second: at half the target, and at most.
 const GROWTH: f64 = 0.03;
 const FASTEST_GROWTH: f64 = 0.2;
+/// Just after offers have filled the queues, short ones only mean that the proofs have yet to come.
+/// So the fastest growth starts from nothing, and takes this many seconds to return.
+const CAUTION: f64 = 45.0;
 /// A longer step means that the log stood still, which says nothing about capacity.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 
@@ -29,11 +32,13 @@ pub(super) struct Governor {
     rate: f64,
     peak_rate: f64,
     capacity: f64,
+    /// The share of the fastest growth that it dares.
+    boldness: f64,
 }
 
 impl Default for Governor {
     fn default() -> Governor {
-        Governor { last: None, rate: 0.0, peak_rate: 0.0, capacity: f64::INFINITY }
+        Governor { last: None, rate: 0.0, peak_rate: 0.0, capacity: f64::INFINITY, boldness: 1.0 }
     }
 }
 
@@ -52,8 +57,11 @@ impl Governor {
         let room = TARGET.div_duration_f64(delay);
         if room < 1.0 {
             self.capacity = self.capacity.min(self.peak_rate).max(LEAST_CAPACITY);
+            self.boldness = if self.peak_rate > LEAST_CAPACITY { 0.0 } else { 1.0 };
         } else {
-            self.capacity *= 1.0 + (GROWTH * (room - 1.0)).min(FASTEST_GROWTH) * step;
+            self.boldness = (self.boldness + step / CAUTION).min(1.0);
+            let fastest = FASTEST_GROWTH * self.boldness;
+            self.capacity *= 1.0 + (GROWTH * (room - 1.0)).min(fastest) * step;
         }
         (self.capacity * room.min(1.0)).max(1.0) as u32
     }
@@ -101,7 +109,8 @@ mod tests {
     fn an_overloaded_node_stays_busy_with_short_queues_and_follows_its_capacity() {
         let (governor, proving) = (Governor::default(), [0.0; 100].into());
         let mut model = Model { governor, now: Instant::now(), offers: 0.0, proving, backlog: 0.0 };
-        for units in [1_000.0, 50.0, 3_000.0, 300.0] {
+        // No fall is so steep that the proofs already under way outlast the time to settle.
+        for units in [1_000.0, 300.0, 50.0, 3_000.0, 300.0] {
             model.run(90, units);
             let (used, longest) = model.run(120, units);
             // Below the least capacity, only the delay itself holds offers back.

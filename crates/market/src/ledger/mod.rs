@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Market, Entry, Pot, Reason, Refusal, Supply, Timestamp};
+use crate::{Amount, Entry, Market, Pot, Reason, Refusal, Supply, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
