@@ -6,6 +6,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 ## The main job
 
 - [Racing: a last call for each job, inside a budget](racing.md)
+- [Random scenarios found what the tuned ones hid](survey.md)
 - [Attacking the market's money and records](economics.md)
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md)
 - [A wrong slash: proofs that cannot get through at all](congestion.md)
