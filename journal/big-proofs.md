@@ -4,7 +4,8 @@
 
 1. **`real-bytes.toml` meets its `[expect]`**, with a stretch of 1.2 to 1.5 against 2, and under 8 GiB of
    blobs on every node. It has little slack: with checks 30% dearer than it asks for, it misses.
-2. **`coppice bench --proof-bytes 250000` reaches 42 to 65% of what the disk allows, not 70%.**
+2. **`coppice bench --proof-bytes 250000` reaches 42 to 65% of what the disk allows, not 70%.** A variant on
+   another machine reached 27 to 39%.
 
 ## `real-bytes.toml` on separate machines
 
@@ -109,12 +110,18 @@ to start without 11 GB and 0.6 GB for each core, and took 12 GB on 8 cores and 2
 |---|---|---|---|---|---|---|
 | `4a4c517`, 32 cores, two machines | 111, 297 | 4.3, 5.1 s | 88, 33 ms | not measured | | 7, 11% |
 | `fdaf5d1`, 32 cores | 709, 813, 913 | 1.4, 1.1, 2.0 s | 16, 16, 14 ms | 2,087, 2,054, 1,754 | **42, 49, 65%** | 71, 53, 63% |
+| `44f61a1`, with more cache, another of 32 cores | 428, 616, 495 | 3.9, 3.2, 2.9 s | 29, 17, 19 ms | 1,964, 1,999, 2,011 | **27, 39, 31%** | 47, 37, 31% |
 | `314417d`, 8 cores, three machines | 355, 308, 309 | 1.6, 2.6, 2.9 s | 14, 18, 17 ms | 1,796, 1,186, 1,325 | 25, 32, 29% | 42, 38, 38% |
 
 **We expected the honest measure to do most of the work, and it did none.** These disks had no burst to
-speak of, and kept up 2 GB a second. What rose is the system, to three times the jobs at half the CPU.
+speak of, and kept up 2 GB a second. What rose is the system, from 297 jobs a second at best, and at half the CPU.
 
 **What is in the way.** At 70% the machine would do 1,150 jobs a second, on 23 of its 32 cores, and it had
-17 to 32% idle and as much waiting for the disk. It was reading nearly every proof back, with only 512 MiB
-a node left in the page cache. That is now 2 GiB. A tenth of the machine draws and checks the stand-in's
-padding, and the coordinators write a tenth more than the winning proofs.
+17 to 32% idle and as much waiting for the disk. A tenth of it draws and checks the stand-in's padding, and
+the coordinators write a tenth more than the winning proofs.
+
+They also read nearly every proof back, with only 512 MiB a node left in the page cache. Leaving 2 GiB
+(`55f5aa2`) ended the reads, but every run was slower, so we went back. That was on another machine, so it
+proves little. There, writes began at 1,050 to 1,420 MB a second and fell to 500 about when pruning starts.
+Either punching holes holds up syncs, or that disk is slow for blocks that the plain writers never reach.
+Timing a run without the holes is the next thing to try.

@@ -21,8 +21,7 @@ const SUFFIX: &str = ".segment";
 /// Gathers a group of small blobs into one system call. Longer pieces bypass the buffer.
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
 
-/// Up to 2 GiB, which under load is the seconds for which a proof waits to be merged.
-const OPEN_SEGMENTS: NonZero<usize> = NonZero::new(32).expect("that is not zero");
+const OPEN_SEGMENTS: NonZero<usize> = NonZero::new(8).expect("eight is not zero");
 
 pub(super) struct SegmentFiles {
     directory: PathBuf,
