@@ -2,8 +2,8 @@
 
 ## Where it stands
 
-1. **`real-bytes.toml` meets its `[expect]`**, with a stretch of 1.2 to 1.5 against 2, and under 8 GiB of
-   blobs on every node. It has little slack: with checks 30% dearer than it asks for, it misses.
+1. **`real-bytes.toml` does not yet meet its `[expect]` reliably.** It did twice running, with a stretch of
+   1.22 and 1.46 against 2 and under 8 GiB of blobs a node. The next run, on later code, had 2.81 and 13.9 GiB.
 2. **`coppice bench --proof-bytes 250000` reaches 42 to 65% of what the disk allows, not 70%.** A variant on
    another machine reached 27 to 39%.
 
@@ -22,7 +22,7 @@ coppice drill check *.history --faults faults.txt --clock-error 50ms
 `prepare` sizes a check by the machine that it runs on, and these differ by a third. For the rows marked
 10 ms we gave it the figure of the median coordinator. The others use the 96,797 hashes of our first runs,
 which were 10 ms there. Here is every run, in order. A letter is one set of machines, and † a kill at
-2 minutes. Each that was judged had every batch on time, at most 5.4% extra work, and no broken promise.
+2 minutes. Each that was judged had every batch on time, at most 6.2% extra work, and no broken promise.
 
 | code | set | a check | stretch, p99 | cores busy | most blobs, GiB: others, restarted |
 |---|---|---|---|---|---|
@@ -34,12 +34,21 @@ which were 10 ms there. Here is every run, in order. A letter is one set of mach
 | as `423a583` | C | 12 ms | **stopped, far behind** | 6.3–7.7 | 10.6 |
 | as `423a583` | B | 10 ms | 1.22 | 5.7–6.4 | 7.0, 6.7 |
 | `314417d` | C | 10 ms | 1.46 | 6.0–6.8 | 7.6, 7.6 |
+| `fdaf5d1` with `55f5aa2` | C | 10 ms | **2.81** | 6.3–7.0 | 13.5, 13.9 |
+| the same | B | 13 ms | **2.66** | 6.4–6.9 | 12.2, 11.8 |
 
-[The swings](swings.md) tells what was wrong. In the last two of those runs the longest wait for a check
+[The swings](swings.md) tells what was wrong. In the two passes at the end the longest wait for a check
 was 0.3 and 0.9 s, the most memory 785 and 1,146 MiB, and the kill paused writes for 0.14 and 0.19 s.
 Checks are over half of the CPU, and with a node down the other four must do a quarter more each.
 
-**Nothing funnels through the leader.** By `/proc/net/dev`, the nodes that stayed up sent 68 to 77 GB each.
+**The last two misses are not explained.** After the kill, offers were held back while hardly a check
+waited, and the batches that piled up filled the disks and 2.7 GiB of memory. Nodes warned "overloaded" 29
+and 18 times, against once in the run before, mostly with a delay just over 400 ms. That is what a runtime
+reports whose turn takes over 100 ms. Between the runs came fewer threads (`9927fdc`), lingering claims
+(`a299e47`) and a larger page cache, which has since been undone. The hosts were also busier. The present
+code has not been run.
+
+**Nothing funnels through the leader.** In the two passes, by `/proc/net/dev`, the nodes that stayed up sent 68 to 77 GB each.
 The first in the genesis file sent the most in both runs, and it led in only one of them.
 
 ## Who checks

@@ -27,6 +27,9 @@ second: `coppice_check_capacity`, `coppice_check_backlog_seconds`, and the check
    for a fixed 500 ms stepped in for colleagues who were only slow. They now add twice the usual wait, or
    twice their own backlog. When all is quick, a dead checker still costs little more than the 500 ms.
 
+With all four mended, 13 ms checks ran steadily until the kill. They then missed in a different way, which
+[is still open](big-proofs.md).
+
 ## What else fed it
 
 - **Resends.** A hedge at another gateway sent 250 kB to four peers again, and traffic reached 230 MB a
