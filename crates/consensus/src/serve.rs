@@ -8,7 +8,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError};
 use serde::Serialize;
 
 use crate::node::Node;
-use crate::raft::{Raft, Snapshot, SnapshotData, Types, Vote};
+use crate::raft::{LogId, Raft, Snapshot, SnapshotData, Types, Vote};
 use crate::wire::{self, Answer, Appended, Refusal, Request};
 use crate::{NodeId, ballot};
 
@@ -22,9 +22,7 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
     let raft = node.raft.get().ok_or(Refusal::Gated);
     match request {
         Request::Probe => reply(node.report().await),
-        Request::Barrier => reply(
-            raft?.write_blank().await.map(|written| written.log_id).or(Err(Refusal::NotLeader)),
-        ),
+        Request::Barrier => reply(barrier(raft?, from).await),
         Request::Propose(batch) => reply(
             raft?
                 .client_write(batch)
@@ -82,6 +80,13 @@ fn author(request: &Request) -> Option<NodeId> {
         Request::SnapshotPiece(piece) => named_in(&piece.vote),
         Request::InstallSnapshot { vote, .. } => named_in(vote),
     }
+}
+
+/// The node that asks is about to start Raft, so the wait before trying it again is cut short.
+async fn barrier(raft: &Raft, from: NodeId) -> Answer<LogId> {
+    let written = raft.write_blank().await.or(Err(Refusal::NotLeader))?;
+    raft.trigger().reset_backoff([from]).await.or(Err(Refusal::Stopped))?;
+    Ok(written.log_id)
 }
 
 async fn append_entries(raft: &Raft, append: AppendEntriesRequest<Types>) -> Answer<Appended> {
