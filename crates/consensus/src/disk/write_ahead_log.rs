@@ -21,6 +21,9 @@ use crate::raft::{Entry, LogId, Vote};
 
 /// Space is given back a whole file at a time.
 const FILE_BYTES: usize = 8 << 20;
+/// The newest file is held in memory and read at each start. An idle log would take a quarter of an
+/// hour to fill it with bytes, and until then would keep its last busy spell.
+const FILE_RECORDS: usize = 1 << 10;
 const CACHE_BYTES: usize = 16 << 20;
 const MOST_FILES_FREED: usize = 16;
 const FREEING_PAUSE: Duration = Duration::from_millis(100);
@@ -35,6 +38,7 @@ impl WriteAheadLog {
         let mut config = raft_log::Config::new(directory.display());
         config.log_cache_capacity = Some(CACHE_BYTES);
         config.wal.chunk_max_size = Some(FILE_BYTES);
+        config.wal.chunk_max_records = Some(FILE_RECORDS);
         config.wal.read_buffer_size = Some(FILE_BYTES);
         // Commands are batched before they get here; waiting for more would only add latency.
         config.wal.flush_batch_wait = Some(Duration::ZERO);
