@@ -5,6 +5,7 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use async_trait::async_trait;
@@ -13,13 +14,13 @@ use fjall::{
     Database, Guard, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
     config::PartitioningPolicy,
 };
-use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Change, Row, Table, blocking, is_damage};
+use super::{Change, Row, Table, blocking, is_damage, lull::Lull};
 
 /// The operating system caches the files too, so a miss costs little more than a checksum.
-const CACHE_BYTES: u64 = 4 << 20;
+const CACHE_BYTES: u64 = 1 << 20;
 const MEMTABLE_BYTES: u64 = 16 << 20;
 /// Bounds what a restart replays. It is the least that fjall allows.
 const JOURNAL_BYTES: u64 = 64 << 20;
@@ -37,6 +38,7 @@ struct Shared {
 struct Store {
     rows: Keyspace,
     database: Database,
+    lull: Mutex<Lull>,
 }
 
 impl LsmTable {
@@ -76,6 +78,7 @@ impl Shared {
 impl Table for LsmTable {
     async fn write(&self, changes: Vec<Change>) -> io::Result<()> {
         self.with(|store| {
+            store.lull.lock().note(&changes, Instant::now());
             let mut batch = store.database.batch();
             for change in changes {
                 match change {
@@ -89,10 +92,7 @@ impl Table for LsmTable {
     }
 
     async fn sync(&self) -> io::Result<()> {
-        self.with(|store| {
-            store.database.persist(PersistMode::SyncData).map_err(|error| store.explain(error))
-        })
-        .await
+        self.with(|store| store.sync().map_err(|error| store.explain(error))).await
     }
 
     async fn get(&self, key: Vec<u8>) -> io::Result<Option<Bytes>> {
@@ -163,7 +163,17 @@ impl Store {
                 .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         })?;
-        Ok(Self { rows, database })
+        let lull = Mutex::new(Lull::new(database.write_buffer_size(), Instant::now()));
+        Ok(Self { rows, database, lull })
+    }
+
+    /// Every snapshot syncs, so this is called even at rest. A flush is begun, and not waited for.
+    fn sync(&self) -> fjall::Result<()> {
+        self.database.persist(PersistMode::SyncData)?;
+        if self.lull.lock().claim_flush(Instant::now()) {
+            self.rows.rotate_memtable()?;
+        }
+        Ok(())
     }
 
     /// A compaction that meets a corrupt block poisons the database, just as a full disk does, and

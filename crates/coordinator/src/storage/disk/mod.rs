@@ -5,6 +5,7 @@
 
 mod files;
 mod lsm;
+mod lull;
 
 use std::{fs, io, ops::Range, path::Path, sync::Arc};
 
@@ -47,6 +48,15 @@ pub enum Change {
     Put(Vec<u8>, Bytes),
     /// Removes a key.
     Delete(Vec<u8>),
+}
+
+impl Change {
+    fn size(&self) -> usize {
+        match self {
+            Self::Put(key, value) => key.len() + value.len(),
+            Self::Delete(key) => key.len(),
+        }
+    }
 }
 
 /// A key and its value.
