@@ -3,30 +3,53 @@
 //! A coordinator meets a delivery when it vets it, again in the log, and once more for every
 //! resend. Recovering a signer costs some fifty times as much as remembering that it was done.
 
-use std::num::NonZero;
+use std::collections::HashSet;
+use std::mem;
 
 use coppice_market::Signed;
 use coppice_proof::Digest;
-use lru::LruCache;
 use parking_lot::Mutex;
 
 use crate::{Action, ApiError, NetworkId, SignedRequest};
 
-/// Seconds' worth at the highest load. A request that has been forgotten is simply checked again.
-const REMEMBERED: NonZero<usize> = NonZero::new(1 << 15).expect("it is not zero");
+/// Over a second's worth of deliveries and claims at 10,000 jobs a second, and as many as fit a table
+/// of 2^15 places. A request that has been forgotten is simply checked again.
+const GENERATION: usize = 7 << 12;
 
 /// Always gives the same answer as [`SignedRequest::open`].
 #[derive(Debug)]
 pub struct Opener {
     network: NetworkId,
     /// The digests of whole envelopes, signer and signature included, that proved to be genuine.
-    genuine: Mutex<LruCache<Digest, ()>>,
+    genuine: Mutex<Recent>,
+}
+
+/// At least the last [`GENERATION`] digests, in two flat tables. A cache with an allocation for each
+/// would strew them among short-lived ones, and each would keep a page from being given back.
+#[derive(Debug, Default)]
+struct Recent {
+    newer: HashSet<Digest>,
+    older: HashSet<Digest>,
+}
+
+impl Recent {
+    fn contains(&self, digest: &Digest) -> bool {
+        self.newer.contains(digest) || self.older.contains(digest)
+    }
+
+    fn insert(&mut self, digest: Digest) {
+        if self.newer.len() == GENERATION {
+            mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+        }
+        self.newer.insert(digest);
+    }
 }
 
 impl Opener {
     /// Opens the requests of one network.
     pub fn new(network: NetworkId) -> Opener {
-        Opener { network, genuine: Mutex::new(LruCache::sparse(REMEMBERED)) }
+        Opener { network, genuine: Mutex::default() }
     }
 
     /// The network whose requests it opens.
@@ -40,7 +63,7 @@ impl Opener {
         let fingerprint = Digest::of(&envelope);
         if !self.genuine.lock().contains(&fingerprint) {
             sealed.authenticate(self.network)?;
-            self.genuine.lock().put(fingerprint, ());
+            self.genuine.lock().insert(fingerprint);
         }
         sealed.read(envelope)
     }
@@ -52,6 +75,15 @@ mod tests {
 
     use super::*;
     use crate::Key;
+
+    #[test]
+    fn one_to_two_generations_are_remembered() {
+        let digest = |number: usize| Digest::of(&number.to_be_bytes());
+        let mut recent = Recent::default();
+        (0..=2 * GENERATION).for_each(|number| recent.insert(digest(number)));
+        assert!(!recent.contains(&digest(GENERATION - 1)));
+        assert!((GENERATION..=2 * GENERATION).all(|number| recent.contains(&digest(number))));
+    }
 
     #[test]
     fn a_genuine_request_vouches_for_no_altered_copy() {

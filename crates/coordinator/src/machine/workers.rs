@@ -76,7 +76,7 @@ impl Workers {
         Ok(Workers(Kind::Threads(Arc::new(Pool(Some(runtime))))))
     }
 
-    fn runtime(&self) -> Option<&Runtime> {
+    pub(crate) fn runtime(&self) -> Option<&Runtime> {
         let Kind::Threads(pool) = &self.0 else { return None };
         pool.0.as_ref()
     }

@@ -1,6 +1,7 @@
 //! Threads for one kind of work, so that no amount of it delays a heartbeat of Raft.
 
 use std::thread;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -9,6 +10,8 @@ use crate::NodeError;
 /// A batch's provers all ask for their inputs at once. Unbounded, that starts hundreds of threads,
 /// each with a stack and a heap of its own, and reads no faster.
 const DISK_THREADS: usize = 16;
+/// They take work in turn, so under tokio's ten seconds a trickle keeps them all, and their heaps.
+const DISK_THREAD_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Dropping it ends its tasks, and returns once they have let go of all that they held.
 pub(super) struct Apart(Option<Runtime>);
@@ -19,6 +22,7 @@ impl Apart {
         let runtime = builder
             .worker_threads(threads)
             .max_blocking_threads(DISK_THREADS)
+            .thread_keep_alive(DISK_THREAD_PATIENCE)
             .thread_name(name)
             .enable_all()
             .build();

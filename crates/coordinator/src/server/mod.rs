@@ -6,6 +6,7 @@ mod data_dir;
 mod door;
 mod host;
 mod peers;
+mod tidy;
 mod web;
 
 use std::net::SocketAddr;
@@ -64,6 +65,9 @@ pub async fn run(
     let peers = listen(config.peer_listen, &Handle::current())?;
     let Config { retention, snapshot_after_bytes, trust_disk, .. } = config;
     let settings = Settings { retention, snapshot_after_bytes, trust_disk };
+    let pools = [&machine.log_workers, &machine.quick_workers, &machine.check_workers];
+    let mut runtimes = vec![Handle::current(), heavy.handle().clone(), apart.handle().clone()];
+    runtimes.extend(pools.into_iter().filter_map(|pool| Some(pool.runtime()?.handle().clone())));
     let node = Node::start(genesis, key, settings, machine).await?;
     tracing::info!(clients = %config.listen, peers = %config.peer_listen, limits.connections, "listening");
 
@@ -78,6 +82,7 @@ pub async fn run(
     let result = tokio::select! {
         () = leave => Ok(()),
         failure = node.failed() => Err(failure),
+        never = tidy::when_quiet(&runtimes) => match never {},
         never = peers::serve(node.clone(), peers, certificate, heavy.handle()) => match never {},
     };
     node.stop().await;
