@@ -14,6 +14,8 @@ use crate::storage::disk::{DiskFailure, SegmentId, Segments, is_damage};
 
 /// Reading past this many unwanted bytes is cheaper than a second trip to the disk.
 const READ_AHEAD_BYTES: usize = 32 << 10;
+/// A scan reads twice as far ahead for as long as it meets only short blobs, up to this.
+const MOST_SCANNED_BYTES: usize = 1 << 20;
 const SEGMENTS_SCANNED_AT_ONCE: usize = 8;
 
 /// The bytes in `range` of the blob at `place`, checked.
@@ -86,13 +88,19 @@ async fn scan(
 ) -> io::Result<Vec<(Digest, Place)>> {
     let mut blobs = Vec::new();
     let (mut offset, mut ahead) = (0, Bytes::new());
+    let mut reach = READ_AHEAD_BYTES;
     while offset < end {
         if ahead.len() < HEADER_BYTES {
-            let window = offset..end.min(offset + READ_AHEAD_BYTES as u64);
-            ahead = match disk.read(segment, window).await {
+            ahead = match disk.read(segment, offset..end.min(offset + reach as u64)).await {
+                // The damage may lie far beyond the next blob.
+                Err(error) if is_damage(&error) && reach > READ_AHEAD_BYTES => {
+                    reach = READ_AHEAD_BYTES;
+                    continue;
+                }
                 Err(error) if is_damage(&error) => Bytes::new(),
                 outcome => outcome?,
             };
+            reach = MOST_SCANNED_BYTES.min(reach * 2);
         }
         let fits = |header: &Header| offset + stored_length(header.length) <= end;
         let Some(Header { digest, length }) = Header::decode(&ahead).filter(fits) else {
@@ -103,6 +111,9 @@ async fn scan(
         };
         blobs.push((digest, Place { segment, offset, length }));
         offset += stored_length(length);
+        if length as usize > READ_AHEAD_BYTES {
+            reach = READ_AHEAD_BYTES;
+        }
         ahead.advance(ahead.len().min(stored_length(length) as usize));
     }
     Ok(blobs)
