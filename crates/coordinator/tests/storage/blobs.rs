@@ -190,3 +190,14 @@ async fn one_needed_blob_does_not_keep_its_whole_segment() {
     world.restart(0).await;
     assert_eq!(world.node(0).read(straggler).await, Ok(noise(50, 1000)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_older_blob_that_is_needed_keeps_no_pruned_one_in_memory() {
+    let world = World::of(1).await;
+    let needed = world.vet(&[0], &noise(0, 1000)).await;
+    let pruned = world.vet(&[0], &noise(1, 1000)).await;
+    world.need(&[needed]);
+
+    wait(200).await;
+    assert_eq!(world.node(0).read_own(pruned).await, None);
+}

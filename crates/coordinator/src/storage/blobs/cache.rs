@@ -26,16 +26,10 @@ impl Cache {
         self.blobs.get(digest).cloned()
     }
 
-    /// Drops the blobs that were used longest ago, up to the first that `is_stored`.
-    pub(super) fn shed(&mut self, is_stored: impl Fn(&Digest) -> bool) {
-        while self.blobs.peek_lru().is_some_and(|(digest, _)| !is_stored(digest)) {
-            self.drop_oldest();
+    pub(super) fn remove(&mut self, digest: &Digest) {
+        if let Some(bytes) = self.blobs.pop(digest) {
+            self.used -= bytes.len() + OVERHEAD_BYTES;
         }
-    }
-
-    fn drop_oldest(&mut self) {
-        let (_, oldest) = self.blobs.pop_lru().expect("only entries use the budget");
-        self.used -= oldest.len() + OVERHEAD_BYTES;
     }
 
     pub(super) fn insert(&mut self, digest: Digest, bytes: &Bytes) {
@@ -47,7 +41,8 @@ impl Cache {
             .put(digest, if is_short { Bytes::copy_from_slice(bytes) } else { bytes.clone() });
         self.used += bytes.len() + OVERHEAD_BYTES;
         while self.used > BUDGET_BYTES {
-            self.drop_oldest();
+            let (&oldest, _) = self.blobs.peek_lru().expect("only entries use the budget");
+            self.remove(&oldest);
         }
     }
 }

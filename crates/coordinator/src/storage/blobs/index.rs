@@ -60,6 +60,7 @@ struct Usage {
 /// What a sweep leaves for the disk to do.
 #[derive(Default)]
 pub(super) struct Litter {
+    pub(super) forgotten: Vec<Digest>,
     pub(super) empty_segments: Vec<SegmentId>,
     /// Where long blobs have died in the other segments.
     pub(super) holes: BTreeMap<SegmentId, Vec<Range<u64>>>,
@@ -163,9 +164,10 @@ impl Index {
         self.swept_at = now;
         self.keep_for(needs.blobs.iter().map(|blob| blob.digest), SLACK);
         self.keep_for(needs.vouched.iter().copied(), Span::ZERO);
-        let mut holes = BTreeMap::<_, Vec<_>>::new();
+        let (mut forgotten, mut holes) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let expired = |_: &Digest, entry: &mut Entry| !entry.is_inherited && entry.keep_until < now;
-        for (_, Entry { place, .. }) in self.entries.extract_if(expired) {
+        for (digest, Entry { place, .. }) in self.entries.extract_if(expired) {
+            forgotten.push(digest);
             let usage = self.segments.get_mut(&place.segment).expect("a live segment is listed");
             usage.live -= stored_length(place.length);
             if let Some(hole) = place.hole() {
@@ -178,7 +180,7 @@ impl Index {
         let empty = self.segments.extract_if(.., |_, usage| usage.is_sealed && usage.live == 0);
         let empty_segments = empty.map(|(segment, _)| segment).collect();
         holes.retain(|segment, _| self.segments.contains_key(segment));
-        Litter { empty_segments, holes, stragglers: self.stragglers() }
+        Litter { forgotten, empty_segments, holes, stragglers: self.stragglers() }
     }
 
     /// The blobs of the oldest segment that has long been more than half dead.

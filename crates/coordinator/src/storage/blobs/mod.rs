@@ -190,7 +190,7 @@ impl Blobs {
     /// Deletes what is neither needed nor promised for longer, and gives the space back.
     pub(super) async fn sweep(&self, needs: &Needs) -> Result<(), DiskFailure> {
         let litter = self.index.lock().sweep(needs);
-        self.cache.lock().shed(|digest| self.index.lock().place(digest).is_some());
+        litter.forgotten.iter().for_each(|digest| self.cache.lock().remove(digest));
         for segment in litter.empty_segments {
             self.disk.remove(segment).await.map_err(DiskFailure::during("remove a segment"))?;
         }
