@@ -10,6 +10,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [Attacking the market's money and records](economics.md)
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md)
 - [A wrong slash: proofs that cannot get through at all](congestion.md)
+- [The collapse was a queue for handshakes](collapse.md)
 - [The market forgets settled work, and history answers for it](market-memory.md)
 - [What a command costs the market](market-cost.md)
 
@@ -65,6 +66,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [From 7,100 jobs a second to 10,000, and why the p99 is still over 100 ms](saturation.md)
 - [A job's calls ride on its work stream](errands.md)
 - [20,000 provers on five machines](scale.md)
+- [Where five coordinators break](breaking-point.md)
 - [After 100,000 batches](longevity.md)
 - [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md)
 - [Why five busy coordinators swung between saturation and a pause](swings.md)

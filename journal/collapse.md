@@ -14,7 +14,7 @@ taskset -c 0-3 coppice drill scale-40.toml --duration 60s --provers-per-process 
 ## The queue, and the loop
 
 `ss -ltn` showed up to 1,877 connections waiting in one coordinator's listen queue. The 8,000
-provers held 28,000 connections, and a run opened 430,000 to 1,600,000 of them.
+provers held 28,000 connections, and a run opened 430,000 to over 1,300,000.
 
 1. After each job a prover asks two coordinators for a second opinion, and gave each 2 s. On a
    timeout it dropped that connection, **even the one that its work stream was on**.
@@ -53,7 +53,23 @@ differ in speed, and other changes lie between the rows, among them claims on th
 
 From the third row on, every run ended with all batches on time and no broken promise. Extra work was
 2.6 to 8.4%, against 29 and 52% before. In the last row the 8,000 provers made 9,000 to 20,000
-connections before their first job, against some 50,000 in the second.
+connections in starting, against some 50,000 in the second.
+
+## A second loop: offers that lapse with their claims on the way
+
+Two other ways of being short of CPU still collapsed. In one, 65% of offers lapsed and were made
+again. A claim that came too late was not counted, so the market never learnt how slow claims were.
+Now it is, and an offer lasts four times the usual delay (`6aebb8b`). Pulses also slow down when
+claims take over 2 s, and a sped-up network counts its quicker heartbeats as a larger crowd.
+
+| jobs won in a real second | before | after |
+|---|---|---|
+| the rig with `--provers-per-process 4000` | 63, stopped half done | 390, and all on time |
+| `storm.toml --speedup 10 --duration 15m` on 2 cores | 19, stopped | about 100; 87 of 90 late, as they must be |
+
+Neither broke a promise afterwards. Nor did the rig with a frozen leader, a killed minority and a
+third of the fleet cut off, twice. In `coppice sim`, six shared scenarios gave the same figures on ten
+seeds, and `storm` the same stretch and extra work within 0.3 of a point either way.
 
 ## Options not taken
 
@@ -62,7 +78,7 @@ connections before their first job, against some 50,000 in the second.
 - **A window of open leases.** A burst of offers comes back as a burst of proofs, and frees the next.
 - **Refuse connections or proofs when busy.** A refusal brings the retry sooner.
 - **No races while offers are held back.** It was in the runs of the second and third rows. I could
-  not write a test in which it changed anything, and took it out. Extra work rose by about a point.
+  not write a test in which it changed anything, and took it out.
 
 ## What it costs, and what is left
 
@@ -71,6 +87,8 @@ connections before their first job, against some 50,000 in the second.
   within 5 s.
 - Whoever can keep a majority's threads busy can slow the offers, and bring on the grace.
 - A proof that never leaves a starved prover is still late, unless claims in general are slow too.
+- `real-bytes.toml --duration 10s` on 4 cores ended on time, but fell from about 30 jobs a second to 10
+  for a minute and a half while checks were queued. That was before `423a583`, and was not rerun.
 - Second opinions still cost a handshake for each job of a prover with one slot.
 
 **A wrong guess:** that jobs were the load. Idle streams were most of it.

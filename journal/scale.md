@@ -23,21 +23,43 @@ when the coordinators have closed its connections. A wipe is `kill -9`, `rm -r` 
 start 2 s later. Memory is `VmHWM`. A status read is timed as a whole command, with the start of the
 process and its TLS handshake (about 14 ms when idle), but without the scenario's 30 ms.
 
+## The latest runs
+
+One run each, of the code of `1cc2bd1` just before it was rebased. These machines were noisier than
+the earlier ones: a hypervisor took up to 1.6 of a coordinator's 8 cores, and up to 1.5 of a reader's.
+
+| | as written | with a cut and a wipe too |
+|---|---|---|
+| `[expect]` and every promise | hold | hold |
+| batches on time, none refused | 2,003 of 2,003 | 2,003 of 2,003 |
+| seal to final, p99 and worst | 44.3, 46.9 s | 60.3, 66.2 s |
+| stretch at p99, and extra work | 1.06, 5.3% | 1.44, 5.9% |
+| writes paused by the leader's death, the cut, the wipe | 1.26 s | 1.52, 0.22, 0.34 s |
+| wiped node in service, and whole | | 5, 25 s |
+| memory of the largest coordinator | 1,247 MiB | 1,440 MiB |
+| status of a final batch: p50, p99, worst | 40, 95, 556 ms | 34, **109**, 1,708 ms |
+| status of an open batch, in about the second half | 58, **116**, 228 ms | 70, **168**, 1,128 ms |
+
 ## What still falls short
 
-- **Status reads missed in one run of three**: 181 ms at p99, in the run with three faults in seven
-  minutes. About two thirds of its slow reads came in the half-minutes of the fleet's return, the
-  wipe and the leader's death. Its median was also 10 ms higher from the start, with the same program.
-- **Elsewhere their margin is thin.** Nearly 0.8% take over 100 ms, so the p99 only just holds. A
-  third of those fall around the leader's death. Most others come in short bursts of up to 550 ms,
-  whose cause I did not find. A reader 30 ms away would have a p99 of 100 to 110 ms.
+- **Status reads miss 100 ms in three of those four cells**, and the fourth has no slack. Two changes
+  (`7ca06ac`) were meant to give some. A closed batch was answered without asking the leader. That
+  has since been undone, because a node that was cut off then answered too, so **expect the figures
+  of an open batch for both**. And a status read is copied to a second coordinator after 35 ms. Run in turn with the old client for 15 s
+  on two machines, the new one's p90 was 54 and 64 ms against 168 and 107 for a final batch, and 121
+  and 97 against 160 and 245 for an open one. But with either client an open batch's median is now
+  about 70 ms, where it was 26. I did not find how much of that is the machines, and how much the log.
 - **A restarted node needs more disk**: 3.0 to 4.0 GB for a minute or so, against 2.0. It keeps what
-  it finds until it knows what is needed.
-- A node that is catching up often warns that "no peer could supply some blobs", and is whole
-  seconds later. They probably belong to batches that have just closed; I did not check.
-- Each column below is one run. None has `aa36e7a`, which changes when an expired lease is slashed.
+  it finds until it knows what is needed. This was not measured again.
 
-## Results
+**A bug that only 20,000 accounts showed.** For half an hour each entry of the log added up every
+account, under the market's lock, only to learn the next serial. Two runs fell behind, and in each a
+follower left service and did not return. I stopped them unjudged and fixed it (`e062d5e`). Only this
+drill would catch it again. `GetMarket` still adds them up, for anybody who asks.
+
+## Earlier results
+
+None of these has `aa36e7a`, which changes when an expired lease is slashed.
 
 | | as written | with a cut and a wipe | the same, earlier |
 |---|---|---|---|
