@@ -27,6 +27,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [Writing down what only the Rust knew](other-languages.md)
 - [The prover daemon](prover-daemon.md)
 - [The command line, and the dev network](command-line.md)
+- [The first ten minutes, from the README alone](first-ten-minutes.md)
 - [The daemon passes on offers, and then rests](prudence.md)
 - [Probes, metrics and a ceremony with no signatures](operations.md)
 

@@ -4,6 +4,7 @@
 """
 
 import asyncio
+import contextlib
 
 from blake3 import blake3
 
@@ -130,4 +131,5 @@ async def main():
 
 
 if __name__ == "__main__":
-    asyncio.run(main())
+    with contextlib.suppress(KeyboardInterrupt):
+        asyncio.run(main())

@@ -18,7 +18,7 @@ export const toneOf = batch => BATCH_STATES[batch.state][1];
 export const progress = batch => meter(batch.proved / batch.jobs, `${toneOf(batch)}${batch.isFinal ? ' done' : ''}`);
 
 export function timing({ isFinal, taken, left }) {
-  if (isFinal) return [muted('in '), length(taken)];
+  if (isFinal) return [muted('took '), length(taken)];
   return [clock(left), muted(left < 0 ? ' over' : ' left')];
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 use coppice_coordinator::{ConfigError, NodeError};
-use coppice_market::Span;
+use coppice_market::{RefusalCode, Span};
 use coppice_proof::SystemName;
 use coppice_protocol::keystore::KeystoreError;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
@@ -58,7 +58,7 @@ impl Failure {
     }
 
     pub(crate) fn unwritable(path: &Path, error: &io::Error) -> Self {
-        let message = format!("cannot write {}: {error}; choose another --out", path.display());
+        let message = format!("cannot write {}: {error}; choose another path", path.display());
         Self::bad_input("cannot_write", message)
     }
 
@@ -69,11 +69,17 @@ impl Failure {
     }
 
     /// Adds what the user must know if the network went silent in the middle of a command.
-    pub(crate) fn if_unanswered(mut self, advice: &str) -> Self {
-        if matches!(self.exit, Exit::Unreachable) {
-            self.message = format!("{}\n{advice}", self.message);
-        }
-        self
+    pub(crate) fn if_unanswered(self, advice: &str) -> Self {
+        if matches!(self.exit, Exit::Unreachable) { self.advising(advice) } else { self }
+    }
+
+    /// Adds a line of `advice` to a failure that has this `code`.
+    pub(crate) fn if_code(self, code: &str, advice: &str) -> Self {
+        if self.code == code { self.advising(advice) } else { self }
+    }
+
+    fn advising(self, advice: &str) -> Self {
+        Self { message: format!("{}\n{advice}", self.message), ..self }
     }
 }
 
@@ -92,9 +98,23 @@ impl From<coppice_client::Error> for Failure {
             Error::BadUrl(_) => Exit::BadInput,
             Error::BadProof { .. } => Exit::Failed,
         };
-        Self { retry_after_ms: error.retry_after(), ..Self::new(exit, error.code(), &error) }
+        let failure =
+            Self { retry_after_ms: error.retry_after(), ..Self::new(exit, error.code(), &error) };
+        let remedy = REMEDIES.iter().find(|(code, _)| error.is(*code));
+        remedy.into_iter().fold(failure, |failure, (_, remedy)| failure.advising(remedy))
     }
 }
+
+/// The network's advice suits a client in any language, so it names no command. These do.
+const REMEDIES: [(RefusalCode, &str); 4] = [
+    (
+        RefusalCode::InsufficientFunds,
+        "Try `coppice wallet faucet`, or have money sent to your `coppice wallet address`.",
+    ),
+    (RefusalCode::InsufficientStake, "`coppice stake deposit` adds some, out of your balance."),
+    (RefusalCode::NotUnbonded, "Run `coppice stake unbond`, then `coppice stake withdraw --wait`."),
+    (RefusalCode::UnknownRollup, "`coppice rollup list` shows those that there are."),
+];
 
 impl From<KeystoreError> for Failure {
     fn from(error: KeystoreError) -> Self {

@@ -10,11 +10,13 @@ use crate::output::Output;
 
 /// Logs Coppice's own crates at `level`, and other crates' errors, unless the user says otherwise.
 pub(crate) fn start(level: Level, output: Output) {
-    let directives = env::var("COPPICE_LOG")
-        .or_else(|_| env::var("RUST_LOG"))
-        .unwrap_or_else(|_| format!("error,coppice={level}"));
+    let chosen = env::var("COPPICE_LOG").or_else(|_| env::var("RUST_LOG")).ok();
+    // A module's path fills half a line, and helps only those who filter by it.
+    let shows_modules = output.json || chosen.is_some();
+    let directives = chosen.unwrap_or_else(|| format!("error,coppice={level}"));
     let logs = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(directives))
+        .with_target(shows_modules)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal());
     if output.json { logs.json().init() } else { logs.init() }

@@ -16,7 +16,8 @@ mod table;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::error::{ContextKind, ContextValue};
+use clap::{CommandFactory, Parser};
 
 use crate::commands::Command;
 use crate::failure::Failure;
@@ -50,7 +51,7 @@ struct Cli {
 fn main() -> ExitCode {
     let Cli { command, output } = match Cli::try_parse() {
         Ok(cli) => cli,
-        Err(error) => return reject(&error),
+        Err(error) => return reject(error),
     };
     // A backend is at most the lab's grandchild, and ends when its input does.
     if !matches!(command, Command::Backend(_)) {
@@ -61,7 +62,8 @@ fn main() -> ExitCode {
 }
 
 /// People get clap's own help and errors, and scripts get an error like any other.
-fn reject(error: &clap::Error) -> ExitCode {
+fn reject(mut error: clap::Error) -> ExitCode {
+    suggest_the_whole_command(&mut error);
     let output = Output::despite_bad_arguments();
     if !(output.json && error.use_stderr()) {
         error.exit();
@@ -69,10 +71,24 @@ fn reject(error: &clap::Error) -> ExitCode {
     output.fail(&Failure::bad_input("usage", error.render()))
 }
 
+/// For `coppice submit`, clap would suggest `audit`, by its spelling.
+fn suggest_the_whole_command(error: &mut clap::Error) {
+    let Some(ContextValue::String(word)) = error.get(ContextKind::InvalidSubcommand) else {
+        return;
+    };
+    if std::env::args_os().nth(1).is_none_or(|first| first != word.as_str()) {
+        return;
+    }
+    let cli = Cli::command();
+    let groups = cli.get_subcommands().filter(|group| group.find_subcommand(word).is_some());
+    let commands: Vec<_> = groups.map(|group| format!("{} {word}", group.get_name())).collect();
+    if !commands.is_empty() {
+        error.insert(ContextKind::SuggestedSubcommand, ContextValue::Strings(commands));
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     fn assert_examples(command: &clap::Command) {

@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::failure::{Exit, Failure};
+use crate::shell;
 
 /// The form in which the user asked for results.
 #[derive(Clone, Copy, Args)]
@@ -39,6 +40,13 @@ impl Output {
     pub(crate) fn note(self, data: &impl Serialize, text: impl Display) {
         // A closed stderr is no reason to abandon the work that it tells of.
         let _ = writeln!(io::stderr(), "{}", self.render(data, text));
+    }
+
+    /// Tells a person, on stderr, which of our commands comes next.
+    pub(crate) fn hint(self, arguments: impl Display) {
+        if !self.json {
+            self.note(&(), format!("Next: {} {arguments}", shell::program()));
+        }
     }
 
     /// Shows a person at a terminal that work goes on, until it is dropped.

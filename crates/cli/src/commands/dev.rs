@@ -78,11 +78,11 @@ fn show(network: &DevNetwork, news: &News, output: Output) {
 
 fn describe(Pulse { headroom, jobs, slashed, latest_slash }: &Pulse) -> String {
     let fleet = format!(
-        "  fleet: {} of {} slots busy, {jobs} more jobs paid",
+        "  fleet: {} of {} slots busy, {jobs} jobs paid",
         headroom.busy_slots, headroom.slots
     );
     match latest_slash {
-        Some(lease) => format!("{fleet}, {slashed} slashed (see `ledger slash {lease}`)"),
+        Some(lease) => format!("{fleet}, {slashed} slashed (latest: {lease})"),
         None => fleet,
     }
 }
@@ -117,6 +117,7 @@ Or join as a prover, and earn:
   {coppice} stake deposit
   {coppice} prover run
 
+`{coppice} ledger slash LEASE` shows the evidence for any slash below.
 Ctrl-C stops everything. Meanwhile, here is what happens:",
         coordinators = urls.len(),
         names = rollups.join(", "),

@@ -7,6 +7,10 @@ use crate::options::NodeOptions;
 use crate::output::Output;
 use crate::runtime::StopSignals;
 
+const USAGE: &str = "\
+coppice node [OPTIONS] --config <FILE>
+       coppice node [OPTIONS] --genesis <FILE> --data-dir <DIR>";
+
 const EXAMPLES: &str = "\
 The node stops cleanly on SIGTERM or Ctrl-C, and carries on when it is started again. For a new
 network, see `coppice genesis --help` first, and to join one, `coppice coordinator --help`.
@@ -20,7 +24,7 @@ Examples:
 pub(crate) const THREADS: usize = 3;
 
 #[derive(clap::Args)]
-#[command(after_help = EXAMPLES)]
+#[command(after_help = EXAMPLES, override_usage = USAGE)]
 pub(crate) struct Arguments {
     /// Start on the word of a bare majority, when a coordinator is gone for good and the others
     /// wait for it. Acknowledged writes are lost if a disk in that majority is old
@@ -40,6 +44,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         return Ok(());
     }
     let config = Config { trust_disk: arguments.trust_disk, ..config };
+    if config.genesis.exists() && !config.data_dir.exists() {
+        tracing::warn!(
+            "there is no data yet, so this node waits to copy the others'. Only if the network has \
+             never run, stop it and run `coppice genesis found` first"
+        );
+    }
     let mut signals = StopSignals::listen()?;
     match coppice_coordinator::run(config, key, signals.next()).await {
         // That is no failure, and a supervisor should not start the node again.

@@ -7,6 +7,7 @@ use coppice_lab::page;
 use coppice_lab::report::Report;
 use coppice_lab::sizing::Sizing;
 use serde::Serialize;
+use serde_json::json;
 
 use super::scenario_options::ScenarioOptions;
 use crate::failure::{Exit, Failure, Outcome};
@@ -61,6 +62,7 @@ pub(crate) fn conclude(
     if let Some(path) = html {
         let page = page::render(title, report, sizing);
         fs::write(path, page).map_err(|error| Failure::unwritable(path, &error))?;
+        output.note(&json!({ "html": path }), format!("Wrote {}.", path.display()));
     }
     if report.passed() {
         return Ok(());

@@ -1,5 +1,6 @@
 //! `coppice status`
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coppice_client::Client;
@@ -15,6 +16,9 @@ use crate::table::{Table, date};
 
 const DISCOVERY_PATIENCE: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);
+
+/// Each URL, and what its coordinator said.
+type Statuses = Vec<(String, Result<NodeStatus, ApiError>)>;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -38,7 +42,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let is_overdue = wait && timeout(network.patience(), until_whole(&client)).await.is_err();
     let statuses = async {
         let _ = timeout(DISCOVERY_PATIENCE, client.discover()).await;
-        client.node_statuses().await
+        each_once(client.node_statuses().await)
     };
     let (market, nodes) = tokio::join!(client.market(), statuses);
     drop(progress);
@@ -63,6 +67,13 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
         return Err(Failure::new(Exit::Unreachable, "not_whole", advice));
     }
     Ok(())
+}
+
+/// A coordinator that the user knows by another name than the members do answers twice.
+fn each_once(mut nodes: Statuses) -> Statuses {
+    let mut seen = BTreeSet::new();
+    nodes.retain(|(_, status)| status.as_ref().map_or(true, |node| seen.insert(node.coordinator)));
+    nodes
 }
 
 async fn until_whole(client: &Client) {
@@ -93,7 +104,7 @@ fn condition(status: &Result<NodeStatus, ApiError>) -> &'static str {
 }
 
 /// A line for each checker that is out, or has been.
-fn abstentions(nodes: &[(String, Result<NodeStatus, ApiError>)]) -> String {
+fn abstentions(nodes: &Statuses) -> String {
     let answers = nodes.iter().filter_map(|(url, status)| Some((url, status.as_ref().ok()?)));
     let backends = answers.flat_map(|(url, node)| node.backends.iter().map(move |it| (url, it)));
     let line = |(url, BackendStatus { system, outage, abstentions }): (_, &_)| match outage {

@@ -1,9 +1,11 @@
 //! Which network to talk to.
 
+use std::net::TcpStream;
+use std::sync::Once;
 use std::time::Duration;
 
 use coppice_client::{Client, Roots};
-use coppice_protocol::NetworkId;
+use coppice_protocol::{NetworkId, RpcUrl};
 
 use crate::failure::Outcome;
 
@@ -54,6 +56,8 @@ impl NetworkOptions {
     }
 
     pub(crate) fn client(&self) -> Outcome<Client> {
+        static CHECK: Once = Once::new();
+        CHECK.call_once(|| self.warn_if_dev_is_absent());
         let mut builder = Client::builder(self.urls()).patience(self.timeout);
         if let Some(network) = self.network {
             builder = builder.network(network);
@@ -62,6 +66,21 @@ impl NetworkOptions {
             builder = builder.roots(roots.clone());
         }
         Ok(builder.build()?)
+    }
+
+    /// The command still waits, since `coppice dev` may be starting, but not in silence.
+    fn warn_if_dev_is_absent(&self) {
+        let urls = self.urls();
+        let listens = |url: RpcUrl| TcpStream::connect(url.place).is_ok();
+        if urls == coppice_lab::dev::default_urls()
+            && !urls.iter().flat_map(|url| url.parse()).any(listens)
+        {
+            tracing::warn!(
+                "no network is running here: start `coppice dev` in another terminal, or set \
+                 COPPICE_RPC_URL. Waiting up to {}",
+                humantime::format_duration(self.timeout)
+            );
+        }
     }
 }
 

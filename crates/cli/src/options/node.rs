@@ -1,7 +1,7 @@
 //! A coordinator's settings: flags over variables over the config file.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use coppice_coordinator::{Config, TlsFiles};
@@ -13,7 +13,8 @@ use crate::failure::{Failure, Outcome};
 
 #[derive(clap::Args)]
 pub(crate) struct NodeOptions {
-    /// The config file, as `coppice coordinator init` writes it. Flags and variables override it
+    /// The config file, or its folder, from `coppice coordinator init`. Flags and variables
+    /// override it
     #[arg(long, env = "COPPICE_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// The network's genesis file
@@ -52,7 +53,8 @@ pub(crate) struct NodeOptions {
 
 impl NodeOptions {
     pub(crate) fn load(self) -> Outcome<(Config, Key)> {
-        let file = self.config.as_deref().map(Config::load).transpose()?;
+        let file =
+            self.config.as_deref().map(|path| Config::load(&config_file(path))).transpose()?;
         let keystore = self.keystore.path_or(file.as_ref().map(|file| file.key.as_path()))?;
         let key = self.keystore.unlock_at(&keystore)?;
         let base = match file {
@@ -91,6 +93,10 @@ impl NodeOptions {
             })?;
         Ok(Config::new(PathBuf::new(), PathBuf::new(), path, listen, peer_listen))
     }
+}
+
+fn config_file(path: &Path) -> PathBuf {
+    if path.is_dir() { path.join("node.toml") } else { path.into() }
 }
 
 fn parse_peer(text: &str) -> Result<(Address, String), String> {

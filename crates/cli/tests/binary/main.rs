@@ -13,4 +13,5 @@ mod offline;
 mod operator;
 mod prover;
 mod sim;
+mod slips;
 mod user;

@@ -65,3 +65,16 @@ fn a_bad_argument_has_a_code_like_any_other_error() {
     user.fails("coppice batch submit missing.txt", BAD_INPUT, "cannot_read");
     user.fails("touch empty.txt; coppice batch submit empty.txt", BAD_INPUT, "empty_batch");
 }
+
+#[test]
+fn a_newcomer_s_slips_are_answered_with_the_right_command() {
+    let user = User::new();
+    assert!(user.fails("coppice submit", BAD_INPUT, "usage").contains("'batch submit'"));
+    assert!(user.fails("coppice node", BAD_INPUT, "usage").contains("--config"));
+    assert!(user.fails("coppice prover run", BAD_INPUT, "no_wallet").contains("prover init"));
+
+    user.run("coppice coordinator init north --host 127.0.0.1 > north.card");
+    user.run("coppice node --config north --print-config");
+    let new = "coppice genesis new --name solo --coordinator north.card";
+    assert!(user.fails(new, BAD_INPUT, "usage").contains("$(cat north.card)"));
+}

@@ -27,6 +27,7 @@ pub(crate) enum Command {
     /// Submit a file of transactions to be proved
     Submit(submit::Arguments),
     /// Show how far a batch has come, level by level
+    #[command(alias = "show")]
     Status(status::Arguments),
     /// Follow one batch until it is final, or all the batches of a rollup
     Watch(watch::Arguments),

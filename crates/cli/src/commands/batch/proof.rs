@@ -40,7 +40,9 @@ pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Ou
     );
 
     let (file, size) = (path.display().to_string(), proof.len());
-    let text = format!("Wrote {size} bytes to {file}. To check it offline:\n\n  {verify}");
+    let text = format!(
+        "Wrote {size} bytes to {file}. To check it offline, with your file for TRANSACTIONS:\n\n  {verify}"
+    );
     output.print(&json!({ "batch": batch, "proof": file, "bytes": size, "verify": verify }), text);
     Ok(())
 }

@@ -13,6 +13,7 @@ use super::{progress, proof};
 use crate::failure::{Failure, Outcome};
 use crate::options::{BackendOptions, Format, SignerOptions};
 use crate::output::Output;
+use crate::runtime::unless_stopped;
 use crate::shell;
 use crate::table::date;
 
@@ -39,8 +40,9 @@ pub(crate) struct Arguments {
     /// The batch's number. Giving it makes the command safe to repeat [default: the next]
     #[arg(long, value_name = "N")]
     sequence: Option<Sequence>,
-    /// When the window started, such as 2030-01-31T12:00:00Z [default: now]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    /// When the window started, in UTC, such as 2030-01-31T12:00:00Z. A time in the future counts
+    /// as now [default: now]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     sealed_at: Option<SystemTime>,
     /// Show progress until the batch is final, then write its proof and check it
     #[arg(long)]
@@ -76,7 +78,10 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let signer = arguments.signing.signer()?;
     let admission = submit(&arguments, &signer, &transactions).await?;
 
-    let Admission { batch, fee, deadline, .. } = admission;
+    let Admission { batch, fee, admitted_at, deadline, .. } = admission;
+    if deadline <= admitted_at {
+        tracing::warn!("{batch} is late already: its window had closed before it was accepted");
+    }
     let (count, deadline) = (transactions.count(), date(deadline));
     let explorer = signer.client().coordinator().explorer_of(batch);
     let accepted = format!(
@@ -89,10 +94,17 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         output.print(&admission, format!("{accepted}\nNext: {watch}"));
         return Ok(());
     }
-    output.note(&admission, accepted);
     let advice = format!("The batch was accepted, so do not submit it again. Next: {watch}");
-    let collected = collect(arguments, &signer, batch, &transactions, output).await;
-    collected.map_err(|failure| failure.if_unanswered(&advice))
+    let collected = unless_stopped(async {
+        output.note(&admission, accepted);
+        collect(arguments, &signer, batch, &transactions, output).await
+    });
+    let collected = collected.await.flatten();
+    collected.map_err(|failure| failure.if_unanswered(&advice).if_code("interrupted", &advice))
+}
+
+fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+    humantime::parse_rfc3339_weak(text).or(Err("give a time in UTC, such as 2030-01-31T12:00:00Z"))
 }
 
 async fn submit(
@@ -131,8 +143,11 @@ async fn only_rollup(signer: &Signer) -> Outcome<RollupName> {
     rollups.retain(|rollup| rollup.operator == signer.account());
     let advice = match rollups.as_slice() {
         [only] => return Ok(only.registration.name),
-        [] => "you operate no rollup; make one with `coppice rollup register NAME`",
-        _ => "you operate several rollups; choose one with --rollup",
+        [] => "you operate no rollup; make one with `coppice rollup register NAME`".into(),
+        several => {
+            let names: Vec<_> = several.iter().map(|it| it.registration.name.as_str()).collect();
+            format!("you operate {}; choose one with --rollup", names.join(" and "))
+        }
     };
     Err(Failure::bad_input("rollup_needed", advice))
 }

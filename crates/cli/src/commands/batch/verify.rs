@@ -44,7 +44,8 @@ pub(crate) struct Arguments {
     /// The state before the batch: the rollup's first, or the end state of the batch before
     #[arg(long, value_name = "STATE")]
     start: State,
-    /// The network's genesis file, which sets the difficulty and pins each backend
+    /// The network's genesis file, which sets the difficulty and pins each backend. `coppice
+    /// genesis show` prints it
     #[arg(long, value_name = "FILE", required_unless_present_any = ["hash_rate", "identity"])]
     genesis: Option<PathBuf>,
     /// The difficulty itself: that file's `hashes_per_second`
@@ -127,8 +128,12 @@ impl Terms {
         checked.map_err(|error| match error {
             CheckError::Unavailable(reason) => Failure::bad_backend(profile.system, reason),
             CheckError::Rejected(reason) => {
-                let advice = "check the transactions, the starting state and the rollup's terms";
-                let message = format!("this is no proof of {batch}: {reason}; {advice}");
+                let message = format!(
+                    "this is no proof of {batch} with these transactions: {reason}\n\
+                     If they are the right ones, check --start, and that the rollup registered \
+                     with {}.",
+                    ProfileOptions::flags(profile)
+                );
                 Failure::new(Exit::Failed, "bad_proof", message)
             }
         })

@@ -9,6 +9,7 @@ use super::progress;
 use crate::failure::{Failure, Outcome};
 use crate::options::NetworkOptions;
 use crate::output::Output;
+use crate::shell;
 use crate::table::{date, length};
 
 const EXAMPLES: &str = "\
@@ -50,7 +51,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         (Subject::Rollup(rollup), cursor) => watch_rollup(&client, rollup, cursor, output).await,
         (Subject::Batch(batch), None) => {
             let record = progress::follow(&client, batch, output).await?;
-            output.print(&record, format!("{batch} is final. Next: coppice batch proof {batch}"));
+            let next = format!("{} batch proof {}", shell::program(), shell::quote(batch));
+            output.print(&record, format!("{batch} is final. Next: {next}"));
             progress::require_on_time(&record)
         }
         (Subject::Batch(_), Some(_)) => {

@@ -48,6 +48,9 @@ impl ConsentOptions {
         }
         let membership = client.membership().await?;
         output.print(&Listing::of(&membership), Listing::of(&membership));
+        if membership.latest().serial < proposal.serial && !output.json {
+            output.note(&(), "Next: other coordinators run this command, each with its own key.");
+        }
         Ok(())
     }
 }

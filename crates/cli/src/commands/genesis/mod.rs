@@ -1,5 +1,6 @@
 //! `coppice genesis`
 
+mod annotations;
 mod found;
 mod new;
 mod show;

@@ -10,6 +10,7 @@ use coppice_proof::{Address, calibrate};
 use coppice_protocol::{GenesisFile, Member, RpcUrl};
 use serde_json::json;
 
+use super::annotations::annotated;
 use crate::failure::{Failure, Outcome};
 use crate::options::BackendOptions;
 use crate::output::Output;
@@ -67,7 +68,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     // A network cannot start again without its genesis file, so one is never overwritten.
     let path = arguments.out;
     File::create_new(&path)
-        .and_then(|mut file| file.write_all(genesis.to_toml().as_bytes()))
+        .and_then(|mut file| file.write_all(annotated(&genesis).as_bytes()))
         .map_err(|error| Failure::unwritable(&path, &error))?;
 
     let (id, file) = (genesis.id(), path.display());
@@ -81,7 +82,10 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
 
 pub(crate) fn parse_member(text: &str) -> Result<Member, String> {
     let [address, rpc, peer] = text.split(',').collect::<Vec<_>>()[..] else {
-        return Err("give three parts, with commas between".into());
+        return Err(
+            "give the card itself, as in $(cat north.card): three parts, with commas between"
+                .into(),
+        );
     };
     Ok(Member {
         address: address.parse().map_err(|error| format!("{error}"))?,

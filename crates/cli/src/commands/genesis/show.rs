@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use coppice_protocol::GenesisFile;
 use serde_json::json;
 
+use super::annotations::annotated;
 use crate::failure::Outcome;
 use crate::options::NetworkOptions;
 use crate::output::Output;
@@ -29,7 +30,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         None => arguments.network.client()?.genesis().await?,
     };
     let id = genesis.id();
-    let text = format!("# Network {id}\n{}", genesis.to_toml());
+    let text = format!("# Network {id}\n{}", annotated(&genesis));
     output.print(&json!({ "network": id, "genesis": genesis }), text);
     Ok(())
 }

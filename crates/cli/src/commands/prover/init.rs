@@ -54,7 +54,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let earlier = path.exists().then(|| file.load(&signing.keystore)).transpose()?;
     let mut settings = work.over(earlier.unwrap_or_default());
     signing.network.fall_back_on(&settings.rpc_url, settings.network);
-    let genesis = signing.network.client()?.genesis().await?;
+    let genesis = signing.network.client()?.genesis().await;
+    let genesis = genesis.map_err(Failure::from).map_err(file.explainer(&signing.keystore))?;
     (settings.rpc_url, settings.network) = (signing.network.urls(), Some(genesis.id()));
     let (key_path, key) = signing.keystore.unlock_or_make(settings.keystore.as_deref())?;
     settings.keystore = Some(path::absolute(&key_path).unwrap_or(key_path));

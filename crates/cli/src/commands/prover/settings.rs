@@ -50,6 +50,29 @@ impl FileOption {
         self.config.as_ref().map(flag).unwrap_or_default()
     }
 
+    /// Adds the way out to a failure that comes of the file, or of its absence.
+    pub(super) fn explainer(
+        &self,
+        keystore: &KeystoreOptions,
+    ) -> impl FnOnce(Failure) -> Failure + use<> {
+        let path = self.path(keystore);
+        let init = format!("{} prover init{}", shell::program(), self.flag());
+        move |failure| {
+            if !path.exists() {
+                let advice = format!("Or have it all done for you: {init}");
+                return failure
+                    .if_code("no_wallet", &advice)
+                    .if_code("insufficient_stake", &advice);
+            }
+            let advice = format!(
+                "The config file pins its network, and each `coppice dev` founds a new one. \
+                 To start afresh:\n  rm {} && {init}",
+                shell::quote(path.display()),
+            );
+            failure.if_code("wrong_network", &advice)
+        }
+    }
+
     /// A file that the user did not name need not be there.
     pub(super) fn load(&self, keystore: &KeystoreOptions) -> Outcome<Settings> {
         let path = self.path(keystore);

@@ -19,6 +19,7 @@ pub(crate) enum Command {
     /// Register a rollup, whose batches you will submit and pay for
     Register(Box<register::Arguments>),
     /// Show a rollup's terms and how far it has come
+    #[command(alias = "status")]
     Show(show::Arguments),
     /// List every rollup
     List(list::Arguments),

@@ -6,6 +6,7 @@ use coppice_proof::{Digest, RollupName, State};
 use crate::failure::Outcome;
 use crate::options::{OrderOptions, ProfileOptions, parse_span};
 use crate::output::Output;
+use crate::shell;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -39,5 +40,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let registration = Registration { name, profile, start, window, backlog_limit };
     let signer = order.signing.signer()?;
     order.give(&signer, Instruction::Register(registration)).await?;
-    super::show::show(signer.client(), name, output).await
+    super::show::show(signer.client(), name, output).await?;
+    output.hint(format!("batch submit --rollup {} --wait FILE", shell::quote(name)));
+    Ok(())
 }

@@ -26,6 +26,7 @@ pub(crate) enum Command {
     /// Move unbonded stake back to your balance
     Withdraw(withdraw::Arguments),
     /// Show an account's stake, and the network's rules for it
+    #[command(alias = "status")]
     Show(show::Arguments),
 }
 

@@ -1,10 +1,11 @@
 //! An [`ApiError`] as HTTP carries it.
 
-use axum::Json;
 use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
 use coppice_protocol::ApiError;
 use serde_json::{Value, json};
+
+use super::api::json_line;
 
 pub(super) struct Failure(pub(super) ApiError);
 
@@ -24,6 +25,6 @@ impl<E: Into<ApiError>> From<E> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let wait = self.0.retryable.then_some([(RETRY_AFTER, "1")]);
-        (self.0.code.http(), wait, Json(self.to_json())).into_response()
+        (self.0.code.http(), wait, json_line(self.to_json().to_string())).into_response()
     }
 }

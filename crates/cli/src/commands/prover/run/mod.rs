@@ -45,10 +45,12 @@ pub(crate) struct Arguments {
     signing: SignerOptions,
 }
 
-pub(crate) async fn run(
-    Arguments { file, work, mut signing }: Arguments,
-    output: Output,
-) -> Outcome {
+pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
+    let explain = arguments.file.explainer(&arguments.signing.keystore);
+    prove(arguments, output).await.map_err(explain)
+}
+
+async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output) -> Outcome {
     let settings = work.over(file.load(&signing.keystore)?);
     let Settings { keystore, owner, rpc_url, network, stake, max_at_risk, .. } = &settings;
     signing.network.fall_back_on(rpc_url, *network);

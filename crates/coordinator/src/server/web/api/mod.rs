@@ -77,9 +77,7 @@ pub(super) fn routes() -> Router<Arc<Node>> {
 
 async fn answer(method: MethodDescriptor, form: Form, call: Call) -> Result<Response, Failure> {
     Ok(match form {
-        Object => {
-            ([(CONTENT_TYPE, "application/json")], call.spell(&method).await?).into_response()
-        }
+        Object => json_line(call.spell(&method).await?),
         Events(cursor) => events::follow(&method, cursor, call).await?,
         Messages => events::relay(&method, call, events::whole).await?,
         ProofFile => {
@@ -89,6 +87,11 @@ async fn answer(method: MethodDescriptor, form: Form, call: Call) -> Result<Resp
             ([(CONTENT_DISPOSITION, disposition)], proof).into_response()
         }
     })
+}
+
+/// It ends its line, or a shell's prompt would follow straight on from `curl`.
+pub(super) fn json_line(json: String) -> Response {
+    ([(CONTENT_TYPE, "application/json")], json + "\n").into_response()
 }
 
 /// Everything here is public, so any page may read it. A cache would make a read stale.

@@ -1,0 +1,71 @@
+//! A genesis file for people. Founders must agree to every value, once and for good.
+
+use coppice_protocol::GenesisFile;
+
+const MEANINGS: [(&str, &str); 21] = [
+    ("faucet", "anybody's balance is topped up to this, so the money is worthless"),
+    ("policy", "when a job goes to more than one prover: race, timeout or duplicate"),
+    ("price", "the reward for one second of work"),
+    ("minimum_stake", "what a prover needs to start, and the least that a forgery costs"),
+    ("registration_fee", "burnt when a rollup takes a name"),
+    ("max_batch_bytes", "the largest batch"),
+    ("max_proof_bytes", "the largest proof of one job"),
+    ("max_backlog_limit", "the most open batches that a rollup may ask for"),
+    ("max_slots", "the most jobs that one prover may hold at once"),
+    ("speedup", "for drills; leave it at 1"),
+    ("reading_interval", "ms between each coordinator's readings of its clock"),
+    ("heartbeat_interval", "ms between a prover's reports on its leases"),
+    ("lease_clock_step", "ms that the lease clock moves in one step, at most"),
+    ("offer_lifetime", "ms that an offer waits for its claim, at least"),
+    ("lease_allowance", "ms that a lease is allowed for the network, besides proving"),
+    ("slash_delay", "ms from a lease's expiry to its slash, at least"),
+    ("verdict_lifetime", "ms for which a verdict may vouch for stored bytes"),
+    ("unbonding_delay", "ms for which unbonded stake can still be slashed"),
+    ("hashes_per_second", "the hashes in a second of work; `genesis new --burn` measures it"),
+    ("max_padding_bytes", "the size to which a rollup may have its proofs padded"),
+    ("max_check_hashes", "the hashes that a rollup may add to each check"),
+];
+
+/// The file's text, with the meaning of each number beside it. Comments do not change the id.
+pub(super) fn annotated(genesis: &GenesisFile) -> String {
+    // A string may span lines, and a comment within it would change the value.
+    let text = genesis.to_toml();
+    if text.contains("\"\"\"") || text.contains("'''") {
+        return text;
+    }
+    let annotate = |line: &str| {
+        let key = line.split(" = ").next();
+        match MEANINGS.iter().find(|(name, _)| Some(*name) == key) {
+            Some((_, meaning)) => format!("{line:29} # {meaning}\n"),
+            None => format!("{line}\n"),
+        }
+    };
+    text.lines().map(annotate).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commands::genesis::new::parse_member;
+
+    fn named(name: &str) -> GenesisFile {
+        let founder = parse_member(&format!("0x{},oak:1,oak:2", "ab".repeat(20))).unwrap();
+        GenesisFile::new(name, vec![founder])
+    }
+
+    #[test]
+    fn every_rule_is_explained() {
+        let text = annotated(&named("trial"));
+        let rules = text.lines().skip_while(|line| *line != "[rules]");
+        for line in rules.filter(|line| line.contains(" = ")) {
+            assert!(line.contains(" # "), "{line}");
+        }
+    }
+
+    #[test]
+    fn the_id_stays_the_same_whatever_the_name() {
+        for genesis in ["trial", "two\nprice = 1\nlines"].map(named) {
+            assert_eq!(GenesisFile::from_toml(&annotated(&genesis)).unwrap().id(), genesis.id());
+        }
+    }
+}

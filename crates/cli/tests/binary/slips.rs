@@ -1,0 +1,57 @@
+//! A newcomer's slips, each of which must be answered with the way out.
+
+use nix::sys::signal::Signal;
+
+use crate::network::Network;
+use crate::user::{BAD_INPUT, FAILED, REFUSED, eventually};
+
+#[test]
+fn a_refusal_names_the_command_that_mends_it() {
+    let network = Network::start(1);
+    let user = network.stranger();
+    user.run("coppice wallet new; seq 10 > batch.txt");
+    let refusal = |line, code| user.fails(line, REFUSED, code);
+    assert!(refusal("coppice rollup register one", "insufficient_funds").contains("wallet faucet"));
+    assert!(refusal("coppice prover run", "insufficient_stake").contains("prover init"));
+    assert!(refusal("coppice rollup show one", "unknown_rollup").contains("rollup list"));
+
+    user.run("coppice wallet faucet; coppice rollup register one; coppice rollup register two");
+    let advice = user.fails("coppice batch submit batch.txt", BAD_INPUT, "rollup_needed");
+    assert!(advice.contains("one and two"), "{advice}");
+}
+
+#[test]
+fn whoever_stops_waiting_is_told_that_the_batch_goes_on() {
+    let network = Network::start(1);
+    let operator = network.newcomer();
+    operator.run("coppice rollup register demo --depth 1; seq 10 > batch.txt");
+    let mut waiting =
+        operator.start("coppice batch submit --wait batch.txt --sealed-at 2020-01-01T00:00:00Z");
+    eventually("the batch is accepted", || waiting.log().contains("Accepted demo/0"));
+
+    assert_eq!(waiting.stop(Signal::SIGINT), Some(FAILED));
+    assert!(waiting.log().contains("late already"), "{}", waiting.log());
+    assert!(waiting.log().contains("do not submit it again"), "{}", waiting.log());
+}
+
+#[test]
+fn a_prover_that_was_set_up_for_another_network_is_told_how_to_start_afresh() {
+    let (old, new) = (Network::start(1), Network::start(1));
+    let mut prover = old.stranger();
+    prover.run("coppice prover init --slots 1");
+    prover.export("COPPICE_RPC_URL", &new.stranger().run("echo $COPPICE_RPC_URL"));
+
+    prover.fails("coppice prover init --force", REFUSED, "wrong_network");
+    let advice = prover.fails("coppice prover run", REFUSED, "wrong_network");
+    prover.run(advice.lines().last().unwrap());
+    prover.start("coppice prover run").read_until("Proving for");
+}
+
+#[test]
+fn a_coordinator_with_two_names_is_listed_once() {
+    let network = Network::start(1);
+    let status = network
+        .stranger()
+        .json("coppice status --rpc-url $COPPICE_RPC_URL,https://localhost:${COPPICE_RPC_URL##*:}");
+    assert_eq!(status["coordinators"].as_array().unwrap().len(), 1, "{status}");
+}
