@@ -16,8 +16,9 @@ is in service, which is after it votes. At the end two nodes, one of them wiped,
 final proof, each checked offline, and a ledger that passes the audit. No run has failed that. One
 ended early, when a node's port was taken while it was down; local clusters now use lower ports.
 
-**Restarts are now within the 20%. Memory is not**, though it is under half of what it was, and nor is
-the first page of history after a restart. The first two columns are one run, which lacked the last
+**Restarts were within the 20% in the latest run, and just outside in another. Memory misses**, though
+it is under half of what it was, and so does the first page of history after a restart.
+The first two columns are one run, which lacked the last
 two fixes to the blob store, and was stopped before it read history back. The third has them, and read
 it back. These VMs lost up to a fifth of their time to their hosts.
 
@@ -32,7 +33,10 @@ it back. These VMs lost up to a fifth of their time to their hosts.
 
 Worse runs, also without those two fixes: on another VM a restart went from 178 to 217 ms, and on a
 machine of 32 cores with a load average over 100, from 121 to 344. Their memory went from 83–93 to
-146–154, and from 83–85 to 143–147. Under the load, memory still crept from 251 to 264 MiB
+146–154, and from 83–85 to 143–147. With both fixes, on that busy machine, it went from 82–84 to
+114–119, by `ps` at the end of the rest; that run was stopped there.
+
+Under the load, memory still crept from 251 to 264 MiB
 over the last 40,000 or so. We did not find why, nor why a restarted node holds more.
 
 ## The first attempt
