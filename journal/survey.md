@@ -50,6 +50,9 @@ Eighteen variations of `stragglers.toml`, two or three seeds each, were the quic
 - **Strangers as third copies.** They had always been allowed. Three absconders of a hundred had
   their one lease cancelled that way before they could be caught forging, and an economics test
   failed. A race now takes a measured prover if a good one is idle.
+- **Passing while no other prover's slot was about to come free.** The first version did, so a lone prover with a bad
+  record sat idle beside a waiting job for up to eight ticks. The market's fuzzer caught it. The
+  figures here are from before that fix.
 
 ## `stragglers` under 1.2 on every seed: not reached
 

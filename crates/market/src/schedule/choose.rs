@@ -127,9 +127,12 @@ impl Candidates<'_> {
         let (timing, score) = (market.timing(batch), self.score(best));
         let time = |pace: Pace, job| pace.over(market.rules.time_for(batch.manifest.work(job)));
         let saving = time(score, position) - time(timing.usual_score.scaled(4, 5), position);
+        let idle = market.fleet.get(best);
         let timely = market.fleet.totals_for(batch.profile.system).timely_slots;
-        let next_slot = time(timing.usual, Position::leaf(0)).scaled(1, timely.max(1));
-        saving > (next_slot + market.rules.reading_interval).scaled(3, 1)
+        let others = timely - u64::from(idle.busy_slots - idle.overdue_slots);
+        let next_slot = time(timing.usual, Position::leaf(0)).scaled(1, others.max(1));
+        others > 0
+            && saving > (next_slot + market.rules.reading_interval).scaled(3, 1)
             && !self.has_time_for(position, score)
     }
 
