@@ -132,3 +132,19 @@ async fn headers_that_never_end() {
 async fn json_without_end() {
     withstand(Attack::Scrape, 4).await;
 }
+
+#[tokio::test]
+async fn the_ledger_followed_from_its_start_again_and_again() {
+    withstand(Attack::Rewind, 4).await;
+}
+
+#[tokio::test]
+async fn batches_that_cannot_be_paid_for() {
+    withstand(Attack::Unpaid, 4).await;
+}
+
+/// These once counted as empty, so one stake could hold gigabytes.
+#[tokio::test]
+async fn long_messages_left_unended_on_work_streams() {
+    withstand_and_cut_off(Attack::Bloat, 1).await;
+}

@@ -4,13 +4,19 @@ use std::future::poll_fn;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use coppice_market::{Announcement, Blob, Delivery, Instruction, LeaseId, Order};
-use coppice_proof::{BatchId, Digest, JobId, Position, Sequence};
+use coppice_market::{
+    Announcement, Blob, Delivery, Instruction, LeaseId, Order, Registration, Span, Submission,
+    Timestamp,
+};
+use coppice_proof::{
+    BatchId, Depth, Digest, JobId, Position, Sequence, StandInSettings, State, Transactions, Work,
+};
 use coppice_protocol::{
-    Action, Call, Errand, Hello, Key, MAX_ERRAND_PROOF_BYTES, Member, ProofUpload, SignedRequest,
-    Wire, WorkReport, proto,
+    Action, BatchPiece, Call, Errand, Hello, Key, LedgerQuery, MAX_ERRAND_PROOF_BYTES, Member,
+    ProofUpload, SignedRequest, Wire, WorkReport, proto,
 };
 use futures::future::try_join_all;
+use tokio::task::JoinSet;
 
 use super::line::{Line, declare, frame};
 use super::{JUNK, Plot};
@@ -18,6 +24,8 @@ use super::{JUNK, Plot};
 const WINDOW: u32 = 64 << 10;
 const CALLS_AT_ONCE: usize = 16;
 const PROOF_BYTES: usize = 2 << 20;
+const BLOATED_STREAMS: usize = 500;
+const BLOATED_BYTES: usize = 256 << 10;
 
 fn sign(plot: &Plot, key: &Key, action: impl Into<Action>) -> SignedRequest {
     SignedRequest::new(key, plot.network, key.address(), action)
@@ -67,13 +75,7 @@ pub(super) async fn announce_with_stake(plot: &Plot, victim: &Member) -> Result<
 pub(super) async fn pour_errands(plot: &Plot, victim: &Member) -> Result<()> {
     let line = Line::open(victim, WINDOW).await?;
     let (response, mut reports) = line.begin("Work", hello(plot, &plot.insider)).await?;
-    let mut updates = response.await?.into_body();
-    let read = async {
-        loop {
-            let bytes = updates.data().await.context("the stream ended")??;
-            updates.flow_control().release_capacity(bytes.len())?;
-        }
-    };
+    let read = read_on(response.await?.into_body());
     let junk = junk_upload(plot, &plot.insider, MAX_ERRAND_PROOF_BYTES);
     let pour = async {
         loop {
@@ -128,4 +130,63 @@ pub(super) async fn send_huge_messages(plot: &Plot, victim: &Member) -> Result<(
     let messages = [declare(PROOF_BYTES, junk), declare(u32::MAX as usize, junk), signed];
     let line = Line::open(victim, WINDOW).await?;
     hammer(plot, &line, "Deliver", |blow| messages[blow as usize % 3].clone()).await
+}
+
+pub(super) async fn rewind(plot: &Plot, victim: &Member) -> Result<()> {
+    let line = Line::open(victim, WINDOW).await?;
+    let query = frame(&Wire::<proto::LedgerQuery>::to_wire(LedgerQuery::default()));
+    let reader = async |_| -> Result<()> {
+        loop {
+            line.call("FollowLedger", query.clone()).await?.data().await.context("it ended")??;
+            plot.blow();
+        }
+    };
+    try_join_all((0..CALLS_AT_ONCE).map(reader)).await.map(drop)
+}
+
+/// Each job is a day's work, so a batch costs more than the faucet gives.
+pub(super) async fn submit_unpaid(plot: &Plot, victim: &Member) -> Result<()> {
+    let (line, pauper) = (Line::open(victim, WINDOW).await?, Key::from_seed(b"pauper"));
+    let (rollup, day) = ("pauper".parse()?, Work(86_400_000));
+    let instruction = Instruction::Register(Registration {
+        name: rollup,
+        profile: StandInSettings::new(day, day).profile(Depth::FULL),
+        start: State(Digest::ZERO),
+        window: Span::seconds(600),
+        backlog_limit: 1,
+    });
+    for order in [first_order(), Order { nonce: 1, instruction }] {
+        let request: proto::SignedRequest = sign(plot, &pauper, order).to_wire();
+        drop(line.call("Send", frame(&request)).await?);
+    }
+    let data = Transactions::new(["unpaid"])?.bytes().clone();
+    let batch = BatchId { rollup, sequence: Sequence(0) };
+    let submission = Submission { batch, data: Blob::of(&data), sealed_at: Timestamp(0) };
+    let pieces = [BatchPiece::Request(sign(plot, &pauper, submission)), BatchPiece::Chunk(data)];
+    let upload = pieces.map(|piece| frame(&Wire::<proto::BatchPiece>::to_wire(piece)));
+    let upload = Bytes::from(upload.concat());
+    hammer(plot, &line, "SubmitBatch", |_| upload.clone()).await
+}
+
+pub(super) async fn bloat(plot: &Plot, victim: &Member) -> Result<()> {
+    let line = Line::open(victim, WINDOW).await?;
+    let (response, _reports) = line.begin("Work", hello(plot, &plot.insider)).await?;
+    let mut readers = JoinSet::new();
+    readers.spawn(read_on(response.await?.into_body()));
+    let (unended, mut open) = (declare(BLOATED_BYTES + 1, &vec![JUNK; BLOATED_BYTES]), Vec::new());
+    for _ in 0..BLOATED_STREAMS {
+        let (response, mut reports) = line.begin("Work", hello(plot, &Key::random())).await?;
+        readers.spawn(read_on(response.await?.into_body()));
+        reports.send_data(unended.clone(), false)?;
+        open.push(reports);
+        plot.blow();
+    }
+    readers.join_next().await.expect("there are hundreds")?
+}
+
+async fn read_on(mut updates: h2::RecvStream) -> Result<()> {
+    loop {
+        let bytes = updates.data().await.context("the stream ended")??;
+        updates.flow_control().release_capacity(bytes.len())?;
+    }
 }

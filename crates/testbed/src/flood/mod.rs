@@ -58,6 +58,12 @@ pub enum Attack {
     SlowHeaders,
     /// Asks for the ledger as JSON, as fast as the socket takes requests.
     Scrape,
+    /// Follows the ledger from its start, and hangs up after the first page.
+    Rewind,
+    /// Registers one rollup, and submits batches that it cannot pay for.
+    Unpaid,
+    /// Stakes once, opens work streams under free keys, and leaves a long message unended on each.
+    Bloat,
 }
 
 impl Attack {
@@ -83,6 +89,9 @@ impl Attack {
             Attack::Faucet => calls::drain_faucet(plot, victim).await,
             Attack::Replay => calls::replay(plot, victim).await,
             Attack::Errands => calls::pour_errands(plot, victim).await,
+            Attack::Rewind => calls::rewind(plot, victim).await,
+            Attack::Unpaid => calls::submit_unpaid(plot, victim).await,
+            Attack::Bloat => calls::bloat(plot, victim).await,
             Attack::StakedSpam => calls::announce_with_stake(plot, victim).await,
         }
     }
