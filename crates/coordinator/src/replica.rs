@@ -54,7 +54,7 @@ impl Replica {
             trail: Mutex::default(),
             activity: Activity::new(),
             applied: watch::Sender::new(0),
-            next_serial: watch::Sender::new(market.next_serial()),
+            next_serial: watch::Sender::new(market.supply().next_serial),
             rollup_news: watch::Sender::new(0),
             market: RwLock::new(market),
         }
@@ -113,7 +113,7 @@ impl Replica {
     }
 
     fn publish(&self, index: u64, market: &Market, events: &[Event]) {
-        let serial = market.next_serial();
+        let serial = market.supply().next_serial;
         self.next_serial.send_if_modified(|next| std::mem::replace(next, serial) != serial);
         if events.iter().any(|event| matches!(event, Event::Rollup(_))) {
             self.rollup_news.send_replace(index);
@@ -128,7 +128,7 @@ impl Replica {
         *market = later;
         *self.trail.lock() = Trail::resume(index, running);
         self.switchboard.lock().hang_up();
-        self.next_serial.send_replace(market.next_serial());
+        self.next_serial.send_replace(market.supply().next_serial);
         self.rollup_news.send_replace(index);
         self.applied.send_replace(index);
     }

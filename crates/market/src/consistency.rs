@@ -39,6 +39,7 @@ impl Market {
             assert!(batch.record.finality.is_none() || open_leases > 0, "it should have closed");
         }
         assert_eq!(self.alarms, alarms);
+        self.ledger.assert_consistent();
         self.queue.assert_consistent(waiting, timely_leaves);
 
         let pending = batches().map(|it| it.record).filter(|it| it.finality.is_none() && !it.late);

@@ -7,29 +7,21 @@ use std::collections::BTreeMap;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Entry, Market, Pot, Reason, Refusal, Supply, Timestamp};
+use crate::{Amount, Entry, Pot, Reason, Refusal, Supply, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// Empty pots are left out, so that a settled escrow costs no memory.
     pots: BTreeMap<Pot, Amount>,
-    minted: Amount,
-    next_serial: u64,
-}
-
-impl Market {
-    /// The serial that the next ledger entry will carry. Unlike [`Market::supply`], which adds up
-    /// every account, this is cheap enough to ask after each command.
-    pub fn next_serial(&self) -> u64 {
-        self.ledger.next_serial
-    }
+    /// Kept up entry by entry. Anybody can open a pot for one unit, so nothing may read them all.
+    supply: Supply,
 }
 
 impl Ledger {
     /// What `pot` holds. The mint holds all the money that has not been made yet.
     pub(crate) fn amount(&self, pot: Pot) -> Amount {
         match pot {
-            Pot::Mint => Amount(u64::MAX) - self.minted,
+            Pot::Mint => Amount(u64::MAX) - self.supply.minted,
             _ => self.pots.get(&pot).copied().unwrap_or_default(),
         }
     }
@@ -57,30 +49,41 @@ impl Ledger {
             "{reason} takes {amount} from the {from}, which has {available}"
         );
         if from == Pot::Mint {
-            self.minted += amount;
+            self.supply.minted += amount;
         } else if amount == available {
             self.pots.remove(&from);
         } else {
             self.pots.insert(from, available - amount);
         }
         *self.pots.entry(to).or_default() += amount;
+        if from != Pot::Mint {
+            *total_of(&mut self.supply, from) -= amount;
+        }
+        *total_of(&mut self.supply, to) += amount;
 
-        let serial = self.next_serial;
-        self.next_serial += 1;
+        let serial = self.supply.next_serial;
+        self.supply.next_serial += 1;
         Entry { serial, time, from, to, amount, reason }
     }
 
-    /// Adds up the pots themselves, so that the totals would show money made or lost by mistake.
     pub(crate) fn supply(&self) -> Supply {
-        let mut supply =
-            Supply { next_serial: self.next_serial, minted: self.minted, ..Supply::default() };
-        for (pot, &amount) in &self.pots {
-            match pot {
-                Pot::Escrow(_) => supply.escrowed += amount,
-                Pot::Burnt => supply.burnt += amount,
-                _ => supply.held += amount,
-            }
-        }
-        supply
+        self.supply
+    }
+
+    /// Panics unless the pots add up to the totals, and those to what was minted.
+    pub(crate) fn assert_consistent(&self) {
+        let Supply { next_serial, minted, .. } = self.supply;
+        let mut counted = Supply { next_serial, minted, ..Supply::default() };
+        self.pots.iter().for_each(|(&pot, &amount)| *total_of(&mut counted, pot) += amount);
+        assert_eq!(self.supply, counted);
+        assert_eq!(minted, counted.held + counted.escrowed + counted.burnt);
+    }
+}
+
+fn total_of(supply: &mut Supply, pot: Pot) -> &mut Amount {
+    match pot {
+        Pot::Escrow(_) => &mut supply.escrowed,
+        Pot::Burnt => &mut supply.burnt,
+        _ => &mut supply.held,
     }
 }

@@ -90,13 +90,17 @@ impl World {
 
     /// Applies a command, and holds the market to what it promises of every command.
     pub(crate) fn apply(&mut self, command: Command) -> Answer {
-        let before = (!matches!(command, Command::Reading(_))).then(|| self.market.clone());
+        let is_reading = matches!(command, Command::Reading(_));
+        let before = (!is_reading).then(|| self.market.clone());
         let answer = self.market.apply(command, &mut self.events);
         if let (Some(before), Err(refusal)) = (before, &answer) {
             assert!(before == self.market, "\"{refusal}\" changed the market");
         }
         let supply = self.market.supply();
         assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt);
+        if !is_reading {
+            self.market.assert_consistent();
+        }
         answer
     }
 
