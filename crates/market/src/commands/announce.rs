@@ -2,6 +2,10 @@
 
 use crate::{Announcement, Market, Pot, Preview, Receipt, Refusal, Signed};
 
+/// How far a serial may leap past the last one, or past the time in milliseconds. Unbounded, a stolen
+/// hot key could take the last serial there is, and stop its prover for good.
+const MAX_SERIAL_LEAP: u64 = 1 << 20;
+
 impl Market {
     /// What applying this announcement would do.
     pub fn preview_announcement(
@@ -10,7 +14,8 @@ impl Market {
     ) -> Result<Preview<()>, Refusal> {
         self.may_work(signed.account, signed.signer)?;
         let Announcement { serial, slots, systems } = &signed.request;
-        match self.fleet.find(signed.account).and_then(|prover| prover.announced) {
+        let announced = self.fleet.find(signed.account).and_then(|prover| prover.announced);
+        match announced {
             Some((_, digest)) if digest == signed.digest => {
                 return Ok(Preview::Answered(Receipt::Applied));
             }
@@ -26,6 +31,8 @@ impl Market {
                 }
             }
         }
+        let reached = announced.map_or(0, |(latest, _)| latest).max(self.now().0);
+        Refusal::check_range("the serial", *serial, 0, reached.saturating_add(MAX_SERIAL_LEAP))?;
         Refusal::check_range("slots", (*slots).into(), 0, self.rules.max_slots.into())?;
         match systems.iter().find(|system| !self.systems.contains(system)) {
             Some(&unknown) => Err(Refusal::UnknownSystem(unknown)),

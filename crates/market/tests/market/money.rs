@@ -113,3 +113,16 @@ fn the_loser_of_a_race_is_not_paid_though_the_escrow_still_has_money() {
     assert_eq!(world.deliver(&loser), Ok(Receipt::Delivered(LeaseOutcome::Discharged)));
     assert_eq!(world.market.account(ADA).balance, FUNDS - STAKE);
 }
+
+#[test]
+fn a_stolen_hot_key_cannot_use_up_the_announcements() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.order(ADA, Authorize(Some(STRANGER))).unwrap();
+    let last = signed(ADA, Announcement { serial: u64::MAX, slots: 0, systems: Vec::new() });
+    let lockout = Command::Announce(Signed { signer: STRANGER, ..last });
+    assert_eq!(refused(world.apply(lockout)), RefusalCode::OutOfRange);
+
+    world.order(ADA, Authorize(None)).unwrap();
+    world.announce(ADA, 2).unwrap();
+}
