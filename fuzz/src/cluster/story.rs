@@ -137,9 +137,7 @@ impl Story {
         let slash = answer(async || node.slash(forged).await).await;
         let query = WatchQuery { rollup: batch().rollup, cursor: 0 };
         let mut events = answer(async || node.watch_rollup(query).await).await;
-        self.note::<proto::RollupEvents>(
-            events.next().await.and_then(Result::ok).unwrap_or_default(),
-        );
+        self.note::<proto::RollupEvents>(events.next_page(async || ()).await.unwrap_or_default());
         let ledger = answer(async || node.ledger(LedgerQuery::default()).await).await;
         self.note::<proto::LedgerPage>(ledger);
         self.note::<proto::Account>(answer(async || node.account(slash.slash.prover).await).await);

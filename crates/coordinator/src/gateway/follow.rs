@@ -8,11 +8,9 @@ use std::time::Duration;
 
 use coppice_market::RollupEvent;
 use coppice_protocol::{ApiError, LedgerPage, LedgerQuery, MAX_PAGE, PULSE, WatchQuery};
-use futures::{StreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Feed;
 use crate::Node;
 use crate::replica::Replica;
 
@@ -22,44 +20,63 @@ const REST: Duration = Duration::from_millis(2);
 const REST_PER_READER: Duration = Duration::from_micros(200);
 
 /// A reader's place in some part of history.
-trait Cursor: Send + 'static {
+pub trait Cursor: Send + Sync + 'static {
+    /// What it reads at a time.
     type Page: Send;
+
+    /// The empty page, if it is plain that there is nothing to read.
+    fn at_the_end(&self, node: &Node) -> Option<Self::Page>;
 
     /// Reads on, and moves past what was read.
     fn advance(&mut self, node: &Node)
     -> impl Future<Output = Result<Self::Page, ApiError>> + Send;
 
-    fn is_news(page: &Self::Page) -> bool;
+    /// How many items a `page` has.
+    fn count(page: &Self::Page) -> usize;
 }
 
 impl Cursor for WatchQuery {
     type Page = Vec<RollupEvent>;
 
-    async fn advance(&mut self, node: &Node) -> Result<Vec<RollupEvent>, ApiError> {
+    fn at_the_end(&self, node: &Node) -> Option<Vec<RollupEvent>> {
         let end = node.replica.market().rollup(self.rollup).map_or(0, |rollup| rollup.next_cursor);
-        if self.cursor >= end {
-            return Ok(Vec::new());
-        }
+        (self.cursor >= end).then(Vec::new)
+    }
+
+    async fn advance(&mut self, node: &Node) -> Result<Vec<RollupEvent>, ApiError> {
         let events = node.storage.rollup_events(self.rollup, self.cursor, MAX_PAGE).await?;
         self.cursor = events.last().map_or(self.cursor, |last| last.cursor + 1);
         Ok(events)
     }
 
-    fn is_news(events: &Vec<RollupEvent>) -> bool {
-        !events.is_empty()
+    fn count(events: &Vec<RollupEvent>) -> usize {
+        events.len()
     }
 }
 
 impl Cursor for LedgerQuery {
     type Page = LedgerPage;
 
+    fn at_the_end(&self, node: &Node) -> Option<LedgerPage> {
+        let end = *node.replica.next_serial.borrow();
+        (self.from >= end).then(|| LedgerPage { entries: Vec::new(), next: self.from })
+    }
+
     async fn advance(&mut self, node: &Node) -> Result<LedgerPage, ApiError> {
         node.ledger_page(*self).await.inspect(|page| self.from = page.next)
     }
 
-    fn is_news(page: &LedgerPage) -> bool {
-        !page.entries.is_empty()
+    fn count(page: &LedgerPage) -> usize {
+        page.entries.len()
     }
+}
+
+/// One reader of one stream.
+pub struct Follower<C> {
+    node: Arc<Node>,
+    cursor: C,
+    news: watch::Receiver<u64>,
+    patience: Duration,
 }
 
 impl Node {
@@ -67,7 +84,7 @@ impl Node {
     pub async fn watch_rollup(
         self: &Arc<Self>,
         query: WatchQuery,
-    ) -> Result<Feed<Vec<RollupEvent>>, ApiError> {
+    ) -> Result<Follower<WatchQuery>, ApiError> {
         self.rollup(query.rollup).await?;
         Ok(self.follow(query, self.replica.rollup_news.subscribe()))
     }
@@ -76,39 +93,45 @@ impl Node {
     pub async fn follow_ledger(
         self: &Arc<Self>,
         query: LedgerQuery,
-    ) -> Result<Feed<LedgerPage>, ApiError> {
+    ) -> Result<Follower<LedgerQuery>, ApiError> {
         self.serve(self.barrier()).await?;
         Ok(self.follow(query, self.replica.next_serial.subscribe()))
     }
 
-    fn follow<C: Cursor>(self: &Arc<Self>, cursor: C, news: watch::Receiver<u64>) -> Feed<C::Page> {
-        let start = (self.clone(), cursor, news, Duration::ZERO);
-        let pages =
-            stream::try_unfold(start, |(node, mut cursor, mut news, patience)| async move {
-                let page = node.serve(node.next_page(&mut cursor, &mut news, patience)).await?;
-                Ok(Some((page, (node, cursor, news, PULSE / 2))))
-            });
-        pages.boxed()
+    fn follow<C>(self: &Arc<Self>, cursor: C, news: watch::Receiver<u64>) -> Follower<C> {
+        Follower { node: self.clone(), cursor, news, patience: Duration::ZERO }
     }
+}
 
-    /// The next page with something in it, or an empty one when `patience` runs out.
-    async fn next_page<C: Cursor>(
-        &self,
-        cursor: &mut C,
-        news: &mut watch::Receiver<u64>,
-        patience: Duration,
+impl<C: Cursor> Follower<C> {
+    /// The next page with something in it, or an empty one in time for the stream's pulse.
+    ///
+    /// Each look at history waits for a `turn`, and keeps what that gives until it is done.
+    pub async fn next_page<Turn: Future>(
+        &mut self,
+        turn: impl Fn() -> Turn,
     ) -> Result<C::Page, ApiError> {
-        let deadline = Instant::now() + patience;
-        loop {
-            news.mark_unchanged();
-            let page = cursor.advance(self).await?;
-            if C::is_news(&page) || Instant::now() >= deadline {
-                return Ok(page);
+        let Follower { node, cursor, news, patience } = self;
+        let deadline = Instant::now() + std::mem::replace(patience, PULSE / 2);
+        node.serve(async {
+            loop {
+                news.mark_unchanged();
+                let page = match cursor.at_the_end(node) {
+                    Some(empty) => empty,
+                    None => {
+                        let _turn = turn().await;
+                        cursor.advance(node).await?
+                    }
+                };
+                if C::count(&page) > 0 || Instant::now() >= deadline {
+                    return Ok(page);
+                }
+                let Replica { next_serial, rollup_news, .. } = &*node.replica;
+                let readers = next_serial.receiver_count() + rollup_news.receiver_count();
+                let rest = sleep(REST.max(REST_PER_READER * readers as u32));
+                let _ = timeout_at(deadline, futures::future::join(news.changed(), rest)).await;
             }
-            let Replica { next_serial, rollup_news, .. } = &*self.replica;
-            let readers = next_serial.receiver_count() + rollup_news.receiver_count();
-            let rest = REST.max(REST_PER_READER * readers as u32);
-            let _ = timeout_at(deadline, futures::future::join(news.changed(), sleep(rest))).await;
-        }
+        })
+        .await
     }
 }

@@ -15,6 +15,7 @@ use coppice_protocol::ApiError;
 use futures::stream::BoxStream;
 
 pub(crate) use self::cluster::RollCall;
+pub(crate) use self::follow::{Cursor, Follower};
 use crate::Node;
 use crate::storage::Unavailable;
 

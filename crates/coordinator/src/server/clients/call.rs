@@ -15,6 +15,7 @@ use tonic::Status;
 use tonic::body::Body;
 use tower::ServiceExt;
 
+use super::framing::PREFIX_BYTES;
 use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 use super::outflow::Outflow;
 use super::service::Service;
@@ -25,8 +26,6 @@ use crate::server::door::{CALL, Class};
 pub(super) const CALL_MEMORY: u64 = 12 << 10;
 /// The most that a heartbeat needs to name a lease.
 const LEASE_BYTES: usize = 64;
-/// gRPC puts a flag and a length before each message.
-const PREFIX_BYTES: usize = 5;
 /// Protobuf's key for `ProofUpload.request`.
 const REQUEST_KEY: u64 = 0x0a;
 

@@ -12,6 +12,7 @@ use hyper::body::{Body, Frame, Incoming};
 use tokio::time::{Instant, Sleep, sleep_until};
 use tonic::Status;
 
+use super::framing::Framing;
 use crate::server::door::{Class, Hold, Visitor};
 
 /// Room for any message but a proof, a chunk of a batch or a heartbeat.
@@ -27,12 +28,14 @@ pub(super) struct Intake {
     visitor: Arc<Visitor>,
     /// How much has come, until the connection is a regular.
     unvouched: Option<usize>,
+    /// The memory that it takes: an upload's every byte, or else its longest message.
+    hold: Hold,
+    framing: Framing,
     upload: Option<Upload>,
 }
 
 /// A body that is kept in memory until it is complete.
 struct Upload {
-    hold: Hold,
     deadline: Instant,
     alarm: Option<Pin<Box<Sleep>>>,
 }
@@ -40,12 +43,20 @@ struct Upload {
 impl Intake {
     /// A body whose messages are dealt with one by one, and which may be silent.
     pub(super) fn endless(body: Incoming, visitor: Arc<Visitor>) -> Intake {
-        Intake { body: Some(body), peeked: None, visitor, unvouched: Some(0), upload: None }
+        let (hold, framing) = (visitor.hold(0), Framing::default());
+        Intake {
+            body: Some(body),
+            peeked: None,
+            visitor,
+            unvouched: Some(0),
+            hold,
+            framing,
+            upload: None,
+        }
     }
 
     pub(super) fn timed(body: Incoming, visitor: Arc<Visitor>) -> Intake {
-        let upload =
-            Upload { hold: visitor.hold(0), deadline: Instant::now() + PATIENCE, alarm: None };
+        let upload = Upload { deadline: Instant::now() + PATIENCE, alarm: None };
         Intake { upload: Some(upload), ..Intake::endless(body, visitor) }
     }
 
@@ -79,19 +90,23 @@ impl Intake {
         };
         let bytes = frame.and_then(|frame| frame.into_data().ok());
         match &bytes {
-            Some(bytes) => self.count(bytes.len()),
+            Some(bytes) => self.count(bytes),
             None => self.body = None,
         }
         Poll::Ready(Ok(bytes))
     }
 
-    fn count(&mut self, bytes: usize) {
-        self.unvouched = self.unvouched.map(|count| count + bytes);
-        if let Some(Upload { hold, deadline, .. }) = &mut self.upload {
-            let earned = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
-            *deadline = (*deadline + earned).min(Instant::now() + PATIENCE);
-            hold.grow(bytes as u64);
-        }
+    fn count(&mut self, bytes: &[u8]) {
+        self.unvouched = self.unvouched.map(|count| count + bytes.len());
+        let kept = match &mut self.upload {
+            Some(Upload { deadline, .. }) => {
+                let earned = Duration::from_secs_f64(bytes.len() as f64 / SLOWEST_BYTES_PER_SECOND);
+                *deadline = (*deadline + earned).min(Instant::now() + PATIENCE);
+                bytes.len()
+            }
+            None => self.framing.follow(bytes),
+        };
+        self.hold.grow(kept as u64);
     }
 }
 

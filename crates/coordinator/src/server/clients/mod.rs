@@ -2,7 +2,9 @@
 
 mod call;
 mod certificates;
+mod framing;
 mod health;
+mod history;
 mod intake;
 mod outflow;
 mod reflection;

@@ -11,6 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status, Streaming};
 
+use super::history::{LOOKUP_COST, entry_cost, follow, list, see_through};
 use super::work;
 use crate::server::door::{CALL, Class, Visitor};
 use crate::{Feed, Node};
@@ -20,8 +21,6 @@ const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What an order or an announcement costs on top of its call, for the work of every coordinator.
 const LOG_COST: u64 = 4 * CALL;
-/// What finding one record in history costs, on top of its bytes.
-const LOOKUP_COST: u64 = CALL / 2;
 
 /// The service, as one connection has it.
 #[derive(Clone)]
@@ -70,17 +69,6 @@ fn take_each<T: Wire<W>, W>(
 
 fn give_each<T: Wire<W> + 'static, W: 'static>(feed: Feed<T>) -> Answer<Answers<W>> {
     Ok(Response::new(feed.map_ok(T::to_wire).err_into().boxed()))
-}
-
-/// Does a `read` that looks up records one by one, and charges for as many as `count` finds.
-async fn list<T>(
-    visitor: &Arc<Visitor>,
-    read: impl Future<Output = Result<T, ApiError>>,
-    count: impl FnOnce(&T) -> usize,
-) -> Result<T, ApiError> {
-    let page = visitor.long_read(read).await?;
-    visitor.charge((1 + count(&page) as u64) * LOOKUP_COST).await;
-    Ok(page)
 }
 
 async fn greeting<T>(
@@ -133,14 +121,19 @@ impl Coordinator for Service {
     }
 
     async fn get_ledger(&self, query: Request<proto::LedgerQuery>) -> Answer<proto::LedgerPage> {
-        give(self.visitor.long_read(self.node.ledger(take(query)?)).await?)
+        let query = take(query)?;
+        let page = self.visitor.long_read(self.node.ledger(query)).await?;
+        self.visitor.charge(page.entries.len() as u64 * entry_cost(&query)).await;
+        give(page)
     }
 
     async fn follow_ledger(
         &self,
         query: Request<proto::LedgerQuery>,
     ) -> Answer<Self::FollowLedgerStream> {
-        give_each(self.node.follow_ledger(take(query)?).await?)
+        let query = take(query)?;
+        let follower = self.node.follow_ledger(query).await?;
+        give_each(follow(self.visitor.clone(), follower, entry_cost(&query)))
     }
 
     async fn list_entries(&self, query: Request<proto::RecentQuery>) -> Answer<proto::EntryPage> {
@@ -219,7 +212,7 @@ impl Coordinator for Service {
                     list(&visitor, watch.next_update(), |update| update.ended.len()).await?;
                 Ok(Some((update, (visitor, watch))))
             });
-        give_each(updates.boxed())
+        give_each(see_through(updates))
     }
 
     async fn list_attempts(
@@ -233,7 +226,8 @@ impl Coordinator for Service {
         &self,
         query: Request<proto::WatchQuery>,
     ) -> Answer<Self::WatchRollupStream> {
-        give_each(self.node.watch_rollup(take(query)?).await?)
+        let follower = self.node.watch_rollup(take(query)?).await?;
+        give_each(follow(self.visitor.clone(), follower, LOOKUP_COST))
     }
 
     async fn get_final_proof(&self, batch: Request<proto::BatchId>) -> Answer<proto::FinalProof> {

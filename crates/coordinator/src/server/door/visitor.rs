@@ -123,12 +123,18 @@ impl Visitor {
         self: &Arc<Self>,
         read: impl Future<Output = T>,
     ) -> T {
+        let _turn = self.turn_to_read().await;
+        read.await
+    }
+
+    /// Waits until it may do a long read, and gives what it must keep meanwhile.
+    pub(in crate::server) async fn turn_to_read(self: &Arc<Self>) -> impl Send {
         let is_stranger = self.class() == Class::Stranger;
         let weight = if is_stranger { STRANGER_READ_WEIGHT } else { 1 };
-        let _own_turn = self.long_reads.acquire_many(weight).await;
+        let own_turn = self.long_reads.acquire_many(weight).await;
         self.charge(0).await;
-        let _turn = if is_stranger { Some(self.door.long_reads.acquire().await) } else { None };
-        read.await
+        let turn = if is_stranger { Some(self.door.long_reads.acquire().await) } else { None };
+        (own_turn, turn)
     }
 }
 
