@@ -38,7 +38,9 @@ impl Observer for Waits {
 async fn main() -> Result<()> {
     let only = std::env::args().skip(1).find(|word| !word.starts_with('-'));
     let is_wanted = |attack: &Attack| only.as_ref().is_none_or(|it| *it == format!("{attack:?}"));
-    println!("| attack | blows/s | jobs/s | p50 | p99 | a newcomer is funded in | queue delay, s |");
+    println!(
+        "| attack | blows/s | jobs/s | p50 | p99 | a newcomer is funded in | queue delay, s |"
+    );
     for attack in std::iter::once(None).chain(Attack::all().filter(is_wanted).map(Some)) {
         measure(attack).await?;
     }
@@ -71,7 +73,9 @@ async fn measure(attack: Option<Attack>) -> Result<()> {
     let metrics = String::from_utf8(cluster.get(0, "/metrics").await.into_body().into())?;
     let delay = metrics.lines().find_map(|it| it.strip_prefix("coppice_queue_delay_seconds "));
     let delay: f64 = delay.unwrap_or_default().parse()?;
-    println!("| {name} | {blows:.0} | {jobs:.0} | {p50:.1?} | {p99:.1?} | {joining:.0?} | {delay:.3} |");
+    println!(
+        "| {name} | {blows:.0} | {jobs:.0} | {p50:.1?} | {p99:.1?} | {joining:.0?} | {delay:.3} |"
+    );
     Ok(())
 }
 

@@ -19,7 +19,7 @@ use crate::replica::{Applier, Replica};
 use crate::storage::{self, DiskFailure, Needs, Storage};
 use crate::strain::Strain;
 use crate::tasks::Tasks;
-use crate::vetting::{Checker, Desks, Queues};
+use crate::vetting::{Checker, Desks, Queues, Tries};
 use crate::{Divergence, Machine, NodeError};
 
 /// The most bytes of batches and proofs that a gateway holds while they are vetted.
@@ -62,6 +62,7 @@ pub struct Node {
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
     pub(crate) queues: Queues,
+    pub(crate) tries: Tries,
     pub(crate) upload_room: Arc<Semaphore>,
     pub(crate) order_room: Semaphore,
     pub(crate) quick_workers: Workers,
@@ -144,6 +145,7 @@ impl Node {
             replica,
             storage,
             queues,
+            tries: Tries::default(),
             upload_room: Arc::new(Semaphore::new(UPLOAD_ROOM)),
             order_room: Semaphore::new(ORDER_ROOM),
             quick_workers,

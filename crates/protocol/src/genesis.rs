@@ -142,7 +142,11 @@ impl GenesisFile {
 
     /// The network's proof systems, of which only the stand-in can prove or check.
     pub fn systems(&self) -> Systems {
-        let built_in = Systems::default().with(StandIn::new(self.stand_in));
+        // A rollup that asked for proofs too large to deliver would have its provers slashed.
+        let deliverable = self.rules.max_proof_bytes.try_into().unwrap_or(u32::MAX);
+        let max_padding_bytes = self.stand_in.max_padding_bytes.min(deliverable);
+        let stand_in = StandIn::new(StandInConfig { max_padding_bytes, ..self.stand_in });
+        let built_in = Systems::default().with(stand_in);
         let missing = self.backends.iter().map(|(&name, &pin)| Backend::missing(name, pin));
         missing.fold(built_in, Systems::with)
     }

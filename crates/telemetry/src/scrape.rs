@@ -13,8 +13,7 @@ type Label = [(&'static str, String); 1];
 
 /// Collects values at the moment of a scrape, so that nothing has to be kept up to date for it.
 ///
-/// A counter's name gains `_total`, and a help text its full stop. Labels are written as they come,
-/// so their values must need no escaping.
+/// A counter's name gains `_total`, and a help text its full stop.
 #[derive(Default)]
 pub struct Scrape(Registry);
 

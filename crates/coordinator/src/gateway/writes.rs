@@ -131,6 +131,11 @@ impl Node {
         }
         self.charge_account(&request, named)?;
         let bytes = bytes.await?;
+        if let Request::Submit(signed) = &request
+            && !self.tries.take(signed.request.batch)
+        {
+            return Err(ApiError::busy("this batch has just been vetted several times"));
+        }
         let room = Arc::new(self.make_room(bytes.len())?);
         let content = match bytes.len() {
             ..QUICK_TO_HASH_BYTES => Content::new(bytes),

@@ -26,6 +26,7 @@ mod gather;
 mod holdings;
 mod rota;
 mod tally;
+mod tries;
 
 use coppice_proof::Address;
 use coppice_protocol::SignedRequest;
@@ -35,6 +36,7 @@ pub(crate) use self::checker::Checker;
 pub(crate) use self::desk::Desks;
 pub(crate) use self::gather::{Queues, Ruling};
 pub(crate) use self::holdings::Holdings;
+pub(crate) use self::tries::Tries;
 use crate::log::{Attestation, Finding, Sealed};
 use crate::request::Request;
 use crate::storage::Content;

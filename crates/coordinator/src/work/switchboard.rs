@@ -9,6 +9,7 @@ use coppice_protocol::{ApiError, Notice, Welcome};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+/// Beyond this, only accounts that have announced themselves are let in, since that takes stake.
 const MAX_PROVERS: usize = 100_000;
 /// A prover that reconnects may leave a dead stream behind, and its hello can be replayed. So a
 /// new stream does not displace the last one.
@@ -38,7 +39,7 @@ impl Switchboard {
         prover: Address,
         welcome: Welcome,
     ) -> Result<mpsc::Receiver<Notice>, ApiError> {
-        if self.lines.len() >= MAX_PROVERS {
+        if self.lines.len() >= MAX_PROVERS && welcome.prover.is_none() {
             return Err(ApiError::busy("this coordinator has too many provers connected"));
         }
         let assignments = welcome.prover.iter().flat_map(|prover| &prover.assignments);

@@ -6,10 +6,14 @@ use coppice_client::{Client, Operator, Signer};
 use coppice_market::{
     Amount, Blob, Instruction, LeaseId, Order, RefusalCode::*, Registration, Span, Submission,
 };
-use coppice_proof::{BatchId, Digest, Profile, Settings, Transactions};
-use coppice_protocol::{ErrorCode, Hello, Key, NetworkId, SignedRequest};
+use coppice_proof::{BatchId, Digest, Profile, Settings, StandInSettings, Transactions};
+use coppice_protocol::proto::coordinator_client::CoordinatorClient;
+use coppice_protocol::{
+    ApiError, BatchPiece, ErrorCode, Hello, Key, NetworkId, SignedRequest, Wire, proto,
+};
 use coppice_testbed::FUNDS;
-use futures::TryStreamExt;
+use futures::future::join_all;
+use futures::{TryStreamExt, stream};
 
 use crate::scene::{MAX_BATCH_BYTES, MAX_PROOF_BYTES, NOW, Scene, batch, kestrel, transactions};
 
@@ -213,5 +217,39 @@ async fn a_full_backlog_and_things_that_are_not_there() -> Result<()> {
         .await;
     scene.refuses(UnknownRollup, client.batch(BatchId { rollup: tern, ..batch(0) })).await;
     scene.refuses(UnknownRollup, client.watch_rollup(tern, 0).try_next()).await;
+    Ok(())
+}
+
+/// Its provers would all be slashed, since they could not deliver.
+#[tokio::test]
+async fn a_rollup_whose_proofs_would_be_too_large_to_deliver() -> Result<()> {
+    let scene = Scene::start().await?;
+    let usual = StandInSettings::of(&kestrel().profile)?;
+    let settings = StandInSettings { proof_bytes: MAX_PROOF_BYTES as u32 + 1, ..usual };
+    let profile = settings.profile(kestrel().profile.depth);
+    let trap = Registration { name: "trap".parse()?, profile, ..kestrel() };
+    scene.refuses(ErrorCode::Unprovable, scene.owner.order(Instruction::Register(trap))).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_batch_that_is_refused_after_its_vetting_cannot_be_vetted_without_end() -> Result<()> {
+    let scene = Scene::start().await?;
+    let node = CoordinatorClient::connect(scene.cluster.cleartext_urls().remove(0)).await?;
+    let junk = Bytes::from_static(b"not a batch");
+    let submission = Submission { batch: batch(0), data: Blob::of(&junk), sealed_at: NOW };
+    let pieces =
+        [BatchPiece::Request(scene.owner.sign(submission).await?), BatchPiece::Chunk(junk)];
+    let pieces = pieces.map(Wire::<proto::BatchPiece>::to_wire);
+
+    let tries = (0..100).map(|_| {
+        let (mut node, pieces) = (node.clone(), stream::iter(pieces.clone()));
+        async move { ApiError::from(node.submit_batch(pieces).await.expect_err("it is junk")) }
+    });
+    let refusals = join_all(tries).await;
+    assert!(refusals.iter().any(|refusal| refusal.is(ErrorCode::Unprovable)));
+    assert!(refusals.iter().any(|refusal| refusal.is(ErrorCode::Busy)));
+
+    scene.owner.submit(batch(0), &transactions("first"), NOW).await?;
     Ok(())
 }

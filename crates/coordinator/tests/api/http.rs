@@ -4,6 +4,8 @@ use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use coppice_client::Operator;
+use coppice_market::Registration;
 use coppice_proof::{Sequence, Transactions};
 use coppice_protocol::tls::{self, SERVER_NAME, Verifier};
 use coppice_testbed::{Cluster, FUNDS, eventually};
@@ -14,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 
-use crate::scene::{NODES, START, Scene, transactions};
+use crate::scene::{NODES, START, Scene, kestrel, transactions};
 
 const LAST_REQUEST: &[u8] = b"GET /v1/node HTTP/1.1\r\nhost: oak\r\nconnection: close\r\n\r\n";
 
@@ -237,5 +239,20 @@ async fn another_machine_may_read_in_cleartext_but_not_speak_grpc() -> Result<()
     };
     assert!(exchange(from_outside().await?, LAST_REQUEST).await.starts_with("HTTP/1.1 200"));
     assert_eq!(exchange(from_outside().await?, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await, "");
+    Ok(())
+}
+
+/// Prometheus drops a whole scrape for one line that it cannot parse.
+#[tokio::test]
+async fn a_rollup_s_name_cannot_break_the_metrics() -> Result<()> {
+    let scene = Scene::start().await?;
+    let registration = Registration { name: r#"a"} 1 \"#.parse()?, ..kestrel() };
+    let mut operator = Operator::register(scene.owner.clone(), registration).await?;
+    let batch = operator.submit(&transactions("first")).await?.batch;
+    scene.cluster.client_of(0).batch(batch).await?;
+
+    let metrics = String::from_utf8(scene.cluster.get(0, "/metrics").await.into_body().into())?;
+    let line = metrics.lines().find(|line| line.starts_with("coppice_backlog{"));
+    assert_eq!(line, Some(r#"coppice_backlog{rollup="a\"} 1 \\"} 1.0"#));
     Ok(())
 }
