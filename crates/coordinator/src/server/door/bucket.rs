@@ -21,6 +21,12 @@ impl Bucket {
         Bucket { rate, full_at: Instant::now() }
     }
 
+    pub(super) fn empty(rate: Rate) -> Bucket {
+        let mut bucket = Bucket::new(rate);
+        bucket.full_at += bucket.time_for(rate.burst);
+        bucket
+    }
+
     /// How long after `now` the bucket would have `amount`, behind all that was taken before.
     pub(super) fn wait_for(&self, amount: u64, now: Instant) -> Duration {
         let owed = self.full_at.saturating_duration_since(now) + self.time_for(amount);

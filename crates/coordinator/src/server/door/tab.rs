@@ -75,10 +75,11 @@ impl Tab {
         self.class
     }
 
-    /// Starts afresh in `class`.
+    /// Goes on in `class`, with its debts and an empty purse. A full one would be had again and
+    /// again by an account whose connections displace each other.
     pub(super) fn move_to(&mut self, class: Class) {
-        self.own = Bucket::new(if class == Class::Regular { REGULAR } else { STRANGER });
-        (self.class, self.paid, self.instalment) = (class, self.charged, None);
+        self.own = Bucket::empty(if class == Class::Regular { REGULAR } else { STRANGER });
+        (self.class, self.instalment) = (class, None);
     }
 
     /// Gives the total so far, to [wait](Tab::wait) for.
@@ -159,6 +160,17 @@ mod tests {
         assert!(time_to_pay(&mut regular, 3_000, &crowded, &port).is_zero());
         assert!(time_to_pay(&mut Tab::new(), 3_000, &quiet, &port).is_zero(), "another source");
         assert!(time_to_pay(&mut busy_stranger, 100, &crowded, &port) > Duration::from_secs(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn changing_class_neither_clears_a_debt_nor_fills_a_purse() {
+        let (source, port, mut tab) = (Purses::of_source(), Purses::of_port(), Tab::new());
+        for _ in 0..44 {
+            tab.charge(1_000 * CALL);
+            tab.move_to(Class::Stranger);
+            tab.move_to(Class::Regular);
+        }
+        assert!(time_to_pay(&mut tab, 0, &source, &port) > Duration::from_millis(9_600));
     }
 
     #[tokio::test(start_paused = true)]
