@@ -71,13 +71,8 @@ impl Node {
 
     /// A batch's progress.
     pub async fn batch(&self, id: BatchId) -> Result<BatchView, ApiError> {
-        // A batch that has been closed never changes again, so it needs no word from the leader.
-        let known = rollup_if_closed(&self.replica.market(), id);
-        let rollup = match known {
-            Some(rollup) => rollup,
-            None => self.consult(|market| rollup_of(market, id)).await??,
-        };
-        self.serve(self.accepted_batch(id, rollup.registration.profile.depth)).await
+        let rollup = self.consult(|market| rollup_of(market, id)).await??;
+        self.accepted_batch(id, rollup.registration.profile.depth).await
     }
 
     /// The same as far as this node has applied the log, for a batch that it has seen accepted.
@@ -182,11 +177,6 @@ pub(super) fn rollup_of(market: &Market, batch: BatchId) -> Result<RollupView, A
     let rollup = market.rollup(batch.rollup).ok_or(Refusal::UnknownRollup(batch.rollup))?;
     let is_accepted = batch.sequence < rollup.next_sequence;
     is_accepted.then_some(rollup).ok_or_else(|| ApiError::not_found(format!("batch {batch}")))
-}
-
-fn rollup_if_closed(market: &Market, batch: BatchId) -> Option<RollupView> {
-    let rollup = market.rollup(batch.rollup).filter(|rollup| batch.sequence < rollup.next_final)?;
-    market.batch(batch).is_none().then_some(rollup)
 }
 
 fn inputs_of(market: &Market, job: JobId) -> Result<Inputs, ApiError> {

@@ -14,7 +14,8 @@ mod vetting;
 
 use std::time::Duration;
 
-use crate::stage::{Stage, proof_for};
+use crate::network::Manner;
+use crate::stage::{Stage, first_batch, proof_for};
 
 async fn one_job_proved() -> (Duration, network::Traffic) {
     let started = tokio::time::Instant::now();
@@ -32,4 +33,16 @@ fn a_run_repeats_exactly() {
         runtime.enable_time().start_paused(true).build().unwrap().block_on(one_job_proved())
     };
     assert_eq!(run(), run());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_answers_no_read_even_of_a_final_batch() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
+    let node = &stage.nodes[0];
+    assert!(node.batch(first_batch()).await.unwrap().record.finality.is_some());
+
+    stage.behave(0, Manner::CutOff);
+    assert!(node.batch(first_batch()).await.is_err());
 }
