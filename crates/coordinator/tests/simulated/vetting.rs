@@ -1,16 +1,19 @@
 //! A majority checks and stores every batch and proof, and nothing else gets near a disk.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_market::{LeaseOutcome, Receipt, RefusalCode, Span};
-use coppice_proof::{BatchId, Sequence};
+use coppice_market::{LeaseOutcome, Receipt, RefusalCode, Rules, Span};
+use coppice_proof::{Address, BatchId, Sequence};
 use coppice_protocol::{ApiError, ErrorCode, Key};
+use coppice_testbed::eventually;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::network::Manner;
+use crate::network::{Manner, Tamper};
 use crate::stage::{PROOF_BYTES, Stage, first_batch, proof_for};
 
 pub(crate) fn has_won(answer: &Result<Receipt, ApiError>) -> bool {
@@ -164,6 +167,36 @@ async fn bytes_outlive_their_batch_only_for_a_verdict_that_could_still_count() {
     sleep(Duration::from_secs(20)).await;
     let only_the_junk = junk.len()..junk.len() + PROOF_BYTES as usize / 4;
     assert!(stage.stored().iter().all(|bytes| only_the_junk.contains(bytes)));
+}
+
+/// Loses every record that names this coordinator, if it names one.
+struct Censor(Mutex<Option<Address>>);
+
+impl Tamper for Censor {
+    fn message(&self, lane: Lane, message: Bytes) -> Option<Bytes> {
+        let is_named = |it: Address| message.windows(it.as_bytes().len()).any(|w| w == it.as_bytes());
+        (lane != Lane::Log || !self.0.lock().is_some_and(is_named)).then_some(message)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_node_keeps_what_it_vouched_for_until_the_log_has_voided_its_verdicts() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let junk = Bytes::from(vec![7; 4 * PROOF_BYTES as usize]);
+    stage.submit(&stage.operator, junk.clone()).await.unwrap_err();
+    sleep(Duration::from_secs(1)).await;
+
+    // It catches up with the log, but the log hears nothing of its new boot.
+    let victim = stage.follower();
+    let censor = Arc::new(Censor(Mutex::new(Some(stage.nodes[victim].address()))));
+    stage.tamper(stage.leader(), censor.clone());
+    stage.cut_power(&[victim]).await;
+    sleep(Duration::from(Rules::default().verdict_lifetime) / 2).await;
+    assert!(stage.stored()[victim] >= junk.len());
+
+    *censor.0.lock() = None;
+    eventually("the bytes to go", async || (stage.stored()[victim] < junk.len()).then_some(()))
+        .await;
 }
 
 #[tokio::test(start_paused = true)]
