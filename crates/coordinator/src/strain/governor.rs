@@ -109,13 +109,14 @@ mod tests {
     fn an_overloaded_node_stays_busy_with_short_queues_and_follows_its_capacity() {
         let (governor, proving) = (Governor::default(), [0.0; 100].into());
         let mut model = Model { governor, now: Instant::now(), offers: 0.0, proving, backlog: 0.0 };
-        // No fall is so steep that the proofs already under way outlast the time to settle.
-        for units in [1_000.0, 300.0, 50.0, 3_000.0, 300.0] {
-            model.run(90, units);
+        let gentle = [1_000.0, 300.0, 50.0, 3_000.0, 300.0, 3_000.0].map(|units| (units, 90));
+        // After this fall, the proofs that are already under way take 300 s by themselves.
+        for (units, settling) in gentle.into_iter().chain([(50.0, 300 + 90)]) {
+            model.run(settling, units);
             let (used, longest) = model.run(120, units);
             // Below the least capacity, only the delay itself holds offers back.
-            let bearable = TARGET * if units < LEAST_CAPACITY { 10 } else { 5 };
-            assert!(used > 0.9 && longest < bearable, "{units}: {used} used, {longest:?}");
+            let bearable = TARGET.mul_f64(if units < LEAST_CAPACITY { 10.0 } else { 1.5 });
+            assert!(used > 0.94 && longest < bearable, "{units}: {used} used, {longest:?}");
         }
     }
 }
