@@ -174,7 +174,8 @@ struct Censor(Mutex<Option<Address>>);
 
 impl Tamper for Censor {
     fn message(&self, lane: Lane, message: Bytes) -> Option<Bytes> {
-        let is_named = |it: Address| message.windows(it.as_bytes().len()).any(|w| w == it.as_bytes());
+        let is_named =
+            |it: Address| message.windows(it.as_bytes().len()).any(|w| w == it.as_bytes());
         (lane != Lane::Log || !self.0.lock().is_some_and(is_named)).then_some(message)
     }
 }
