@@ -58,6 +58,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [Real power cuts, partitions and full disks](power-cuts.md)
 - [Failover under load, and two things that made it slow](failover.md)
 - [A check from outside](outside-check.md)
+- [An attack by a stranger to the code](attack.md)
 
 ## Speed and scale
 
