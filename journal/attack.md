@@ -46,6 +46,13 @@ nodes and attackers in one process, on a busy machine (load 90 to 190):
 The first fix for `Unpaid` made it worse. Refusals came quickly, and the attackers made 45,660 calls a
 second where the door should have allowed a third of that. That is how the second hole was found.
 
+## Met on the way
+
+Seed 38 of the simulation, on the tree of that moment, left a wiped node repairing for over 30 s. It
+asked for a forgery's blob, which everybody had pruned, and would have waited 39 s for a dead peer's
+answer before it asked for the archived copy: patience grows with the bytes on their way, and 13 final
+proofs were. It now asks for both at once. Other reads of what nobody has can still wait as long.
+
 ## Shown, and left
 
 One unit, passed along 100,000 fresh keys, opened 100,000 accounts. A least balance would not stop it,

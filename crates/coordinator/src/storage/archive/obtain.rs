@@ -31,13 +31,19 @@ impl Storage {
         Ok(made)
     }
 
+    /// The peers are asked for the blob and the keepsake at once. They may have only either, and
+    /// to learn that nobody has a thing means waiting out any peer that is dead.
     async fn find_forgery(&self, proof: Blob) -> Result<Bytes, Unavailable> {
-        if let Ok(bytes) = self.read(proof).await {
+        if let Some(bytes) = self.read_own(proof).await {
             return Ok(bytes);
         }
         let request = Request::Keepsake(Keepsake::Forgery(proof));
-        let copy = self.download(self.peers.all(), &request, proof).await;
-        copy.map(Content::into_bytes).ok_or(Unavailable::Blob(proof.digest))
+        tokio::select! {
+            biased;
+            Ok(bytes) = self.read(proof) => Ok(bytes),
+            Some(copy) = self.download(self.peers.all(), &request, proof) => Ok(copy.into_bytes()),
+            else => Err(Unavailable::Blob(proof.digest)),
+        }
     }
 
     async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
