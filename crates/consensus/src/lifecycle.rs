@@ -85,7 +85,8 @@ fn publish(node: &Node, figures: &RaftMetrics<Types>) -> Result<(), Fatal> {
         && *figures.membership_config.log_id() <= figures.last_applied;
     node.status.send_if_modified(|status| {
         if status.leader != leader {
-            tracing::info!(node = %node.config.id, ?leader, term = figures.current_term, "leader changed");
+            let leader = leader.map_or_else(|| "none".to_owned(), |id| id.to_string());
+            tracing::info!(node = %node.config.id, %leader, term = figures.current_term, "leader changed");
         }
         let gate = status.gate.clone();
         let now = crate::Status { gate, leader, term: figures.current_term, voters, learners, is_settled };

@@ -58,7 +58,7 @@ pub enum Refusal {
     EmptyBatch,
     #[error("{size} bytes is over the limit of {limit}; send something smaller")]
     TooLarge { size: u64, limit: u64 },
-    #[error("{limit} batches are already waiting to be final; try again in {retry_after}")]
+    #[error("the rollup's backlog is at its limit of {limit}; try again in {retry_after}")]
     BacklogFull { limit: u32, retry_after: Span },
 
     #[error("{0} was never offered; claim only what the work stream offers")]
