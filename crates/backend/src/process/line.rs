@@ -1,4 +1,4 @@
-//! One run of a backend program.
+//! The pipes to a running program, and the threads that tend them.
 //!
 //! One thread writes its calls and another reads its replies, so a program that has stopped
 //! reading blocks nobody. A third kills it once a call has outstayed its deadline. Killing is the
@@ -13,55 +13,17 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use coppice_proof::{Cancelled, CheckError, ProveError};
+use coppice_proof::Cancelled;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 
+use super::{Deadlines, TICK};
+use crate::Program;
 use crate::wire::{self, Call, Empty, Reply, call, reply};
-use crate::{Greeting, Program, Purpose};
-
-/// How often deadlines and cancellations are looked at.
-pub(crate) const TICK: Duration = Duration::from_millis(25);
-
-/// How long a backend may take before it is killed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Deadlines {
-    /// To greet, which it does once its circuits are built.
-    pub start: Duration,
-    /// To check one proof or one profile, or to answer a ping.
-    pub check: Duration,
-    /// To run a whole batch.
-    pub batch: Duration,
-    /// To prove one job. Its lease usually ends sooner, and cancels it.
-    pub prove: Duration,
-    /// To stop a job that is cancelled. A program that was slower than this to start gets that
-    /// long instead, since killing it sooner would cost more CPU than it saves.
-    pub cancel: Duration,
-}
-
-impl Default for Deadlines {
-    fn default() -> Self {
-        Self {
-            start: Duration::from_mins(10),
-            check: Duration::from_secs(10),
-            batch: Duration::from_mins(1),
-            prove: Duration::from_hours(1),
-            cancel: Duration::from_secs(5),
-        }
-    }
-}
-
-/// A running backend. Dropping it kills the program, and whatever that has started.
-#[derive(Debug)]
-pub struct Process {
-    line: Line,
-    greeting: Greeting,
-    deadlines: Deadlines,
-}
 
 #[derive(Debug)]
-struct Line {
+pub(super) struct Line {
     shared: Arc<Shared>,
     /// It holds a call and a cancel for each caller's thread at most.
     outbox: mpsc::Sender<Call>,
@@ -86,75 +48,8 @@ struct Open {
     is_cancelled: bool,
 }
 
-impl Process {
-    /// Starts `program` and waits for its greeting, unless it is `cancelled` first.
-    pub fn start(
-        program: &Program,
-        purpose: Purpose,
-        mut deadlines: Deadlines,
-        cancelled: Cancelled<'_>,
-    ) -> Result<Self, String> {
-        let started = Instant::now();
-        let line = Line::open(program).map_err(|error| format!("cannot run {program}: {error}"))?;
-        let hello = wire::Hello { protocol: wire::VERSION, proves: purpose == Purpose::Prove };
-        let greeting = match line.call(call::Kind::Hello(hello), &deadlines, cancelled) {
-            Ok(reply::Kind::Greeting(greeting)) => greeting.try_into(),
-            Ok(reply::Kind::Failed(reason)) => Err(wire::printable(&reason)),
-            Ok(_) => Err("its first reply is not a greeting".into()),
-            Err(death) => Err(death),
-        };
-        let greeting = greeting.map_err(|reason| format!("{program} did not start: {reason}"))?;
-        deadlines.cancel = deadlines.cancel.max(started.elapsed());
-        Ok(Self { line, greeting, deadlines })
-    }
-
-    /// What the program said of itself.
-    pub fn greeting(&self) -> &Greeting {
-        &self.greeting
-    }
-
-    /// Makes one call, and gives its reply unless that is `rejected`, `failed` or `cancelled`.
-    pub fn call(
-        &self,
-        call: call::Kind,
-        cancelled: Cancelled<'_>,
-    ) -> Result<reply::Kind, ProveError> {
-        let unavailable = |reason| Err(CheckError::Unavailable(reason).into());
-        match self.line.call(call, &self.deadlines, cancelled) {
-            Ok(reply::Kind::Cancelled(_)) if cancelled() => Err(ProveError::Cancelled),
-            Ok(reply::Kind::Cancelled(_)) => unavailable("it dropped a call unasked".into()),
-            Ok(reply::Kind::Rejected(reason)) => {
-                Err(CheckError::Rejected(wire::printable(&reason)).into())
-            }
-            Ok(reply::Kind::Failed(reason)) => unavailable(wire::printable(&reason)),
-            Ok(reply) => Ok(reply),
-            Err(death) => unavailable(death),
-        }
-    }
-
-    /// The operating system's id for it.
-    pub fn id(&self) -> u32 {
-        self.line.shared.0.lock().child.id()
-    }
-
-    /// Why the program has ended, if it has.
-    pub fn death(&self) -> Option<String> {
-        self.line.shared.0.lock().death.clone()
-    }
-
-    /// Whether it owes no reply, not even for a call that was cancelled.
-    pub fn is_idle(&self) -> bool {
-        self.line.shared.0.lock().open.is_empty()
-    }
-
-    /// Ends the program, for `reason`.
-    pub(crate) fn kill(&self, reason: &str) {
-        self.line.shared.0.lock().end(Some(reason));
-    }
-}
-
 impl Line {
-    fn open(program: &Program) -> std::io::Result<Self> {
+    pub(super) fn open(program: &Program) -> std::io::Result<Self> {
         let mut command = program.command();
         // In a group of its own, so that killing a script kills the prover behind it.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
@@ -175,7 +70,7 @@ impl Line {
     }
 
     /// Fails only if the program dies. A cancelled call is answered at once, on its behalf.
-    fn call(
+    pub(super) fn call(
         &self,
         kind: call::Kind,
         deadlines: &Deadlines,
@@ -193,13 +88,7 @@ impl Line {
                 Err(RecvTimeoutError::Timeout) if cancelled() => break,
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => {
-                    return Err(self
-                        .shared
-                        .0
-                        .lock()
-                        .death
-                        .clone()
-                        .expect("only death drops calls"));
+                    return Err(self.death().expect("only death drops calls"));
                 }
             }
         }
@@ -210,23 +99,27 @@ impl Line {
         }
         Ok(reply::Kind::Cancelled(Empty {}))
     }
+
+    pub(super) fn process_id(&self) -> u32 {
+        self.shared.0.lock().child.id()
+    }
+
+    pub(super) fn death(&self) -> Option<String> {
+        self.shared.0.lock().death.clone()
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.shared.0.lock().open.is_empty()
+    }
+
+    pub(super) fn kill(&self, reason: &str) {
+        self.shared.0.lock().end(Some(reason));
+    }
 }
 
 impl Drop for Line {
     fn drop(&mut self) {
-        self.shared.0.lock().end(Some("it is no longer needed"));
-    }
-}
-
-impl Deadlines {
-    fn of(&self, call: &call::Kind) -> Duration {
-        use call::Kind;
-        match call {
-            Kind::Hello(_) => self.start,
-            Kind::Ping(_) | Kind::Validate(_) | Kind::Check(_) | Kind::Cancel(_) => self.check,
-            Kind::Describe(_) | Kind::CheckFinal(_) => self.batch,
-            Kind::ProveLeaf(_) | Kind::Merge(_) => self.prove,
-        }
+        self.kill("it is no longer needed");
     }
 }
 

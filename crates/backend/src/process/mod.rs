@@ -1,0 +1,91 @@
+//! One run of a backend program: its greeting, its calls and its death.
+
+mod deadlines;
+mod line;
+
+use std::time::{Duration, Instant};
+
+use coppice_proof::{Cancelled, CheckError, ProveError};
+
+pub use self::deadlines::Deadlines;
+use self::line::Line;
+use crate::wire::{self, call, reply};
+use crate::{Greeting, Program, Purpose};
+
+/// How often deadlines and cancellations are looked at.
+pub(crate) const TICK: Duration = Duration::from_millis(25);
+
+/// A running backend. Dropping it kills the program, and whatever that has started.
+#[derive(Debug)]
+pub struct Process {
+    line: Line,
+    greeting: Greeting,
+    deadlines: Deadlines,
+}
+
+impl Process {
+    /// Starts `program` and waits for its greeting, unless it is `cancelled` first.
+    pub fn start(
+        program: &Program,
+        purpose: Purpose,
+        mut deadlines: Deadlines,
+        cancelled: Cancelled<'_>,
+    ) -> Result<Self, String> {
+        let started = Instant::now();
+        let line = Line::open(program).map_err(|error| format!("cannot run {program}: {error}"))?;
+        let hello = wire::Hello { protocol: wire::VERSION, proves: purpose == Purpose::Prove };
+        let greeting = match line.call(call::Kind::Hello(hello), &deadlines, cancelled) {
+            Ok(reply::Kind::Greeting(greeting)) => greeting.try_into(),
+            Ok(reply::Kind::Failed(reason)) => Err(wire::printable(&reason)),
+            Ok(_) => Err("its first reply is not a greeting".into()),
+            Err(death) => Err(death),
+        };
+        let greeting = greeting.map_err(|reason| format!("{program} did not start: {reason}"))?;
+        deadlines.cancel = deadlines.cancel.max(started.elapsed());
+        Ok(Self { line, greeting, deadlines })
+    }
+
+    /// What the program said of itself.
+    pub fn greeting(&self) -> &Greeting {
+        &self.greeting
+    }
+
+    /// Makes one call, and gives its reply unless that is `rejected`, `failed` or `cancelled`.
+    pub fn call(
+        &self,
+        call: call::Kind,
+        cancelled: Cancelled<'_>,
+    ) -> Result<reply::Kind, ProveError> {
+        let unavailable = |reason| Err(CheckError::Unavailable(reason).into());
+        match self.line.call(call, &self.deadlines, cancelled) {
+            Ok(reply::Kind::Cancelled(_)) if cancelled() => Err(ProveError::Cancelled),
+            Ok(reply::Kind::Cancelled(_)) => unavailable("it dropped a call unasked".into()),
+            Ok(reply::Kind::Rejected(reason)) => {
+                Err(CheckError::Rejected(wire::printable(&reason)).into())
+            }
+            Ok(reply::Kind::Failed(reason)) => unavailable(wire::printable(&reason)),
+            Ok(reply) => Ok(reply),
+            Err(death) => unavailable(death),
+        }
+    }
+
+    /// The operating system's id for it.
+    pub fn id(&self) -> u32 {
+        self.line.process_id()
+    }
+
+    /// Why the program has ended, if it has.
+    pub fn death(&self) -> Option<String> {
+        self.line.death()
+    }
+
+    /// Whether it owes no reply, not even for a call that was cancelled.
+    pub fn is_idle(&self) -> bool {
+        self.line.is_idle()
+    }
+
+    /// Ends the program, for `reason`.
+    pub(crate) fn kill(&self, reason: &str) {
+        self.line.kill(reason);
+    }
+}
