@@ -5,7 +5,7 @@ uneven ones. `crates/lab/examples/survey` draws scenarios that mix nearly every 
 from 1.3 to 15 times a rough estimate of the need. Some 600 of them broke no promise, and none
 panicked or hung. Tracing the critical path of their worst batches showed four faults of policy.
 
-All figures are from the simulator. Each fault has a test in `crates/lab/src/sim/uneven.rs`, and the
+All figures are from the simulator. Each fault has a test in `crates/lab/src/sim/tests/uneven.rs`, and the
 table is those scenarios, or the same with half the stalls silent, on two seeds.
 
 | fault | before | after |

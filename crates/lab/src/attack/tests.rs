@@ -5,14 +5,14 @@ use std::time::Duration;
 use coppice_market::Amount;
 
 use super::*;
-use crate::scenario::tests::shared;
+use crate::scenario::tests::shipped;
 
 const FIVE_MINUTES: f64 = 300.0;
 /// Honest profit differs by about this much from one seed to another.
 const LUCK: f64 = 0.03;
 
 fn on_stragglers(attack: Attack) -> Comparison {
-    let scenario = Scenario { duration: Duration::from_mins(10), ..shared("stragglers") };
+    let scenario = Scenario { duration: Duration::from_mins(10), ..shipped("stragglers") };
     let comparison = attack.compare(&scenario, &Rules::default());
     assert_eq!(comparison.hostile.report.violations, []);
     assert_eq!(comparison.hostile.late, 0);
@@ -72,7 +72,7 @@ do_not_pay! {
 
 #[test]
 fn loafing_does_not_pay_even_when_the_reserve_has_no_races_to_run() {
-    let scenario = Scenario { duration: Duration::from_mins(15), ..shared("calm") };
+    let scenario = Scenario { duration: Duration::from_mins(15), ..shipped("calm") };
     let Comparison { honest, hostile, .. } = Attack::Loafing.compare(&scenario, &Rules::default());
     assert!((hostile.attacker.profit() as f64) < honest.attacker.profit() as f64 * (1.0 + LUCK));
 }
@@ -124,7 +124,7 @@ macro_rules! honest_provers_do_well_in {
         fn $test() {
             let scenario = Scenario {
                 $(duration: Duration::from_mins($minutes),)?
-                ..shared(&stringify!($test).replace('_', "-"))
+                ..shipped(&stringify!($test).replace('_', "-"))
             };
             assert_honest_provers_do_well(&scenario, &baseline(&scenario, &Rules::default()));
         }

@@ -20,7 +20,7 @@ pub(crate) fn minimal(more: &str) -> Scenario {
 }
 
 /// One of the scenarios that ship with the project.
-pub(crate) fn shared(name: &str) -> Scenario {
+pub(crate) fn shipped(name: &str) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
     Scenario::load(&path, Overrides::default()).unwrap()
 }

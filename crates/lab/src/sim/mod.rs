@@ -16,6 +16,7 @@ mod agenda;
 mod cluster;
 mod connections;
 mod coordinators;
+mod happening;
 mod latency;
 mod leases;
 mod operators;
@@ -36,9 +37,9 @@ use rustc_hash::FxHashMap;
 
 use self::agenda::Agenda;
 use self::cluster::Cluster;
-use self::connections::{Client, Connections, Line};
+use self::connections::{Client, Connections};
+use self::happening::Happening;
 use self::latency::Latency;
-use self::leases::{Notice, Request};
 use self::operators::SimulatedRollup;
 pub(crate) use self::plot::Plot;
 use self::provers::SimulatedProver;
@@ -92,37 +93,6 @@ pub(crate) fn play_against(
         world.happen(happening);
     }
     world.close();
-}
-
-/// Something that is due at some moment. Provers, rollups, nodes and faults go by their numbers.
-enum Happening {
-    RollCall,
-    FaultStarts(usize),
-    FaultEnds(usize),
-    Booted(usize),
-    Elected {
-        term: u32,
-    },
-    Reading(coordinators::Reading),
-    Hint(coordinators::Suspicion),
-    Connects(Line),
-    /// The prover starts a visit, or ends one.
-    Arrives(usize),
-    Vanishes(usize),
-    Retires(usize),
-    /// A prover's request is ready to commit.
-    Request(Line, Request),
-    /// News reaches a prover.
-    Notice(Line, Notice),
-    Proved(usize, coppice_market::LeaseId),
-    Seals(usize),
-    Submission(Line),
-    Answer(Line, operators::Answer),
-    /// A rollup's reader gets the events before this cursor.
-    Read(Line, u64),
-    ProbeWrites,
-    ProbeOrder(Line),
-    ProbeAnswer(Line, u64),
 }
 
 /// The market and everyone around it. Each file beside this one gives it one kind of actor.
@@ -216,50 +186,6 @@ impl<'run> World<'run> {
         self.agenda.add(self.scenario.duration, Happening::RollCall);
     }
 
-    fn happen(&mut self, happening: Happening) {
-        use Happening::*;
-
-        match happening {
-            // What was on its way over a connection is lost with it.
-            Connects(line)
-            | Request(line, _)
-            | Notice(line, _)
-            | Submission(line)
-            | Answer(line, _)
-            | Read(line, _)
-            | ProbeOrder(line)
-            | ProbeAnswer(line, _)
-                if !self.connections.is_current(line) => {}
-            Reading(_) | Hint(_) | Request(..) | Submission(_) | ProbeOrder(_)
-                if self.cluster.leader().is_none() =>
-            {
-                self.unordered.push(happening)
-            }
-
-            RollCall => self.roll_call(),
-            FaultStarts(fault) => self.start_fault(fault),
-            FaultEnds(fault) => self.end_fault(fault),
-            Booted(node) => self.boot(node),
-            Elected { term } => self.elect(term),
-            Reading(reading) => self.commit_reading(reading),
-            Hint(suspicion) => self.commit_hint(suspicion),
-            Connects(line) => self.connect(line),
-            Arrives(prover) => self.arrive(prover),
-            Vanishes(prover) => self.vanish(prover),
-            Retires(prover) => self.retire(prover),
-            Request(line, request) => self.commit_request(line, request),
-            Notice(line, notice) => self.hear(line.client.number(), notice),
-            Proved(prover, lease) => self.finish_proving(prover, lease),
-            Seals(rollup) => self.seal(rollup),
-            Submission(line) => self.commit_submission(line),
-            Answer(line, answer) => self.hear_answer(line.client.number(), *answer),
-            Read(line, cursor) => self.read(line.client.number(), cursor),
-            ProbeWrites => self.probe(),
-            ProbeOrder(line) => self.commit_probe(line),
-            ProbeAnswer(_, nonce) => self.observe(Fact::Probed { account: probe::ACCOUNT, nonce }),
-        }
-    }
-
     /// Ends the run once it has drained, or has made no progress for too long.
     fn roll_call(&mut self) {
         // An overdue lease stays binding past finality, and its slash belongs in the report.
@@ -298,8 +224,4 @@ fn address(seed: Seed, role: &str, number: u64) -> Address {
 }
 
 #[cfg(test)]
-mod shared_scenarios;
-#[cfg(test)]
 mod tests;
-#[cfg(test)]
-mod uneven;

@@ -1,3 +1,8 @@
+//! Small worlds, each built to show one behaviour of the simulator or the market.
+
+mod shipped;
+mod uneven;
+
 use coppice_market::Policy;
 
 use super::*;

@@ -4,13 +4,13 @@ use coppice_market::{BatchChange, Rules};
 use rayon::prelude::*;
 
 use super::*;
-use crate::scenario::tests::shared;
+use crate::scenario::tests::shipped;
 
 macro_rules! meets_its_expectations {
     ($($test:ident),*) => {$(
         #[test]
         fn $test() {
-            let report = simulate(&shared(&stringify!($test).replace('_', "-")), &Rules::default());
+            let report = simulate(&shipped(&stringify!($test).replace('_', "-")), &Rules::default());
             assert!(report.passed(), "{report}");
         }
     )*};
@@ -24,7 +24,7 @@ fn a_flooding_rollup_makes_only_itself_late() {
 }
 
 fn only_the_flood_is_late(seed: u64) {
-    let run = conditions(&Scenario { seed, ..shared("overload") }, &Rules::default());
+    let run = conditions(&Scenario { seed, ..shipped("overload") }, &Rules::default());
     let mut late_though_sealed_early = Vec::new();
     play(&run, |observations| {
         for Observation { fact, .. } in observations {

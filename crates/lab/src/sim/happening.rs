@@ -1,0 +1,85 @@
+//! Everything that can be on the agenda, and who deals with it.
+
+use coppice_market::LeaseId;
+
+use super::connections::Line;
+use super::leases::{Notice, Request};
+use super::{World, coordinators, operators, probe};
+use crate::observation::Fact;
+
+/// Something that is due at some moment. Provers, rollups, nodes and faults go by their numbers.
+pub(super) enum Happening {
+    RollCall,
+    FaultStarts(usize),
+    FaultEnds(usize),
+    Booted(usize),
+    Elected {
+        term: u32,
+    },
+    Reading(coordinators::Reading),
+    Hint(coordinators::Suspicion),
+    Connects(Line),
+    /// The prover starts a visit, or ends one.
+    Arrives(usize),
+    Vanishes(usize),
+    Retires(usize),
+    /// A prover's request is ready to commit.
+    Request(Line, Request),
+    /// News reaches a prover.
+    Notice(Line, Notice),
+    Proved(usize, LeaseId),
+    Seals(usize),
+    Submission(Line),
+    Answer(Line, operators::Answer),
+    /// A rollup's reader gets the events before this cursor.
+    Read(Line, u64),
+    ProbeWrites,
+    ProbeOrder(Line),
+    ProbeAnswer(Line, u64),
+}
+
+impl World<'_> {
+    pub(super) fn happen(&mut self, happening: Happening) {
+        use Happening::*;
+
+        match happening {
+            // What was on its way over a connection is lost with it.
+            Connects(line)
+            | Request(line, _)
+            | Notice(line, _)
+            | Submission(line)
+            | Answer(line, _)
+            | Read(line, _)
+            | ProbeOrder(line)
+            | ProbeAnswer(line, _)
+                if !self.connections.is_current(line) => {}
+            Reading(_) | Hint(_) | Request(..) | Submission(_) | ProbeOrder(_)
+                if self.cluster.leader().is_none() =>
+            {
+                self.unordered.push(happening)
+            }
+
+            RollCall => self.roll_call(),
+            FaultStarts(fault) => self.start_fault(fault),
+            FaultEnds(fault) => self.end_fault(fault),
+            Booted(node) => self.boot(node),
+            Elected { term } => self.elect(term),
+            Reading(reading) => self.commit_reading(reading),
+            Hint(suspicion) => self.commit_hint(suspicion),
+            Connects(line) => self.connect(line),
+            Arrives(prover) => self.arrive(prover),
+            Vanishes(prover) => self.vanish(prover),
+            Retires(prover) => self.retire(prover),
+            Request(line, request) => self.commit_request(line, request),
+            Notice(line, notice) => self.hear(line.client.number(), notice),
+            Proved(prover, lease) => self.finish_proving(prover, lease),
+            Seals(rollup) => self.seal(rollup),
+            Submission(line) => self.commit_submission(line),
+            Answer(line, answer) => self.hear_answer(line.client.number(), *answer),
+            Read(line, cursor) => self.read(line.client.number(), cursor),
+            ProbeWrites => self.probe(),
+            ProbeOrder(line) => self.commit_probe(line),
+            ProbeAnswer(_, nonce) => self.observe(Fact::Probed { account: probe::ACCOUNT, nonce }),
+        }
+    }
+}
