@@ -58,7 +58,7 @@ for each client is the next thing to try. (The guess was right: see [the cure](c
    allowed less than `lease_allowance`.
 
 The tests are in `crates/coordinator/tests/simulated/overload.rs`, `clock.rs`, the client's
-`transport/tests.rs` and the market's `leases.rs`.
+`transport/tests/` and the market's `leases.rs`.
 
 ## Options not taken
 

@@ -1,0 +1,65 @@
+//! Races and streams against scripted coordinators, on a paused clock.
+
+mod calls;
+mod streams;
+
+use std::future::pending;
+
+use coppice_market::Refusal;
+use tokio::time::sleep;
+
+use super::*;
+use crate::Error;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn transport(seed: u64) -> Arc<Transport> {
+    let urls = (0..5).map(|node| parse_url(&format!("node{node}.invalid:7400")).unwrap());
+    Arc::new(Transport::new(urls.collect(), Connector::default(), PATIENCE, seed))
+}
+
+/// What a coordinator does with an attempt.
+#[derive(Clone, Copy)]
+enum Reaction {
+    AnswerAfter(u64),
+    UploadFor(u64),
+    Refuse,
+    Fail,
+    Freeze,
+}
+use Reaction::*;
+
+struct Outcome {
+    winner: Result<Index, Error>,
+    attempts: usize,
+    millis: u128,
+}
+
+/// Races one call, whose attempts meet `script` in turn, and its last reaction from then on.
+async fn race(transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
+    race_with(Haste::Usual, transport, script).await
+}
+
+async fn race_with(haste: Haste, transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
+    let (started, attempts) = (Instant::now(), std::cell::Cell::new(0));
+    let attempt = |_, _, progress: Progress| {
+        let reaction = script[attempts.replace(attempts.get() + 1).min(script.len() - 1)];
+        async move {
+            match reaction {
+                AnswerAfter(millis) => sleep(Duration::from_millis(millis)).await,
+                UploadFor(millis) => {
+                    for _ in 0..millis / 100 {
+                        sleep(Duration::from_millis(100)).await;
+                        progress.note();
+                    }
+                }
+                Refuse => return Err(Refusal::OwnerOnly.into()),
+                Fail => return Err(ApiError::unavailable("no majority")),
+                Freeze => pending().await,
+            }
+            Ok(())
+        }
+    };
+    let winner = transport.race_with(haste, 0, attempt).await.map(|(index, ())| index);
+    Outcome { winner, attempts: attempts.get(), millis: started.elapsed().as_millis() }
+}
