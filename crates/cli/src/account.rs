@@ -8,7 +8,8 @@ use coppice_proof::Address;
 use serde::Serialize;
 
 use crate::failure::Outcome;
-use crate::table::{Table, date};
+use crate::table::Table;
+use crate::time::date;
 
 #[derive(Serialize)]
 pub(crate) struct Account {

@@ -13,6 +13,7 @@ mod output;
 mod runtime;
 mod shell;
 mod table;
+mod time;
 
 use std::process::ExitCode;
 

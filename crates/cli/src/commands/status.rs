@@ -12,7 +12,8 @@ use tokio::time::{sleep, timeout};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::table::{Table, date};
+use crate::table::Table;
+use crate::time::date;
 
 const DISCOVERY_PATIENCE: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(250);

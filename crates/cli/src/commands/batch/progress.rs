@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::Output;
-use crate::table::{date, length};
+use crate::time::{date, length};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 

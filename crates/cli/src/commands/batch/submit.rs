@@ -15,7 +15,7 @@ use crate::options::{BackendOptions, Format, SignerOptions};
 use crate::output::Output;
 use crate::runtime::unless_stopped;
 use crate::shell;
-use crate::table::date;
+use crate::time::date;
 
 /// How often the next number is read afresh because another submission took it first.
 const MOST_CLASHES: usize = 16;

@@ -10,7 +10,7 @@ use crate::failure::{Failure, Outcome};
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::shell;
-use crate::table::{date, length};
+use crate::time::{date, length};
 
 const EXAMPLES: &str = "\
 Examples:

@@ -10,7 +10,8 @@ use serde::Serialize;
 use crate::failure::Outcome;
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::table::{Table, date};
+use crate::table::Table;
+use crate::time::date;
 
 const EXAMPLES: &str = "\
 Example:

@@ -2,7 +2,7 @@
 
 use coppice_market::{Entry, Pot};
 
-use crate::table::date;
+use crate::time::date;
 
 /// The columns have fixed widths, because a stream cannot know its widest row.
 pub(super) fn header() -> String {

@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::options::{BackendOptions, NetworkOptions};
 use crate::output::Output;
-use crate::table::{Table, date, length};
+use crate::table::Table;
+use crate::time::{date, length};
 
 const EXAMPLES: &str = "\
 Example:

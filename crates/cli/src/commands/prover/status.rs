@@ -9,7 +9,8 @@ use crate::account::Account;
 use crate::failure::Outcome;
 use crate::options::{NetworkOptions, Whose};
 use crate::output::Output;
-use crate::table::{Table, date, length};
+use crate::table::Table;
+use crate::time::{date, length};
 
 const SLASHES_SHOWN: u32 = 5;
 

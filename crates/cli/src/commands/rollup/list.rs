@@ -5,7 +5,8 @@ use coppice_market::RollupView;
 use crate::failure::Outcome;
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::table::{Table, length};
+use crate::table::Table;
+use crate::time::length;
 
 const EXAMPLES: &str = "\
 Example:

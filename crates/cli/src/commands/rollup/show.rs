@@ -8,7 +8,8 @@ use serde::Serialize;
 use crate::failure::Outcome;
 use crate::options::{NetworkOptions, ProfileOptions};
 use crate::output::Output;
-use crate::table::{Table, length};
+use crate::table::Table;
+use crate::time::length;
 
 const EXAMPLES: &str = "\
 Example:

@@ -7,7 +7,7 @@ use crate::account::Account;
 use crate::failure::Outcome;
 use crate::options::{NetworkOptions, Whose};
 use crate::output::Output;
-use crate::table::length;
+use crate::time::length;
 
 const EXAMPLES: &str = "\
 Example:

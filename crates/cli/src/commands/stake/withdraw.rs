@@ -5,7 +5,7 @@ use coppice_market::{Amount, Instruction, Span};
 use crate::failure::Outcome;
 use crate::options::OrderOptions;
 use crate::output::Output;
-use crate::table::length;
+use crate::time::length;
 
 const EXAMPLES: &str = "\
 Example:
