@@ -129,35 +129,11 @@ impl Digest {
 }
 
 /// What a merge knows its child by. The proof system derives it from a valid proof.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Display,
-    FromStr,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize
-)]
+#[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
 pub struct ProofId(pub Digest);
 
 /// The commitment to a rollup's state between two transactions.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Display,
-    FromStr,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Serialize,
-    Deserialize
-)]
+#[derive(Clone, Copy, Debug, Display, FromStr, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Serialize, Deserialize)]
 pub struct State(pub Digest);

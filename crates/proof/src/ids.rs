@@ -6,21 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Position, RollupName};
 
 /// A batch's number within its rollup. The first is 0.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Display,
-    FromStr,
-    Serialize,
-    Deserialize
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Display, FromStr)]
+#[derive(Serialize, Deserialize)]
 pub struct Sequence(pub u64);
 
 impl Sequence {
@@ -77,21 +64,8 @@ pub struct JobId {
 
 /// An amount of proving: milliseconds on the reference prover.
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Add,
-    AddAssign,
-    Sum,
-    Display,
-    Serialize,
-    Deserialize
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Add, AddAssign, Sum, Display
 )]
+#[derive(Serialize, Deserialize)]
 #[display("{_0} ms")]
 pub struct Work(pub u64);

@@ -1,3 +1,5 @@
+//! Each adversary misbehaves in the way, and as often, as its scenario says.
+
 use coppice_proof::*;
 
 use super::*;

@@ -1,3 +1,5 @@
+//! What is drawn from a seed follows the scenario.
+
 use std::time::Duration;
 
 use coppice_proof::Sequence;

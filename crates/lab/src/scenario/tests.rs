@@ -1,3 +1,5 @@
+//! Which scenario files are read, and what is said of those that are not.
+
 use super::*;
 
 /// The least that a scenario must say. It ends inside `[[provers]]`.

@@ -1,3 +1,5 @@
+//! Batches, from admission to finality.
+
 use coppice_market::BatchChange::{Admitted, Final, Late};
 use coppice_market::*;
 use coppice_proof::BatchId;

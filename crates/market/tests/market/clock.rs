@@ -1,3 +1,5 @@
+//! Majority time, and the lease clock that follows it.
+
 use coppice_market::*;
 
 use crate::world::*;

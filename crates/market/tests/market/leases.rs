@@ -1,3 +1,5 @@
+//! Offers and leases, and each way in which they end.
+
 use coppice_market::*;
 
 use crate::world::*;

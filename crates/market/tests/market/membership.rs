@@ -1,3 +1,5 @@
+//! Changing who the coordinators are.
+
 use coppice_market::*;
 use coppice_proof::Address;
 

@@ -1,3 +1,5 @@
+//! Balances, stake and the orders that move them.
+
 use coppice_market::Instruction::*;
 use coppice_market::*;
 

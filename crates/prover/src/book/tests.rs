@@ -1,3 +1,5 @@
+//! What the book does next, after each thing that can happen to a lease.
+
 use coppice_market::Amount;
 use coppice_proof::{Address, Depth, Digest, StandInSettings, State, Statement, Task, Work};
 

@@ -1,3 +1,5 @@
+//! What an honest worker refuses to prove or to deliver.
+
 use coppice_proof::*;
 
 use super::*;

@@ -1,3 +1,5 @@
+//! Which offers are taken, and which are left.
+
 use coppice_proof::Work;
 
 use super::*;
