@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the
 wrong guesses. Each was written at the time, so later entries may overtake earlier figures.
+"The design" is the plan that came before any code. [The architecture](../docs/architecture.md) is what became of it.
 
 ## The main job
 

@@ -68,7 +68,7 @@ claims take over 2 s, and a sped-up network counts its quicker heartbeats as a l
 | `storm.toml --speedup 10 --duration 15m` on 2 cores | 19, stopped | about 100; 87 of 90 late, as they must be |
 
 Neither broke a promise afterwards. Nor did the rig with a frozen leader, a killed minority and a
-third of the fleet cut off, twice. In `coppice sim`, six shared scenarios gave the same figures on ten
+third of the fleet cut off, twice. In `coppice sim`, six shipped scenarios gave the same figures on ten
 seeds, and `storm` the same stretch and extra work within 0.3 of a point either way.
 
 ## Options not taken

@@ -18,7 +18,7 @@ with clients and coordinators on one starved machine it could be either side's.
 - **Be patient afterwards** (`aa36e7a`). Claims are the one journey that the market can time. Once
   twenty times the mean claim exceeds the lease allowance, the excess is a grace past expiry, which
   fades at half the speed of time. Slashes wait for it; reissue does not. With a mean claim under
-  half a second there is none, and seven shared scenarios gave the same figures on ten seeds.
+  half a second there is none, and seven shipped scenarios gave the same figures on ten seeds.
 
 **The result.** `scale.toml` with every count cut to 40%, no fault, `--duration 60s` and
 `--provers-per-process 200`, held by `taskset` to too few cores of a machine that ran nothing else.

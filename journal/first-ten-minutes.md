@@ -49,8 +49,6 @@ protects little. Deleting the file is one line, and always right.
 
 ## Left as it is
 
-- Consensus logs `leader=Some(NodeId(260830352424847))` in decimal, and everything else in hex.
-- The market says "1 batches are already waiting".
 - When every coordinator is down, the last one's "try another coordinator" is quoted in the error.
 - `prover status` gives a pace (0.01 times the time) where the explorer gives a speed (83×).
 - `sim` says that "[expect] holds" of a scenario that has none.

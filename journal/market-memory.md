@@ -1,8 +1,8 @@
 # The market forgets settled work, and history answers for it
 
 **The problem.** Two requirements pull apart. Every request is safe to send twice and gets its
-first answer. And memory, snapshots and restart time depend on open work, never on history. At the
-brief's load the market ends 4.4 million leases a day, so it cannot remember their answers.
+first answer. And memory, snapshots and restart time depend on open work, never on history. At 51
+jobs a second the market ends 4.4 million leases a day, so it cannot remember their answers.
 
 **The options.**
 

@@ -53,7 +53,7 @@ attack can be answered at once, which took `bare-majority` to 1.45.
 
 ## Scenarios that were not tuned on
 
-Tuning used the shared scenarios and sixteen variations of `stragglers`, one key at a time. The five
+Tuning used the shipped scenarios and sixteen variations of `stragglers`, one key at a time. The five
 in `scenarios/unseen/` were written afterwards, and nothing was changed for them. Three seeds each;
 the share on time for the worst rollup is given where it is not 100%.
 
