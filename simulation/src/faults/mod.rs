@@ -1,7 +1,7 @@
 //! What goes wrong, a file for each fault.
 //!
 //! A fault is an async function that runs outside every process. Faults overlap freely, and may
-//! stop any number of nodes. The one limit is the design's own: those that have lost data and are
+//! stop any number of nodes. The one limit is the promise's own: those that have lost data and are
 //! still catching up, or have a wrong clock, stay a minority.
 
 mod crash;

@@ -15,7 +15,7 @@ const HANDLING: Duration = Duration::from_micros(500);
 const DURABLE_WRITE: Duration = Duration::from_millis(3);
 /// Hashing, copying and sending bulk data over one hop: 250 MB a second.
 const PER_BYTE: Duration = Duration::from_nanos(4);
-/// Every coordinator checks every proof, on the design's eight cores.
+/// Every coordinator checks every proof, on the eight cores that we size it for.
 const CORES: u32 = 8;
 /// Followers wait out the leader's lease and an election timeout.
 const LEADER_SILENCE: Range<Duration> = Duration::from_millis(900)..Duration::from_millis(1100);
