@@ -1,12 +1,12 @@
 //! A [`Node`] on a real machine: files, sockets and threads.
 
-mod apart;
 mod clients;
 mod data_dir;
 mod door;
-mod host;
+mod heaps;
 mod peers;
-mod tidy;
+mod probes;
+mod threads;
 mod web;
 
 use std::net::SocketAddr;
@@ -20,10 +20,10 @@ use coppice_protocol::{GenesisFile, Key};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 
-use self::apart::Apart;
 pub use self::clients::serve_connections;
-use self::host::Host;
 use self::peers::Dialler;
+use self::probes::Probes;
+use self::threads::Threads;
 use crate::machine::{Backends, SystemClock, Workers};
 use crate::peers::check_founder;
 use crate::{Config, Machine, Node, NodeError, Settings};
@@ -55,26 +55,26 @@ pub async fn run(
 ) -> Result<(), NodeError> {
     let genesis = GenesisFile::load(&config.genesis)?;
     let certificate = Certificate::new(&key);
-    let heavy = Apart::new("heavy", cores().div_ceil(2).min(MAX_HEAVY_THREADS))?;
+    let heavy = Threads::new("heavy", cores().div_ceil(2).min(MAX_HEAVY_THREADS))?;
     let machine = machine(&config, &genesis, key.address(), certificate.clone(), &heavy).await?;
     data_dir::publish(&config.data_dir, &certificate)?;
     let tls = clients::acceptor(&certificate, config.tls.as_ref())?;
     let limits = config.limits.fit_open_files();
-    let apart = Apart::new("clients", cores().div_ceil(2).min(MAX_CLIENT_THREADS))?;
-    let clients = listen(config.listen, apart.handle())?;
+    let public = Threads::new("clients", cores().div_ceil(2).min(MAX_CLIENT_THREADS))?;
+    let clients = listen(config.listen, public.handle())?;
     let peers = listen(config.peer_listen, &Handle::current())?;
     let Config { retention, snapshot_after_bytes, trust_disk, .. } = config;
     let settings = Settings { retention, snapshot_after_bytes, trust_disk };
     let pools = [&machine.log_workers, &machine.quick_workers, &machine.check_workers];
-    let mut runtimes = vec![Handle::current(), heavy.handle().clone(), apart.handle().clone()];
+    let mut runtimes = vec![Handle::current(), heavy.handle().clone(), public.handle().clone()];
     runtimes.extend(pools.into_iter().filter_map(|pool| Some(pool.runtime()?.handle().clone())));
     let node = Node::start(genesis, key, settings, machine).await?;
     tracing::info!(clients = %config.listen, peers = %config.peer_listen, limits.connections, "listening");
 
-    let probes =
-        coppice_telemetry::routes(Arc::new(Host { node: node.clone(), data_dir: config.data_dir }));
-    apart.handle().spawn(clients::serve(node.clone(), clients, tls, limits, probes));
-    [&apart, &heavy].into_iter().for_each(|threads| node.mind_queue(threads.handle().clone()));
+    let probes = Arc::new(Probes { node: node.clone(), data_dir: config.data_dir });
+    let probes = coppice_telemetry::routes(probes);
+    public.handle().spawn(clients::serve(node.clone(), clients, tls, limits, probes));
+    [&public, &heavy].into_iter().for_each(|threads| node.mind_queue(threads.handle().clone()));
     let leave = async {
         shutdown.await;
         node.leave().await;
@@ -82,7 +82,7 @@ pub async fn run(
     let result = tokio::select! {
         () = leave => Ok(()),
         failure = node.failed() => Err(failure),
-        never = tidy::when_quiet(&runtimes) => match never {},
+        never = heaps::trim_when_quiet(&runtimes) => match never {},
         never = peers::serve(node.clone(), peers, certificate, heavy.handle()) => match never {},
     };
     node.stop().await;
@@ -94,7 +94,7 @@ async fn machine(
     genesis: &GenesisFile,
     address: Address,
     certificate: Certificate,
-    heavy: &Apart,
+    heavy: &Threads,
 ) -> Result<Machine, NodeError> {
     let heavy_runtime = heavy.handle().clone();
     let pool = |name, most| Workers::pool(name, cores().clamp(2, most)).map_err(NodeError::Threads);

@@ -4,8 +4,8 @@
 //! and fetches the difference, so a missed message, a wiped disk and a flipped bit are all one case.
 //! Readers never wait for it: they fetch what they need themselves.
 
+mod complete;
 mod fetch;
-mod gather;
 mod health;
 mod reconcile;
 mod scrub;

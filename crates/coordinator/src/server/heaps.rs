@@ -16,13 +16,13 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const LINGER: Duration = Duration::from_millis(2);
 
 /// Has every thread of these runtimes empty its heap, whenever all together have used under a core.
-pub(super) async fn when_quiet(runtimes: &[Handle]) -> Infallible {
+pub(super) async fn trim_when_quiet(runtimes: &[Handle]) -> Infallible {
     loop {
         let before = time_worked(runtimes);
         sleep(INTERVAL).await;
         if time_worked(runtimes) - before < INTERVAL {
             for runtime in runtimes {
-                tidy(runtime).await;
+                trim(runtime).await;
             }
         }
     }
@@ -36,7 +36,7 @@ fn time_worked(runtimes: &[Handle]) -> Duration {
     runtimes.iter().map(of_one).sum()
 }
 
-async fn tidy(runtime: &Handle) {
+async fn trim(runtime: &Handle) {
     let visit = || async {
         mimalloc::collect(true);
         thread::sleep(LINGER);

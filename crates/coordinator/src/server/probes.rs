@@ -1,4 +1,4 @@
-//! What only the real machine can add to a node's metrics.
+//! A node's readiness and metrics, with what only the real machine can add.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,12 +8,12 @@ use nix::sys::statvfs::statvfs;
 
 use crate::Node;
 
-pub(super) struct Host {
+pub(super) struct Probes {
     pub(super) node: Arc<Node>,
     pub(super) data_dir: PathBuf,
 }
 
-impl Monitored for Host {
+impl Monitored for Probes {
     fn readiness(&self) -> Result<(), String> {
         self.node.readiness()
     }

@@ -14,19 +14,19 @@ const DISK_THREADS: usize = 16;
 const DISK_THREAD_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Dropping it ends its tasks, and returns once they have let go of all that they held.
-pub(super) struct Apart(Option<Runtime>);
+pub(super) struct Threads(Option<Runtime>);
 
-impl Apart {
-    pub(super) fn new(name: &str, threads: usize) -> Result<Apart, NodeError> {
+impl Threads {
+    pub(super) fn new(name: &str, count: usize) -> Result<Threads, NodeError> {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder
-            .worker_threads(threads)
+            .worker_threads(count)
             .max_blocking_threads(DISK_THREADS)
             .thread_keep_alive(DISK_THREAD_PATIENCE)
             .thread_name(name)
             .enable_all()
             .build();
-        Ok(Apart(Some(runtime.map_err(NodeError::Threads)?)))
+        Ok(Threads(Some(runtime.map_err(NodeError::Threads)?)))
     }
 
     pub(super) fn handle(&self) -> &Handle {
@@ -34,7 +34,7 @@ impl Apart {
     }
 }
 
-impl Drop for Apart {
+impl Drop for Threads {
     fn drop(&mut self) {
         // Tokio refuses to wait for one runtime on a thread of another.
         let runtime = self.0.take();
