@@ -15,9 +15,9 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::book::{Action, Book};
-use crate::persist::persist;
 use crate::promises::{Finding, Promises};
 use crate::prudence::Prudence;
+use crate::retry::until_answered;
 use crate::upkeep::Upkeep;
 use crate::{GaveUp, Job, Observer, Step, Worker};
 
@@ -255,8 +255,9 @@ impl<'a> Session<'a> {
     fn claim(&mut self, lease: LeaseId) {
         self.report(lease, Step::Claiming);
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
-        self.tasks
-            .spawn(async move { (lease, Done::Claim(persist(|| signer.claim(terms)).await)) });
+        self.tasks.spawn(async move {
+            (lease, Done::Claim(until_answered(|| signer.claim(terms)).await))
+        });
     }
 
     fn deliver(&mut self, lease: LeaseId, proof: Bytes) {
@@ -264,7 +265,7 @@ impl<'a> Session<'a> {
         let (signer, sent) = (self.work.signer().clone(), Instant::now());
         let terms = self.promises.terms(lease);
         self.tasks.spawn(async move {
-            let answer = persist(|| signer.deliver(terms, proof.clone())).await;
+            let answer = until_answered(|| signer.deliver(terms, proof.clone())).await;
             (lease, Done::Delivery(answer, sent.elapsed()))
         });
     }

@@ -11,7 +11,7 @@ use coppice_market::{Amount, Instruction, ProverView, RefusalCode, Standing};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::persist::persist;
+use crate::retry::until_answered;
 use crate::{Config, Worker};
 
 /// How often a prover that is short of its stake target looks for money that was sent to it.
@@ -65,7 +65,7 @@ impl Upkeep {
                 () = sleep(FUNDS_INTERVAL), if short => {}
             }
             systems = self.worker.systems();
-            match persist(|| self.mend()).await {
+            match until_answered(|| self.mend()).await {
                 Ok(shortfall) => short = shortfall > Amount::ZERO,
                 Err(refusal) => return refusal,
             }

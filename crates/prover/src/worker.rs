@@ -8,7 +8,7 @@ use coppice_proof::SystemName;
 use coppice_protocol::JobInputs;
 use tokio::sync::Mutex;
 
-use crate::persist::persist;
+use crate::retry::until_answered;
 
 /// Does jobs, as many at once as the daemon has slots.
 #[async_trait]
@@ -62,7 +62,7 @@ impl Job {
         if let Some(fetched) = &*inputs {
             return Ok(fetched.clone());
         }
-        let fetch = || persist(|| self.client.inputs(self.assignment.lease.job));
+        let fetch = || until_answered(|| self.client.inputs(self.assignment.lease.job));
         let mut fetched = fetch().await;
         // Giving up costs the bond, so one coordinator's "no" is not enough.
         if fetched.is_err() {
