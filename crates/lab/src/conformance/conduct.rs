@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::{fs, thread};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -114,23 +114,34 @@ pub(super) fn stops_when_cancelled(rig: &Rig, specimen: &Specimen) -> Result<()>
         rig.prover.death().map_or(Ok(()), |death| Err(anyhow!(death)))?;
     }
     let began = Instant::now();
-    while cpu_percent(rig.prover.id()) > IDLE_PERCENT {
+    while is_busy(rig.prover.id()) {
         let is_in_time = began.elapsed() < rig.options.deadlines.cancel;
         ensure!(is_in_time, "it said that the job had stopped, and still uses the CPU");
     }
     Ok(())
 }
 
-fn cpu_percent(process: u32) -> u128 {
+/// On a loaded machine a thread that spins gets little CPU time, but it always wants more.
+fn is_busy(process: u32) -> bool {
     let (id, mut system) = (Pid::from_u32(process), System::new());
     let mut milliseconds = || {
         let cpu = ProcessRefreshKind::nothing().with_cpu();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[id]), true, cpu);
         system.process(id).map_or(0, sysinfo::Process::accumulated_cpu_time)
     };
-    let before = milliseconds();
-    thread::sleep(WATCH);
-    100 * u128::from(milliseconds().saturating_sub(before)) / WATCH.as_millis()
+    let (before, mut never_rested) = (milliseconds(), true);
+    for _ in 0..WATCH.as_millis() / PAUSE.as_millis() {
+        never_rested &= wants_cpu(process);
+        thread::sleep(PAUSE);
+    }
+    let used = u128::from(milliseconds().saturating_sub(before));
+    never_rested || 100 * used / WATCH.as_millis() > IDLE_PERCENT
+}
+
+fn wants_cpu(process: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let mut statuses = threads.flat_map(|thread| fs::read_to_string(thread.path().join("status")));
+    statuses.any(|status| status.contains("State:\tR"))
 }
 
 /// Otherwise it would outlive a coordinator or a prover that was killed.
