@@ -60,10 +60,13 @@ impl Book {
     pub(crate) fn welcomed(&mut self, now: LeaseTime, open: Vec<Assignment>) {
         let listed: BTreeSet<_> = open.iter().map(|assignment| assignment.lease).collect();
         // A lapsed offer is not listed, and its late claim may have been granted since the list
-        // was made. So absence ends only a lease that was claimed before then.
+        // was made. So absence ends only a lease that was claimed before then. And a delivery that
+        // is on its way will bring the ending itself.
         let gone = self.held.iter().filter(|(id, lease)| {
             let older = |expires_at| expires_at < now + lease.time_allowed;
-            !listed.contains(id) && lease.expires_at.is_some_and(older)
+            !listed.contains(id)
+                && lease.expires_at.is_some_and(older)
+                && lease.progress != Progress::Delivering
         });
         for id in gone.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.release(id);

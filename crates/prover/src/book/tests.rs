@@ -140,3 +140,15 @@ fn the_memory_of_ended_leases_is_bounded() {
     (0..256).for_each(|index| book.ended(id(index), WON));
     assert!(book.ended.newer.len() + book.ended.older.len() <= 20);
 }
+
+#[test]
+fn a_welcome_that_overtakes_a_receipt_leaves_the_ending_to_it() {
+    let mut book = claiming();
+    book.granted(id(0), EXPIRY);
+    book.proved(id(0), PROOF);
+    assert_eq!(actions(&mut book), [Deliver(id(0), PROOF)]);
+
+    book.welcomed(LeaseTime(110), vec![]);
+    book.ended(id(0), WON);
+    assert_eq!(actions(&mut book), [Conclude(id(0), Some(WON))]);
+}
