@@ -6,12 +6,12 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_consensus::{BoxError, Committed, LogIndex, Lookout, StateMachine};
-use coppice_market::{Command, Event, Genesis, Market, VERSION};
+use coppice_market::{Command, Event, Genesis, Market, Membership, VERSION};
 use coppice_proof::{Address, Digest};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::codec;
 use crate::divergence::Trail;
@@ -29,6 +29,10 @@ const SNAPSHOT_FORMAT: &[u8] = &LAYOUT.to_be_bytes();
 /// The market, and all that must move in step with it. Lock the market before anything else.
 pub(crate) struct Replica {
     market: RwLock<Market>,
+    /// Rung whenever the market can be read again.
+    readable: Notify,
+    /// The market's, for those who want nothing else of it.
+    pub(crate) membership: Mutex<Membership>,
     pub(crate) switchboard: Mutex<Switchboard>,
     pub(crate) holdings: Mutex<Holdings>,
     pub(crate) trail: Mutex<Trail>,
@@ -56,6 +60,8 @@ impl Replica {
             applied: watch::Sender::new(0),
             next_serial: watch::Sender::new(market.supply().next_serial),
             rollup_news: watch::Sender::new(0),
+            readable: Notify::new(),
+            membership: Mutex::new(market.membership().clone()),
             market: RwLock::new(market),
         }
     }
@@ -63,6 +69,18 @@ impl Replica {
     /// The market as of some moment in the past. Nothing is applied while this is held.
     pub(crate) fn market(&self) -> RwLockReadGuard<'_, Market> {
         self.market.read()
+    }
+
+    /// Looks at the market, and leaves the thread to other tasks while an entry is being applied.
+    /// Under load that is half of the time, and threads that wait it out neither read nor answer.
+    pub(crate) async fn look<T>(&self, look: impl FnOnce(&Market) -> T) -> T {
+        loop {
+            let readable = self.readable.notified();
+            if let Some(market) = self.market.try_read() {
+                return look(&market);
+            }
+            readable.await;
+        }
     }
 
     pub(crate) fn applied(&self) -> u64 {
@@ -92,7 +110,8 @@ impl Replica {
         // the others have been told of it, or it would be told twice.
         let mut switchboard = self.switchboard.lock();
         let market = RwLockWriteGuard::downgrade(market);
-        events.iter().for_each(|event| switchboard.tell(event));
+        self.readable.notify_waiters();
+        events.iter().for_each(|event| switchboard.tell(event, &market));
         drop(switchboard);
         self.trail.lock().extend(index, before, &market, &events);
         self.activity.note(&events);
@@ -113,6 +132,10 @@ impl Replica {
     }
 
     fn publish(&self, index: u64, market: &Market, events: &[Event]) {
+        let mut membership = self.membership.lock();
+        if *membership != *market.membership() {
+            membership.clone_from(market.membership());
+        }
         let serial = market.supply().next_serial;
         self.next_serial.send_if_modified(|next| std::mem::replace(next, serial) != serial);
         if events.iter().any(|event| matches!(event, Event::Rollup(_))) {
@@ -128,9 +151,12 @@ impl Replica {
         *market = later;
         *self.trail.lock() = Trail::resume(index, running);
         self.switchboard.lock().hang_up();
+        self.membership.lock().clone_from(market.membership());
         self.next_serial.send_replace(market.supply().next_serial);
         self.rollup_news.send_replace(index);
         self.applied.send_replace(index);
+        drop(market);
+        self.readable.notify_waiters();
     }
 }
 

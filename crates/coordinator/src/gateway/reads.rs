@@ -39,7 +39,7 @@ impl Node {
 
     /// The same as far as this node has applied the log, which needs no majority.
     pub fn local_membership(&self) -> Membership {
-        self.replica.market().membership().clone()
+        self.replica.membership.lock().clone()
     }
 
     /// An account's money.
@@ -128,7 +128,7 @@ impl Node {
     /// What a job is proved from.
     pub async fn inputs(&self, job: JobId) -> Result<JobInputs, ApiError> {
         // A job's inputs never change, so only their absence needs a barrier.
-        let known = self.replica.market().inputs(job);
+        let known = self.replica.look(|market| market.inputs(job)).await;
         let inputs = match known {
             Some(inputs) => inputs,
             None => self.consult(|market| inputs_of(market, job)).await??,
@@ -137,8 +137,7 @@ impl Node {
     }
 
     /// A job's inputs, if they are in memory and fit the `room`, which they then use up.
-    pub(crate) fn inputs_at_hand(&self, job: JobId, room: &mut u64) -> Option<JobInputs> {
-        let inputs = self.replica.market().inputs(job)?;
+    pub(crate) fn inputs_at_hand(&self, inputs: Inputs, room: &mut u64) -> Option<JobInputs> {
         let size = match &inputs {
             Inputs::Leaf { range, .. } => range.len() as u64,
             Inputs::Merge(children) => children.iter().map(|child| child.blob.size).sum(),

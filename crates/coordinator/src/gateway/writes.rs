@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use coppice_consensus::Haste;
-use coppice_market::{Blob, Instruction, Preview, Receipt, Refusal};
+use coppice_market::{Blob, Instruction, Market, Preview, Receipt, Refusal};
 use coppice_proof::CheckError;
 use coppice_protocol::{ApiError, Malformed, ProofUpload, SignedRequest};
 use futures::{Stream, StreamExt};
@@ -85,9 +85,12 @@ impl Node {
     /// Keeps what cannot succeed out of the log and off the disks. Gives the receipt of a request
     /// that has been applied before, and nothing if the request should go ahead.
     pub(super) async fn screen(&self, request: &Request) -> Result<Option<Receipt>, ApiError> {
-        let preview = || request.preview(&self.replica.market());
-        let preview = match preview() {
-            Err(_) => self.barrier().await.map(|()| preview())?,
+        let preview = || self.replica.look(|market| request.preview(market));
+        let preview = match preview().await {
+            Err(_) => {
+                self.barrier().await?;
+                preview().await
+            }
             hopeful => hopeful,
         };
         match preview {
@@ -129,7 +132,7 @@ impl Node {
         if let Some(receipt) = self.screen(&request).await? {
             return Ok(receipt);
         }
-        self.charge_account(&request, named)?;
+        self.replica.look(|market| self.charge_account(&request, named, market)).await?;
         let bytes = bytes.await?;
         if let Request::Submit(signed) = &request
             && !self.tries.take(signed.request.batch)
@@ -160,12 +163,8 @@ impl Node {
         case: Arc<Case>,
         room: Arc<OwnedSemaphorePermit>,
     ) -> Result<Receipt, ApiError> {
-        // The market is looked at only if need be, since that may mean waiting for an entry.
-        let largest_minority = || self.replica.market().membership().enrolled().count() / 2;
-        for spare in iter::once(0).chain(0..) {
-            if spare > 0 && spare > largest_minority() {
-                break;
-            }
+        let largest_minority = self.replica.membership.lock().enrolled().count() / 2;
+        for spare in iter::once(0).chain(0..=largest_minority) {
             match self.vet(case.clone(), spare, room.clone()).await? {
                 Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)) => {
                 }
@@ -181,11 +180,15 @@ impl Node {
     }
 
     /// Charges an upload to its account before it is read.
-    fn charge_account(&self, request: &Request, blob: Blob) -> Result<(), ApiError> {
-        let market = self.replica.market();
+    fn charge_account(
+        &self,
+        request: &Request,
+        blob: Blob,
+        market: &Market,
+    ) -> Result<(), ApiError> {
         // A request that has been applied meanwhile would never be released from the charge.
-        if matches!(request.preview(&market), Ok(Preview::Vet(_)))
-            && self.replica.holdings.lock().hold(request, blob, &market).is_none()
+        if matches!(request.preview(market), Ok(Preview::Vet(_)))
+            && self.replica.holdings.lock().hold(request, blob, market).is_none()
         {
             return Err(ApiError::busy("too much that this account sent is still uncommitted"));
         }

@@ -34,8 +34,8 @@ impl Node {
 
     /// Every other member, and every newcomer.
     pub(crate) fn colleagues(&self) -> Vec<Address> {
-        let market = self.replica.market();
-        let enrolled = market.membership().enrolled().map(|member| member.address);
+        let membership = self.replica.membership.lock();
+        let enrolled = membership.enrolled().map(|member| member.address);
         enrolled.filter(|member| *member != self.address()).collect()
     }
 

@@ -94,9 +94,10 @@ impl Desks {
 
 impl Node {
     /// The queues in which `request` waits for its group.
-    pub(super) fn queues_for(&self, request: &Request) -> &Queues {
+    pub(super) async fn queues_for(&self, request: &Request) -> &Queues {
         if !self.desks.0.is_empty()
-            && let Ok(Preview::Vet(terms)) = request.preview(&self.replica.market())
+            && let Ok(Preview::Vet(terms)) =
+                self.replica.look(|market| request.preview(market)).await
             && let Some(desk) = self.desks.dealing_with(&terms)
         {
             return &desk.queues;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    BatchFinding, BatchTask, LeaseTime, Preview, ProofFinding, Refusal, Timestamp,
+    BatchFinding, BatchTask, LeaseTime, Market, Preview, ProofFinding, Refusal, Timestamp,
 };
 use coppice_proof::{CheckError, Systems, Task, Transactions};
 use coppice_protocol::{Opener, SignedRequest};
@@ -83,7 +83,7 @@ impl Node {
     pub(super) async fn examine(&self, cases: &[Arc<Case>], is_on_duty: bool) -> Option<Report> {
         // A verdict counts only once the market knows of this boot.
         timeout(CATCH_UP, self.until_in_service_is(true)).await.ok()?;
-        let (standings, now) = self.appraise(cases);
+        let (standings, now) = self.replica.look(|market| self.appraise(cases, market)).await;
         let desk = standings.iter().find_map(|standing| self.desks.dealing_with(standing.terms()?));
         let stands_by = !is_on_duty && desk.map_or(&self.checker, |it| &it.checker).is_pressed();
         let patience = (desk.is_some() && cases.len() > 1).then_some(COMPANY_PATIENCE);
@@ -121,12 +121,11 @@ impl Node {
     }
 
     /// Each case's standing, and the market's time as it stood so.
-    fn appraise(&self, cases: &[Arc<Case>]) -> (Vec<Standing>, Timestamp) {
-        let market = self.replica.market();
+    fn appraise(&self, cases: &[Arc<Case>], market: &Market) -> (Vec<Standing>, Timestamp) {
         let mut holdings = self.replica.holdings.lock();
-        let standing = |case: &Arc<Case>| match case.request.preview(&market) {
+        let standing = |case: &Arc<Case>| match case.request.preview(market) {
             Ok(Preview::Vet(terms)) => holdings
-                .admit(case, &market)
+                .admit(case, market)
                 .map_or(Standing::Unwanted, |docket| Standing::Open(terms, docket)),
             Ok(Preview::Answered(_)) | Err(Refusal::Forgotten) => Standing::Settled,
             Err(_) => Standing::Unwanted,

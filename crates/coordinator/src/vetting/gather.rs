@@ -80,7 +80,7 @@ impl Node {
         room: Arc<OwnedSemaphorePermit>,
     ) -> Result<Ruling, ApiError> {
         let is_batch = matches!(case.request, Request::Submit(_));
-        let queues = self.queues_for(&case.request);
+        let queues = self.queues_for(&case.request).await;
         let queue = if is_batch { &queues.batches } else { &queues.proofs };
         let (ruling, ruled) = oneshot::channel();
         let waiting = Waiting { case, spare, ruling, _room: room };
@@ -106,7 +106,7 @@ impl Node {
                 size += next.case.content.blob().size;
                 group.push(next);
             }
-            let duties = rota.assign(&self.replica.market().membership().quorum());
+            let duties = rota.assign(&self.replica.membership.lock().quorum());
             let reports = self.send_out(&group, couriers.to(&self.colleagues()), duties);
             let (quorate, has_quorum) = oneshot::channel();
             self.tasks.spawn(self.clone().gather(group, reports, quorate));
@@ -163,7 +163,7 @@ impl Node {
         mut reports: mpsc::Receiver<(Address, Report)>,
         quorate: oneshot::Sender<()>,
     ) {
-        let mut tally = Tally::new(self.replica.market().membership().quorum());
+        let mut tally = Tally::new(self.replica.membership.lock().quorum());
         let mut open: Vec<_> = group.into_iter().enumerate().collect();
         let mut deadline = Instant::now() + courier::PATIENCE;
         let mut quorate = Some(quorate);

@@ -13,11 +13,11 @@ use coppice_protocol::{
     ApiError, Heartbeat, Hello, MAX_PAGE, Notice, PULSE, SignedRequest, Welcome,
 };
 use futures::stream::{self, BoxStream, Fuse};
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-pub(crate) use self::switchboard::Switchboard;
+pub(crate) use self::switchboard::{Letter, Switchboard};
 use crate::Node;
 use crate::gateway::Feed;
 
@@ -32,7 +32,7 @@ pub(crate) const MAX_ERRANDS: u32 = 64;
 struct Line {
     node: Arc<Node>,
     prover: Address,
-    notices: mpsc::Receiver<Notice>,
+    notices: mpsc::Receiver<Letter>,
     heartbeats: Fuse<BoxStream<'static, Heartbeat>>,
     /// What the prover was last told.
     slowdown: u32,
@@ -45,6 +45,16 @@ impl Node {
         hello: SignedRequest,
         heartbeats: impl Stream<Item = Heartbeat> + Send + 'static,
     ) -> Result<Feed<Vec<Notice>>, ApiError> {
+        let notices = |letters: Vec<Letter>| letters.into_iter().map(|it| it.notice).collect();
+        Ok(self.letters(hello, heartbeats).await?.map_ok(notices).boxed())
+    }
+
+    /// The same, for a stream that encloses inputs.
+    pub(crate) async fn letters(
+        self: &Arc<Self>,
+        hello: SignedRequest,
+        heartbeats: impl Stream<Item = Heartbeat> + Send + 'static,
+    ) -> Result<Feed<Vec<Letter>>, ApiError> {
         let Signed { account: prover, signer, .. } = hello.open::<Hello>(self.network)?;
         // Nothing is applied between the welcome and the first notice, so none is missed.
         let connected = self.consult(|market| {
@@ -68,16 +78,16 @@ impl Node {
 }
 
 impl Line {
-    async fn next_update(&mut self) -> Result<Vec<Notice>, ApiError> {
+    async fn next_update(&mut self) -> Result<Vec<Letter>, ApiError> {
         let mut notices = self.next_notices().await?;
         let slowdown = self.node.strain.slowdown();
         if slowdown != mem::replace(&mut self.slowdown, slowdown) {
-            notices.push(Notice::Slowdown(slowdown));
+            notices.push(Notice::Slowdown(slowdown).into());
         }
         Ok(notices)
     }
 
-    async fn next_notices(&mut self) -> Result<Vec<Notice>, ApiError> {
+    async fn next_notices(&mut self) -> Result<Vec<Letter>, ApiError> {
         let mut quiet = std::pin::pin!(sleep(QUIET * self.slowdown));
         let mut notices = Vec::new();
         loop {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{Event, LeaseId, Rules};
+use coppice_market::{Event, Inputs, LeaseId, Market, Rules};
 use coppice_proof::Address;
 use coppice_protocol::{ApiError, Notice, Welcome};
 use tokio::sync::mpsc;
@@ -15,10 +15,23 @@ const MAX_PROVERS: usize = 100_000;
 /// new stream does not displace the last one.
 const MAX_LINES_PER_PROVER: usize = 4;
 
+/// A notice, and for an offer where its job's inputs are. So passing it on needs no look at the
+/// market, which by then is busy with the next entry.
+pub(crate) struct Letter {
+    pub(crate) notice: Notice,
+    pub(crate) inputs: Option<Box<Inputs>>,
+}
+
+impl From<Notice> for Letter {
+    fn from(notice: Notice) -> Letter {
+        Letter { notice, inputs: None }
+    }
+}
+
 pub(crate) struct Switchboard {
     /// A stream that falls this far behind is dropped. Its next welcome replaces what it missed.
     backlog: usize,
-    lines: BTreeMap<Address, Vec<mpsc::Sender<Notice>>>,
+    lines: BTreeMap<Address, Vec<mpsc::Sender<Letter>>>,
     /// A lease stays here when its prover's stream drops, which is how that is noticed.
     watched: BTreeMap<LeaseId, Watched>,
 }
@@ -38,7 +51,7 @@ impl Switchboard {
         &mut self,
         prover: Address,
         welcome: Welcome,
-    ) -> Result<mpsc::Receiver<Notice>, ApiError> {
+    ) -> Result<mpsc::Receiver<Letter>, ApiError> {
         if self.lines.len() >= MAX_PROVERS && welcome.prover.is_none() {
             return Err(ApiError::busy("this coordinator has too many provers connected"));
         }
@@ -47,7 +60,7 @@ impl Switchboard {
             self.watch(held.lease, prover);
         }
         let (line, notices) = mpsc::channel(self.backlog);
-        line.try_send(Notice::Welcome(welcome)).expect("a new line has room");
+        line.try_send(Notice::Welcome(welcome).into()).expect("a new line has room");
         let lines = self.lines.entry(prover).or_default();
         if lines.len() == MAX_LINES_PER_PROVER {
             lines.remove(0);
@@ -72,26 +85,31 @@ impl Switchboard {
     }
 
     /// Passes an event on to the prover that it concerns.
-    pub(crate) fn tell(&mut self, event: &Event) {
+    pub(crate) fn tell(&mut self, event: &Event, market: &Market) {
         match event {
-            Event::Offered(offer) => self.notify(offer.prover(), || Notice::Offered(offer.clone())),
-            Event::Lapsed { lease, prover } => self.notify(*prover, || Notice::Lapsed(*lease)),
+            Event::Offered(offer) => self.notify(offer.prover(), || Letter {
+                notice: Notice::Offered(offer.clone()),
+                inputs: market.inputs(offer.lease.job).map(Box::new),
+            }),
+            Event::Lapsed { lease, prover } => {
+                self.notify(*prover, || Notice::Lapsed(*lease).into())
+            }
             Event::Claimed { lease, prover, .. } if self.lines.contains_key(prover) => {
                 self.watch(*lease, *prover);
             }
             Event::Ended(record) => {
                 self.watched.remove(&record.lease);
-                self.notify(record.prover, || Notice::Ended(record.clone()));
+                self.notify(record.prover, || Notice::Ended(record.clone()).into());
             }
             _ => {}
         }
     }
 
-    fn notify(&mut self, prover: Address, notice: impl Fn() -> Notice) {
-        self.retain_lines(prover, |line| line.try_send(notice()).is_ok());
+    fn notify(&mut self, prover: Address, letter: impl Fn() -> Letter) {
+        self.retain_lines(prover, |line| line.try_send(letter()).is_ok());
     }
 
-    fn retain_lines(&mut self, prover: Address, keep: impl FnMut(&mpsc::Sender<Notice>) -> bool) {
+    fn retain_lines(&mut self, prover: Address, keep: impl FnMut(&mpsc::Sender<Letter>) -> bool) {
         let Some(lines) = self.lines.get_mut(&prover) else { return };
         lines.retain(keep);
         if lines.is_empty() {

@@ -21,7 +21,7 @@ use super::service::Service;
 use crate::Feed;
 use crate::request::Request;
 use crate::server::door::CALL;
-use crate::work::MAX_ERRANDS;
+use crate::work::{Letter, MAX_ERRANDS};
 
 /// What an offer pays for in advance: its claim, its inputs and its delivery. So a prover that works
 /// is never slowed, however much it does.
@@ -31,7 +31,7 @@ const ENCLOSED_BYTES: u64 = 32 << 10;
 
 struct Desk {
     service: Service,
-    notices: Feed<Vec<Notice>>,
+    notices: Feed<Vec<Letter>>,
     reports: Fuse<Feed<WorkReport>>,
     heartbeats: mpsc::Sender<Heartbeat>,
     /// The unanswered errands by number, each with its delivery if it is one.
@@ -47,7 +47,7 @@ pub(super) async fn attend(
     reports: Feed<WorkReport>,
 ) -> Result<Feed<WorkUpdate>, ApiError> {
     let (heartbeats, heard) = mpsc::channel(1);
-    let notices = service.node.work(hello.clone(), heard).await?;
+    let notices = service.node.letters(hello.clone(), heard).await?;
     service.recognize(&hello);
     let visitor = service.visitor.clone();
     let paid_for = reports.and_then(move |report| {
@@ -89,22 +89,23 @@ impl Desk {
         }
     }
 
-    fn pass_on(&mut self, notices: Vec<Notice>) -> WorkUpdate {
+    fn pass_on(&mut self, letters: Vec<Letter>) -> WorkUpdate {
         let (mut update, mut room) = (WorkUpdate::default(), ENCLOSED_BYTES);
-        for notice in &notices {
-            match notice {
+        for Letter { notice, inputs } in letters {
+            match &notice {
                 Notice::Offered(offer) => {
                     let (Service { node, visitor }, job) = (&self.service, offer.lease.job);
                     visitor.promote(offer.prover());
                     visitor.credit(OFFER_CREDIT);
-                    let inputs = node.inputs_at_hand(job, &mut room);
+                    let inputs = inputs.and_then(|inputs| node.inputs_at_hand(*inputs, &mut room));
                     update.enclosures.extend(inputs.map(|inputs| Enclosure { job, inputs }));
                 }
                 Notice::Ended(record) => update.replies.extend(self.answer_from(record)),
                 Notice::Welcome(_) | Notice::Lapsed(_) | Notice::Slowdown(_) => {}
             }
+            update.notices.push(notice);
         }
-        WorkUpdate { notices, ..update }
+        update
     }
 
     /// A lease's ending is its delivery's receipt, and is known a moment before the errand's own
