@@ -67,6 +67,7 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [Overload must cost time, and not the leader](overload.md)
 - [Throughput on one machine: 7,500 jobs a second, and what is in the way](throughput.md)
 - [From 7,100 jobs a second to 10,000, and why the p99 is still over 100 ms](saturation.md)
+- [Where an acknowledgement's time goes, and the market's lock](market-lock.md)
 - [A job's calls ride on its work stream](errands.md)
 - [20,000 provers on five machines](scale.md)
 - [Where five coordinators break](breaking-point.md)
