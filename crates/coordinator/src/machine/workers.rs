@@ -71,8 +71,17 @@ impl Workers {
 
     /// Starts `threads` threads, which end when the last clone is dropped.
     pub fn pool(name: &str, threads: usize) -> io::Result<Workers> {
-        let runtime =
-            Builder::new_multi_thread().worker_threads(threads).thread_name(name).build()?;
+        Workers::start(Builder::new_multi_thread().thread_name(name), threads)
+    }
+
+    /// A pool that may fill every core, and so gives way to the node's other threads.
+    pub fn yielding_pool(name: &str, threads: usize) -> io::Result<Workers> {
+        let mut builder = Builder::new_multi_thread();
+        Workers::start(builder.thread_name(name).on_thread_start(lower_priority), threads)
+    }
+
+    fn start(builder: &mut Builder, threads: usize) -> io::Result<Workers> {
+        let runtime = builder.worker_threads(threads).build()?;
         Ok(Workers(Kind::Threads(Arc::new(Pool(Some(runtime))))))
     }
 
@@ -120,9 +129,31 @@ impl Workers {
     }
 }
 
+/// Such a thread gets about a tenth of a core that another wants too, so it never stops altogether.
+#[cfg(target_os = "linux")]
+fn lower_priority() {
+    if let Err(error) = rustix::process::nice(10) {
+        tracing::debug!(%error, "checks will compete with clients for the cores");
+    }
+}
+
+/// Elsewhere a priority belongs to the whole process.
+#[cfg(not(target_os = "linux"))]
+fn lower_priority() {}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn only_a_yielding_pools_own_threads_give_way() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let usual = niceness();
+        let pool = Workers::yielding_pool("test", 2).unwrap();
+        assert_eq!(pool.run(niceness).await, (usual + 10).min(19));
+        assert_eq!(niceness(), usual);
+    }
 
     #[tokio::test]
     async fn any_number_of_items_come_back_in_order() {

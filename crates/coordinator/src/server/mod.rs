@@ -109,7 +109,8 @@ async fn machine(
         heavy_runtime,
         log_workers: pool("log", MAX_QUICK_THREADS)?,
         quick_workers: pool("quick", MAX_QUICK_THREADS)?,
-        check_workers: pool("check", MAX_CHECK_THREADS)?,
+        check_workers: Workers::yielding_pool("check", cores().clamp(2, MAX_CHECK_THREADS))
+            .map_err(NodeError::Threads)?,
         backends: Backends::start(genesis, &config.backends, cores().clamp(4, MAX_CHECK_THREADS))?,
     })
 }
