@@ -23,8 +23,6 @@ const LULL: Duration = Duration::from_millis(100);
 /// How long a node that stands by waits for those on duty: when all is quick, and at the most.
 const LEAST_STANDBY: Duration = Duration::from_millis(500);
 const MOST_STANDBY: Duration = Duration::from_secs(10);
-/// About how many of those waits it takes to be usual.
-const STANDBY_MEMORY: u32 = 64;
 
 #[derive(Clone)]
 pub(crate) struct Checker {
@@ -41,8 +39,6 @@ struct Meter {
     /// What a proof costs this node, counting those that it is spared.
     mean: Duration,
     samples: u32,
-    /// How long it has lately stood by for a proof.
-    usual_standby: Duration,
     checked: u64,
     spared: u64,
     abstentions: u64,
@@ -92,13 +88,13 @@ impl Checker {
     /// Gives those on duty time to have a proof `accepted`, and says whether they did.
     ///
     /// To step in whenever they are slow would add to the work just when there is too much of it.
-    /// So this node does only for a proof that takes much longer than the others around it.
+    /// So the longer its own queue, the longer this node waits. How long earlier proofs took must
+    /// not count: they may have been waiting for this very node.
     pub(super) async fn stand_by(&self, accepted: &CancellationToken) -> bool {
         let since = Instant::now();
         let until = || since + self.meter.lock().standby_patience();
         while until() > Instant::now() && timeout_at(until(), accepted.cancelled()).await.is_err() {
         }
-        self.meter.lock().learn_standby(since.elapsed());
         let is_spared = accepted.is_cancelled();
         if is_spared {
             self.note_spared();
@@ -161,12 +157,8 @@ impl Meter {
         self.waiting.values().next().map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    fn learn_standby(&mut self, took: Duration) {
-        self.usual_standby = (self.usual_standby * (STANDBY_MEMORY - 1) + took) / STANDBY_MEMORY;
-    }
-
     fn standby_patience(&self) -> Duration {
-        (LEAST_STANDBY + 2 * self.usual_standby.max(self.backlog())).min(MOST_STANDBY)
+        (LEAST_STANDBY + 2 * self.backlog()).min(MOST_STANDBY)
     }
 
     fn rate(&self, threads: usize, backlog_limit: Duration) -> u32 {

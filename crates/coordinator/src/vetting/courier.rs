@@ -69,12 +69,26 @@ impl Courier {
     ///
     /// A group that has set out is seen through, so that the peer has the bytes too. One that is
     /// still waiting for room when the others have `settled` it is dropped, and left to repair.
-    pub(super) async fn deliver(self, message: Message, settled: impl Future) -> Option<Report> {
+    /// One that has had to wait asks to be abridged anew. Its clients have sent copies elsewhere
+    /// meanwhile, and a link that carried them all would never catch up.
+    pub(super) async fn deliver(
+        self,
+        mut message: Message,
+        abridge: impl FnOnce() -> Option<Bytes>,
+        settled: impl Future,
+    ) -> Option<Report> {
         let size = message.full.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
-        let _room = tokio::select! {
-            biased;
-            room = self.capacity.acquire_many(size) => room,
-            _ = settled => return None,
+        let _room = match self.capacity.try_acquire_many(size) {
+            Ok(room) => room,
+            Err(_) => {
+                let room = tokio::select! {
+                    biased;
+                    room = self.capacity.acquire_many(size) => room.ok()?,
+                    _ = settled => return None,
+                };
+                message.brief = abridge();
+                room
+            }
         };
         let call = async {
             if let Some(brief) = message.brief

@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::courier::{self, Courier, Couriers, Message};
-use super::rota::{Duty, Rota};
+use super::rota::{self, Part, Rota};
 use super::tally::{Consensus, Tally};
 use super::{Case, Parcel, Report};
 use crate::Node;
@@ -106,8 +106,8 @@ impl Node {
                 size += next.case.content.blob().size;
                 group.push(next);
             }
-            let duties = rota.assign(&self.replica.membership.lock().quorum());
-            let reports = self.send_out(&group, couriers.to(&self.colleagues()), duties);
+            let parts = rota.assign(&self.replica.membership.lock().quorum());
+            let reports = self.send_out(&group, couriers.to(&self.colleagues()), parts);
             let (quorate, has_quorum) = oneshot::channel();
             self.tasks.spawn(self.clone().gather(group, reports, quorate));
             let _ = timeout(SPACING, has_quorum).await;
@@ -119,40 +119,50 @@ impl Node {
         self: &Arc<Self>,
         group: &[Waiting],
         couriers: Vec<Courier>,
-        mut duties: BTreeMap<Address, Duty>,
+        mut parts: BTreeMap<Address, Part>,
     ) -> mpsc::Receiver<(Address, Report)> {
         let (sender, reports) = mpsc::channel(couriers.len() + 1);
-        let cases: Vec<_> = group.iter().map(|waiting| waiting.case.clone()).collect();
-        let message = self.pack(&cases, duties.keys().copied().collect());
+        let cases: Arc<[_]> = group.iter().map(|waiting| waiting.case.clone()).collect();
+        let on_duty: Arc<[_]> = rota::on_duty(&parts).into();
+        let message = Message {
+            brief: self.abridge(&cases, &on_duty, 0),
+            full: self.pack(&cases, &on_duty, cases.iter().map(|case| Some(case.content.bytes()))),
+        };
         for courier in couriers {
             let (peer, message, listener) = (courier.peer(), message.clone(), sender.clone());
-            let report = async move { courier.deliver(message, listener.closed()).await };
-            self.tasks.spawn(pass_on(peer, report, duties.remove(&peer), sender.clone()));
+            let (node, cases, on_duty) = (self.clone(), cases.clone(), on_duty.clone());
+            let abridge = move || node.abridge(&cases, &on_duty, 1);
+            let report = async move { courier.deliver(message, abridge, listener.closed()).await };
+            self.tasks.spawn(pass_on(peer, report, parts.remove(&peer), sender.clone()));
         }
-        let (node, duty) = (self.clone(), duties.remove(&self.address()));
-        let is_on_duty = duty.is_some();
+        let (node, part) = (self.clone(), parts.remove(&self.address()));
+        let is_on_duty = part.as_ref().is_some_and(Part::is_duty);
         let report = async move { node.examine(&cases, is_on_duty).await };
-        self.tasks.spawn(pass_on(self.address(), report, duty, sender));
+        self.tasks.spawn(pass_on(self.address(), report, part, sender));
         reports
     }
 
-    fn pack(&self, cases: &[Arc<Case>], on_duty: Vec<Address>) -> Message {
-        let encode = |data: Vec<Option<&Bytes>>| {
-            let cases = cases.iter().map(|case| case.sealed.clone()).zip(data).collect();
-            let parcel =
-                Parcel { applied: self.replica.applied(), cases, on_duty: on_duty.clone() };
-            self.peers.message(Topic::Vet, &parcel)
-        };
-        let is_resent = |case: &Case| {
+    fn pack<'a>(
+        &self,
+        cases: &[Arc<Case>],
+        on_duty: &[Address],
+        data: impl IntoIterator<Item = Option<&'a Bytes>>,
+    ) -> Bytes {
+        let cases = cases.iter().map(|case| case.sealed.clone()).zip(data).collect();
+        let parcel = Parcel { applied: self.replica.applied(), cases, on_duty: on_duty.to_vec() };
+        self.peers.message(Topic::Vet, &parcel)
+    }
+
+    /// A group without the bytes that have gone round by another way, if there are any such. This
+    /// node has examined the group itself so many `times`.
+    fn abridge(&self, cases: &[Arc<Case>], on_duty: &[Address], times: u32) -> Option<Bytes> {
+        let has_spread = |case: &Case| {
             case.content.blob().size >= WORTH_NAMING_BYTES
-                && self.replica.holdings.lock().has_examined(&case.request)
+                && self.replica.holdings.lock().has_spread(&case.request, times)
         };
-        let fresh = cases.iter().map(|case| (!is_resent(case)).then(|| case.content.bytes()));
+        let fresh = cases.iter().map(|case| (!has_spread(case)).then(|| case.content.bytes()));
         let fresh = Vec::from_iter(fresh);
-        Message {
-            brief: fresh.contains(&None).then(|| encode(fresh)),
-            full: encode(cases.iter().map(|case| Some(case.content.bytes())).collect()),
-        }
+        fresh.contains(&None).then(|| self.pack(cases, on_duty, fresh))
     }
 
     /// Settles each case of a group as soon as the reports allow. It drops `quorate` once a
@@ -212,20 +222,19 @@ impl Node {
     }
 }
 
-/// Passes a report on to whoever still listens to `reports`, and ends its author's duty.
+/// Passes a report on to whoever still listens to `reports`, and ends its author's part.
 async fn pass_on(
     author: Address,
     report: impl Future<Output = Option<Report>>,
-    duty: Option<Duty>,
+    part: Option<Part>,
     reports: mpsc::Sender<(Address, Report)>,
 ) {
-    match (report.await, duty) {
-        (Some(report), _) => _ = reports.try_send((author, report)),
-        (None, Some(duty)) => {
-            drop(reports);
-            duty.fail().await;
-        }
-        (None, None) => {}
+    let report = report.await;
+    if let Some(part) = part {
+        part.end(report.is_some());
+    }
+    if let Some(report) = report {
+        let _ = reports.try_send((author, report));
     }
 }
 

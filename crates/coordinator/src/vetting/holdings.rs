@@ -39,6 +39,8 @@ struct Holding {
     expires_at: Timestamp,
     /// The digest of its bytes, once they have arrived.
     arrived: Option<Digest>,
+    /// How many groups have brought them.
+    groups: u32,
     /// The lease and its expiry, if this is a proof whose bytes were here before then.
     punctual_for: Option<(LeaseId, LeaseTime)>,
     docket: Arc<Docket>,
@@ -102,7 +104,7 @@ impl Holding {
             is_referred: AtomicBool::new(false),
             has_failed: AtomicBool::new(false),
         });
-        Holding { charge, expires_at, arrived: None, punctual_for: None, docket }
+        Holding { charge, expires_at, arrived: None, groups: 0, punctual_for: None, docket }
     }
 }
 
@@ -132,9 +134,10 @@ impl Holdings {
         Some(self.find(request)?.docket.clone())
     }
 
-    /// Whether this node has examined the request before, as the others then most likely have.
-    pub(super) fn has_examined(&self, request: &Request) -> bool {
-        self.find(request).is_some_and(|held| held.arrived.is_some())
+    /// Whether the others most likely have the bytes of a request that this gateway took in. Either
+    /// more `groups` than that have brought them here, or the log has accepted it.
+    pub(super) fn has_spread(&self, request: &Request, groups: u32) -> bool {
+        self.find(request).is_none_or(|held| held.groups > groups)
     }
 
     fn find(&self, request: &Request) -> Option<&Holding> {
@@ -147,6 +150,7 @@ impl Holdings {
         let account = self.accounts.get_mut(&case.request.account())?;
         let holding = account.holdings.get_mut(&case.request.digest())?;
         holding.arrived = Some(case.content.blob().digest);
+        holding.groups = holding.groups.saturating_add(1);
         if let Request::Deliver(signed) = &case.request
             && let Some(Assignment { lease, expires_at: Some(expiry), .. }) =
                 market.assignment(signed.request.lease)

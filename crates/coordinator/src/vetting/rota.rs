@@ -2,15 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use coppice_market::Quorum;
 use coppice_proof::Address;
-use tokio::time::sleep;
-
-/// How long a member that failed to report counts as still busy. Otherwise a dead one, which fails
-/// at once, would seem the idlest of all.
-const FAILURE_COUNTS_FOR: Duration = Duration::from_secs(2);
 
 /// One gateway's record of whom it has asked to check.
 #[derive(Default)]
@@ -23,40 +18,56 @@ pub(super) struct Rota {
 struct Member {
     /// Each duty in hand has a clone.
     duties: Arc<()>,
+    /// Its latest part came to no report. A dead member fails at once, and would otherwise seem the
+    /// idlest of all. It is still sent every group, so its return shows without a duty at stake.
+    is_absent: Arc<AtomicBool>,
     last_group: u64,
 }
 
 /// A member's part in one group, until it has reported.
-pub(super) struct Duty(Arc<()>);
+pub(super) struct Part {
+    duty: Option<Arc<()>>,
+    is_absent: Arc<AtomicBool>,
+}
 
-impl Duty {
-    /// Ends a duty that came to no report.
-    pub(super) async fn fail(self) {
-        sleep(FAILURE_COUNTS_FOR).await;
-        drop(self.0);
+impl Part {
+    pub(super) fn is_duty(&self) -> bool {
+        self.duty.is_some()
+    }
+
+    pub(super) fn end(self, has_reported: bool) {
+        self.is_absent.store(!has_reported, Ordering::Relaxed);
     }
 }
 
 impl Rota {
-    /// Picks just enough members to check the next group: those with the fewest groups in hand,
-    /// and among equals those who have rested longest.
-    pub(super) fn assign(&mut self, quorum: &Quorum) -> BTreeMap<Address, Duty> {
+    /// Every member's part in the next group. Just enough are on duty: of those present, the ones
+    /// with the fewest groups in hand, and among equals those who have rested longest.
+    pub(super) fn assign(&mut self, quorum: &Quorum) -> BTreeMap<Address, Part> {
         let everyone = quorum.members();
         self.members.retain(|address, _| everyone.contains(address));
         everyone.into_iter().for_each(|address| _ = self.members.entry(address).or_default());
         self.groups += 1;
 
         let mut ranked = Vec::from_iter(&mut self.members);
-        ranked.sort_by_cached_key(|(_, it)| (Arc::strong_count(&it.duties), it.last_group));
-        let mut duties = BTreeMap::new();
+        ranked.sort_by_cached_key(|(_, it)| {
+            (it.is_absent.load(Ordering::Relaxed), Arc::strong_count(&it.duties), it.last_group)
+        });
+        let mut parts = BTreeMap::new();
         for (address, member) in ranked {
-            if !quorum.is_met(|address| duties.contains_key(&address)) {
+            let duty = (!quorum.is_met(|address| parts.contains_key(&address))).then(|| {
                 member.last_group = self.groups;
-                duties.insert(*address, Duty(member.duties.clone()));
-            }
+                member.duties.clone()
+            });
+            parts.insert(*address, Part { duty, is_absent: member.is_absent.clone() });
         }
-        duties
+        parts
     }
+}
+
+/// Those who have a duty among `parts`.
+pub(super) fn on_duty(parts: &BTreeMap<Address, Part>) -> Vec<Address> {
+    parts.iter().filter(|(_, part)| part.is_duty()).map(|(address, _)| *address).collect()
 }
 
 #[cfg(test)]
@@ -75,8 +86,7 @@ mod tests {
     fn a_bare_majority_is_asked_and_nobody_rests_for_long() {
         let mut rota = Rota::default();
         for _ in 0..10 {
-            let [first, second] =
-                [(); 2].map(|()| Vec::from_iter(rota.assign(&quorum()).into_keys()));
+            let [first, second] = [(); 2].map(|()| on_duty(&rota.assign(&quorum())));
             assert_eq!((first.len(), second.len()), (3, 3));
             assert!(quorum().members().iter().all(|it| first.contains(it) || second.contains(it)));
         }
@@ -86,8 +96,22 @@ mod tests {
     fn a_member_that_has_not_reported_is_passed_over() {
         let mut rota = Rota::default();
         let unreported = rota.assign(&quorum()).remove(&member(0));
-        assert!((0..10).all(|_| !rota.assign(&quorum()).contains_key(&member(0))));
+        assert!((0..10).all(|_| !rota.assign(&quorum())[&member(0)].is_duty()));
         drop(unreported);
-        assert!(rota.assign(&quorum()).contains_key(&member(0)));
+        assert!(rota.assign(&quorum())[&member(0)].is_duty());
+    }
+
+    #[test]
+    fn a_member_that_failed_has_no_duty_until_it_reports_however_busy_the_rest_are() {
+        let mut rota = Rota::default();
+        let mut next_part = || {
+            let mut parts = rota.assign(&quorum());
+            (parts.remove(&member(0)).unwrap(), parts)
+        };
+        next_part().0.end(false);
+        let (mut its_own, _unreported): (Vec<_>, Vec<_>) = (0..100).map(|_| next_part()).unzip();
+        assert!(!its_own.iter().any(Part::is_duty));
+        its_own.pop().unwrap().end(true);
+        assert!(next_part().0.is_duty());
     }
 }

@@ -5,11 +5,13 @@ use std::time::Duration;
 use coppice_coordinator::machine::Lane;
 use coppice_market::{LeaseOutcome, Receipt};
 use coppice_testbed::eventually;
+use futures::future::join_all;
 use tokio::runtime::Builder;
 use tokio::time::sleep;
 
 use crate::network::Manner;
 use crate::stage::{Stage, proof_for, transactions};
+use crate::vetting::has_won;
 
 #[tokio::test(start_paused = true)]
 async fn the_log_and_the_clock_go_on_while_no_heavy_work_gets_a_turn() {
@@ -34,6 +36,32 @@ async fn verdicts_that_waited_in_a_backlog_are_not_thrown_away() {
     stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
 
     assert_eq!(stage.network.traffic()[&Lane::Proofs].0, 4, "the proof went to each peer once");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_went_round_while_its_copy_waited_for_the_links_is_not_sent_again() {
+    let stage = Stage::new(3, 1, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let deliver = async |node, leaf: usize, after| {
+        sleep(after).await;
+        stage.deliver(node, &prover, leases[leaf].lease, proof_for(&leases[leaf])).await
+    };
+    // Unanswered groups fill the first node's links, until it gives them up after 30 s.
+    (1..3).for_each(|node| stage.behave(node, Manner::Frozen));
+    let jam = join_all((0..1_024).map(|copy| deliver(0, 0, Duration::from_millis(26) * copy)));
+    let original = deliver(0, 1, Duration::from_secs(28));
+    let hedge = async {
+        sleep(Duration::from_secs(29)).await;
+        (1..3).for_each(|node| stage.behave(node, Manner::Sound));
+        deliver(1, 1, Duration::ZERO).await.unwrap();
+        stage.network.traffic();
+    };
+
+    let (_, answer, ()) = tokio::join!(jam, original, hedge);
+
+    assert!(has_won(&answer), "{answer:?}");
+    let (calls, bytes) = stage.network.traffic()[&Lane::Proofs];
+    assert!(calls == 2 && bytes < proof_for(&leases[1]).len(), "{calls} calls, {bytes} bytes");
 }
 
 #[tokio::test(start_paused = true)]

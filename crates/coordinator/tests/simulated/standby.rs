@@ -23,7 +23,11 @@ struct Rush {
 
 impl Rush {
     async fn new() -> Rush {
-        let stage = Stage::with_checks_of(CHECK, 5, LEAVES.ilog2() as u8, |_| {}).await;
+        Rush::of(LEAVES).await
+    }
+
+    async fn of(leaves: u32) -> Rush {
+        let stage = Stage::with_checks_of(CHECK, 5, leaves.ilog2() as u8, |_| {}).await;
         let (prover, leases) = stage.lease_leaves("prover").await;
         Rush { stage, prover, leases }
     }
@@ -93,6 +97,20 @@ async fn those_who_stand_by_step_in_and_what_they_vouch_for_survives() {
             rush.stage.nodes[failing[0]].inputs(merge).await.unwrap();
         }
     }
+}
+
+/// A dead node fails at once, so beside colleagues who take a while it has the least in hand. Given
+/// duties, it would leave each to one who stands by, and who must not learn to wait ever longer.
+#[tokio::test(start_paused = true)]
+async fn waits_do_not_feed_on_each_other_while_a_node_is_dead() {
+    let rush = Rush::of(2 * LEAVES).await;
+    let ([dead, gateway], far) = rush.sides();
+    rush.stage.behave(dead, Manner::CutOff);
+    far.into_iter().for_each(|node| rush.stage.behave(node, Manner::Slow));
+
+    let slowest = rush.deliver(CHECK * 5 / 4, &[gateway]).await;
+
+    assert!(slowest < Duration::from_secs(3), "{slowest:?}");
 }
 
 #[tokio::test(start_paused = true)]
