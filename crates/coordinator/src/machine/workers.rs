@@ -129,10 +129,10 @@ impl Workers {
     }
 }
 
-/// Such a thread gets about a tenth of a core that another wants too, so it never stops altogether.
+/// Such a thread gets a quarter of a core that another wants too, so it never stops altogether.
 #[cfg(target_os = "linux")]
 fn lower_priority() {
-    if let Err(error) = rustix::process::nice(10) {
+    if let Err(error) = rustix::process::nice(5) {
         tracing::debug!(%error, "checks will compete with clients for the cores");
     }
 }
@@ -151,7 +151,7 @@ mod tests {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         let usual = niceness();
         let pool = Workers::yielding_pool("test", 2).unwrap();
-        assert_eq!(pool.run(niceness).await, (usual + 10).min(19));
+        assert_eq!(pool.run(niceness).await, (usual + 5).min(19));
         assert_eq!(niceness(), usual);
     }
 
