@@ -32,6 +32,11 @@ pub trait Network: Send + Sync {
     /// Sends `message` at most once.
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable>;
 
+    /// How many unsent bytes keep a lane full, if this network drops each message once it is sent.
+    fn unsent_limit(&self) -> Option<u32> {
+        None
+    }
+
     /// Learns a peer's `host:port`, which a network without sockets has no use for.
     fn locate(&self, _peer: Address, _place: &str) {}
 

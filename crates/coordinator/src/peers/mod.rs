@@ -156,6 +156,11 @@ impl Peers {
         Some((topic, message.slice_ref(body)))
     }
 
+    /// See [`Network::unsent_limit`].
+    pub(crate) fn unsent_limit(&self) -> Option<u32> {
+        self.links.unsent_limit()
+    }
+
     pub(crate) async fn call(
         &self,
         peer: Address,

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_proof::Address;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use super::Report;
 use crate::codec;
@@ -20,6 +21,8 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 const CAPACITY_BYTES: usize = 128 << 20;
 /// What the smallest group counts as, which bounds the number of calls as well.
 const LEAST_BYTES: usize = CAPACITY_BYTES / 1024;
+/// Too little changes in less time than this to be worth encoding a group again.
+const STALE: Duration = Duration::from_millis(100);
 
 /// An encoded group.
 #[derive(Clone)]
@@ -29,32 +32,52 @@ pub(super) struct Message {
     pub(super) full: Bytes,
 }
 
+/// A message that keeps its place on the link until the network has sent it.
+struct Unsent {
+    message: Bytes,
+    _place: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.message
+    }
+}
+
+#[derive(Clone)]
 pub(super) struct Courier {
     peers: Arc<Peers>,
     peer: Address,
     lane: Lane,
     capacity: Arc<Semaphore>,
+    /// Groups queue here and not in the network, where they could no longer be abridged.
+    link: Arc<Semaphore>,
 }
 
 /// The couriers of one lane.
 pub(super) struct Couriers {
     peers: Arc<Peers>,
     lane: Lane,
-    capacities: BTreeMap<Address, Arc<Semaphore>>,
+    couriers: BTreeMap<Address, Courier>,
 }
 
 impl Couriers {
     pub(super) fn new(peers: Arc<Peers>, lane: Lane) -> Couriers {
-        Couriers { peers, lane, capacities: BTreeMap::new() }
+        Couriers { peers, lane, couriers: BTreeMap::new() }
     }
 
     /// One for each of `colleagues`, who change with the membership.
     pub(super) fn to(&mut self, colleagues: &[Address]) -> Vec<Courier> {
-        self.capacities.retain(|peer, _| colleagues.contains(peer));
+        self.couriers.retain(|peer, _| colleagues.contains(peer));
         let courier = |&peer| {
-            let unused = || Arc::new(Semaphore::new(CAPACITY_BYTES));
-            let capacity = self.capacities.entry(peer).or_insert_with(unused).clone();
-            Courier { peers: self.peers.clone(), peer, lane: self.lane, capacity }
+            let unused = || Courier {
+                peers: self.peers.clone(),
+                peer,
+                lane: self.lane,
+                capacity: Arc::new(Semaphore::new(CAPACITY_BYTES)),
+                link: Arc::new(Semaphore::new(self.peers.unsent_limit().unwrap_or(0) as usize)),
+            };
+            self.couriers.entry(peer).or_insert_with(unused).clone()
         };
         colleagues.iter().map(courier).collect()
     }
@@ -67,38 +90,45 @@ impl Courier {
 
     /// Delivers a group, and brings the peer's report back.
     ///
-    /// A group that has set out is seen through, so that the peer has the bytes too. One that is
-    /// still waiting for room when the others have `settled` it is dropped, and left to repair.
+    /// A group that has found room is seen through, so that the peer has the bytes too. One that is
+    /// still waiting for it when the others have `settled` it is dropped, and left to repair.
     /// One that has had to wait asks to be abridged anew. Its clients have sent copies elsewhere
     /// meanwhile, and a link that carried them all would never catch up.
     pub(super) async fn deliver(
         self,
-        mut message: Message,
+        Message { brief, full }: Message,
         abridge: impl FnOnce() -> Option<Bytes>,
         settled: impl Future,
     ) -> Option<Report> {
-        let size = message.full.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
-        let _room = match self.capacity.try_acquire_many(size) {
-            Ok(room) => room,
-            Err(_) => {
-                let room = tokio::select! {
-                    biased;
-                    room = self.capacity.acquire_many(size) => room.ok()?,
-                    _ = settled => return None,
-                };
-                message.brief = abridge();
-                room
-            }
+        let since = Instant::now();
+        let size = full.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
+        let _room = tokio::select! {
+            biased;
+            room = self.capacity.acquire_many(size) => room,
+            _ = settled => return None,
         };
         let call = async {
-            if let Some(brief) = message.brief
-                && let Ok(answer) = self.peers.call(self.peer, self.lane, brief).await
-            {
-                return Ok(answer);
+            let place = self.place_for(&full).await;
+            let brief = if since.elapsed() < STALE { brief } else { abridge() };
+            match (self.send(brief.clone().unwrap_or(full.clone()), place).await, brief) {
+                (None, Some(_)) => self.send(full, None).await,
+                (answer, _) => answer,
             }
-            self.peers.call(self.peer, self.lane, message.full).await
         };
-        let answer = tokio::time::timeout(PATIENCE, call).await.ok()?.ok()?;
+        let answer = tokio::time::timeout(PATIENCE, call).await.ok()??;
         codec::decode::<Report>(&[], &answer).filter(|report| report.attestation.fits_a_record())
+    }
+
+    async fn place_for(&self, message: &Bytes) -> Option<OwnedSemaphorePermit> {
+        let size = message.len().min(self.peers.unsent_limit()? as usize);
+        self.link.clone().acquire_many_owned(size as u32).await.ok()
+    }
+
+    async fn send(&self, message: Bytes, place: Option<OwnedSemaphorePermit>) -> Option<Bytes> {
+        let message = match place {
+            Some(_place) => Bytes::from_owner(Unsent { message, _place }),
+            None => message,
+        };
+        self.peers.call(self.peer, self.lane, message).await.ok()
     }
 }

@@ -22,6 +22,8 @@ pub(crate) enum Manner {
     Sound,
     /// It takes two seconds over them.
     Slow,
+    /// Each takes two seconds to leave its sender.
+    Narrow,
     /// It answers twelve seconds after they arrive.
     Backlogged,
     /// It takes them and never answers.
@@ -89,11 +91,21 @@ pub(crate) struct Plug {
 impl Network for Plug {
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
         self.links.count(lane, &message);
+        let manner = self.links.nodes.lock().get(&peer).map(|(_, manner)| *manner);
+        if (manner, lane) == (Some(Manner::Narrow), Lane::Proofs) {
+            sleep(Duration::from_secs(2)).await;
+        }
+        // As on a real network, the sender's own bytes are let go once they have left.
+        let message = Bytes::from(Vec::from(message));
         let tamper = self.links.tampers.lock().get(&peer).cloned();
         let Some(tamper) = tamper else { return self.carry(peer, lane, message).await };
         let Some(message) = tamper.message(lane, message) else { return pending().await };
         let answer = self.carry(peer, lane, message.clone()).await?;
         Ok(tamper.answer(lane, &message, answer))
+    }
+
+    fn unsent_limit(&self) -> Option<u32> {
+        Some(1)
     }
 }
 

@@ -65,6 +65,28 @@ async fn a_proof_that_went_round_while_its_copy_waited_for_the_links_is_not_sent
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_narrow_link_does_not_carry_a_proof_that_has_gone_round_while_it_waited() {
+    let stage = Stage::new(3, 1, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let deliver = async |node, leaf: usize, after| {
+        sleep(Duration::from_millis(after)).await;
+        stage.deliver(node, &prover, leases[leaf].lease, proof_for(&leases[leaf])).await.unwrap()
+    };
+    (1..3).for_each(|node| stage.behave(node, Manner::Narrow));
+    let hedge = async {
+        sleep(Duration::from_millis(600)).await;
+        (1..3).for_each(|node| stage.behave(node, Manner::Sound));
+        deliver(1, 1, 0).await;
+        stage.network.traffic();
+    };
+
+    tokio::join!(deliver(0, 0, 0), deliver(0, 1, 100), hedge);
+
+    let (calls, bytes) = stage.network.traffic()[&Lane::Proofs];
+    assert!(calls == 2 && bytes < proof_for(&leases[1]).len(), "{calls} calls, {bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_keeps_its_clients_for_as_long_as_a_failover_may_take() {
     let stage = Stage::new(3, 0, |_| {}).await;
     sleep(Duration::from_secs(5)).await;

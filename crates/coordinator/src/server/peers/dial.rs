@@ -29,6 +29,8 @@ use crate::machine::{Lane, Network, Unreachable};
 /// For TCP and TLS together, which take a round trip each.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Two full groups. The socket has a buffer of its own behind them.
+const UNSENT_BYTES: u32 = 4 << 20;
 
 /// Connections to the other coordinators, made on first use and again after every loss.
 pub(in crate::server) struct Dialler {
@@ -124,6 +126,10 @@ impl Network for Dialler {
             Some(reason) => Err(Unreachable(String::from_utf8_lossy(&reason).into())),
             None => Err(Unreachable("its answer was cut short, or is too long".into())),
         }
+    }
+
+    fn unsent_limit(&self) -> Option<u32> {
+        Some(UNSENT_BYTES)
     }
 
     fn introductions(&self) -> BTreeMap<Address, String> {
