@@ -43,8 +43,8 @@ paid twice and a stale read, and each must break the right promise. A real binar
 `mutants/stale-read.toml` gave 425 violations. It also showed a hole in the checker, since closed: a
 false `nonce_gap` stopped the run instead of being judged.
 
-**Not covered:** power cuts, lying coordinators, floods, fairness, scale, the limit on live leases,
-costly checks, and a valid proof delivered at or past the edge of its lease. The checker cannot make a proof.
+**Not covered then:** power cuts, lying coordinators, floods, fairness, scale, the limit on live leases,
+costly checks, and a valid proof delivered at or past the edge of its lease. The checker could not make a proof.
 
 ## What it found
 
@@ -54,6 +54,58 @@ No wrong answer. Three things would have misled a newcomer:
   it is the one thing not to do. The message is changed.
 - The API page did not say that proofs, `terms` and `verdicts` are defined only by the Rust code.
 - The economics page promised a lease of twice the usual time, which a choked market shortens.
+
+## Again, with a prover of its own and on five machines
+
+Errands, backends, JSON, lists and a new peer transport came later, so another author listed the
+promises afresh and extended the checker, again without reading the code. Every earlier check, client
+and fault stayed. From [`docs/api/`](../docs/api.md) and [the backend page](../docs/backends.md) alone came
+the stand-in's prover and final check, the check of a slash's verdicts and of a certificate, and a
+whole backend. All agreed with the test vectors and the binary at the first try.
+
+- **Provers that can prove,** by errand or by call. Some are prompt, some aim at moments from 3.5 s
+  before expiry to 10 s after, and some are one nonce short or name another prover.
+- **Two more rollups:** bursts of padded proofs with costly checks, and one on that backend. Four of
+  its five checkers crash, hang or fail for about 165 s, while other faults go on.
+- **Every lease of every batch** is read back, and held against the ledger, the receipts and the
+  provers named in the final proof. JSON, its events and the lists are judged as gRPC's reads are.
+- **On five 2-core machines,** with clients on a sixth: power cuts to one, two and all five, with
+  disks wiped or rolled back; partitions in two, in three, one way, and from the clients; a pause;
+  and each disk in turn held to 20 operations a second, so the leader's too.
+
+There are now 35 ways to doctor a record. The load average was 110 to 190 in the runs on one machine.
+
+| build | checker | machines | faults | calls | batches (late) | rewards | slashes | excused | violations |
+|---|---|--:|--:|--:|--:|--:|--:|--:|---|
+| about `d22111a` | old | 1 | 41 | 21,414 | 337 (10) | 8,055 | 26 | | **1**, a read without a majority |
+| `d22111a` | new, a short trial | 1 | 2 | 10,883 | 171 (0) | 8,373 | 26 | 0 | **2** claims with wrong terms not refused |
+| `d22111a` | new | 1 | 45 | 61,024 | 670 (21) | 29,914 | 256 | 18 | **4** reads without a majority |
+| `d22111a` | new | 5 | 4 | 58,993 | 843 (3) | 27,437 | 126 | 0 | 0, but most faults were never started, so it failed for lack of coverage |
+| `663ecdd` | new | 1 | 45 | 59,731 | 688 (15) | 28,568 | 179 | 21 | 0 |
+| `663ecdd` | new | 5 | 17 | 63,380 | 731 (13) | 30,093 | 308 | 18 | 0 |
+
+Two more attempts stopped before any fault, by the checker's own mistakes: it gave settings to the
+example backend, and tripped over the genesis file's new comments.
+
+**Found.**
+
+- A node that was cut off went on answering `GetBatch` for a final batch, for the two seconds until it
+  left service. The answer was right, but the guarantees make no such exception. The check was kept,
+  and `5f2f420` fixed the node, with a test.
+- The schema said that a claim with wrong terms is refused. Once the offer has ended it gets `not_needed`,
+  which grants nothing. The comment was wrong and is changed. The new check allows that one answer, and
+  only if the offer never became a lease.
+- The example backend takes no settings, which no page said. Nor did any say how soon `/readyz` turns,
+  or that standing by can last 10 s.
+- One doctored record was missed once, because the doctor picked a forgery where it meant a valid proof.
+
+**At the edge of a lease.** No valid proof sent 2.5 s or more before expiry was slashed. Two sent 0.1
+to 0.2 s before were: each went to a node that was cut off or gave no answer, and was sent again too
+late. One that came 0.35 s late, a second after two nodes were paused, was taken, as the grace allows.
+
+**Still not covered:** lying coordinators, floods, fairness between rollups, scale and the breaking
+point, full or damaged disks, `max_at_risk`, and whether the grace was due when it was given. Wrong
+clocks and a change of members were tried on one machine only. The load is about 85 jobs a second.
 
 ## Tests that were changed after they failed
 
@@ -79,3 +131,19 @@ A second reader, who wrote none of the code or the tests, then went through thes
 The same reader found no lost data or wrong answer in the last changes to the code (`44bf6e5`,
 `4a4c517`, `4933ff8`, `aa36e7a`), by reading. Standing by is the least tested of them: its rota and its
 trigger have unit tests, but it needs checks of 2 ms, and in the seeded simulation they take no time.
+
+The second checker's author then read every change to an existing test, scenario, mutant, fuzz target
+or the simulation since `a0a5d6a`. No shipped scenario or limit changed. These were more than mechanical:
+
+| change | finding |
+|---|---|
+| A restarted node lets go of uncommitted bytes once it is in service, not after a verdict's life | **Weaker.** The rule is sound, but rests on the log having voided the old verdicts by then, and nothing tested that. A node that swept while out of service passed all 84 storage and whole-node tests. `a_restarted_node_keeps_what_it_vouched_for_until_the_log_has_voided_its_verdicts` fails on it. (A first version cut the node off, and missed the planted bug: its market's time stood still) |
+| The governor's model, loosened twice before it was committed | **Loose.** It allowed delays of 1.5 s where the model gives 0.42, and left out steep falls. Now 0.45 s, 94% busy and a fall from 3,000 a second to 50. Below the least capacity the bound stays at 3 s: 1.5 s was tried, and that fall gives 2.0. The time to settle is not judged, and in it a tenfold fall queues 30 s of work |
+| The checker's reported rate, and the backlog test's floor, lowered from 2,000 to 1,750 ms | As strict. The floor is the first one, 1,400, times the headroom, which went from 1.4 to 1.25. The unit test gained a point on the slope |
+| A slow network gets copies `[3, 1, 1, …]`, not `[3, 2, 2, …]` | Stricter, and still exact |
+| The lying gateway | Stricter: every lie is told both in calls and in errands |
+| Blobs go a retention after finality, not after the final proof is safe | As strict. Only the name changed, and the test that they stay while a minority has the final proof is untouched |
+| The market's fuzzer does not replay old checkups | As strict: the command is new, and treated as hints are. It is still repeated at once |
+| The simulation gives checks a duration in half its seeds | Stricter. It is the last draw, so the others are unchanged |
+| The dashboard's queries look back ten minutes | Slightly kinder, and right: the prover's series end when the test stops it. Each query must still give data, and the alerts are judged as before |
+| `log-not-synced`, and the config template's test | The same bug in the new line; one more example-only setting |
