@@ -9,12 +9,13 @@
 //! | vet | `vetting` | a majority check its bytes, sync them to `storage` and sign verdicts |
 //! | order | `log` | the request and the verdicts, never the bytes, go through consensus |
 //! | decide | `replica` | every node recovers every signer, and applies it to its own market |
-//! | tell | `work`, `storage` | provers hear of offers and endings, and history is written |
+//! | tell | `work`, `bulletin`, `storage` | provers and rollups hear what happened, and history is written |
 //!
 //! Beside these, `clock` commits this node's readings of the time, `membership` carries out changes
 //! of members, `strain` asks for less work when queues grow, and `divergence` stops a node whose
 //! market differs from the majority's.
 
+mod bulletin;
 mod clock;
 mod codec;
 mod config;

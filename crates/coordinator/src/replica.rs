@@ -13,6 +13,7 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::sync::{Notify, watch};
 
+use crate::bulletin::Bulletin;
 use crate::codec;
 use crate::divergence::Trail;
 use crate::layout::LAYOUT;
@@ -36,6 +37,7 @@ pub(crate) struct Replica {
     pub(crate) switchboard: Mutex<Switchboard>,
     pub(crate) holdings: Mutex<Holdings>,
     pub(crate) trail: Mutex<Trail>,
+    pub(crate) bulletin: Mutex<Bulletin>,
     pub(crate) activity: Activity,
     /// The index of the last entry that the market has seen.
     applied: watch::Sender<u64>,
@@ -56,6 +58,7 @@ impl Replica {
             switchboard: Mutex::new(Switchboard::new(&genesis.rules)),
             holdings: Mutex::new(Holdings::new(&genesis.rules)),
             trail: Mutex::default(),
+            bulletin: Mutex::new(Bulletin::after(&market)),
             activity: Activity::new(),
             applied: watch::Sender::new(0),
             next_serial: watch::Sender::new(market.supply().next_serial),
@@ -138,8 +141,11 @@ impl Replica {
         }
         let serial = market.supply().next_serial;
         self.next_serial.send_if_modified(|next| std::mem::replace(next, serial) != serial);
-        if events.iter().any(|event| matches!(event, Event::Rollup(_))) {
-            self.rollup_news.send_replace(index);
+        for event in events {
+            if let Event::Rollup(event) = event {
+                self.bulletin.lock().post(event);
+                self.rollup_news.send_replace(index);
+            }
         }
         self.applied.send_replace(index);
     }
@@ -150,6 +156,7 @@ impl Replica {
         storage.skip_to(index, later.now());
         *market = later;
         *self.trail.lock() = Trail::resume(index, running);
+        *self.bulletin.lock() = Bulletin::after(&market);
         self.switchboard.lock().hang_up();
         self.membership.lock().clone_from(market.membership());
         self.next_serial.send_replace(market.supply().next_serial);

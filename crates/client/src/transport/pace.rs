@@ -5,7 +5,7 @@ use std::{pin::pin, time::Duration};
 use coppice_protocol::PULSE;
 use tokio::time::{Instant, timeout, timeout_at};
 
-const EAGER_HEDGE: Duration = Duration::from_millis(35);
+const EAGER_HEDGE: Duration = Duration::from_millis(10);
 const QUICKEST_HEDGE: Duration = Duration::from_millis(500);
 const SLOWEST_HEDGE: Duration = Duration::from_secs(5);
 /// How much longer a call waits for another copy once a majority of the coordinators have one.

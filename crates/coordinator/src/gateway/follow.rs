@@ -1,6 +1,6 @@
 //! Streams that follow history from a cursor.
 //!
-//! A stream holds nothing but its cursor, and reads history whenever there may be more. So a slow
+//! A stream holds nothing but its cursor, and reads on whenever there may be more. So a slow
 //! reader costs no memory, and any node can take over from any other with no gap and no repeat.
 
 use std::sync::Arc;
@@ -24,8 +24,8 @@ pub trait Cursor: Send + Sync + 'static {
     /// What it reads at a time.
     type Page: Send;
 
-    /// The empty page, if it is plain that there is nothing to read.
-    fn at_the_end(&self, node: &Node) -> Option<Self::Page>;
+    /// Takes the next page, if that needs no look at history.
+    fn at_hand(&mut self, node: &Node) -> Option<Self::Page>;
 
     /// Reads on, and moves past what was read.
     fn advance(&mut self, node: &Node)
@@ -38,9 +38,8 @@ pub trait Cursor: Send + Sync + 'static {
 impl Cursor for WatchQuery {
     type Page = Vec<RollupEvent>;
 
-    fn at_the_end(&self, node: &Node) -> Option<Vec<RollupEvent>> {
-        let end = node.replica.market().rollup(self.rollup).map_or(0, |rollup| rollup.next_cursor);
-        (self.cursor >= end).then(Vec::new)
+    fn at_hand(&mut self, node: &Node) -> Option<Vec<RollupEvent>> {
+        node.replica.bulletin.lock().page(*self).inspect(|news| self.cursor += news.len() as u64)
     }
 
     async fn advance(&mut self, node: &Node) -> Result<Vec<RollupEvent>, ApiError> {
@@ -57,7 +56,7 @@ impl Cursor for WatchQuery {
 impl Cursor for LedgerQuery {
     type Page = LedgerPage;
 
-    fn at_the_end(&self, node: &Node) -> Option<LedgerPage> {
+    fn at_hand(&mut self, node: &Node) -> Option<LedgerPage> {
         let end = *node.replica.next_serial.borrow();
         (self.from >= end).then(|| LedgerPage { entries: Vec::new(), next: self.from })
     }
@@ -116,8 +115,8 @@ impl<C: Cursor> Follower<C> {
         node.serve(async {
             loop {
                 news.mark_unchanged();
-                let page = match cursor.at_the_end(node) {
-                    Some(empty) => empty,
+                let page = match cursor.at_hand(node) {
+                    Some(page) => page,
                     None => {
                         let _turn = turn().await;
                         cursor.advance(node).await?

@@ -134,7 +134,7 @@ async fn a_slow_second_opinion_is_waited_for() {
 async fn an_eager_read_sends_one_early_copy_until_it_knows_how_far_away_it_is() {
     let lagging =
         race_with(Haste::Eager, &transport(0), &[AnswerAfter(400), AnswerAfter(20)]).await;
-    assert_eq!(lagging.millis, 55);
+    assert_eq!(lagging.millis, 30);
 
     let (transport, mut attempts) = (transport(0), Vec::new());
     for _ in 0..5 {
