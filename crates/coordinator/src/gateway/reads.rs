@@ -18,7 +18,7 @@ impl Node {
     /// Looks at a market that reflects every write acknowledged so far, by any coordinator.
     pub(crate) async fn consult<T>(&self, look: impl FnOnce(&Market) -> T) -> Result<T, ApiError> {
         self.serve(self.barrier()).await?;
-        Ok(look(&self.replica.market()))
+        Ok(self.replica.look(look).await)
     }
 
     /// The market's clocks, spare capacity and money supply.
@@ -81,7 +81,7 @@ impl Node {
         id: BatchId,
         depth: Depth,
     ) -> Result<BatchView, ApiError> {
-        if let Some(batch) = self.replica.market().batch(id) {
+        if let Some(batch) = self.replica.look(|market| market.batch(id)).await {
             return Ok(batch);
         }
         let levels = all_proved(depth);
