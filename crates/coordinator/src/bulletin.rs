@@ -40,7 +40,10 @@ impl Bulletin {
     }
 
     /// The page that starts at a reader's cursor, unless only history goes back that far.
-    pub(crate) fn page(&self, WatchQuery { rollup, cursor }: WatchQuery) -> Option<Vec<RollupEvent>> {
+    pub(crate) fn page(
+        &self,
+        WatchQuery { rollup, cursor }: WatchQuery,
+    ) -> Option<Vec<RollupEvent>> {
         let is_at_the_end = cursor >= self.ends.get(&rollup).copied().unwrap_or(0);
         (is_at_the_end || self.events.contains_key(&(rollup, cursor))).then(|| {
             let news = self.events.range((rollup, cursor)..=(rollup, u64::MAX));

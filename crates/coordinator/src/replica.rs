@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_consensus::{BoxError, Committed, LogIndex, Lookout, StateMachine};
-use coppice_market::{Command, Event, Genesis, Market, Membership, VERSION};
+use coppice_market::{Command, Event, Genesis, Market, Membership, Span, VERSION};
 use coppice_proof::{Address, Digest};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -26,6 +27,8 @@ use crate::work::Switchboard;
 
 /// Peers send each other snapshots, so each says its layout itself.
 const SNAPSHOT_FORMAT: &[u8] = &LAYOUT.to_be_bytes();
+/// A node straggles once its next reading is this overdue, by the time that a majority keep.
+const FAR_BEHIND: Span = Span(600);
 
 /// The market, and all that must move in step with it. Lock the market before anything else.
 pub(crate) struct Replica {
@@ -39,11 +42,12 @@ pub(crate) struct Replica {
     pub(crate) trail: Mutex<Trail>,
     pub(crate) bulletin: Mutex<Bulletin>,
     pub(crate) activity: Activity,
+    is_straggling: AtomicBool,
     /// The index of the last entry that the market has seen.
     applied: watch::Sender<u64>,
     /// The serial that the next ledger entry will carry.
     pub(crate) next_serial: watch::Sender<u64>,
-    /// Changes whenever some rollup may have a new event.
+    /// Changes whenever some rollup may have a new event, or this node begins to straggle.
     pub(crate) rollup_news: watch::Sender<u64>,
 }
 
@@ -60,6 +64,7 @@ impl Replica {
             trail: Mutex::default(),
             bulletin: Mutex::new(Bulletin::after(&market)),
             activity: Activity::new(),
+            is_straggling: AtomicBool::new(false),
             applied: watch::Sender::new(0),
             next_serial: watch::Sender::new(market.supply().next_serial),
             rollup_news: watch::Sender::new(0),
@@ -88,6 +93,22 @@ impl Replica {
 
     pub(crate) fn applied(&self) -> u64 {
         *self.applied.borrow()
+    }
+
+    /// Whether a majority's readings have left this node's far behind, as they do when it cannot
+    /// apply the log as fast as it grows. However slow the network, that is true of a minority at most.
+    pub(crate) fn is_straggling(&self) -> bool {
+        self.is_straggling.load(Ordering::Relaxed)
+    }
+
+    fn note_lag_of(&self, own: Address) {
+        let market = self.market();
+        let last_read = market.coordinator(own).unwrap_or_default().time;
+        let is_straggling =
+            market.now() - (last_read + market.rules().reading_interval) > FAR_BEHIND;
+        if self.is_straggling.swap(is_straggling, Ordering::Relaxed) != is_straggling {
+            self.rollup_news.send_replace(self.applied());
+        }
     }
 
     /// Waits until the market has seen the entry at `index`.
@@ -211,6 +232,7 @@ impl StateMachine for Applier {
             }
             check_version(&self.replica.market())?;
             outcomes.extend(self.replica.apply(index.0, records, &self.storage));
+            self.replica.note_lag_of(self.address);
         }
         Ok(outcomes)
     }
@@ -253,7 +275,6 @@ mod tests {
     use std::time::Duration;
 
     use coppice_consensus::NodeId;
-    use coppice_market::Span;
     use coppice_protocol::{GenesisFile, Member, Opener};
     use tokio::time::timeout;
 

@@ -84,6 +84,7 @@ impl Node {
         self: &Arc<Self>,
         query: WatchQuery,
     ) -> Result<Follower<WatchQuery>, ApiError> {
+        self.insist_on_fresh_news()?;
         self.rollup(query.rollup).await?;
         Ok(self.follow(query, self.replica.rollup_news.subscribe()))
     }
@@ -95,6 +96,14 @@ impl Node {
     ) -> Result<Follower<LedgerQuery>, ApiError> {
         self.serve(self.barrier()).await?;
         Ok(self.follow(query, self.replica.next_serial.subscribe()))
+    }
+
+    /// A straggler's streams would go on pulsing, and their readers would hear everything late.
+    fn insist_on_fresh_news(&self) -> Result<(), ApiError> {
+        match self.replica.is_straggling() {
+            true => Err(ApiError::unavailable("this coordinator is behind the others")),
+            false => Ok(()),
+        }
     }
 
     fn follow<C>(self: &Arc<Self>, cursor: C, news: watch::Receiver<u64>) -> Follower<C> {
@@ -122,7 +131,11 @@ impl<C: Cursor> Follower<C> {
                         cursor.advance(node).await?
                     }
                 };
-                if C::count(&page) > 0 || Instant::now() >= deadline {
+                if C::count(&page) > 0 {
+                    return Ok(page);
+                }
+                node.insist_on_fresh_news()?;
+                if Instant::now() >= deadline {
                     return Ok(page);
                 }
                 let Replica { next_serial, rollup_news, .. } = &*node.replica;

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 const ONE_WAY: Duration = Duration::from_millis(2);
 
-/// How a node treats what its peers send it. Unless it is cut off, its part in consensus is sound.
+/// How a node treats what its peers send it. Unless it says otherwise, its part in consensus is sound.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Manner {
     Sound,
@@ -32,6 +32,8 @@ pub(crate) enum Manner {
     QuickAndFalse,
     /// Proofs reach it only if it fetches them.
     MissesProofs,
+    /// The log reaches it a second and a half late.
+    Straggling,
     /// Nothing reaches it, or leaves it.
     CutOff,
 }
@@ -122,6 +124,10 @@ impl Plug {
             (Manner::Frozen, Lane::Proofs | Lane::Bulk) => pending().await,
             (Manner::Slow, Lane::Proofs) => {
                 sleep(Duration::from_secs(2)).await;
+                node.answer_peer(self.owner, message).await
+            }
+            (Manner::Straggling, Lane::Log) => {
+                sleep(Duration::from_millis(1_500)).await;
                 node.answer_peer(self.owner, message).await
             }
             (Manner::Backlogged, Lane::Proofs) => {

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use coppice_coordinator::machine::Lane;
 use coppice_market::{LeaseOutcome, Receipt};
+use coppice_protocol::WatchQuery;
 use coppice_testbed::eventually;
 use futures::future::join_all;
 use tokio::runtime::Builder;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::network::Manner;
-use crate::stage::{Stage, proof_for, transactions};
+use crate::stage::{Stage, first_batch, proof_for, transactions};
 use crate::vetting::has_won;
 
 #[tokio::test(start_paused = true)]
@@ -97,6 +98,23 @@ async fn a_node_keeps_its_clients_for_as_long_as_a_failover_may_take() {
     assert!(stage.nodes[follower].status().ready);
     sleep(Duration::from_secs(1)).await;
     assert!(!stage.nodes[follower].status().ready);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_straggles_sends_its_readers_elsewhere_before_it_leaves_service() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (straggler, query) =
+        (stage.follower(), WatchQuery { rollup: first_batch().rollup, cursor: 0 });
+    let is_sent_away = async |node: usize| {
+        let mut reader = stage.nodes[node].watch_rollup(query).await.unwrap();
+        stage.behave(straggler, Manner::Straggling);
+        let read = async { while reader.next_page(|| async {}).await.is_ok() {} };
+        timeout(Duration::from_secs(4), read).await.is_ok()
+    };
+
+    assert!(is_sent_away(straggler).await);
+    assert!(stage.nodes[straggler].status().ready);
+    assert!(!is_sent_away(stage.leader()).await);
 }
 
 #[tokio::test(start_paused = true)]
