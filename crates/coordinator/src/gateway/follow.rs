@@ -84,15 +84,9 @@ impl Node {
         self: &Arc<Self>,
         query: WatchQuery,
     ) -> Result<Follower<WatchQuery>, ApiError> {
-        // A straggler's barrier takes as long as it is behind, which the reader can spend better.
-        let mut news = self.replica.rollup_news.subscribe();
-        let straggles = async { drop(news.wait_for(|_| self.replica.is_straggling()).await) };
-        tokio::select! {
-            biased;
-            () = straggles => return Err(behind()),
-            rollup = self.rollup(query.rollup) => rollup?,
-        };
-        Ok(self.follow(query, news))
+        self.insist_on_fresh_news()?;
+        self.rollup(query.rollup).await?;
+        Ok(self.follow(query, self.replica.rollup_news.subscribe()))
     }
 
     /// The ledger as it grows.
@@ -102,6 +96,14 @@ impl Node {
     ) -> Result<Follower<LedgerQuery>, ApiError> {
         self.serve(self.barrier()).await?;
         Ok(self.follow(query, self.replica.next_serial.subscribe()))
+    }
+
+    /// A straggler's streams would go on pulsing, and their readers would hear everything late.
+    fn insist_on_fresh_news(&self) -> Result<(), ApiError> {
+        match self.replica.is_straggling() {
+            true => Err(ApiError::unavailable("this coordinator is behind the others")),
+            false => Ok(()),
+        }
     }
 
     fn follow<C>(self: &Arc<Self>, cursor: C, news: watch::Receiver<u64>) -> Follower<C> {
@@ -132,9 +134,7 @@ impl<C: Cursor> Follower<C> {
                 if C::count(&page) > 0 {
                     return Ok(page);
                 }
-                if node.replica.is_straggling() {
-                    return Err(behind());
-                }
+                node.insist_on_fresh_news()?;
                 if Instant::now() >= deadline {
                     return Ok(page);
                 }
@@ -146,9 +146,4 @@ impl<C: Cursor> Follower<C> {
         })
         .await
     }
-}
-
-/// A straggler's streams would go on pulsing, and their readers would hear everything late.
-fn behind() -> ApiError {
-    ApiError::unavailable("this coordinator is behind the others")
 }
