@@ -74,3 +74,4 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [After 100,000 batches](longevity.md)
 - [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md)
 - [Why five busy coordinators swung between saturation and a pause](swings.md)
+- [Twenty seconds without one node jammed the other four for good](standby-jam.md)

@@ -28,7 +28,7 @@ second: `coppice_check_capacity`, `coppice_check_backlog_seconds`, and the check
    twice their own backlog. When all is quick, a dead checker still costs little more than the 500 ms.
 
 With all four mended, 13 ms checks ran steadily until the kill. They then missed in a different way, which
-[is still open](big-proofs.md).
+[the cure for cause 4 had brought in](standby-jam.md).
 
 ## What else fed it
 
