@@ -2,8 +2,8 @@
 
 ## Where it stands
 
-1. **`real-bytes.toml` does not yet meet its `[expect]` reliably.** It did twice running, with a stretch of
-   1.22 and 1.46 against 2 and under 8 GiB of blobs a node. The next run, on later code, had 2.81 and 13.9 GiB.
+1. **`real-bytes.toml` met its `[expect]` in both runs since [its jam](standby-jam.md) was cured**, with a stretch
+   of 1.23 and 1.36 against 2 and under 8 GiB of blobs a node. Nodes of 8 cores have little to spare.
 2. **`coppice bench --proof-bytes 250000` reaches 42 to 65% of what the disk allows, not 70%.** A variant on
    another machine reached 27 to 39%.
 
@@ -36,20 +36,25 @@ which were 10 ms there. Here is every run, in order. A letter is one set of mach
 | `314417d` | C | 10 ms | 1.46 | 6.0–6.8 | 7.6, 7.6 |
 | `fdaf5d1` with `55f5aa2` | C | 10 ms | **2.81** | 6.3–7.0 | 13.5, 13.9 |
 | the same | B | 13 ms | **2.66** | 6.4–6.9 | 12.2, 11.8 |
+| `1cc2bd1` | D | 10 ms | **stopped, jammed at 40 wins a second** | 4–6 once jammed | 6.9, 6.8 |
+| `d002a5d` without abridging anew | D | 10 ms | **2.64** | 6.4–7.0 | 10.8, 10.8 |
+| as `dd21050` | D | 10 ms | 1.23 | 6.0–6.8 | 6.9, 7.0 |
+| `dd21050` | D | 10 ms | 1.36 | 6.2–6.8 | 7.4, 7.6 |
 
-[The swings](swings.md) tells what was wrong. In the two passes at the end the longest wait for a check
-was 0.3 and 0.9 s, the most memory 785 and 1,146 MiB, and the kill paused writes for 0.14 and 0.19 s.
+[The swings](swings.md) tells what was wrong at first, and [the jam](standby-jam.md) what was wrong from `423a583` on.
+Runs could pass with that fault in them. In the two after its cure the longest wait for a check was 0.5 and 2.1 s,
+the most memory 842 and 1,381 MiB, and the kill paused writes for 0.11 and 0.14 s. No node warned of an overload.
 Checks are over half of the CPU, and with a node down the other four must do a quarter more each.
+The hosts of set D were busier in its first two runs than in the next two.
 
-**The last two misses are not explained.** After the kill, offers were held back while hardly a check
-waited, and the batches that piled up filled the disks and 2.7 GiB of memory. Nodes warned "overloaded" 29
-and 18 times, against once in the run before, mostly with a delay just over 400 ms. That is what a runtime
-reports whose turn takes over 100 ms. Between the runs came fewer threads (`9927fdc`), lingering claims
-(`a299e47`) and a larger page cache, which has since been undone. The hosts were also busier. The present
-code has not been run.
+**Nothing funnels through the leader.** By `/proc/net/dev`, the nodes that stayed up sent 68 to 77 GB each in the
+two early passes. The first in the genesis file sent the most in both, and it led in only one. In set D:
 
-**Nothing funnels through the leader.** In the two passes, by `/proc/net/dev`, the nodes that stayed up sent 68 to 77 GB each.
-The first in the genesis file sent the most in both runs, and it led in only one of them.
+| stretch | the leader sent, GB | the other three that stayed up | the restarted node |
+|---|---|---|---|
+| 2.64 | 74.5 | 73.8–79.5 | 68.6 |
+| 1.23 | 68.7 | 68.8–75.1 | 61.7 |
+| 1.36 | 77.6, as the first in the file | 68.5–70.0 | 60.8 |
 
 ## Who checks
 

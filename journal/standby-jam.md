@@ -39,8 +39,8 @@ no run on machines tells how much the first did without the second.
   machines. We kept it at 5, since at 10 a check gets a tenth of a core that it shares with a prover.
 
 With the first two and the priority, the four rode out the kill. But the links jammed for half a minute while
-the fifth caught up, and the stretch was 2.64. With all four it was 1.23. The hosts were quieter by then,
-and nodes reported about a sixth more capacity, so not all of that gain is the third cure's.
+the fifth caught up, and the stretch was 2.64. With all four it was 1.23 and 1.36. The hosts were quieter by then,
+and nodes reported about a tenth more capacity, so not all of that gain is the third cure's.
 
 ## Tests
 
