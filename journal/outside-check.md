@@ -73,7 +73,9 @@ whole backend. All agreed with the test vectors and the binary at the first try.
   disks wiped or rolled back; partitions in two, in three, one way, and from the clients; a pause;
   and each disk in turn held to 20 operations a second, so the leader's too.
 
-There are now 35 ways to doctor a record. The load average was 110 to 190 in the runs on one machine.
+There were 35 ways to doctor a record, and 36 at the end. The load average was 60 to 190 in the runs
+on one machine. `d9f1697` is the code after the last fixes; its run on five machines also delays one
+node's packets by 0.9 s.
 
 | build | checker | machines | faults | calls | batches (late) | rewards | slashes | excused | violations |
 |---|---|--:|--:|--:|--:|--:|--:|--:|---|
@@ -83,6 +85,10 @@ There are now 35 ways to doctor a record. The load average was 110 to 190 in the
 | `d22111a` | new | 5 | 4 | 58,993 | 843 (3) | 27,437 | 126 | 0 | 0, but most faults were never started, so it failed for lack of coverage |
 | `663ecdd` | new | 1 | 45 | 59,731 | 688 (15) | 28,568 | 179 | 21 | 0 |
 | `663ecdd` | new | 5 | 17 | 63,380 | 731 (13) | 30,093 | 308 | 18 | 0 |
+| `663ecdd` | old | 1 | 47 | 22,433 | 359 (6) | 7,265 | 36 | | 0 |
+| `d9f1697` | old | 1 | 47 | 21,982 | 342 (4) | 7,538 | 25 | | 0, but no backlog ever filled, so it failed for lack of coverage. Not run again |
+| `d9f1697` | new | 1 | 47 | 69,080 | 812 (4) | 32,268 | 141 | 23 | **2** slashes too small, by a wrong check; 0 when the same record was judged again |
+| `d9f1697` | new | 5 | 18 | 68,028 | 792 (15) | 33,088 | 259 | 24 | 0 |
 
 Two more attempts stopped before any fault, by the checker's own mistakes: it gave settings to the
 example backend, and tripped over the genesis file's new comments.
@@ -95,6 +101,13 @@ example backend, and tripped over the genesis file's new comments.
 - The schema said that a claim with wrong terms is refused. Once the offer has ended it gets `not_needed`,
   which grants nothing. The comment was wrong and is changed. The new check allows that one answer, and
   only if the offer never became a lease.
+- A forger's last two slashes were 999,550 and 450, where the new check wanted 1,000,000. They were the
+  last of its 50,000,000, and the economics page says that a slash comes out of what is staked. So the
+  check was wrong. Now a slash may be short only if it takes at least the bond and leaves nothing but
+  other open leases' bonds, and a discount of one unit is a new way to doctor the record.
+- A disk held to 20 operations a second stalls its node's Raft thread, for 11 s at worst, and the node
+  then logs `to-Raft tx send error` up to 17 times. A leader so struck is replaced. The market's clock
+  never stood for more than 1.7 s, and no answer was wrong. It is left as it is.
 - The example backend takes no settings, which no page said. Nor did any say how soon `/readyz` turns,
   or that standing by can last 10 s.
 - One doctored record was missed once, because the doctor picked a forgery where it meant a valid proof.
@@ -133,11 +146,11 @@ The same reader found no lost data or wrong answer in the last changes to the co
 trigger have unit tests, but it needs checks of 2 ms, and in the seeded simulation they take no time.
 
 The second checker's author then read every change to an existing test, scenario, mutant, fuzz target
-or the simulation since `a0a5d6a`. No shipped scenario or limit changed. These were more than mechanical:
+or the simulation since `a0a5d6a`. No scenario or limit that existed then has changed. These were more than mechanical:
 
 | change | finding |
 |---|---|
-| A restarted node lets go of uncommitted bytes once it is in service, not after a verdict's life | **Weaker.** The rule is sound, but rests on the log having voided the old verdicts by then, and nothing tested that. A node that swept while out of service passed all 84 storage and whole-node tests. `a_restarted_node_keeps_what_it_vouched_for_until_the_log_has_voided_its_verdicts` fails on it. (A first version cut the node off, and missed the planted bug: its market's time stood still) |
+| A restarted node lets go of uncommitted bytes once it is in service, not after a verdict's life | **Weaker.** The rule is sound, but rests on the log having voided the old verdicts by then, and nothing tested that. A node that swept while out of service passed all 83 storage and whole-node tests. `a_restarted_node_keeps_what_it_vouched_for_until_the_log_has_voided_its_verdicts` fails on it. (A first version cut the node off, and missed the planted bug: its market's time stood still) |
 | The governor's model, loosened twice before it was committed | **Loose.** It allowed delays of 1.5 s where the model gives 0.42, and left out steep falls. Now 0.45 s, 94% busy and a fall from 3,000 a second to 50. Below the least capacity the bound stays at 3 s: 1.5 s was tried, and that fall gives 2.0. The time to settle is not judged, and in it a tenfold fall queues 30 s of work |
 | The checker's reported rate, and the backlog test's floor, lowered from 2,000 to 1,750 ms | As strict. The floor is the first one, 1,400, times the headroom, which went from 1.4 to 1.25. The unit test gained a point on the slope |
 | A slow network gets copies `[3, 1, 1, …]`, not `[3, 2, 2, …]` | Stricter, and still exact |
@@ -147,3 +160,7 @@ or the simulation since `a0a5d6a`. No shipped scenario or limit changed. These w
 | The simulation gives checks a duration in half its seeds | Stricter. It is the last draw, so the others are unchanged |
 | The dashboard's queries look back ten minutes | Slightly kinder, and right: the prover's series end when the test stops it. Each query must still give data, and the alerts are judged as before |
 | `log-not-synced`, and the config template's test | The same bug in the new line; one more example-only setting |
+| `breaking-point.toml` lasts 11 minutes, not 9 | As strict, though changed after it had failed. The seed, the steps, their end at 5:30 and `[expect]` are the same; two minutes at the base load are added, and judged too |
+| An eager read is answered at 30 ms, not 55 | Stricter, and still exact |
+| The whole-node tests' network copies each message and lets one proof wait unsent; the rota's tests follow its new type | As strict. No assertion about a node changed, and new tests use both |
+| The conformance kit also counts a thread that never rests as busy | Stricter: the old threshold still applies |
