@@ -2,8 +2,9 @@
 
 ## Where it stands
 
-1. **`real-bytes.toml` met its `[expect]` in both runs since [its jam](standby-jam.md) was cured**, with a stretch
-   of 1.23 and 1.36 against 2 and under 8 GiB of blobs a node. Nodes of 8 cores have little to spare.
+1. **`real-bytes.toml` met its `[expect]` in both runs as written since [its jam](standby-jam.md) was cured**,
+   with a stretch of 1.23 and 1.36 against 2 and under 8 GiB of blobs a node. Nodes of 8 cores have little
+   to spare: with checks of 12 ms instead of 10, it missed with 2.31.
 2. **`coppice bench --proof-bytes 250000` reaches 42 to 65% of what the disk allows, not 70%.** A variant on
    another machine reached 27 to 39%.
 
@@ -40,12 +41,17 @@ which were 10 ms there. Here is every run, in order. A letter is one set of mach
 | `d002a5d` without abridging anew | D | 10 ms | **2.64** | 6.4–7.0 | 10.8, 10.8 |
 | as `dd21050` | D | 10 ms | 1.23 | 6.0–6.8 | 6.9, 7.0 |
 | `dd21050` | D | 10 ms | 1.36 | 6.2–6.8 | 7.4, 7.6 |
+| `d9f1697` | D | 12 ms | **2.31** | 6.6–7.2 | 10.0, 9.7 |
 
 [The swings](swings.md) tells what was wrong at first, and [the jam](standby-jam.md) what was wrong from `423a583` on.
-Runs could pass with that fault in them. In the two after its cure the longest wait for a check was 0.5 and 2.1 s,
+Runs could pass with that fault in them. In the two passes after its cure the longest wait for a check was 0.5 and 2.1 s,
 the most memory 842 and 1,381 MiB, and the kill paused writes for 0.11 and 0.14 s. No node warned of an overload.
 Checks are over half of the CPU, and with a node down the other four must do a quarter more each.
 The hosts of set D were busier in its first two runs than in the next two.
+
+The last run was to find the margin. It did not jam: links carried 135 to 160 MB a second throughout. But checks
+queued for up to 7.7 s, and five nodes could do hardly more than the load, so what the kill left behind was never
+worked off. Wins swung between 460 and 580 a second every 40 s. That swing is not cured.
 
 **Nothing funnels through the leader.** By `/proc/net/dev`, the nodes that stayed up sent 68 to 77 GB each in the
 two early passes. The first in the genesis file sent the most in both, and it led in only one. In set D:
@@ -55,6 +61,7 @@ two early passes. The first in the genesis file sent the most in both, and it le
 | 2.64 | 74.5 | 73.8–79.5 | 68.6 |
 | 1.23 | 68.7 | 68.8–75.1 | 61.7 |
 | 1.36 | 77.6, as the first in the file | 68.5–70.0 | 60.8 |
+| 2.31 | 71.9 | 70.6–75.7 | 63.5 |
 
 ## Who checks
 
