@@ -6,9 +6,70 @@
 Every 45 s it adds as much again, in smaller batches, up to 10,200. At 5 m 30 s it falls back to
 1,700. Windows are 90 s, and 20,000 provers have six slots each, so the fleet is not the limit. It
 was played as in [scale.md](scale.md), on five coordinators of 8 cores. The load came from twelve such
-machines in the first run, which stayed three quarters idle, and from six in the second.
+machines in the first run, which stayed three quarters idle, and from six in the others.
 
-## Where: about 4,000 jobs a second
+## Where: about 5,000 jobs a second
+
+One run of `d9f1697`. **It keeps every promise**, which the [first two](#earlier-4000-jobs-a-second)
+did not. Sealing now goes on for 11 minutes and not 9, to show the recovery; the drill is otherwise
+the same, and so is the check. Times are from seal to checked proof, for the batches sealed in each 45 s.
+
+| from | jobs/s asked | won | batches accepted | refused | p50, worst |
+|---|---|---|---|---|---|
+| 0 s | 1,700 | 1,156 | 152 | 0 | 48, 52 s |
+| 45 | 3,400 | 2,882 | 299 | 0 | 48, 59 |
+| 90 | 5,100 | 4,437 | 451 | 0 | 58, 94 |
+| 135 | 6,800 | 5,208 | 599 | 0 | 68, 104 |
+| 180 | 8,500 | 5,151 | 752 | 0 | 109, 153 |
+| 225 | 10,200 | 5,014 | 866 | 33 | 148, 198 |
+| 270 | 10,200 | 5,203 | 672 | 229 | 178, 207 |
+| 315 | falling | 5,020 | 257 | 142 | 170, 199 |
+| 360 | 1,700 | 5,557 | 129 | 23 | 61, 166 |
+| 405 | 1,700 | 5,209 | 133 | 16 | 58, 120 |
+| 450 | 1,700 | 4,691 | 133 | 18 | 52, 81 |
+| 495 | 1,700 | 1,887 | 133 | 16 | 48, 53 |
+| 540 | 1,700 | 1,697 | 152 | 0 | 47, 50 |
+| 585 | 1,700 | 1,700 | 149 | 0 | 47, 50 |
+
+All 4,977 accepted batches became final, 2,060 of them late, and 477 submissions were refused. The
+last refusal came 188 s after the load fell, and from then on batches took as long as at the start.
+There was no election, and extra work was 4.7%. A hypervisor took 2.9 of one coordinator's cores, so
+it could not keep up with the log, and was out of service for over four minutes.
+
+## Why marks were told late
+
+A reader must hear of a late mark within 2.16 s of the deadline. I played the drill on those same
+machines with timers that were not kept, and with [the shorter waits for the lock](market-lock.md).
+Two marks were still told too late.
+
+- **Not the clock or the log.** The market made each mark within 0.14 s, and the four sound nodes
+  applied it within 0.51.
+- **Reading it back from history took up to 2.7 s.** That is several trips to other threads, and after
+  each a wait of up to 0.7 s for a client thread. The leader began to read one mark 0.08 s after its
+  deadline, and had it at 2.79.
+- **Barriers still stopped those threads.** Each node passed some 1,400 a second, and then waited for
+  the market's lock, which was held for writing about 45% of the time.
+- **The starved node applied marks 3 to 5 s late**, and a node stays in service while it is up to
+  10 s behind. I did not tie a failed mark to this, but its streams would go on pulsing meanwhile.
+
+So the latest events are kept in memory (`e678a89`), a read waits for the market without its thread
+(`40bbbed`), and a node that is 0.7 s behind the majority's time sends its readers elsewhere
+(`d9f1697`). The three were measured together. From the deadline to the first reader, in seconds:
+
+| | marks | p50 | p90 | p99 | worst | too late |
+|---|---|---|---|---|---|---|
+| with the timers, up to about 8 minutes | 1,907 | 0.15 | 0.51 | 1.20 | **2.82** | **2** |
+| a draft of the three changes | 2,037 | 0.17 | 0.41 | 0.97 | 2.12 | 0 |
+| `d9f1697` | 2,060 | 0.18 | 0.34 | 0.61 | 1.37 | 0 |
+
+I ended the first of those unjudged. The second was ended during its closing audit, so its check
+fails for a history cut short, and for nothing else.
+
+**Not taken.** A lower target for the governor would cost throughput, and the delays came in bursts
+that it sees only afterwards. `aa78148` also turned away a reader that was waiting at a straggler's
+barrier. It came too late to be run at scale, and was taken back.
+
+## Earlier: 4,000 jobs a second
 
 The first run, on `7ca06ac` just before it was rebased. Times are from seal to checked proof, for the
 batches sealed in each 45 s.
@@ -47,7 +108,9 @@ a shorter write lock (`1cc2bd1`, also before its rebase):
 | late marks that were told too late | **30** | **5** |
 | any other broken promise | none | none |
 
-## Why: the market's lock
+Both runs failed the check for those marks: the worst took at least 4.3 s in the first, and 2.8 in the second.
+
+### Why: the market's lock
 
 The coordinators were not out of CPU. Each used 3.4 cores, the tunnels and the hypervisor took about
 two, and nearly three were idle. `perf record --switch-events` on one node showed its four client
@@ -55,13 +118,15 @@ threads waiting for the market's read lock 53% of the time. One thread applies t
 write lock, and a claim, a delivery or a request for inputs looks at the market up to three times.
 When entries come back to back, each look waits for one, and stops its thread meanwhile.
 
-More cores would not help. Readers need a view of open leases that the log does not lock.
+More cores would not have helped. Most of those looks now leave the thread free.
 
 ## What is still wrong
 
-- **Both runs fail the history check**, on `late_marks`. A reader must hear of a late mark within
-  about 2.2 s of the deadline. In the second run five of 2,109 took 2.2 to 2.8 s, and in the first
-  at least one took 4.3. A node's requests still wait for 2 s now and then, and its readers' streams
-  share those threads. That is the likely cause; I did not trace a single mark. The check is unchanged.
-- Rollups share the coordinators equally, so the busiest were late or refused until the backlog had
-  gone. That was just as sealing ended, so no batch was sealed into a network that had fully recovered.
+- **Marks have little slack.** One run passed by 0.8 s, and the draft by 0.04. A client thread's queue
+  is still not bounded, and a straggler's reader may try another straggler.
+- **Overload takes more memory: 2,360 MiB**, against 1,626 in the second run, and 1,914 in the run
+  with timers. Four nodes carried the fleet for minutes, but they did so with the timers too. I did not
+  find the cause.
+- From a second child's delivery to the offer, p99 is 11.3 s again, where the second run had 2.1.
+- Rollups share the coordinators equally, so the busiest are late or refused until the backlog has gone.
+- The drill's auditor falls behind under this load, and its closing took three minutes.

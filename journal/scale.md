@@ -25,8 +25,64 @@ process and its TLS handshake (about 14 ms when idle), but without the scenario'
 
 ## The latest runs
 
-One run each, of the code of `1cc2bd1` just before it was rebased. These machines were noisier than
-the earlier ones: a hypervisor took up to 1.6 of a coordinator's 8 cores, and up to 1.5 of a reader's.
+One run each, of `d9f1697`. The second is the first with two more faults. The first was ended at
+8 m 40 s to save machine time, so **it was not judged**.
+
+| | as written | with a cut and a wipe too |
+|---|---|---|
+| `[expect]` and every promise | not judged; none refused | hold |
+| batches on time, none refused | | 2,003 of 2,003 |
+| seal to final, p99 and worst | | 55.7, 62.7 s |
+| stretch at p99, and extra work | | 1.33, 5.7% |
+| writes paused by the leader's death, the cut, the wipe | | 1.12, 0.07, 0.07 s |
+| wiped node in service, and whole | | 3, 20 s |
+| memory of the largest coordinator | 1,248 MiB | 1,236 MiB |
+| status of a final batch: p50, p99, worst | 40, **127**, 1,156 ms | 37, 69, 1,072 ms |
+| status of an open batch | 42, **110**, 1,160 ms | 43, 79, 1,022 ms |
+| most cores that a hypervisor took from a coordinator, on average | 2.6 | 1.3 |
+
+## What still falls short
+
+- **Status reads miss 100 ms when the leader is short of CPU.** In the first run an open batch's p99
+  was 81 ms for seven minutes, the leader's death included. Then the hypervisor began to take 1.2 to
+  2.2 of the new leader's cores, and in the next minute 7% of those reads took over 100. Every read asks the
+  leader, so a copy to another coordinator does not help. A follower that lost 2.6 cores throughout
+  did no such harm.
+- **A restarted node needs more disk**: 3.0 to 4.0 GB for a minute or so, against 2.0. It keeps what
+  it finds until it knows what is needed. This was not measured again.
+
+## Where a status read's time goes
+
+On `1cc2bd1` an open batch's median was 58 to 70 ms, where it had been 26. I suspected claims that
+linger in the log, smaller pools, and the market's lock. So I timed each stage on the coordinators,
+for 20 s of this scenario, with timers that were not kept. The code had [the shorter waits for the
+lock](market-lock.md) already. In milliseconds, p50 / p99:
+
+| | three followers | the leader | a follower that lost 3 cores to its hypervisor |
+|---|---|---|---|
+| the whole barrier | 13 to 14 / 35 to 40 | 9 / 30 | 38 / 201 |
+| asking the leader, who asks a majority | 9 to 10 / 24 to 26 | 5 / 16 | 17 / 95 |
+| applying the log up to its answer | 0 / 4 to 6 | 0 / 8 | 5 / 77 |
+| making the view | 0.1 / 1 | 0.1 / 1 | 0.2 / 6 |
+
+The log is not what a read waits for. Whole commands took 32 / 73 ms in that run, in two humps: one
+at 25, and one at 65, which fits a copy sent after 35 ms from the starved node to another. That
+suggests the machines were the cause, but I did not run `1cc2bd1` again, so the lock is not cleared.
+
+The copy now leaves after 10 ms (`e678a89`). **That gained little.** Run in turn for two minutes, 600
+reads each and partly under the starved leader, the old client gave 45, 87 and 146 ms at p50, p90 and
+p99, and the new one 40, 79 and 165. It costs nearly every such command a second handshake.
+
+**A bug that only 20,000 accounts showed.** For half an hour each entry of the log added up every
+account, under the market's lock, only to learn the next serial. Two runs fell behind, and in each a
+follower left service and did not return. I stopped them unjudged and fixed it (`e062d5e`). Only this
+drill would catch it again.
+
+## Earlier results
+
+The code of `1cc2bd1`, just before it was rebased, on machines whose hypervisors took up to 1.6 cores.
+A closed batch was then answered without asking the leader. That was undone, because a node that was
+cut off answered too.
 
 | | as written | with a cut and a wipe too |
 |---|---|---|
@@ -40,26 +96,7 @@ the earlier ones: a hypervisor took up to 1.6 of a coordinator's 8 cores, and up
 | status of a final batch: p50, p99, worst | 40, 95, 556 ms | 34, **109**, 1,708 ms |
 | status of an open batch, in about the second half | 58, **116**, 228 ms | 70, **168**, 1,128 ms |
 
-## What still falls short
-
-- **Status reads miss 100 ms in three of those four cells**, and the fourth has no slack. Two changes
-  (`7ca06ac`) were meant to give some. A closed batch was answered without asking the leader. That
-  has since been undone, because a node that was cut off then answered too, so **expect the figures
-  of an open batch for both**. And a status read is copied to a second coordinator after 35 ms. Run in turn with the old client for 15 s
-  on two machines, the new one's p90 was 54 and 64 ms against 168 and 107 for a final batch, and 121
-  and 97 against 160 and 245 for an open one. But with either client an open batch's median is now
-  about 70 ms, where it was 26. I did not find how much of that is the machines, and how much the log.
-- **A restarted node needs more disk**: 3.0 to 4.0 GB for a minute or so, against 2.0. It keeps what
-  it finds until it knows what is needed. This was not measured again.
-
-**A bug that only 20,000 accounts showed.** For half an hour each entry of the log added up every
-account, under the market's lock, only to learn the next serial. Two runs fell behind, and in each a
-follower left service and did not return. I stopped them unjudged and fixed it (`e062d5e`). Only this
-drill would catch it again. `GetMarket` still adds them up, for anybody who asks.
-
-## Earlier results
-
-None of these has `aa36e7a`, which changes when an expired lease is slashed.
+None of the following has `aa36e7a`, which changes when an expired lease is slashed.
 
 | | as written | with a cut and a wipe | the same, earlier |
 |---|---|---|---|
