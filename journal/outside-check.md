@@ -164,3 +164,10 @@ or the simulation since `a0a5d6a`. No scenario or limit that existed then has ch
 | An eager read is answered at 30 ms, not 55 | Stricter, and still exact |
 | The whole-node tests' network copies each message and lets one proof wait unsent; the rota's tests follow its new type | As strict. No assertion about a node changed, and new tests use both |
 | The conformance kit also counts a thread that never rests as busy | Stricter: the old threshold still applies |
+
+A third reader then judged the two checks that were corrected after they had failed. Each original was
+wrong, and **each replacement was too weak**. The one for a short slash also counted the bonds of offers
+and of leases that had just settled, and now does not. The one for a claim with wrong terms never checked
+that the offer had ended, and now does. Both records of `d9f1697` pass the tightened checks, and catch 37
+doctored copies of 37. Twice a document moved to fit the behaviour: `lease.proto` had said that such a claim
+is refused, and the economics had not said that a forgery spares the bonds of the prover's other leases.
