@@ -75,3 +75,4 @@ wrong guesses. Each was written at the time, so later entries may overtake earli
 - [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md)
 - [Why five busy coordinators swung between saturation and a pause](swings.md)
 - [Twenty seconds without one node jammed the other four for good](standby-jam.md)
+- [The brief, the peer, and two flaky tests that were real bugs](after-the-speed-work.md)
