@@ -3,76 +3,91 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the
 wrong guesses. Each was written at the time, so later entries may overtake earlier figures.
 "The design" is the plan that came before any code. [The architecture](../docs/architecture.md) is what became of it.
+The commit beside an entry is where its code, or the chief part of it, came in.
 
 ## The main job
 
-- [Racing: a last call for each job, inside a budget](racing.md)
-- [Random scenarios found what the tuned ones hid](survey.md)
-- [Attacking the market's money and records](economics.md)
-- [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md)
-- [A wrong slash: proofs that cannot get through at all](congestion.md)
-- [The collapse was a queue for handshakes](collapse.md)
-- [The market forgets settled work, and history answers for it](market-memory.md)
-- [What a command costs the market](market-cost.md)
+- [Racing: a last call for each job, inside a budget](racing.md) · `cf865f3`
+- [Random scenarios found what the tuned ones hid](survey.md) · `8ad212d`
+- [Attacking the market's money and records](economics.md) · `56f0070`
+- [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
+- [A wrong slash: proofs that cannot get through at all](congestion.md) · `aa36e7a`
+- [The collapse was a queue for handshakes](collapse.md) · `7963909`
+- [The market forgets settled work, and history answers for it](market-memory.md) · `bf91061`
+- [What a command costs the market](market-cost.md) · `f86bbd8`
 
 ## Proofs, clients and the command line
 
-- [The stand-in proof](stand-in-proofs.md)
-- [A backend is a program on a pipe](backend-protocol.md)
-- [When a checker gives no answer](backend-failures.md)
-- [A real proof system, and what it showed to be wrong with the interface](plonky2.md)
-- [What a client signs, and how errors travel](signed-requests.md)
-- [The client hedges, and does not time out and retry](client-hedging.md)
-- [JSON is the gRPC service, called from inside](json-api.md)
-- [The explorer: a crown of 511 jobs, from reads that write nothing](explorer.md)
-- [Writing down what only the Rust knew](other-languages.md)
-- [The prover daemon](prover-daemon.md)
-- [The command line, and the dev network](command-line.md)
-- [The first ten minutes, from the README alone](first-ten-minutes.md)
-- [The daemon passes on offers, and then rests](prudence.md)
-- [Probes, metrics and a ceremony with no signatures](operations.md)
+- [The stand-in proof](stand-in-proofs.md) · `9f0af52`
+- [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
+- [When a checker gives no answer](backend-failures.md) · `95fa13f`
+- [A real proof system, and what it showed to be wrong with the interface](plonky2.md) · `87bde6c`
+- [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`
+- [The client hedges, and does not time out and retry](client-hedging.md) · `7f541f1`
+- [JSON is the gRPC service, called from inside](json-api.md) · `afa0888`
+- [The explorer: a crown of 511 jobs, from reads that write nothing](explorer.md) · `81cea03`
+- [Writing down what only the Rust knew](other-languages.md) · `4bf1b08`
+- [The prover daemon](prover-daemon.md) · `73cf853`
+- [The command line, and the dev network](command-line.md) · `c5313cb`
+- [The first ten minutes, from the README alone](first-ten-minutes.md) · `ccd4498`
+- [The daemon passes on offers, and then rests](prudence.md) · `bc98a61`
+- [Probes, metrics and a ceremony with no signatures](operations.md) · `bf894b3`
 
 ## Coordinators
 
-- [The boot gate asks everybody twice](boot-gate.md)
-- [Batching, pipelining and failover in the replicated log](consensus-speed.md)
-- [The coordinator's shell: one pulse, one lock, four lanes](coordinator-shell.md)
-- [Vetting: groups that size themselves, and whom to wait for](vetting.md)
-- [Blobs go in append-only segments, and nothing on disk records a deletion](blob-store.md)
-- [History is one chapter for each log entry](history-and-repair.md)
-- [A number for the data directory's layout, and a test that keeps it true](layout.md)
-- [Changing the coordinators](membership.md)
-- [Noticing that a replica has gone wrong](divergence.md)
-- [What one lying coordinator could still do](lying-coordinators.md)
-- [TLS with no certificate authority](tls.md)
-- [Stake, not address, tells a prover from a flood](hostile-port.md)
+- [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
+- [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`
+- [The coordinator's shell: one pulse, one lock, four lanes](coordinator-shell.md) · `03b53eb`
+- [Vetting: groups that size themselves, and whom to wait for](vetting.md) · `03b53eb`
+- [Blobs go in append-only segments, and nothing on disk records a deletion](blob-store.md) · `a29c981`
+- [History is one chapter for each log entry](history-and-repair.md) · `a29c981`
+- [A number for the data directory's layout, and a test that keeps it true](layout.md) · `2690fc4`
+- [Changing the coordinators](membership.md) · `e112ae0`
+- [Noticing that a replica has gone wrong](divergence.md) · `3392796`
+- [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`
+- [TLS with no certificate authority](tls.md) · `f250996`
+- [Stake, not address, tells a prover from a flood](hostile-port.md) · `98a8b4f`
 
 ## Finding out whether it holds
 
-- [The checker folds a history into stories, and forgets the settled ones](history-checker.md)
-- [The simulator runs the real market and models the rest](simulator.md)
-- [Drills break real processes from user space](drills.md)
-- [A drill's shares meet in the ledger](shares.md)
-- [Whole coordinators in a seeded simulation](seeded-simulation.md)
-- [Fuzzing on stable Rust, through public seams](fuzzing.md)
-- [Can the tests fail? Fifteen planted bugs](planted-bugs.md)
+- [The checker folds a history into stories, and forgets the settled ones](history-checker.md) · `3d926a3`
+- [The simulator runs the real market and models the rest](simulator.md) · `4549c26`
+- [Drills break real processes from user space](drills.md) · `58ff85a`
+- [A drill's shares meet in the ledger](shares.md) · `ccb0c83`
+- [Whole coordinators in a seeded simulation](seeded-simulation.md) · `ff21e1a`
+- [Fuzzing on stable Rust, through public seams](fuzzing.md) · `2756fbe`
+- [Can the tests fail? Fifteen planted bugs](planted-bugs.md) · `2756fbe`
 - [Real power cuts, partitions and full disks](power-cuts.md)
-- [Failover under load, and two things that made it slow](failover.md)
+- [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
 - [A check from outside](outside-check.md)
-- [An attack by a stranger to the code](attack.md)
+- [An attack by a stranger to the code](attack.md) · `ba44250`
 
 ## Speed and scale
 
-- [The baseline](baseline.md)
-- [Overload must cost time, and not the leader](overload.md)
+- [The baseline](baseline.md) · `3d69505`
+- [Overload must cost time, and not the leader](overload.md) · `f854b92`
 - [Throughput on one machine: 7,500 jobs a second, and what is in the way](throughput.md)
-- [From 7,100 jobs a second to 10,000, and why the p99 is still over 100 ms](saturation.md)
-- [Where an acknowledgement's time goes, and the market's lock](market-lock.md)
-- [A job's calls ride on its work stream](errands.md)
-- [20,000 provers on five machines](scale.md)
-- [Where five coordinators break](breaking-point.md)
-- [After 100,000 batches](longevity.md)
-- [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md)
-- [Why five busy coordinators swung between saturation and a pause](swings.md)
-- [Twenty seconds without one node jammed the other four for good](standby-jam.md)
-- [The brief, the peer, and two flaky tests that were real bugs](after-the-speed-work.md)
+- [From 7,100 jobs a second to 10,000, and why the p99 is still over 100 ms](saturation.md) · `553b170`
+- [Where an acknowledgement's time goes, and the market's lock](market-lock.md) · `e1348aa`
+- [A job's calls ride on its work stream](errands.md) · `a46862c`
+- [20,000 provers on five machines](scale.md) · `ed98954`
+- [Where five coordinators break](breaking-point.md) · `e678a89`
+- [After 100,000 batches](longevity.md) · `6bba395`
+- [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md) · `4a4c517`
+- [Why five busy coordinators swung between saturation and a pause](swings.md) · `423a583`
+- [Twenty seconds without one node jammed the other four for good](standby-jam.md) · `d002a5d`
+- [The brief, the peer, and two flaky tests that were real bugs](after-the-speed-work.md) · `5f2f420`
+
+## Losers that can be checked out
+
+These were committed and then taken out. Other options were tried without a commit, or only argued
+about, and have nothing but what their entry says.
+
+| lost | in | to |
+|---|---|---|
+| [Doubling the top 15 jobs](racing.md), as the design had it | `10c55b7` | a last call for each job, `cf865f3` |
+| [Blobs in fjall, and in a file each](blob-store.md) | `b3f9b70` | segments |
+| [Drawing from the reserve by score](market-cost.md) | `3694e60` | drawing by place, `f86bbd8` |
+| [Leaving proofs in the page cache until they are merged](big-proofs.md) | `55f5aa2` | the latest eight segments, `979c0f4` |
+| [Answering about a closed batch without a barrier](after-the-speed-work.md) | `7ca06ac` | the barrier, `5f2f420` |
+| [Refusing readers early at a straggler's barrier](breaking-point.md) | `aa78148` | nothing: it was untried at scale, `c950662` |
