@@ -3,12 +3,13 @@
 //! Recovering a signer says who spoke. Whether they had the right to is decided by the market.
 
 use bytes::Bytes;
-use coppice_proof::{
-    Address, BatchId, Digest, Manifest, Profile, ProofId, RollupName, State, SystemName,
-};
+use coppice_proof::{Address, BatchId, Digest, Profile, RollupName, State, SystemName};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Assignment, LeaseId, LeaseTime, Proposal, Span, Stage, Timestamp, Workload};
+use crate::{
+    Amount, Assignment, BatchFinding, Blob, BootId, LeaseId, ProofFinding, Proposal, Span, Stage,
+    Timestamp, Vetted, Workload,
+};
 
 /// One input to the market.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -161,68 +162,6 @@ pub struct Delivery {
     /// The proof's bytes.
     pub proof: Blob,
 }
-
-/// Names bytes that are stored beside the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Blob {
-    /// The digest of the bytes.
-    pub digest: Digest,
-    /// How many there are.
-    pub size: u64,
-}
-
-impl Blob {
-    /// The name of `bytes`.
-    pub fn of(bytes: &[u8]) -> Blob {
-        Blob { digest: Digest::of(bytes), size: bytes.len() as u64 }
-    }
-}
-
-/// A request, with what coordinators found in its bytes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Vetted<T, Finding> {
-    /// The request.
-    pub signed: Signed<T>,
-    /// What was found.
-    pub finding: Finding,
-    /// The verdicts whose signatures cover exactly this request and this finding.
-    pub verdicts: Vec<Verdict>,
-}
-
-/// A batch is well formed, and this is what there is to prove.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BatchFinding {
-    /// The profile under which it was described.
-    pub profile: Profile,
-    /// Its leaves and their work.
-    pub manifest: Manifest,
-}
-
-/// The result of checking a proof.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProofFinding {
-    /// The digest of the [`coppice_proof::Task`] against which it was checked.
-    pub task: Digest,
-    /// The proof's id if it is valid, and nothing if it is bad.
-    pub valid: Option<ProofId>,
-}
-
-/// One coordinator's word that it reached a finding and has the bytes on disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Verdict {
-    /// Who signed.
-    pub coordinator: Address,
-    /// The verdict dies with this boot, since the disk may not have come back.
-    pub boot: BootId,
-    /// After this, the coordinator may have deleted the bytes.
-    pub expires_at: Timestamp,
-    /// The coordinator's lease clock when it first had the bytes.
-    pub received_at: LeaseTime,
-}
-
-/// Drawn at random each time a coordinator starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BootId(pub u64);
 
 /// A coordinator's signed reading of its clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,21 +22,22 @@
 //!
 //! # Where things are
 //!
-//! - `commands/` has a file for each [`Command`]: first what refuses it, then what it does.
+//! - In: a `command`, which for a batch or a proof carries a majority's `verdict`. `commands/` has a
+//!   file for each: first what refuses it, then what it does.
+//! - Out: a `receipt` or a `refusal` for the sender, and an `event` for everybody. What is over goes
+//!   to history as `settled`, and `read` gives a `view` of what is not.
 //! - `lease/` takes a lease from its offer to its end, and `finality` a batch.
 //! - `schedule/` decides which job goes to which prover, and when a job is raced.
-//! - `workload` keeps offers and slashes in step with the coordinators' checks.
-//! - `checkers` does so for each proof system, and `lease/unchecked` when a check gives no answer.
+//! - `backpressure/` keeps offers and slashes in step with the coordinators' checks.
 //! - `ledger/` holds the money, `clock` the time, and `membership/` the coordinators.
 
 mod account;
 mod amount;
+mod backpressure;
 mod batch;
-mod checkers;
 mod clock;
 mod command;
 mod commands;
-mod congestion;
 mod consistency;
 mod event;
 mod finality;
@@ -54,15 +55,17 @@ mod rules;
 mod schedule;
 mod settled;
 mod time;
+mod verdict;
 mod view;
-mod workload;
 
 pub use amount::Amount;
+pub use backpressure::Workload;
 pub use command::*;
 pub use event::*;
 pub use genesis::{Genesis, GenesisError};
+pub use lease::assignment::*;
+pub use lease::id::*;
 pub use lease::open::{Attempts, OpenLease, OpenPhase};
-pub use lease::terms::*;
 pub use ledger::entry::{Entry, Pot, Reason};
 pub use market::Market;
 pub use membership::*;
@@ -72,5 +75,5 @@ pub use rules::{Policy, Rules};
 pub use schedule::{Outlook, Performance, ProverPage, ProverReport, ProverSummary};
 pub use settled::*;
 pub use time::{LeaseTime, Span, Timestamp};
+pub use verdict::*;
 pub use view::*;
-pub use workload::Workload;

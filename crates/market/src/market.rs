@@ -6,13 +6,11 @@ use coppice_proof::{Address, BatchId, JobId, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::account::Account;
-use crate::checkers::Checkers;
+use crate::backpressure::{Checkers, Congestion, Pacer};
 use crate::clock::Clock;
-use crate::congestion::Congestion;
 use crate::ledger::Ledger;
 use crate::rollup::Rollups;
 use crate::schedule::{Fleet, Queue};
-use crate::workload::Pacer;
 use crate::{
     Amount, Command, Event, Genesis, LeaseTime, Membership, Pot, Reason, Receipt, Refusal, Rules,
     Timestamp,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Amount, Blob, Claim, Delivery, Finality, LeaseId, LeaseOutcome, LeaseTime, Order,
-    Receipt, Refusal, Signed, Submission, Timestamp,
+    Receipt, Refusal, Signed, Submission, Term, Timestamp,
 };
 
 /// An order that was applied.
@@ -79,15 +79,6 @@ pub struct LeaseRecord {
     pub outcome: LeaseOutcome,
     /// The proof that ended it, if one did.
     pub proof: Option<Blob>,
-}
-
-/// The time for which a lease binds its prover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Term {
-    /// When the claim was applied.
-    pub claimed_at: LeaseTime,
-    /// When the bond is forfeit.
-    pub expires_at: LeaseTime,
 }
 
 impl LeaseRecord {

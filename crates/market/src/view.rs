@@ -5,10 +5,7 @@ use std::ops::Range;
 use coppice_proof::{Address, ProofId, Sequence, State, SystemName, Task};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Amount, Assignment, BatchFinding, BatchRecord, Blob, BootId, Receipt, Registration, Timestamp,
-    Workload,
-};
+use crate::{Amount, Assignment, BatchRecord, Blob, BootId, Registration, Timestamp, Workload};
 
 /// An account's money. An account that was never used has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,31 +180,4 @@ pub struct Child {
     pub id: ProofId,
     /// Its bytes.
     pub blob: Blob,
-}
-
-/// What a coordinator learns before it spends disk or CPU on a request's bytes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Preview<T> {
-    /// The request would be accepted as things stand. Vet its bytes against this.
-    Vet(T),
-    /// The request has been applied already, with this result.
-    Answered(Receipt),
-}
-
-/// What a batch's bytes are vetted against, to give a [`BatchFinding`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BatchTask {
-    /// The rollup's profile.
-    pub profile: coppice_proof::Profile,
-    /// The state after the rollup's previous batch.
-    pub start: State,
-}
-
-impl BatchTask {
-    /// Whether `finding` describes a batch under these terms, with a leaf for each position.
-    pub(crate) fn matches(&self, finding: &BatchFinding) -> bool {
-        finding.profile == self.profile
-            && finding.manifest.start == self.start
-            && finding.manifest.fits(self.profile.depth)
-    }
 }

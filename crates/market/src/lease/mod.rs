@@ -5,10 +5,11 @@
 //! job, or racing would let every staller off.
 
 mod alarm;
+pub(crate) mod assignment;
 mod end;
+pub(crate) mod id;
 mod offer;
 pub(crate) mod open;
-pub(crate) mod terms;
 mod unchecked;
 
 use bytes::Bytes;

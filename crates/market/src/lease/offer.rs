@@ -4,14 +4,20 @@ use bytes::Bytes;
 use coppice_proof::{Address, JobId};
 
 use super::{Lease, Phase};
-use crate::schedule::Times;
+use crate::schedule::TimeLimits;
 use crate::{Amount, Event, LeaseId, LeaseOutcome, LeaseTime, Market};
 
 /// How many of a job's lapsed offers are kept for a late claim.
 const MAX_LAPSED: usize = 4;
 
 impl Market {
-    pub(crate) fn offer(&mut self, job: JobId, prover: Address, times: Times, reward: Amount) {
+    pub(crate) fn offer(
+        &mut self,
+        job: JobId,
+        prover: Address,
+        limits: TimeLimits,
+        reward: Amount,
+    ) {
         self.book_check();
         let now = self.clock.lease_time();
         let batch = self.rollups.batch_mut(job.batch);
@@ -24,9 +30,9 @@ impl Market {
             reward,
             bond: self.rules.bond(&batch.manifest, job.position),
             offered_at: now,
-            lapses_at: now + times.to_claim,
-            due_at: now + times.due,
-            time_allowed: times.allowed,
+            lapses_at: now + limits.to_claim,
+            due_at: now + limits.due,
+            time_allowed: limits.allowed,
             // It holds nothing until it enters its first phase, below.
             phase: Phase::Lapsed,
             overdue: false,

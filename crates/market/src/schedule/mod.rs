@@ -6,8 +6,8 @@
 //!
 //! - `race` says when a job wants another prover, within the rollup's `budget`. `strangers` has the
 //!   exceptions for provers that have not been measured.
-//! - `queue` says which job goes first, `choose` which prover gets it, and `times` for how long.
-//!   `room` keeps long jobs from taking every slot.
+//! - `queue` says which job goes first, `choose` which prover gets it, and `time_limits` for how
+//!   long. `room` keeps long jobs from taking every slot.
 //! - `learn` keeps each prover's `record` and each rollup's `timing`, on which all of that rests.
 //! - `report` and `outlook` tell a prover what has been measured, and what follows from it.
 //!
@@ -29,7 +29,7 @@ mod record;
 mod report;
 mod room;
 mod strangers;
-mod times;
+mod time_limits;
 mod timing;
 
 use coppice_proof::{Address, BatchId, JobId, Position, SystemName};
@@ -42,7 +42,7 @@ pub(crate) use self::race::Aim;
 pub(crate) use self::record::Record;
 pub use self::report::{Performance, ProverPage, ProverReport, ProverSummary};
 pub(crate) use self::room::Length;
-pub(crate) use self::times::Times;
+pub(crate) use self::time_limits::TimeLimits;
 pub(crate) use self::timing::Timing;
 use crate::batch::Batch;
 use crate::{Amount, LeaseTime, Market, Policy, Span};
@@ -153,7 +153,7 @@ impl Market {
         if is_alone {
             self.take_aim(job, is_first_leaf);
         }
-        self.offer(job, prover, self.times(job, prover), reward);
+        self.offer(job, prover, self.time_limits(job, prover), reward);
         self.review(job);
         true
     }

@@ -1,54 +1,10 @@
-//! A lease as its prover sees it.
+//! A lease as its prover sees it: what it is given to do, for how long, and how that ends.
 
-use std::fmt;
-use std::str::FromStr;
-
-use coppice_proof::{Address, BatchId, Digest, JobId, Position, Sequence, Task, Work};
+use coppice_proof::{Address, Digest, Task, Work};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, LeaseTime, Span};
-
-/// Names an offer, and the lease that it becomes. It reads `kestrel/12/3.4/0`: the rollup, the
-/// batch, the level and index, and the attempt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LeaseId {
-    /// The job.
-    pub job: JobId,
-    /// Counts the job's offers from 0.
-    pub attempt: u32,
-}
-
-impl fmt::Display for LeaseId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let JobId { batch, position: Position { level, index } } = self.job;
-        write!(formatter, "{}/{}/{level}.{index}/{}", batch.rollup, batch.sequence.0, self.attempt)
-    }
-}
-
-/// Text that is not a [`LeaseId`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a lease reads ROLLUP/BATCH/LEVEL.INDEX/ATTEMPT, such as kestrel/12/3.4/0")]
-pub struct ParseLeaseIdError;
-
-impl FromStr for LeaseId {
-    type Err = ParseLeaseIdError;
-
-    fn from_str(text: &str) -> Result<LeaseId, ParseLeaseIdError> {
-        let parse = || {
-            let [rollup, sequence, position, attempt] =
-                text.split('/').collect::<Vec<_>>().try_into().ok()?;
-            let (level, index) = position.split_once('.')?;
-            let batch = BatchId {
-                rollup: rollup.parse().ok()?,
-                sequence: Sequence(sequence.parse().ok()?),
-            };
-            let position = Position { level: level.parse().ok()?, index: index.parse().ok()? };
-            Some(LeaseId { job: JobId { batch, position }, attempt: attempt.parse().ok()? })
-        };
-        parse().ok_or(ParseLeaseIdError)
-    }
-}
+use crate::{Amount, LeaseId, LeaseTime, Span};
 
 /// An offer or a lease, with everything that its prover needs in order to start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +37,15 @@ impl Assignment {
     pub fn terms(&self) -> Digest {
         Digest::of_value("terms", &Assignment { expires_at: None, ..self.clone() })
     }
+}
+
+/// The time for which a lease binds its prover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    /// When the claim was applied.
+    pub claimed_at: LeaseTime,
+    /// When the bond is forfeit.
+    pub expires_at: LeaseTime,
 }
 
 /// How an offer or lease ended.

@@ -1,7 +1,4 @@
-//! Keeping in step with the coordinators, who have to check every proof.
-//!
-//! Each reading carries its signer's [`Workload`], and the market acts on what a majority reports,
-//! so no one coordinator can hold back an offer or a slash, or hurry one.
+//! What follows from the [`Workload`] that each coordinator reports with its readings.
 //!
 //! - Offers go out about as fast as a majority can check the proofs that will come of them.
 //! - A slash for expiry waits while a majority still holds a proof that came in time, or is so
@@ -11,9 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::{book, can_book};
 use crate::{LeaseTime, Market, Span, Term};
-
-const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 
 /// How one coordinator's vetting stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,10 +53,6 @@ pub(crate) struct Pacer {
     offers_made: u64,
 }
 
-pub(crate) fn microseconds(time: LeaseTime) -> u64 {
-    time.0.saturating_mul(1_000)
-}
-
 impl Market {
     /// How many offers have ever been made.
     pub fn offers_made(&self) -> u64 {
@@ -86,16 +78,13 @@ impl Market {
     /// Whether the coordinators could check one more proof.
     pub(crate) fn has_time_to_check(&self) -> bool {
         let horizon = self.clock.lease_time() + self.rules.check_burst();
-        self.pacer.majority.checks_per_second > 0
-            && self.pacer.booked_until <= microseconds(horizon)
+        can_book(self.pacer.booked_until, self.pacer.majority.checks_per_second, horizon)
     }
 
     pub(crate) fn book_check(&mut self) {
         let Pacer { majority, booked_until, offers_made } = &mut self.pacer;
         *offers_made += 1;
-        let cost = MICROSECONDS_PER_SECOND / u64::from(majority.checks_per_second.max(1));
-        *booked_until =
-            microseconds(self.clock.lease_time()).max(*booked_until).saturating_add(cost);
+        book(booked_until, majority.checks_per_second, self.clock.lease_time());
     }
 
     /// Whether a lease that is past its slash delay may yet be saved by a proof that came in time.

@@ -1,12 +1,12 @@
-//! How long a prover gets.
+//! How long a prover gets: to claim, before it is raced, and before it is slashed.
 
 use coppice_proof::{Address, JobId};
 
 use crate::{Market, Policy, Span};
 
-/// The times of one offer.
+/// The limits of one offer.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Times {
+pub(crate) struct TimeLimits {
     /// From the offer until it lapses.
     pub to_claim: Span,
     /// From the offer until the job may be raced.
@@ -16,7 +16,7 @@ pub(crate) struct Times {
 }
 
 impl Market {
-    pub(super) fn times(&self, job: JobId, prover: Address) -> Times {
+    pub(super) fn time_limits(&self, job: JobId, prover: Address) -> TimeLimits {
         let (rules, batch) = (&self.rules, self.rollups.batch(job.batch));
         let (timing, record) =
             (self.timing(batch), self.fleet.record(prover, batch.profile.system));
@@ -46,6 +46,6 @@ impl Market {
         // An offer that lapses with its claim on the way is made again, and does no better.
         let jam = self.claim_delay().max(self.queue_delay()).min(rules.lease_allowance);
         let to_claim = timing.overhead().scaled(2, 1).max(jam.scaled(4, 1));
-        Times { to_claim: to_claim.max(rules.offer_lifetime), due, allowed }
+        TimeLimits { to_claim: to_claim.max(rules.offer_lifetime), due, allowed }
     }
 }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
+use super::{book, can_book};
 use crate::clock::Clock;
-use crate::workload::microseconds;
 use crate::{LeaseTime, Span, Timestamp};
 
 /// A coordinator whose clock has not been read for this long checks nothing, whatever it last said.
@@ -50,14 +50,12 @@ impl Checkers {
 
     /// Whether one more of the system's proofs could be checked by `horizon`.
     pub(crate) fn have_time(&self, system: SystemName, horizon: impl Fn() -> LeaseTime) -> bool {
-        let has_time = |it: &Panel| it.rate > 0 && it.booked_until <= microseconds(horizon());
-        self.0.get(&system).is_none_or(has_time)
+        self.0.get(&system).is_none_or(|it| can_book(it.booked_until, it.rate, horizon()))
     }
 
     pub(crate) fn book(&mut self, system: SystemName, now: LeaseTime) {
         if let Some(Panel { rate, booked_until, .. }) = self.0.get_mut(&system) {
-            let cost = 1_000_000 / u64::from(*rate).max(1);
-            *booked_until = microseconds(now).max(*booked_until).saturating_add(cost);
+            book(booked_until, *rate, now);
         }
     }
 
