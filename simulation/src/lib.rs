@@ -25,7 +25,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use coppice_lab::cast::Seed;
-use coppice_lab::observation::{Fact, Observation, Step, merge};
+use coppice_lab::history::{Fact, Observation, Step, merge};
 use coppice_lab::report::{Judge, Run, Violation};
 use coppice_market::BatchChange;
 use coppice_proof::Digest;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use coppice_coordinator::Settings;
 use coppice_lab::cast::{Draws, Seed};
-use coppice_lab::observation::Timeline;
+use coppice_lab::history::Timeline;
+use coppice_lab::live::{Pace, Stage};
 use coppice_lab::scenario::{Overrides, Scenario};
-use coppice_lab::stage::{Pace, Stage};
 use coppice_market::{Policy, Rules, Span, Timestamp};
 use coppice_proof::{Address, Depth};
 use coppice_protocol::{GenesisFile, Key, Member};

@@ -56,7 +56,7 @@ fn main() -> ExitCode {
     };
     // A backend is at most the lab's grandchild, and ends when its input does.
     if !matches!(command, Command::Backend(_)) {
-        coppice_lab::process::die_with_parent();
+        coppice_lab::live::process::die_with_parent();
     }
     logging::start(command.log_level(), output);
     command.run(output).map_or_else(|failure| output.fail(&failure), |()| ExitCode::SUCCESS)

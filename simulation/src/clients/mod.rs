@@ -9,12 +9,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coppice_client::{Client, Dial};
-use coppice_lab::clock::Clock;
 use coppice_lab::drill::Auditor;
-use coppice_lab::fleet::life_of;
-use coppice_lab::observation::{Fact, Observation};
-use coppice_lab::operator::Operation;
-use coppice_lab::recorder::Recorder;
+use coppice_lab::history::{Fact, Observation};
+use coppice_lab::live::fleet::life_of;
+use coppice_lab::live::operator::Operation;
+use coppice_lab::live::{Clock, Recorder};
 use coppice_proof::{BatchId, Digest, Sequence};
 use coppice_protocol::LedgerQuery;
 use futures::TryStreamExt;

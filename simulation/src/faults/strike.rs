@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use coppice_lab::cast::Draws;
-use coppice_lab::observation::{Fact, Observation};
+use coppice_lab::history::{Fact, Observation};
 use coppice_lab::scenario::{Fault, FaultKind};
 use rand::Rng;
 use rand::seq::SliceRandom;

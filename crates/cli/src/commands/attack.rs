@@ -27,9 +27,9 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run(Arguments { options, only }: &Arguments, output: Output) -> Outcome {
     let attacks = only.as_deref().unwrap_or(Attack::ALL);
-    let table = compare_all(attacks, &options.scenario()?, &options.rules());
-    output.print(&table, &table);
-    if table.kept_promises() {
+    let standings = compare_all(attacks, &options.scenario()?, &options.rules());
+    output.print(&standings, &standings);
+    if standings.kept_promises() {
         return Ok(());
     }
     let message = "a promise was broken; --json has each run's report, with the evidence";

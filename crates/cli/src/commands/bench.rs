@@ -4,7 +4,7 @@ mod over_time;
 
 use std::time::Duration;
 
-use coppice_lab::bench::{self, DiskFigures, Figures, Options};
+use coppice_lab::bench::throughput::{self, DiskFigures, Figures, Options};
 
 use self::over_time::OverTime;
 use crate::failure::Outcome;
@@ -50,7 +50,7 @@ pub(crate) fn run(arguments: &Arguments, output: Output) -> Outcome {
         proof_bytes: arguments.proof_bytes,
     };
     block_on(async {
-        let figures = unless_stopped(bench::run(&options)).await??;
+        let figures = unless_stopped(throughput::run(&options)).await??;
         output.print(&figures, describe(&figures));
         Ok(())
     })

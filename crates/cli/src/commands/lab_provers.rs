@@ -3,5 +3,5 @@
 use crate::failure::Outcome;
 
 pub(crate) fn run() -> Outcome {
-    Ok(coppice_lab::fleet::host()?)
+    Ok(coppice_lab::live::fleet::host()?)
 }

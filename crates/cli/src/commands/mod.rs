@@ -74,7 +74,7 @@ pub(crate) enum Command {
     Drill(drill::Arguments),
     /// Find the most jobs a second that five coordinators sustain on this machine
     Bench(bench::Arguments),
-    #[command(name = coppice_lab::fleet::SUBCOMMAND, hide = true)]
+    #[command(name = coppice_lab::live::fleet::SUBCOMMAND, hide = true)]
     LabProvers,
     /// Print a completion script for your shell
     Completions(completions::Arguments),

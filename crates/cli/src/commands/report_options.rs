@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use coppice_lab::page;
 use coppice_lab::report::Report;
-use coppice_lab::sizing::Sizing;
+use coppice_lab::sim::sizing::Sizing;
 use serde::Serialize;
 use serde_json::json;
 

@@ -1,7 +1,7 @@
 //! The programs that this machine runs for a network's proof systems.
 
 use coppice_backend::{Deadlines, Greeting, Process, Program, Programs, Purpose};
-use coppice_lab::backends::Backends;
+use coppice_lab::live::Backends;
 use coppice_proof::{SystemName, Systems};
 use coppice_protocol::GenesisFile;
 

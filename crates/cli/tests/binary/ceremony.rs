@@ -1,6 +1,6 @@
 //! Five parties found a network, and only public things pass between them.
 
-use coppice_lab::cluster::PortBlock;
+use coppice_lab::live::cluster::PortBlock;
 
 use crate::user::{BAD_INPUT, User};
 

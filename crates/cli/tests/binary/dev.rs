@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use coppice_lab::cluster::PortBlock;
+use coppice_lab::live::cluster::PortBlock;
 use nix::sys::signal::Signal;
 use serde_json::Value;
 

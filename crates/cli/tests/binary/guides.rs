@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use coppice_lab::cluster::PortBlock;
+use coppice_lab::live::cluster::PortBlock;
 
 use crate::network::Network;
 use crate::user::User;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use coppice_lab::cluster::PortBlock;
+use coppice_lab::live::cluster::PortBlock;
 use nix::sys::signal::Signal;
 use serde_json::Value;
 

@@ -1,6 +1,6 @@
 //! A network set up by hand, with the commands that `coppice genesis --help` gives.
 
-use coppice_lab::cluster::PortBlock;
+use coppice_lab::live::cluster::PortBlock;
 
 use crate::user::{Terminal, User};
 

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
-use coppice_lab::cluster::PortBlock;
+use coppice_lab::live::cluster::PortBlock;
 use serde_json::{Value, json};
 
 /// A running `coppice`, which is killed if it is dropped.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use forge::Forgery;
 
 use crate::cast::{Draws, Prover};
-use crate::scenario::{ProverGroup, Workload};
+use crate::scenario::{ProverGroup, ProvingCosts};
 
 /// How a prover treats one lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,8 +74,8 @@ pub struct Character {
 
 impl Character {
     /// The character of `prover`, before its first lease.
-    pub fn new(prover: &Prover, workload: &Workload) -> Self {
-        let luck = LogNormal::from_mean_cv(1.0, workload.spread);
+    pub fn new(prover: &Prover, costs: &ProvingCosts) -> Self {
+        let luck = LogNormal::from_mean_cv(1.0, costs.spread);
         Self {
             group: Arc::clone(&prover.group),
             speed: prover.speed,

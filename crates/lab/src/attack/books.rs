@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::arena::{Arena, NEWCOMERS, SLOW_NEWCOMERS, is_attacker};
-use crate::observation::{Fact, Observation, Step};
+use crate::history::{Fact, Observation, Step};
 use crate::report::Report;
 
 /// What proving is taken to cost, as a share of what it pays. The market cannot know the truth.

@@ -12,7 +12,7 @@ mod arena;
 mod books;
 pub(crate) mod scheme;
 mod schemes;
-mod table;
+mod standings;
 
 use coppice_market::Rules;
 use rayon::prelude::*;
@@ -23,7 +23,7 @@ use self::books::Books;
 pub use self::books::{Outcome, Takings};
 use self::scheme::Scheme;
 pub use self::schemes::Attack;
-pub use self::table::Table;
+pub use self::standings::Standings;
 use crate::report::Judge;
 use crate::scenario::Scenario;
 use crate::sim;
@@ -54,8 +54,8 @@ impl Attack {
 }
 
 /// Plays each of `attacks` on `scenario`.
-pub fn compare_all(attacks: &[Attack], scenario: &Scenario, rules: &Rules) -> Table {
-    Table {
+pub fn compare_all(attacks: &[Attack], scenario: &Scenario, rules: &Rules) -> Standings {
+    Standings {
         baseline: baseline(scenario, rules),
         attacks: attacks.par_iter().map(|attack| attack.compare(scenario, rules)).collect(),
     }
@@ -69,8 +69,8 @@ pub fn baseline(scenario: &Scenario, rules: &Rules) -> Outcome {
 fn play(arena: &Arena, rules: &Rules, scheme: Option<&'static dyn Scheme>) -> Outcome {
     let run = sim::conditions(&arena.scenario, rules);
     let (mut judge, mut books) = (Judge::new(run.clone()), Books::new(arena, rules));
-    let plot = scheme.map(|scheme| sim::Plot::new(scheme, arena.start()));
-    sim::play_against(&run, plot, |parcel| {
+    let attacker = scheme.map(|scheme| sim::Attacker::new(scheme, arena.start()));
+    sim::play_against(&run, attacker, |parcel| {
         for observation in parcel {
             books.observe(&observation);
             judge.observe(observation);

@@ -3,7 +3,6 @@
 //! The simulator and the drill play the same cast. Every actor draws from a stream of its own, so
 //! what one does never changes another's luck, whichever process it lives in.
 
-mod delay;
 mod operator;
 mod prover;
 mod rollup;

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use coppice_market::{BatchChange, RefusalCode};
 use coppice_proof::{RollupName, Sequence};
 
-use super::readers_agree::Progress;
+use super::readers_agree::Watermark;
 use super::{Findings, Promise};
-use crate::observation::{Fact, Observation, Submitted};
-use crate::story::Story;
+use crate::history::story::Story;
+use crate::history::{Fact, Observation, Submitted};
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    finalized: BTreeMap<RollupName, Progress>,
+    finalized: BTreeMap<RollupName, Watermark>,
     /// How many batches each reader of each rollup has seen final.
     readers: BTreeMap<(RollupName, u32), Sequence>,
 }

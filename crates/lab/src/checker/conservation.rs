@@ -8,8 +8,8 @@ use coppice_proof::{Address, BatchId};
 use rustc_hash::FxHashMap;
 
 use super::{Findings, Promise};
-use crate::observation::{Fact, Observation};
-use crate::story::Story;
+use crate::history::story::Story;
+use crate::history::{Fact, Observation};
 
 /// An account's balance, stake and unbonding stake.
 type Holdings = [Amount; 3];

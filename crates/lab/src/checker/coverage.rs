@@ -6,8 +6,8 @@ use coppice_market::LeaseOutcome;
 use coppice_proof::{BatchId, Digest};
 
 use super::{Findings, Promise};
-use crate::observation::{Fact, Observation};
-use crate::story::{JobStory, Story};
+use crate::history::story::{JobStory, Story};
+use crate::history::{Fact, Observation};
 
 #[derive(Default)]
 pub(super) struct Coverage {

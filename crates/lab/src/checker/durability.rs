@@ -6,8 +6,8 @@ use coppice_market::{Amount, Entry, LeaseOutcome};
 use coppice_proof::{Address, Digest};
 
 use super::{Findings, Promise};
-use crate::observation::{Fact, Observation};
-use crate::story::{JobStory, Story};
+use crate::history::story::{JobStory, Story};
+use crate::history::{Fact, Observation};
 
 #[derive(Default)]
 pub(super) struct Durability {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use coppice_market::{Evidence, LeaseOutcome, Slash};
 
 use super::{Findings, Promise};
-use crate::story::{JobStory, LeaseStory, Payment, Story};
+use crate::history::story::{JobStory, LeaseStory, Payment, Story};
 
 pub(super) struct FairSlashes;
 
@@ -30,8 +30,8 @@ impl Promise for FairSlashes {
 
 /// The latest moment at which the slash can have been made.
 fn slashed_by(Payment { read_at, made_at, .. }: Payment, story: &Story) -> Duration {
-    if story.weather.clocks_are_true() {
-        read_at.min(story.run.timeline.moment(made_at) + story.weather.tolerance)
+    if story.faults.clocks_are_true() {
+        read_at.min(story.run.timeline.moment(made_at) + story.faults.tolerance)
     } else {
         read_at
     }
@@ -61,14 +61,14 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
 
     let Some(expiry) = earliest_expiry(lease, story) else { return Ok(()) };
     let step = story.run.timeline.length(story.run.rules.lease_clock_step);
-    let outages = story.weather.outages(claimed..slashed_by.max(claimed));
+    let outages = story.faults.outages(claimed..slashed_by.max(claimed));
     let lost: Duration = outages.map(|outage| outage.saturating_sub(step)).sum();
     require(expiry <= slashed_by, "before it could have expired")?;
     require(expiry + lost <= slashed_by, "whose time ran out in an outage of the market")?;
 
     // A delivery that was never answered may never have arrived.
     let Some(Range { start: sent, end: answered }) = lease.delivery_refused else { return Ok(()) };
-    let had_time = sent + story.weather.tolerance < expiry && story.weather.is_calm(sent..expiry);
+    let had_time = sent + story.faults.tolerance < expiry && story.faults.is_calm(sent..expiry);
     require(answered >= expiry && !had_time, "though it delivered a valid proof before expiry")
 }
 
@@ -76,7 +76,7 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
 /// have been behind when the claim was applied, and have caught up since.
 pub(super) fn earliest_expiry(lease: &LeaseStory, story: &Story) -> Option<Duration> {
     let allowed = story.run.timeline.length(lease.time_allowed? - story.run.rules.lease_clock_step);
-    Some(lease.claim_sent? + allowed.saturating_sub(story.weather.tolerance))
+    Some(lease.claim_sent? + allowed.saturating_sub(story.faults.tolerance))
 }
 
 /// Holds the published evidence against itself, the ledger and what the prover was told.

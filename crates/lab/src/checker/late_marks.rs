@@ -5,7 +5,7 @@ use std::time::Duration;
 use coppice_market::BatchRecord;
 
 use super::{Findings, Promise};
-use crate::story::{BatchStory, Story};
+use crate::history::story::{BatchStory, Story};
 
 pub(super) struct LateMarks;
 
@@ -29,7 +29,7 @@ fn objection(
     window: Duration,
     story: &Story,
 ) -> Option<String> {
-    let Story { weather, run, .. } = story;
+    let Story { faults, run, .. } = story;
     let overran = record.finality.is_some_and(|finality| finality.at > record.admission.deadline);
     if (overran || record.late) && batch.seen_late.is_none() {
         return Some("missed its deadline, and readers were not told".to_owned());
@@ -37,7 +37,7 @@ fn objection(
     if batch.seen_late.is_some() && !record.late {
         return Some("lost its late mark".to_owned());
     }
-    if !weather.clocks_are_true() {
+    if !faults.clocks_are_true() {
         return None;
     }
 
@@ -45,12 +45,12 @@ fn objection(
     let sealed = run.timeline.moment(record.sealed_at);
     let sealed = batch.accepted.as_ref().map_or(sealed, |(_, it)| sealed.min(it.sealed));
     let deadline = sealed + window;
-    let slack = weather.tolerance;
+    let slack = faults.tolerance;
     if let Some(seen) = batch.seen_late.filter(|&seen| seen + slack < deadline) {
         return Some(format!("was marked late at {seen:.3?}, before its deadline {deadline:.3?}"));
     }
     let due = deadline.max(batch.seen_admitted?);
     let told = batch.seen_late.or(batch.seen_final).unwrap_or(story.now);
-    (told > due + slack && weather.is_calm(due..due + slack))
+    (told > due + slack && faults.is_calm(due..due + slack))
         .then(|| format!("was due at {deadline:.3?}, yet neither final nor late until {told:.3?}"))
 }

@@ -22,8 +22,8 @@ use serde::Serialize;
 
 pub(crate) use one_holder::most_live_leases;
 
-use crate::observation::{Fact, Observation};
-use crate::story::{JobStory, Story};
+use crate::history::story::{JobStory, Story};
+use crate::history::{Fact, Observation};
 
 /// One bug can break a promise a million times. The first few are evidence enough.
 const MOST_KEPT_PER_PROMISE: u64 = 20;

@@ -1,7 +1,7 @@
 //! A batch that was accepted may be late, but it becomes final.
 
 use super::{Findings, Promise};
-use crate::story::Story;
+use crate::history::story::Story;
 
 pub(super) struct NeverDropped;
 

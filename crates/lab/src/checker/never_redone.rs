@@ -1,7 +1,7 @@
 //! Once a job's proof has been acknowledged, the job is never leased again.
 
 use super::{Findings, Promise};
-use crate::story::{JobStory, Story};
+use crate::history::story::{JobStory, Story};
 
 pub(super) struct NeverRedone;
 

@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::fair_slashes::earliest_expiry;
 use super::{Findings, Promise};
-use crate::story::{JobStory, LeaseStory, Story};
+use crate::history::story::{JobStory, LeaseStory, Story};
 
 pub(super) struct OneHolder;
 

@@ -6,8 +6,8 @@ use coppice_market::BatchChange;
 use coppice_proof::{RollupName, Sequence};
 
 use super::{Findings, Promise};
-use crate::observation::{Fact, Observation};
-use crate::story::Story;
+use crate::history::story::Story;
+use crate::history::{Fact, Observation};
 
 #[derive(Default)]
 pub(super) struct Order {

@@ -4,7 +4,7 @@ use coppice_market::LeaseOutcome;
 use itertools::Itertools;
 
 use super::{Findings, Promise};
-use crate::story::{JobStory, LeaseStory, Story};
+use crate::history::story::{JobStory, LeaseStory, Story};
 
 pub(super) struct PaidOnce;
 

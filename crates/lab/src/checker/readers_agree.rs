@@ -8,8 +8,8 @@ use coppice_market::{BatchChange, RollupEvent};
 use coppice_proof::{Digest, RollupName, Sequence};
 
 use super::{Findings, Promise};
-use crate::observation::{Fact, Observation};
-use crate::story::Story;
+use crate::history::story::Story;
+use crate::history::{Fact, Observation};
 
 #[derive(Default)]
 pub(super) struct ReadersAgree {
@@ -22,15 +22,15 @@ struct Known {
     cursors: BTreeMap<u32, u64>,
     /// The digest of the event at each cursor.
     events: BTreeMap<u64, Digest>,
-    accepted: Progress,
-    finalized: Progress,
+    accepted: Watermark,
+    finalized: Watermark,
 }
 
 /// A count that only grows, with the time at which some client first knew of each value.
 #[derive(Default)]
-pub(super) struct Progress(Vec<(Duration, Sequence)>);
+pub(super) struct Watermark(Vec<(Duration, Sequence)>);
 
-impl Progress {
+impl Watermark {
     pub(super) fn reached(&mut self, at: Duration, count: Sequence) {
         if self.0.last().is_none_or(|&(_, known)| known < count) {
             self.0.push((at, count));
@@ -61,18 +61,18 @@ impl Promise for ReadersAgree {
             }
             &Fact::Polled { sent, rollup, next_sequence, next_final } => {
                 let known = self.rollups.entry(rollup).or_default();
-                for (progress, told, what) in [
+                for (watermark, told, what) in [
                     (&mut known.accepted, next_sequence, "accepted"),
                     (&mut known.finalized, next_final, "final"),
                 ] {
-                    let least = progress.known_before(sent);
+                    let least = watermark.known_before(sent);
                     if told < least {
                         found.add(format!(
                             "a read sent at {sent:.3?} found {told} of {rollup}'s batches {what}, \
                              after a client knew of {least}"
                         ));
                     }
-                    progress.reached(at, told);
+                    watermark.reached(at, told);
                 }
             }
             _ => {}

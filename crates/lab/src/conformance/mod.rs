@@ -4,10 +4,10 @@
 //! checks, as on a network. Passing shows that a backend keeps to the protocol and that a proof is
 //! bound to its task. It cannot show that a circuit is sound.
 
-mod conduct;
 mod example;
 mod flaw;
 mod forgeries;
+mod honest;
 mod malformed;
 mod specimen;
 
@@ -52,20 +52,20 @@ pub struct Finding {
 type Test = fn(&Rig, &Specimen) -> Result<()>;
 
 const TESTS: &[(&str, Test)] = &[
-    ("describes a batch alike every time", conduct::describes_alike),
-    ("commits to every transaction", conduct::commits_to_transactions),
-    ("checks a proof alike every time, many at once", conduct::checks_alike),
-    ("proves a leaf without transactions", conduct::proves_an_empty_leaf),
-    ("accepts the final proof", conduct::accepts_the_final_proof),
+    ("describes a batch alike every time", honest::describes_alike),
+    ("commits to every transaction", honest::commits_to_transactions),
+    ("checks a proof alike every time, many at once", honest::checks_alike),
+    ("proves a leaf without transactions", honest::proves_an_empty_leaf),
+    ("accepts the final proof", honest::accepts_the_final_proof),
     ("rejects each job's proof for every other job", forgeries::other_jobs),
     ("rejects the final proof for any other batch", forgeries::other_batches),
     ("rejects a final proof that is not whole", forgeries::partial_finals),
     ("rejects malformed proofs", malformed::proofs),
     ("rejects malformed calls", malformed::calls),
     ("rejects inputs that are not the job's", malformed::inputs),
-    ("answers while it proves", conduct::answers_while_proving),
-    ("stops a job that is cancelled", conduct::stops_when_cancelled),
-    ("exits when its input ends", conduct::exits_at_the_end),
+    ("answers while it proves", honest::answers_while_proving),
+    ("stops a job that is cancelled", honest::stops_when_cancelled),
+    ("exits when its input ends", honest::exits_at_the_end),
 ];
 
 /// Runs every test, and tells how each went. It stops early only if there is no proof to test with.

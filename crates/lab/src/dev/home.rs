@@ -7,11 +7,10 @@ use std::{fs, io};
 use coppice_market::{Amount, Rules};
 use coppice_proof::SystemName;
 
-use super::{DEFAULT_PORT, Options};
-use crate::backends::Backends;
-use crate::cluster::Cluster;
+use super::Options;
+use crate::live::cluster::{Cluster, DEFAULT_PORT};
+use crate::live::{Backends, Pace, Stage};
 use crate::scenario::{Overrides, Scenario, ScenarioError};
-use crate::stage::{Pace, Stage};
 
 const BUILT_IN: &str = include_str!("world.toml");
 

@@ -21,17 +21,10 @@ use tokio::time::sleep;
 pub use home::SetupError;
 pub use news::{News, Pulse};
 
-use crate::backends::Backends;
-use crate::clock::Clock;
-use crate::cluster::{Cluster, Node};
-use crate::fleet::Fleet;
-use crate::operator::Operation;
-use crate::recorder::Recorder;
-use crate::run_directory::RunDirectory;
-use crate::stage::Stage;
-
-/// The first of a dev network's ports, unless it is told otherwise.
-pub const DEFAULT_PORT: u16 = 7400;
+use crate::live::cluster::{Cluster, DEFAULT_PORT, Node};
+use crate::live::fleet::Fleet;
+use crate::live::operator::Operation;
+use crate::live::{Backends, Clock, Recorder, RunDirectory, Stage};
 
 /// Few enough processes for a laptop, and still several to lose one of.
 const PROVERS_PER_PROCESS: usize = 150;

@@ -12,8 +12,8 @@ use futures::TryStreamExt;
 use serde::Serialize;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
-use crate::clock::Clock;
-use crate::operator::Operation;
+use crate::live::Clock;
+use crate::live::operator::Operation;
 
 const PULSE_INTERVAL: Duration = Duration::from_secs(15);
 

@@ -10,8 +10,8 @@ use coppice_proof::Address;
 use coppice_protocol::{LedgerQuery, MAX_PAGE};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::observation::Fact;
-use crate::recorder::Recorder;
+use crate::history::Fact;
+use crate::live::Recorder;
 
 const READING_INTERVAL: Duration = Duration::from_secs(1);
 const READS_AT_ONCE: usize = 128;

@@ -10,10 +10,9 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Probe;
-use crate::network::Uplink;
-use crate::operator::Operation;
-use crate::recorder::Recorder;
-use crate::stage::Stage;
+use crate::live::network::Uplink;
+use crate::live::operator::Operation;
+use crate::live::{Recorder, Stage};
 
 const SETUP_TIMEOUT: Duration = Duration::from_mins(2);
 const SETTLING_INTERVAL: Duration = Duration::from_millis(250);

@@ -10,9 +10,9 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Drill;
-use crate::cluster::Node;
-use crate::cut::{Cut, Cuts, Party};
-use crate::observation::Fact;
+use crate::history::Fact;
+use crate::live::cluster::Node;
+use crate::scenario::cut::{Cut, Cuts, Party};
 use crate::scenario::{Fault, FaultKind, Role, Target};
 
 /// How old the disk is that a rollback brings back.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::Result;
 use coppice_market::LeaseOutcome;
 
-use crate::observation::{Fact, Observation, Step};
-use crate::recorder::Recorder;
+use crate::history::{Fact, Observation, Step};
+use crate::live::Recorder;
 use crate::report::{Judge, Report, Run};
 
 /// How far a drill has come.

@@ -33,16 +33,12 @@ use history::History;
 pub use history::Progress;
 use probe::Probe;
 
-use crate::backends::Backends;
-use crate::clock::Clock;
-use crate::cluster::Cluster;
-use crate::fleet::Fleet;
-use crate::network::Mesh;
-use crate::recorder::Recorder;
+use crate::live::cluster::Cluster;
+use crate::live::fleet::Fleet;
+use crate::live::network::Mesh;
+use crate::live::{Backends, Clock, Pace, Recorder, RunDirectory, Stage};
 use crate::report::{Report, Run};
-use crate::run_directory::RunDirectory;
 use crate::scenario::Scenario;
-use crate::stage::{Pace, Stage};
 
 const CLOSING_TIMEOUT: Duration = Duration::from_mins(15);
 /// A run that has broken down may have no cluster left to audit.

@@ -12,8 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::cast::Seed;
-use crate::observation::Fact;
-use crate::recorder::Recorder;
+use crate::history::Fact;
+use crate::live::Recorder;
 
 /// In real time.
 const WRITING_INTERVAL: Duration = Duration::from_millis(20);

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
 use super::{Drill, History, Progress};
-use crate::stage::Stage;
+use crate::live::Stage;
 
 pub(super) const ROUND: Duration = Duration::from_millis(250);
 const CALLING_INTERVAL: Duration = Duration::from_secs(5);

@@ -5,7 +5,7 @@ mod plots;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::report::{Report, Table, percent};
-use crate::sizing::{Sizing, Trial};
+use crate::sim::sizing::{Sizing, Trial};
 
 /// The page for `report`, of the scenario called `title`.
 pub fn render(title: &str, report: &Report, sizing: Option<&Sizing>) -> String {

@@ -6,7 +6,7 @@ use plotters::coord::types::RangedCoordf64;
 use plotters::prelude::*;
 
 use crate::report::{Passage, Report};
-use crate::sizing::Sizing;
+use crate::sim::sizing::Sizing;
 
 const SIZE: (u32, u32) = (900, 300);
 /// More could not be told apart, so neighbours are merged.

@@ -4,7 +4,7 @@ use coppice_proof::{BatchId, Sequence};
 use serde::Serialize;
 
 use crate::cast::Rollup;
-use crate::story::{BatchStory, Story};
+use crate::history::story::{BatchStory, Story};
 
 /// What became of the batches of one rollup, or of all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]

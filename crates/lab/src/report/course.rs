@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::story::{JobStory, Story};
+use crate::history::story::{JobStory, Story};
 
 /// A run's batches and load, moment by moment.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::observation::{Fact, Observation};
+use crate::history::story::Story;
+use crate::history::{Fact, Observation};
 use crate::scenario::{Fault, FaultKind};
-use crate::story::Story;
 
 /// What one fault cost.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -43,7 +43,7 @@ impl Gaps {
         if !self.stopped {
             self.end_gap(story.now, story);
         }
-        let reports = story.weather.outbreaks.iter().map(|outbreak| {
+        let reports = story.faults.outbreaks.iter().map(|outbreak| {
             let longest = self.longest.get(&outbreak.fault).copied().unwrap_or_default();
             let fault = &story.run.scenario.faults[outbreak.fault];
             FaultReport {
@@ -57,7 +57,7 @@ impl Gaps {
     }
 
     fn end_gap(&mut self, at: Duration, story: &Story) {
-        for outbreak in &story.weather.outbreaks {
+        for outbreak in &story.faults.outbreaks {
             let from = self.last_acknowledged.max(outbreak.during.start);
             let until = at.min(outbreak.during.end.saturating_add(Fault::AFTERMATH));
             let longest = self.longest.entry(outbreak.fault).or_default();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use coppice_proof::JobId;
 
 use super::batches::{Latency, percentiles};
-use crate::observation::{Fact, Observation, Step};
+use crate::history::{Fact, Observation, Step};
 
 #[derive(Default)]
 pub(super) struct Handovers {

@@ -9,8 +9,8 @@ use super::handover::Handovers;
 use super::provers::Payroll;
 use super::{Course, ProofCost, Report, Run, expect, proofs};
 use crate::checker::{Checker, most_live_leases};
-use crate::observation::Observation;
-use crate::story::{JobStory, Story};
+use crate::history::Observation;
+use crate::history::story::{JobStory, Story};
 
 /// Follows one run's history, which must come in order of time.
 pub struct Judge {

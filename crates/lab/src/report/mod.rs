@@ -28,7 +28,7 @@ pub use provers::Earnings;
 pub(crate) use text::{Table, percent, write_table};
 
 pub use crate::checker::Violation;
-pub use crate::story::Run;
+pub use crate::history::story::Run;
 
 /// What came of a run. It serialises as `--json` prints it, and displays as text for people.
 #[derive(Clone, Debug, PartialEq, Serialize)]

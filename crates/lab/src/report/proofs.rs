@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::observation::{Fact, Observation};
+use crate::history::{Fact, Observation};
 
 /// The dearest of one proof system's final proofs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]

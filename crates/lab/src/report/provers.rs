@@ -7,7 +7,7 @@ use coppice_proof::Address;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use crate::story::{JobStory, Story};
+use crate::history::story::{JobStory, Story};
 
 /// How one group of provers fared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, derive_more::AddAssign)]

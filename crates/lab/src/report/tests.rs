@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::*;
 use crate::adversary::Conduct;
-use crate::observation::{Fact, Observation, Step, Submitted, Timeline};
+use crate::history::{Fact, Observation, Step, Submitted, Timeline};
 use crate::scenario::tests::minimal;
 
 /// A judge of Tern, with 2 s leaves, 1 s merges and a window of ten minutes.

@@ -3,8 +3,10 @@
 //! `scenarios/README.md` defines every key. All durations here are in scenario time, which a
 //! drill's `--speedup` divides only when it acts on them.
 
+pub(crate) mod cut;
 mod fault;
 mod groups;
+mod network;
 mod validate;
 
 use std::path::{Path, PathBuf};
@@ -14,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, FaultKind, Offset, Role, Target};
 pub use groups::{ProverGroup, RollupGroup};
+pub use network::Network;
 
 /// Why a scenario cannot be run. A command that meets one exits with code 2.
 #[derive(Debug, thiserror::Error)]
@@ -62,7 +65,7 @@ pub struct Scenario {
     #[serde(default = "five")]
     pub coordinators: usize,
     /// What proving costs.
-    pub work: Workload,
+    pub work: ProvingCosts,
     /// What lies between any two processes.
     #[serde(default)]
     pub network: Network,
@@ -81,7 +84,7 @@ pub struct Scenario {
 /// The `[work]` table.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Workload {
+pub struct ProvingCosts {
     /// A leaf's mean proving time at speed 1.
     #[serde(with = "humantime_serde")]
     pub leaf: Duration,
@@ -97,20 +100,6 @@ pub struct Workload {
     /// Each check is padded to this much CPU time.
     #[serde(default, with = "humantime_serde")]
     pub check: Duration,
-}
-
-/// The `[network]` table.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Network {
-    /// The least round trip.
-    #[serde(with = "humantime_serde")]
-    pub rtt: Duration,
-    /// A round trip takes up to this much longer.
-    #[serde(with = "humantime_serde")]
-    pub jitter: Duration,
-    /// The chance that a message has to be retransmitted.
-    pub loss: f64,
 }
 
 /// The `[expect]` table.

@@ -19,9 +19,9 @@ const MOST_IN_A_GROUP: f64 = 1e6;
 type Checked = Result<(), ScenarioError>;
 
 /// The table whose keys are being checked, as the prefix of their names.
-struct Table(String);
+struct Section(String);
 
-impl Table {
+impl Section {
     fn named(name: &str) -> Self {
         Self(format!("{name}."))
     }
@@ -56,13 +56,13 @@ impl Table {
 impl Scenario {
     /// Checks every value. Needed only for a scenario that was built or changed in code.
     pub fn validate(&self) -> Result<(), ScenarioError> {
-        let top = Table(String::new());
+        let top = Section(String::new());
         top.span("duration", self.duration)?;
         top.require((1..=15).contains(&self.coordinators), "coordinators", "must be from 1 to 15")?;
         top.require(!self.rollups.is_empty(), "rollups", "must have at least one group")?;
         top.require(!self.provers.is_empty(), "provers", "must have at least one group")?;
 
-        let work = Table::named("work");
+        let work = Section::named("work");
         work.span("leaf", self.work.leaf)?;
         work.span("merge", self.work.merge)?;
         work.within("spread", self.work.spread, 0.0..=10.0)?;
@@ -70,26 +70,26 @@ impl Scenario {
         work.within("proof_bytes", self.work.proof_bytes, 0.0..=largest)?;
         work.moment("check", self.work.check)?;
 
-        let network = Table::named("network");
+        let network = Section::named("network");
         network.moment("rtt", self.network.rtt)?;
         network.moment("jitter", self.network.jitter)?;
         network.within("loss", self.network.loss, 0.0..=0.9)?;
 
         let mut names = BTreeSet::new();
         for (index, group) in self.rollups.iter().enumerate() {
-            rollups(&Table::entry("rollups", index), group, &mut names)?;
+            rollups(&Section::entry("rollups", index), group, &mut names)?;
         }
         let mut names = BTreeSet::new();
         for (index, group) in self.provers.iter().enumerate() {
-            let table = Table::entry("provers", index);
-            table.require(names.insert(&group.name), "name", "is used by an earlier group")?;
-            provers(&table, group)?;
+            let section = Section::entry("provers", index);
+            section.require(names.insert(&group.name), "name", "is used by an earlier group")?;
+            provers(&section, group)?;
         }
         for (index, each) in self.faults.iter().enumerate() {
-            fault(&Table::entry("faults", index), each, self.coordinators)?;
+            fault(&Section::entry("faults", index), each, self.coordinators)?;
         }
 
-        let expect = Table::named("expect");
+        let expect = Section::named("expect");
         let limit = |key, value: Option<f64>| {
             expect.require(value.is_none_or(|value| value >= 0.0), key, "must not be negative")
         };
@@ -100,10 +100,10 @@ impl Scenario {
 
     /// Checks that every group's proof system is the stand-in or one of `backends`.
     pub fn require_systems(&self, backends: &[SystemName]) -> Result<(), ScenarioError> {
-        let require = |table, (index, system): (usize, SystemName)| {
+        let require = |section, (index, system): (usize, SystemName)| {
             let is_there = system.as_str() == StandIn::NAME || backends.contains(&system);
             let advice = format!("needs `coppice drill` or `dev`, with --backend {system}=PROGRAM");
-            Table::entry(table, index).require(is_there, "system", &advice)
+            Section::entry(section, index).require(is_there, "system", &advice)
         };
         let mut rollups = self.rollups.iter().map(|group| group.system).enumerate();
         rollups.try_for_each(|group| require("rollups", group))?;
@@ -112,38 +112,38 @@ impl Scenario {
     }
 }
 
-fn rollups(table: &Table, group: &RollupGroup, names: &mut BTreeSet<String>) -> Checked {
-    table.within("count", group.count, 0.0..=MOST_IN_A_GROUP)?;
+fn rollups(section: &Section, group: &RollupGroup, names: &mut BTreeSet<String>) -> Checked {
+    section.within("count", group.count, 0.0..=MOST_IN_A_GROUP)?;
     for name in group.names() {
         let requirement = "must make names of 1 to 32 bytes, without '/' or control characters";
-        table.require(name.parse::<RollupName>().is_ok(), "name", requirement)?;
-        table.require(names.insert(name), "name", "is used by an earlier rollup")?;
+        section.require(name.parse::<RollupName>().is_ok(), "name", requirement)?;
+        section.require(names.insert(name), "name", "is used by an earlier rollup")?;
     }
-    table.span("every", group.every)?;
-    table.within("burst", group.burst, 1.0..=MOST_IN_A_GROUP)?;
-    table.moment("start", group.start)?;
-    table.require(group.transactions >= 1, "transactions", "must be at least 1")?;
-    table.span("window", group.window)?;
-    table.require(group.window <= LONGEST_WINDOW, "window", "must be at most 30 days")?;
+    section.span("every", group.every)?;
+    section.within("burst", group.burst, 1.0..=MOST_IN_A_GROUP)?;
+    section.moment("start", group.start)?;
+    section.require(group.transactions >= 1, "transactions", "must be at least 1")?;
+    section.span("window", group.window)?;
+    section.require(group.window <= LONGEST_WINDOW, "window", "must be at most 30 days")?;
     let most = Rules::default().max_backlog_limit;
-    table.within("backlog_limit", group.backlog_limit, 1.0..=most.into())?;
-    table.within("weight", group.weight, FACTOR)
+    section.within("backlog_limit", group.backlog_limit, 1.0..=most.into())?;
+    section.within("weight", group.weight, FACTOR)
 }
 
-fn provers(table: &Table, group: &ProverGroup) -> Checked {
+fn provers(section: &Section, group: &ProverGroup) -> Checked {
     let [slowest, fastest] = group.speed;
-    table.within("count", group.count, 0.0..=MOST_IN_A_GROUP)?;
-    table.within("speed", slowest, FACTOR)?;
-    table.within("speed", fastest, FACTOR)?;
-    table.require(slowest <= fastest, "speed", "must be [min, max], the lesser first")?;
-    table.within("slots", group.slots, 1.0..=Rules::default().max_slots.into())?;
-    table.within("stake", group.stake, 1.0..=1e6)?;
-    table.moment("join", group.join)?;
+    section.within("count", group.count, 0.0..=MOST_IN_A_GROUP)?;
+    section.within("speed", slowest, FACTOR)?;
+    section.within("speed", fastest, FACTOR)?;
+    section.require(slowest <= fastest, "speed", "must be [min, max], the lesser first")?;
+    section.within("slots", group.slots, 1.0..=Rules::default().max_slots.into())?;
+    section.within("stake", group.stake, 1.0..=1e6)?;
+    section.moment("join", group.join)?;
     let joins_first = group.leave.is_none_or(|leave| leave >= group.join);
-    table.require(joins_first, "leave", "must not come before `join`")?;
-    table.moment("leave", group.leave.unwrap_or_default())?;
-    table.span("uptime", group.uptime.unwrap_or(LONGEST))?;
-    table.moment("downtime", group.downtime)?;
+    section.require(joins_first, "leave", "must not come before `join`")?;
+    section.moment("leave", group.leave.unwrap_or_default())?;
+    section.span("uptime", group.uptime.unwrap_or(LONGEST))?;
+    section.moment("downtime", group.downtime)?;
 
     let chances = [
         ("stall", group.stall),
@@ -153,37 +153,37 @@ fn provers(table: &Table, group: &ProverGroup) -> Checked {
     ];
     let mut total = 0.0;
     for (key, chance) in chances {
-        table.within(key, chance, SHARE)?;
+        section.within(key, chance, SHARE)?;
         total += chance;
         // Chances such as 0.1, 0.2 and 0.7 add up to a hair over 1 in binary.
         let requirement = "brings the sum of `stall`, `drag`, `sandbag` and `forge` above 1";
-        table.require(total <= 1.0 + 1e-9, key, requirement)?;
+        section.require(total <= 1.0 + 1e-9, key, requirement)?;
     }
-    table.within("max_level", group.max_level, 0.0..=Depth::FULL.get().into())?;
-    table.within("min_level", group.min_level, 0.0..=group.max_level.into())
+    section.within("max_level", group.max_level, 0.0..=Depth::FULL.get().into())?;
+    section.within("min_level", group.min_level, 0.0..=group.max_level.into())
 }
 
-fn fault(table: &Table, fault: &Fault, coordinators: usize) -> Checked {
+fn fault(section: &Section, fault: &Fault, coordinators: usize) -> Checked {
     use FaultKind::{CutProvers, Partition, Skew};
 
-    table.moment("at", fault.at)?;
-    table.moment("duration", fault.duration)?;
+    section.moment("at", fault.at)?;
+    section.moment("duration", fault.duration)?;
     let needed = format!("is needed by a `{}` fault", fault.kind);
-    table.require(fault.target.is_some() || fault.kind == CutProvers, "target", &needed)?;
-    table.require(fault.share.is_some() || fault.kind != CutProvers, "share", &needed)?;
-    table.require(fault.offset.is_some() || fault.kind != Skew, "offset", &needed)?;
+    section.require(fault.target.is_some() || fault.kind == CutProvers, "target", &needed)?;
+    section.require(fault.share.is_some() || fault.kind != CutProvers, "share", &needed)?;
+    section.require(fault.offset.is_some() || fault.kind != Skew, "offset", &needed)?;
 
     let meaningless = format!("means nothing to a `{}` fault: remove it", fault.kind);
     let takes_share = matches!(fault.kind, Partition | CutProvers);
-    table.require(fault.share.is_none() || takes_share, "share", &meaningless)?;
-    table.require(fault.offset.is_none() || fault.kind == Skew, "offset", &meaningless)?;
-    table.require(fault.target.is_none() || fault.kind != CutProvers, "target", &meaningless)?;
+    section.require(fault.share.is_none() || takes_share, "share", &meaningless)?;
+    section.require(fault.offset.is_none() || fault.kind == Skew, "offset", &meaningless)?;
+    section.require(fault.target.is_none() || fault.kind != CutProvers, "target", &meaningless)?;
 
-    table.within("share", fault.share.unwrap_or_default(), SHARE)?;
+    section.within("share", fault.share.unwrap_or_default(), SHARE)?;
     if let Some(Target::Nodes(nodes)) = &fault.target {
         let requirement = format!("must list distinct nodes from 0 to {}", coordinators - 1);
         let valid: BTreeSet<_> = nodes.iter().filter(|&&node| node < coordinators).collect();
-        table.require(valid.len() == nodes.len(), "target", &requirement)?;
+        section.require(valid.len() == nodes.len(), "target", &requirement)?;
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use coppice_proof::Address;
 
 use super::address;
 use crate::cast::Seed;
-use crate::cut::{Cut, Cuts, Party};
+use crate::scenario::cut::{Cut, Cuts, Party};
 use crate::scenario::{Fault, FaultKind, Offset};
 
 pub(super) struct Node {

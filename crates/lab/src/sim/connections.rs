@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::{Happening, World};
-use crate::cut::Party;
-use crate::observation::Fact;
+use crate::history::Fact;
+use crate::scenario::cut::Party;
 
 /// A dead node's connections are reset. A client dials the next node at once.
 const NOTICING_A_RESET: Range<Duration> = Duration::ZERO..Duration::from_millis(50);
@@ -120,7 +120,7 @@ impl World<'_> {
         // Clients connect before the run begins. Later it takes a handshake and a read barrier.
         let setting_up = match self.now + delay {
             Duration::ZERO => Duration::ZERO,
-            _ => (0..4).map(|_| self.latency.round_trip()).sum(),
+            _ => (0..4).map(|_| self.delays.round_trip()).sum(),
         };
         self.after(delay + setting_up, Happening::Connects(Line { client, gateway: 0, serial }));
     }
@@ -129,7 +129,7 @@ impl World<'_> {
         let nodes = 0..self.cluster.nodes.len();
         let gateways: Vec<_> =
             nodes.filter(|&it| self.cluster.serves(it, client.party())).collect();
-        let gateway = self.latency.pick(&gateways);
+        let gateway = self.delays.pick(&gateways);
         self.connections.renew(client, gateway.map_or(State::Stranded, State::Connected));
         match (self.connections.line(client), client) {
             (Some(line), Client::Prover(_)) => self.welcome(line),
@@ -140,7 +140,7 @@ impl World<'_> {
 
     /// How long from now something that was just committed takes to reach a client.
     pub(super) fn way_back(&mut self, line: Line) -> Duration {
-        self.relay(line.gateway) + self.latency.hop()
+        self.relay(line.gateway) + self.delays.hop()
     }
 
     /// Sends news of what was just committed down a client's stream.
@@ -177,7 +177,7 @@ impl World<'_> {
             self.sign_reading(node, self.now);
         }
         if self.cluster.leader().is_none() {
-            let election = self.latency.election();
+            let election = self.delays.election();
             self.after(election, Happening::Elected { term: self.cluster.term });
         }
         for client in self.connections.clients() {
@@ -191,7 +191,7 @@ impl World<'_> {
                 }
                 _ => continue,
             };
-            let wait = self.latency.within(wait);
+            let wait = self.delays.within(wait);
             self.dial(client, wait);
         }
     }

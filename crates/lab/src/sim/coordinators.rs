@@ -11,7 +11,7 @@ use coppice_proof::{Address, Digest};
 
 use super::connections::Client;
 use super::{Happening, TIMELINE, World};
-use crate::observation::Fact;
+use crate::history::Fact;
 
 /// A gateway gives up on a lease after this many heartbeats without it, and a little slack.
 const MISSED_HEARTBEATS: u32 = 3;
@@ -82,21 +82,21 @@ impl World<'_> {
 
     /// Between `gateway` and the leader, either way.
     pub(super) fn relay(&mut self, gateway: usize) -> Duration {
-        self.latency.relay(self.cluster.leader() == Some(gateway))
+        self.delays.relay(self.cluster.leader() == Some(gateway))
     }
 
     /// From a gateway's having a command until it is committed.
     pub(super) fn ordering(&mut self, gateway: usize) -> Duration {
-        self.relay(gateway) + self.latency.majority_write(self.cluster.serving.len())
+        self.relay(gateway) + self.delays.majority_write(self.cluster.serving.len())
     }
 
     pub(super) fn elect(&mut self, term: u32) {
         if term == self.cluster.term
-            && let Some(leader) = self.latency.pick(&self.cluster.serving)
+            && let Some(leader) = self.delays.pick(&self.cluster.serving)
         {
             self.cluster.elect(leader);
             for request in std::mem::take(&mut self.unordered) {
-                let again = self.latency.hop() + self.latency.round_trip();
+                let again = self.delays.hop() + self.delays.round_trip();
                 self.after(again, request);
             }
         }
@@ -107,7 +107,7 @@ impl World<'_> {
         for node in 0..self.cluster.nodes.len() {
             self.apply_reading(node, self.now);
             let interval = self.market.rules().reading_interval.into();
-            let phase = self.latency.within(Duration::ZERO..interval);
+            let phase = self.delays.within(Duration::ZERO..interval);
             self.sign_reading(node, phase);
         }
     }
@@ -155,12 +155,12 @@ impl World<'_> {
 
     fn suspect(&mut self, suspicion: Suspicion, delay: Duration) {
         let interval: Duration = self.market.rules().heartbeat_interval.into();
-        let since_last_heartbeat = self.latency.within(Duration::ZERO..interval);
-        let until_next_look = self.latency.within(Duration::ZERO..interval / 2);
+        let since_last_heartbeat = self.delays.within(Duration::ZERO..interval);
+        let until_next_look = self.delays.within(Duration::ZERO..interval / 2);
         let noticing =
             MISSED_HEARTBEATS * interval + SLACK - since_last_heartbeat + until_next_look;
         // The gateway first asks its peers whether the prover has merely moved to one of them.
-        let asking = self.latency.hop() + self.latency.round_trip();
+        let asking = self.delays.hop() + self.delays.round_trip();
         let logging = asking + self.ordering(suspicion.gateway);
         self.after(delay + noticing + logging, Happening::Hint(suspicion));
     }

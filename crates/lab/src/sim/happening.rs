@@ -5,7 +5,7 @@ use coppice_market::LeaseId;
 use super::connections::Line;
 use super::leases::{Notice, Request};
 use super::{World, coordinators, operators, probe};
-use crate::observation::Fact;
+use crate::history::Fact;
 
 /// Something that is due at some moment. Provers, rollups, nodes and faults go by their numbers.
 pub(super) enum Happening {

@@ -14,7 +14,7 @@ use super::coordinators::signed;
 use super::vetting::Docket;
 use super::{Happening, World};
 use crate::adversary::{Conduct, Opportunity, Plan};
-use crate::observation::{Fact, Step};
+use crate::history::{Fact, Step};
 
 /// How often a prover that is withholding a proof thinks again.
 const SECOND_THOUGHTS: Duration = Duration::from_millis(100);
@@ -132,7 +132,7 @@ impl World<'_> {
             return;
         }
         let level = id.job.position.level;
-        let fetching = self.latency.hop() + self.latency.transfer(self.input_bytes(id.job));
+        let fetching = self.delays.hop() + self.delays.transfer(self.input_bytes(id.job));
         let time_left = expires_at.map_or(time_allowed, |at| at - self.market.lease_time());
         let work = self.true_work(id.job, Duration::from_millis(work.0));
         let expires_in = Duration::from(time_left).saturating_sub(fetching);
@@ -194,7 +194,7 @@ impl World<'_> {
             return;
         };
         let (bytes, serving) = (self.proof_bytes(), self.cluster.serving.len());
-        let storing = self.latency.transfer(bytes) + self.latency.store(bytes, serving);
+        let storing = self.delays.transfer(bytes) + self.delays.store(bytes, serving);
         let Docket { received, checked, .. } = self.vet(lease, storing);
         let delay = storing.max(checked.saturating_sub(self.now)) + self.ordering(line.gateway);
         let valid = !matches!(plan.conduct, Conduct::Forge(_));
@@ -208,7 +208,7 @@ impl World<'_> {
 
     fn send_after(&mut self, wait: Duration, prover: usize, request: Request) {
         if let Some(line) = self.connections.line(Client::Prover(prover)) {
-            let delay = wait + self.latency.hop() + self.ordering(line.gateway);
+            let delay = wait + self.delays.hop() + self.ordering(line.gateway);
             self.after(delay, Happening::Request(line, request));
         }
     }

@@ -13,17 +13,18 @@
 //! the same judge reads it. Nothing depends on anything but the scenario and the rules.
 
 mod agenda;
+mod attacker;
 mod cluster;
 mod connections;
 mod coordinators;
+mod delays;
 mod happening;
-mod latency;
 mod leases;
 mod operators;
-mod plot;
 mod probe;
 mod proofs;
 mod provers;
+pub mod sizing;
 mod vetting;
 
 use std::panic::resume_unwind;
@@ -36,15 +37,15 @@ use coppice_proof::{Address, RollupName};
 use rustc_hash::FxHashMap;
 
 use self::agenda::Agenda;
+pub(crate) use self::attacker::Attacker;
 use self::cluster::Cluster;
 use self::connections::{Client, Connections};
+use self::delays::Delays;
 use self::happening::Happening;
-use self::latency::Latency;
 use self::operators::SimulatedRollup;
-pub(crate) use self::plot::Plot;
 use self::provers::SimulatedProver;
 use crate::cast::{Cast, Seed};
-use crate::observation::{Fact, Observation, Timeline};
+use crate::history::{Fact, Observation, Timeline};
 use crate::report::{Judge, Report, Run};
 use crate::scenario::Scenario;
 
@@ -79,13 +80,13 @@ pub(crate) fn play(run: &Run, history: impl FnMut(Vec<Observation>)) {
     play_against(run, None, history);
 }
 
-/// The same, with the attacker's provers and rollups following a `plot`.
+/// The same, with an `attacker` running some of the provers and rollups.
 pub(crate) fn play_against(
     run: &Run,
-    plot: Option<Plot>,
+    attacker: Option<Attacker>,
     mut history: impl FnMut(Vec<Observation>),
 ) {
-    let mut world = World { plot, ..World::new(run, &mut history) };
+    let mut world = World { attacker, ..World::new(run, &mut history) };
     world.open();
     while !world.is_over {
         let (now, happening) = world.agenda.pop().expect("a roll call is always due");
@@ -111,13 +112,13 @@ struct World<'run> {
     /// The requests that wait for a leader.
     unordered: Vec<Happening>,
     connections: Connections,
-    latency: Latency,
+    delays: Delays,
     dockets: vetting::Dockets,
     provers: Vec<SimulatedProver>,
     prover_numbers: FxHashMap<Address, usize>,
     rollups: Vec<SimulatedRollup>,
     rollup_numbers: FxHashMap<RollupName, usize>,
-    plot: Option<Plot>,
+    attacker: Option<Attacker>,
     accounts: Vec<Address>,
     last_progress: Duration,
     is_over: bool,
@@ -158,14 +159,14 @@ impl<'run> World<'run> {
             cluster,
             unordered: Vec::new(),
             connections: Connections::new(provers.len(), rollups.len()),
-            latency: Latency::new(scenario),
+            delays: Delays::new(scenario),
             dockets: vetting::Dockets::new(),
             prover_numbers: provers.iter().map(|prover| prover.account).zip(0..).collect(),
             rollup_numbers: cast.rollups.iter().map(|rollup| rollup.name).zip(0..).collect(),
             provers,
             rollups,
             cast,
-            plot: None,
+            attacker: None,
             accounts: genesis.balances.into_keys().collect(),
             last_progress: scenario.last_relief(),
             is_over: false,

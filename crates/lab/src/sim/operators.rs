@@ -13,7 +13,7 @@ use super::connections::{Client, Line};
 use super::coordinators::signed;
 use super::{Happening, TIMELINE, World, address, proofs};
 use crate::cast::{Operator, Rollup, Seed};
-use crate::observation::{Fact, Submitted};
+use crate::history::{Fact, Submitted};
 
 /// A transaction's mean size, with its length in front.
 const TRANSACTION_BYTES: u64 = 154;
@@ -125,8 +125,8 @@ impl World<'_> {
 
     fn submit(&mut self, line: Line) {
         let bytes = self.rollups[line.client.number()].batch_bytes();
-        let storing = self.latency.store(bytes, self.cluster.serving.len());
-        let delay = self.latency.transfer(bytes) + storing + self.ordering(line.gateway);
+        let storing = self.delays.store(bytes, self.cluster.serving.len());
+        let delay = self.delays.transfer(bytes) + storing + self.ordering(line.gateway);
         self.after(delay, Happening::Submission(line));
     }
 

@@ -11,7 +11,7 @@ use super::leases::{Held, Request};
 use super::{Happening, World, address, proofs};
 use crate::adversary::Character;
 use crate::cast::{Prover, Seed, Visit};
-use crate::observation::Fact;
+use crate::history::Fact;
 use crate::scenario::Scenario;
 
 /// How often a prover that has left asks again for the rest of its stake.

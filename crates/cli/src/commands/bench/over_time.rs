@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use clap::value_parser;
-use coppice_lab::longevity::history::{self, Milestone, ReadBack, Returns, Timing};
-use coppice_lab::longevity::snapshots::{self, Figures};
+use coppice_lab::bench::history::{self, Milestone, ReadBack, Returns, Timing};
+use coppice_lab::bench::snapshots::{self, Figures};
 use coppice_proof::Depth;
 
 use crate::failure::Outcome;

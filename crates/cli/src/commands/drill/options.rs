@@ -4,7 +4,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::{Duration, Instant};
 
 use coppice_lab::drill::Progress;
-use coppice_lab::stage::Pace;
+use coppice_lab::live::Pace;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 

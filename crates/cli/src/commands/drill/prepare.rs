@@ -3,9 +3,9 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use coppice_lab::cluster::{PASSWORD, Site};
 use coppice_lab::drill::shares::Plan;
-use coppice_lab::stage::Stage;
+use coppice_lab::live::Stage;
+use coppice_lab::live::cluster::{PASSWORD, Site};
 use serde_json::json;
 
 use super::options::PaceOptions;

@@ -5,7 +5,7 @@ use coppice_market::Span;
 use coppice_proof::Digest;
 
 use super::*;
-use crate::observation::Submitted;
+use crate::history::Submitted;
 
 impl History {
     fn submission(&mut self, accepted: bool) -> &mut Submitted {

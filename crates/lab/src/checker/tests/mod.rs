@@ -12,7 +12,7 @@ use coppice_market::{
 };
 use coppice_proof::{Address, Sequence};
 
-use crate::observation::{Fact, Observation, Step};
+use crate::history::{Fact, Observation, Step};
 use crate::report::{Judge, Report, Run};
 use crate::scenario::{Overrides, Scenario};
 use crate::sim;
@@ -210,7 +210,7 @@ fn the_records_of_two_shares_merge_into_the_whole() {
     let (far, near): (Vec<_>, Vec<_>) = observations.into_iter().partition(is_far);
     History { run: run.clone(), observations: near.clone() }.holds();
 
-    let merged: Vec<_> = crate::observation::merge([far, near]).collect();
+    let merged: Vec<_> = crate::history::merge([far, near]).collect();
     assert!(merged.is_sorted_by_key(|observation| observation.at));
     assert_eq!(History { run, observations: merged }.judge(), truth().judge());
 }

@@ -10,7 +10,7 @@ use coppice_market::{Span, Timestamp};
 use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
 
-use crate::observation::{Fact, Observation};
+use crate::history::{Fact, Observation};
 use crate::report::Run;
 use crate::scenario::{Fault, FaultKind, Target};
 

@@ -19,7 +19,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::observation::Observation;
+use crate::history::Observation;
 use crate::report::Run;
 
 const LABEL_BYTES: u64 = 12;
@@ -151,7 +151,7 @@ mod tests {
     use coppice_market::Rules;
 
     use super::*;
-    use crate::observation::Fact;
+    use crate::history::Fact;
     use crate::scenario::{Overrides, Scenario};
 
     /// Writes frames of observations at these seconds, lets `harm` at the bytes, and reads them.

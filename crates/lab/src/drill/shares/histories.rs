@@ -9,7 +9,7 @@ use itertools::{Itertools, process_results};
 
 use super::declared;
 use super::file::Reader;
-use crate::observation::{Fact, Observation, Step};
+use crate::history::{Fact, Observation, Step};
 use crate::report::{Judge, Report, Unmet};
 
 /// The histories of all the shares of one run.

@@ -9,10 +9,10 @@ use coppice_protocol::GenesisFile;
 use serde::{Deserialize, Serialize};
 
 use super::meeting::Meetings;
-use crate::cluster::{GENESIS, Site, found_at};
 use crate::drill::Probe;
+use crate::live::cluster::{GENESIS, Site, found_at};
+use crate::live::{Pace, Stage};
 use crate::scenario::Scenario;
-use crate::stage::{Pace, Stage};
 
 const TERMS: &str = "drill.json";
 

@@ -9,7 +9,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::file::Writer;
 use crate::drill::Progress;
-use crate::recorder::Recorder;
+use crate::live::Recorder;
 
 /// Longer would compress a little better, and lose more if the share were killed.
 const WRITING_INTERVAL: Duration = Duration::from_secs(2);

@@ -13,14 +13,11 @@ use super::Plan;
 use super::file::{Heading, Writer};
 use super::meeting::{Meetings, Occasion};
 use super::scribe::Scribe;
-use crate::clock::Clock;
 use crate::drill::{Auditor, Clients, Progress, closing_timeout, watchdog};
-use crate::fleet::{self, Fleet};
-use crate::observation::Timeline;
-use crate::recorder::Recorder;
+use crate::history::Timeline;
+use crate::live::fleet::{self, Fleet};
+use crate::live::{Clock, Recorder, RunDirectory, Stage};
 use crate::report::Run;
-use crate::run_directory::RunDirectory;
-use crate::stage::Stage;
 
 /// For every share to hear that the last is ready.
 const NOTICE: Duration = Duration::from_secs(1);

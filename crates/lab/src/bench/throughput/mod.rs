@@ -1,0 +1,207 @@
+//! The most jobs a second that five real coordinators sustain.
+//!
+//! The load is a closed loop. Provers whose proofs cost next to nothing take whatever they are
+//! offered, and operators submit a batch whenever one goes final, keeping more jobs ready than the
+//! fleet has slots. So every slot is always waiting on the coordinators, which are the bottleneck.
+//! Nothing lies between the processes, and nothing is switched off: every request is signed, every
+//! proof vetted and fsynced by a majority, and every final proof checked offline.
+//!
+//! Later versions are timed against this one, so the load and the meaning of each figure are fixed.
+
+mod disk;
+mod meter;
+mod tally;
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coppice_client::Client;
+use coppice_market::Rules;
+use coppice_proof::{Depth, Sequence};
+use futures::future::try_join_all;
+use serde::Serialize;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+pub use disk::DiskFigures;
+use disk::Yardstick;
+use meter::Meter;
+pub use tally::Latency;
+use tally::Tally;
+
+use crate::live::cluster::Cluster;
+use crate::live::fleet::Fleet;
+use crate::live::operator::Operation;
+use crate::live::{Clock, Pace, Recorder, RunDirectory, Stage};
+use crate::scenario::{Overrides, Scenario};
+
+const LOAD: &str = include_str!("load.toml");
+const WARM_UP: Duration = Duration::from_secs(5);
+/// How long the open batches may take to finish once the measurement is over.
+const DRAIN_TIMEOUT: Duration = Duration::from_mins(10);
+const ROUND: Duration = Duration::from_millis(250);
+/// Enough processes that no one of them is ever short of a core before the coordinators are.
+const PROVERS_PER_PROCESS: usize = 25;
+/// What the proofs of open batches may take on each coordinator's disk.
+const OPEN_BYTES: u64 = 2 << 30;
+
+/// What to measure.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `coppice` binary, which the coordinators and provers are subcommands of.
+    pub program: PathBuf,
+    /// How long to measure for, after the warm-up.
+    pub duration: Duration,
+    /// The size to which each proof is padded.
+    pub proof_bytes: u32,
+}
+
+impl Options {
+    fn measured(&self) -> Range<Duration> {
+        WARM_UP..WARM_UP + self.duration
+    }
+}
+
+/// The figures, all from the measured time alone.
+#[derive(Clone, Debug, Serialize)]
+pub struct Figures {
+    /// Winning deliveries acknowledged each second.
+    pub jobs_per_s: f64,
+    /// From sending a delivery to its acknowledgement.
+    pub ack_ms: Latency,
+    /// The CPU time of all the coordinators together, over the jobs won.
+    pub coordinator_cpu_us_per_job: f64,
+    /// The most resident memory that any one coordinator had, in MiB.
+    pub coordinator_rss_mb: f64,
+    /// The same as `coordinator_cpu_us_per_job` for the provers and operators, who share the machine.
+    pub load_cpu_us_per_job: f64,
+    /// How long was measured.
+    pub seconds: u64,
+    /// The size to which each proof was padded.
+    pub proof_bytes: u32,
+    /// The final proofs that passed the offline check, which is all of them, warm-up included.
+    pub proofs_checked: u64,
+    /// If proofs were padded.
+    #[serde(flatten)]
+    pub disk: Option<DiskFigures>,
+}
+
+/// Saturates a fresh cluster, and fails unless every batch ends with a valid final proof.
+pub async fn run(options: &Options) -> Result<Figures> {
+    let mut scenario = Scenario::parse(LOAD, Overrides::default())?;
+    scenario.work.proof_bytes = options.proof_bytes;
+    let (writers, measured) = (scenario.coordinators as u64, options.measured());
+    let yardstick = match options.proof_bytes {
+        0 => None,
+        _ => Some(Yardstick::before(writers, fit_on_disk(&mut scenario), measured).await?),
+    };
+    let directory = RunDirectory::new("bench")?;
+    let figures = measure(&Stage::new(scenario, Pace::REAL), options, directory.path()).await;
+    let (mut figures, written_bytes) = directory.keep_on_error(figures)?.0;
+    if let Some(yardstick) = yardstick {
+        let written = written_bytes as f64 / options.duration.as_secs_f64();
+        figures.disk =
+            Some(yardstick.after(options.proof_bytes, figures.jobs_per_s, written).await?);
+    }
+    Ok(figures)
+}
+
+/// Opens fewer batches at once if their proofs would take too much room, and says what they take.
+fn fit_on_disk(scenario: &mut Scenario) -> u64 {
+    let batch_bytes = Depth::FULL.jobs() as u64 * u64::from(scenario.work.proof_bytes);
+    let most = u32::try_from(OPEN_BYTES / batch_bytes).unwrap_or(u32::MAX).max(2);
+    let rollups = &mut scenario.rollups[0];
+    rollups.count = rollups.count.min(most);
+    rollups.backlog_limit = rollups.backlog_limit.min(most / rollups.count);
+    batch_bytes * u64::from(rollups.count * rollups.backlog_limit)
+}
+
+/// The figures, and the bytes that the coordinators wrote meanwhile.
+async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<(Figures, u64)> {
+    let (program, size) = (&options.program, stage.scenario.coordinators);
+    let genesis = stage.genesis("bench", Rules::default());
+    let mut cluster = Cluster::found(directory, genesis, size, None).await?;
+    if options.proof_bytes > 0 {
+        cluster.set_retention(Duration::ZERO)?;
+    }
+    cluster.start(program).await?;
+    let client = |number: usize| cluster.client().seed(number as u64).build();
+    let openings = stage.cast.rollups.iter().enumerate();
+    let openings = openings.map(async |(at, it)| Operation::open(stage, it, client(at)?).await);
+    let operations = try_join_all(openings).await?;
+    let readers = (0..size).map(client).collect::<Result<Vec<_>, _>>()?;
+
+    let genesis = cluster.genesis();
+    let mut fleet = Fleet::launch(program, directory, stage, genesis, PROVERS_PER_PROCESS).await?;
+    let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), 1));
+    fleet.begin(&recorder).await?;
+
+    let measured = options.measured();
+    let open_batches = stage.scenario.rollups[0].backlog_limit.into();
+    let load =
+        operations.iter().map(|it| saturate(it, open_batches, measured.end, &readers, &recorder));
+    let load = timeout(measured.end + DRAIN_TIMEOUT, try_join_all(load));
+    let load = async { load.await.context("the open batches never became final")? };
+    let meter = Meter::new(&cluster, &fleet).await.read_during(measured.clone(), recorder.clock);
+    let mut tally = Tally::new(measured.clone());
+    let (_, usage) = tokio::select! {
+        done = async { tokio::try_join!(load, meter) } => done?,
+        Err(error) = supervise(&cluster, &fleet, &recorder, &mut tally) => return Err(error),
+    };
+    fleet.stop().await?;
+    tally.count(recorder.take())?;
+
+    let jobs = tally.jobs() as f64;
+    ensure!(jobs > 0.0, "no job was won while the benchmark measured");
+    let figures = Figures {
+        jobs_per_s: (jobs / options.duration.as_secs_f64()).round(),
+        ack_ms: tally.latency(),
+        coordinator_cpu_us_per_job: (usage.coordinator_cpu.as_micros() as f64 / jobs).round(),
+        coordinator_rss_mb: (usage.coordinator_rss_bytes as f64 / f64::from(1 << 20)).round(),
+        load_cpu_us_per_job: (usage.load_cpu.as_micros() as f64 / jobs).round(),
+        seconds: options.duration.as_secs(),
+        proof_bytes: options.proof_bytes,
+        proofs_checked: tally.proofs_checked,
+        disk: None,
+    };
+    Ok((figures, usage.written_bytes))
+}
+
+/// Keeps `open_batches` of one rollup open until `end`, and then waits for the last proof.
+async fn saturate(
+    operation: &Operation,
+    open_batches: u64,
+    end: Duration,
+    readers: &[Client],
+    recorder: &Recorder,
+) -> Result<()> {
+    let (clock, checked) = (recorder.clock, watch::Sender::new(0));
+    let submit = async {
+        let mut accepted = 0;
+        while clock.now() < end {
+            let admitted = operation.submit(Sequence(accepted), clock.now(), recorder).await?;
+            ensure!(admitted, "a batch was refused");
+            accepted += 1;
+            checked.subscribe().wait_for(|checked| accepted < checked + open_batches).await?;
+        }
+        Ok(accepted)
+    };
+    operation.read_during(submit, readers, &checked, recorder).await
+}
+
+async fn supervise(
+    cluster: &Cluster,
+    fleet: &Fleet,
+    recorder: &Recorder,
+    tally: &mut Tally,
+) -> Result<Infallible> {
+    loop {
+        tally.count(recorder.take())?;
+        cluster.check().await?;
+        fleet.check().await?;
+        sleep(ROUND).await;
+    }
+}

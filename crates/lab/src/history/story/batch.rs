@@ -1,0 +1,61 @@
+//! What operators and readers know of one batch.
+
+use std::time::Duration;
+
+use coppice_market::{BatchChange, BatchRecord, RollupEvent};
+use coppice_proof::{Depth, Position};
+
+use crate::history::Submitted;
+
+/// One batch number's story. Each time is the first at which any client knew.
+#[derive(Default)]
+pub(crate) struct BatchStory {
+    /// The submission that its operator was told was accepted, and when it was told.
+    pub(crate) accepted: Option<(Duration, Submitted)>,
+    /// How many submissions under this number were refused.
+    pub(crate) refusals: u64,
+    /// The batch as the furthest reader last saw it.
+    pub(crate) record: Option<BatchRecord>,
+    pub(crate) seen_admitted: Option<Duration>,
+    pub(crate) seen_late: Option<Duration>,
+    pub(crate) seen_final: Option<Duration>,
+    /// A bit for each job whose story was settled and forgotten.
+    closed: [u64; Depth::FULL.jobs().div_ceil(64)],
+}
+
+impl BatchStory {
+    pub(super) fn submitted(&mut self, at: Duration, submitted: &Submitted) {
+        match submitted.answer {
+            Ok(_) => drop(self.accepted.get_or_insert_with(|| (at, submitted.clone()))),
+            Err(_) => self.refusals += 1,
+        }
+    }
+
+    pub(super) fn told(&mut self, at: Duration, event: &RollupEvent) {
+        let seen = match event.change {
+            BatchChange::Admitted => &mut self.seen_admitted,
+            BatchChange::Late => &mut self.seen_late,
+            BatchChange::Final => &mut self.seen_final,
+        };
+        if seen.is_none() {
+            *seen = Some(at);
+            self.record = Some(event.batch);
+        }
+    }
+
+    /// From the seal until a reader saw it final.
+    pub(crate) fn seal_to_final(&self) -> Option<Duration> {
+        let (_, submitted) = self.accepted.as_ref()?;
+        Some(self.seen_final?.saturating_sub(submitted.sealed))
+    }
+
+    pub(super) fn close(&mut self, job: Position) {
+        if let Some(slot) = Depth::FULL.slot(job) {
+            self.closed[slot / 64] |= 1 << (slot % 64);
+        }
+    }
+
+    pub(super) fn is_closed(&self, job: Position) -> bool {
+        Depth::FULL.slot(job).is_some_and(|slot| self.closed[slot / 64] & 1 << (slot % 64) != 0)
+    }
+}

@@ -1,0 +1,154 @@
+//! Folds a stream of observations into what is known of each batch, job and fault.
+//!
+//! The report and the checker both read from here. A job's story is handed over and forgotten
+//! once nothing more should happen to it, so memory grows with open work, plus a few hundred
+//! bytes for each batch.
+
+mod batch;
+mod faults;
+mod job;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use coppice_market::{Entry, LeaseId, Pot, Reason, Rules};
+use coppice_proof::{Address, BatchId, JobId, RollupName};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use batch::BatchStory;
+pub(crate) use faults::Faults;
+pub(crate) use job::{JobStory, LeaseStory, Payment};
+
+use crate::cast::{Cast, Rollup};
+use crate::history::{Fact, Observation, Timeline};
+use crate::scenario::Scenario;
+
+/// A settled job's story stays open this long, for answers that were on their way.
+const QUIET: Duration = Duration::from_secs(20);
+
+/// The conditions of a run: what its clients knew before it began.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// What was played.
+    pub scenario: Scenario,
+    /// The rules in the network's genesis file.
+    pub rules: Rules,
+    /// When it began and how fast it went.
+    pub timeline: Timeline,
+    /// Whether provers hashed throughout.
+    pub burn: bool,
+}
+
+/// All that clients have learnt so far.
+pub(crate) struct Story {
+    pub(crate) run: Run,
+    pub(crate) rollups: BTreeMap<RollupName, Rollup>,
+    /// The group of each prover whose every step is in the history.
+    pub(crate) provers: FxHashMap<Address, String>,
+    pub(crate) batches: BTreeMap<BatchId, BatchStory>,
+    pub(crate) faults: Faults,
+    /// The serial after the last ledger entry read.
+    pub(crate) entries_read: u64,
+    /// When the ledger was last known to have been read to its end.
+    pub(crate) audited_at: Option<Duration>,
+    pub(crate) now: Duration,
+    jobs: FxHashMap<JobId, JobStory>,
+    next_sweep: Duration,
+}
+
+impl Story {
+    pub(crate) fn new(run: Run) -> Self {
+        let rollups = Cast::draw(&run.scenario).rollups;
+        Self {
+            rollups: rollups.into_iter().map(|rollup| (rollup.name, rollup)).collect(),
+            provers: FxHashMap::default(),
+            batches: BTreeMap::new(),
+            faults: Faults::new(&run),
+            entries_read: 0,
+            audited_at: None,
+            now: Duration::ZERO,
+            jobs: FxHashMap::default(),
+            next_sweep: QUIET,
+            run,
+        }
+    }
+
+    /// Whether `entry` is being read for the first time.
+    pub(crate) fn is_new(&self, entry: &Entry) -> bool {
+        entry.serial >= self.entries_read
+    }
+
+    /// Whether the ledger, as read, must hold whatever had happened by `moment`.
+    pub(crate) fn is_audited(&self, moment: Duration) -> bool {
+        self.audited_at.is_some_and(|audited_at| moment <= audited_at)
+    }
+
+    pub(crate) fn absorb(&mut self, &Observation { at, ref fact }: &Observation) {
+        self.now = self.now.max(at);
+        match fact {
+            Fact::Lease { prover, lease, step } => self.lease(*lease, *prover).absorb(at, *step),
+            Fact::Submitted(submitted) => self.batch(submitted.batch).submitted(at, submitted),
+            Fact::Event { event, .. } => self.batch(event.batch.admission.batch).told(at, event),
+            Fact::Joined { prover, group } => drop(self.provers.insert(*prover, group.clone())),
+            Fact::FaultStarted { fault, nodes } => self.faults.started(at, *fault, nodes),
+            Fact::FaultEnded { fault } => self.faults.ended(at, *fault),
+            Fact::Entry(entry) if self.is_new(entry) => self.entry(at, entry),
+            Fact::Slash(slash) => {
+                self.lease(slash.lease, slash.prover).evidence = Some(slash.clone());
+            }
+            Fact::LedgerEnded { .. } => self.audited_at = Some(at),
+            _ => {}
+        }
+    }
+
+    /// Takes out the jobs to which nothing more should happen. It looks only now and then.
+    pub(crate) fn take_settled_jobs(&mut self) -> Vec<JobStory> {
+        if self.now < self.next_sweep {
+            return Vec::new();
+        }
+        self.next_sweep = self.now + QUIET;
+        let now = self.now;
+        let settled =
+            self.jobs.extract_if(|_, job| job.last_heard + QUIET <= now && job.is_settled());
+        let settled: Vec<_> = settled.map(|(_, job)| job).collect();
+        for job in &settled {
+            self.batch(job.id.batch).close(job.id.position);
+        }
+        settled
+    }
+
+    /// Takes out every job, as the history has ended.
+    pub(crate) fn take_all_jobs(&mut self) -> Vec<JobStory> {
+        self.jobs.drain().map(|(_, job)| job).collect()
+    }
+
+    fn entry(&mut self, at: Duration, entry: &Entry) {
+        self.entries_read = entry.serial + 1;
+        let from_unbonding = matches!(entry.from, Pot::Unbonding(_));
+        let payment =
+            Payment { read_at: at, made_at: entry.time, amount: entry.amount, from_unbonding };
+        match (entry.reason, entry.from.account(), entry.to.account()) {
+            (Reason::Reward(lease), _, Some(prover)) => {
+                self.lease(lease, prover).rewards.push(payment);
+            }
+            (Reason::Slash(lease), Some(prover), _) => {
+                self.lease(lease, prover).slashes.push(payment);
+            }
+            _ => {}
+        }
+    }
+
+    fn batch(&mut self, batch: BatchId) -> &mut BatchStory {
+        self.batches.entry(batch).or_default()
+    }
+
+    fn lease(&mut self, lease: LeaseId, prover: Address) -> &mut LeaseStory {
+        let job = self.jobs.entry(lease.job).or_insert_with(|| {
+            let batch = self.batches.get(&lease.job.batch);
+            JobStory::new(lease.job, batch.is_some_and(|batch| batch.is_closed(lease.job.position)))
+        });
+        job.last_heard = self.now;
+        job.lease(lease, prover)
+    }
+}

@@ -1,0 +1,183 @@
+//! What the lab plugs into a real daemon: a worker that acts out plans, and an observer.
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_backend::Purpose;
+use coppice_market::LeaseId;
+use coppice_proof::{Address, Digest, ProofSystem, StandIn, SystemName, Systems};
+use coppice_prover::{GaveUp, HonestWorker, Job, Observer, Worker};
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+
+use super::channel::Troupe;
+use crate::adversary::{Character, Conduct, Forgery, Opportunity, Plan};
+use crate::cast::Prover;
+use crate::history::{Fact, Step};
+use crate::live::Recorder;
+
+/// A prover's pace and vices.
+pub(super) struct Actor {
+    address: Address,
+    speed: f64,
+    burn: bool,
+    character: Mutex<Character>,
+    honest: HonestWorker,
+    stand_in: StandIn,
+    /// What it runs instead of the stand-in, if anything.
+    backend: Option<Arc<dyn ProofSystem>>,
+    /// Leases whose latest proof is bad, until it is sent or the lease ends.
+    forged: Mutex<BTreeSet<LeaseId>>,
+    recorder: Recorder,
+}
+
+impl Actor {
+    pub(super) fn new(
+        prover: &Prover,
+        address: Address,
+        troupe: &Troupe,
+        recorder: Recorder,
+    ) -> Self {
+        let stand_in = StandIn::new(troupe.stand_in);
+        let systems = match troupe.backends.start(prover.group.system, Purpose::Prove) {
+            Some(backend) => Systems::default().with(backend),
+            None => Systems::default().with(stand_in),
+        };
+        let backend = systems.iter().find(|system| system.is_remote()).cloned();
+        let honest = HonestWorker::new(systems);
+        Self {
+            address,
+            speed: prover.speed,
+            burn: troupe.burn,
+            character: Character::new(prover, &troupe.costs).into(),
+            honest: if recorder.clock.is_simulated() { honest.inline() } else { honest },
+            stand_in,
+            backend,
+            forged: Mutex::default(),
+            recorder,
+        }
+    }
+
+    fn record(&self, lease: LeaseId, step: Step) {
+        self.recorder.record(Fact::Lease { prover: self.address, lease, step });
+    }
+
+    /// Makes the proof that `plan` calls for, in the time that it allows.
+    async fn make_proof(&self, job: &Job, plan: Plan, start: Duration) -> Result<Bytes, GaveUp> {
+        let _effort = Effort { actor: self, lease: job.assignment().lease, plan, start };
+        let proof = match plan.conduct {
+            Conduct::Forge(forgery) => self.forge(job, forgery).await?,
+            _ => self.honest.prove(job).await?,
+        };
+        self.keep_busy_until(start + plan.silent_after.unwrap_or(plan.proving)).await;
+        Ok(proof)
+    }
+
+    async fn forge(&self, job: &Job, forgery: Forgery) -> Result<Bytes, GaveUp> {
+        let (stand_in, task) = (self.stand_in, job.assignment().task.clone());
+        let wanted = Arc::new(());
+        let watch = Arc::downgrade(&wanted);
+        let (backend, inputs) = (self.backend.clone(), job.inputs().await?);
+        let forge = move || {
+            let cancelled = || watch.strong_count() == 0;
+            match backend {
+                Some(backend) => forgery.commit_through(&*backend, &task, &inputs, &cancelled),
+                None => forgery.commit(&stand_in, &task, &cancelled),
+            }
+        };
+        self.recorder.clock.compute(forge).await.map_err(GaveUp::because)
+    }
+
+    async fn keep_busy_until(&self, moment: Duration) {
+        let wanted = Arc::new(());
+        if self.burn {
+            let watch = Arc::downgrade(&wanted);
+            spawn_blocking(move || {
+                let mut digest = Digest::ZERO;
+                while watch.strong_count() > 0 {
+                    digest = std::hint::black_box(Digest::of(digest.as_bytes()));
+                }
+            });
+        }
+        self.recorder.clock.sleep_until(moment).await;
+    }
+}
+
+#[async_trait]
+impl Worker for Actor {
+    fn systems(&self) -> Vec<SystemName> {
+        self.honest.systems()
+    }
+
+    async fn systems_change_from(&self, known: &[SystemName]) {
+        self.honest.systems_change_from(known).await;
+    }
+
+    async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
+        let (clock, assignment) = (self.recorder.clock, job.assignment());
+        let expires = clock.now() + clock.0.length(assignment.time_allowed);
+        // No real prover could start before its inputs came, so fetching them is not proving time.
+        job.inputs().await?;
+        let start = clock.now();
+        let plan = self.character.lock().plan(Opportunity {
+            now: start,
+            level: assignment.lease.job.position.level,
+            work: Duration::from_millis(assignment.work.0),
+            expires_in: expires.saturating_sub(start),
+        });
+
+        let proof = self.make_proof(job, plan, start).await?;
+        match (plan.delivers_after, plan.silent_after) {
+            (Some(delay), _) => clock.sleep_until(start + delay).await,
+            (None, Some(_)) => return Err(GaveUp::because("the scenario stalls this lease")),
+            (None, None) => pending().await,
+        }
+        if matches!(plan.conduct, Conduct::Forge(_)) {
+            self.forged.lock().insert(assignment.lease);
+        } else {
+            self.forged.lock().remove(&assignment.lease);
+        }
+        Ok(proof)
+    }
+}
+
+impl Observer for Actor {
+    fn observe(&self, lease: LeaseId, step: coppice_prover::Step<'_>) {
+        use coppice_prover::Step as Told;
+        let take_forged = || self.forged.lock().remove(&lease);
+        let step = match step {
+            Told::Offered(assignment) => Step::Offered { time_allowed: assignment.time_allowed },
+            Told::Claiming => Step::Claiming,
+            Told::Leased { expires_at } => Step::Leased { expires_at },
+            Told::Declined => Step::Declined,
+            Told::Delivering => Step::Delivering { valid: !take_forged() },
+            Told::DeliveryRefused => Step::DeliveryRefused,
+            Told::Ended(outcome) => {
+                take_forged();
+                Step::Ended(outcome)
+            }
+            Told::Passed(_) | Told::Resumed(_) | Told::Delivered { .. } | Told::Gone => return,
+        };
+        self.record(lease, step);
+    }
+}
+
+/// Reports the work spent on a lease when it is dropped, whether the proof was finished or not.
+struct Effort<'a> {
+    actor: &'a Actor,
+    lease: LeaseId,
+    plan: Plan,
+    start: Duration,
+}
+
+impl Drop for Effort<'_> {
+    fn drop(&mut self) {
+        let spent = self.actor.recorder.clock.now().saturating_sub(self.start);
+        let work = spent.min(self.plan.proving).mul_f64(self.actor.speed);
+        self.actor.record(self.lease, Step::Worked { conduct: self.plan.conduct, work });
+    }
+}

@@ -1,0 +1,121 @@
+//! One prover, from when it joins to when it has its stake back.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use coppice_client::{Client, Dial, Signer};
+use coppice_market::{Amount, Instruction};
+use coppice_protocol::GenesisFile;
+use coppice_prover::{Config, Daemon};
+use tokio_util::sync::CancellationToken;
+
+use super::actor::Actor;
+use super::channel::Troupe;
+use crate::cast::{Prover, Visit};
+use crate::history::Fact;
+use crate::live::network::Uplink;
+use crate::live::{Recorder, Stage, prover_key};
+
+/// How often one that has left asks again for what is still bonded or unbonding.
+const ASKING_INTERVAL: Duration = Duration::from_secs(15);
+
+pub(super) struct Life {
+    pub(super) prover: Prover,
+    pub(super) troupe: Arc<Troupe>,
+    pub(super) dialer: Arc<dyn Dial>,
+    /// What the dialer goes through, if that can fall silent.
+    pub(super) uplink: Option<Uplink>,
+    pub(super) recorder: Recorder,
+}
+
+/// The whole life of one of the cast's provers, to be lived in this process.
+pub fn life_of(
+    prover: &Prover,
+    stage: &Stage,
+    genesis: &GenesisFile,
+    dialer: Arc<dyn Dial>,
+    recorder: Recorder,
+) -> impl Future<Output = Result<()>> + use<> {
+    let troupe = Arc::new(Troupe::empty(stage, genesis));
+    Life { prover: prover.clone(), troupe, dialer, uplink: None, recorder }.live()
+}
+
+impl Life {
+    pub(super) async fn live(self) -> Result<()> {
+        let (clock, group) = (self.recorder.clock, &self.prover.group);
+        let address = prover_key(self.troupe.seed, self.prover.number).address();
+        self.recorder.record(Fact::Joined { prover: address, group: group.name.clone() });
+        let actor = Actor::new(&self.prover, address, &self.troupe, self.recorder.clone());
+        let actor = Arc::new(actor);
+        for visit in self.prover.visits() {
+            self.visit(visit, &actor).await?;
+        }
+        if let Some(leave) = group.leave {
+            clock.sleep_until(leave).await;
+            self.take_stake_back().await?;
+        }
+        Ok(())
+    }
+
+    /// Runs a fresh daemon, which knows nothing of the last visit, and pulls its plug.
+    async fn visit(&self, visit: Visit, actor: &Arc<Actor>) -> Result<()> {
+        let clock = self.recorder.clock;
+        // Those who are there from the start use the lead time to stake and connect.
+        if !visit.from.is_zero() {
+            clock.sleep_until(visit.from).await;
+        }
+        let config = Config {
+            slots: self.prover.group.slots.into(),
+            stake_target: Some(self.troupe.stake_of(&self.prover)),
+        };
+        let daemon = Daemon::new(self.signer()?, actor.clone(), config).observed_by(actor.clone());
+        let work = async {
+            // A prover that cannot work, say for want of stake, is part of the story.
+            if let Err(error) = daemon.run(CancellationToken::new()).await {
+                tracing::warn!(prover = self.prover.number, %error, "the daemon gave up");
+            }
+            pending().await
+        };
+        let vanish = async {
+            match visit.until {
+                Some(until) => clock.sleep_until(until).await,
+                None => pending().await,
+            }
+            self.uplink.iter().for_each(Uplink::fall_silent);
+        };
+        tokio::select! {
+            () = work => {}
+            () = vanish => {}
+        }
+        Ok(())
+    }
+
+    /// Unbonds and withdraws whatever it can, as its abandoned leases settle.
+    async fn take_stake_back(&self) -> Result<()> {
+        let signer = self.signer()?;
+        loop {
+            let account = signer.client().account(signer.account()).await?;
+            let free = account.stake.saturating_sub(account.bonded);
+            let instruction = if free > Amount::ZERO {
+                Instruction::Unbond(free)
+            } else if account.stake + account.unbonding > Amount::ZERO {
+                Instruction::Withdraw(account.unbonding)
+            } else {
+                return Ok(());
+            };
+            if let Err(error) = signer.order(instruction).await {
+                tracing::debug!(prover = self.prover.number, %error, "the stake is not free yet");
+            }
+            tokio::time::sleep(self.recorder.clock.real(ASKING_INTERVAL)).await;
+        }
+    }
+
+    fn signer(&self) -> Result<Signer> {
+        let client = Client::builder(&self.troupe.urls).network(self.troupe.network);
+        let client = client.patience(Duration::MAX).seed(self.prover.number.into());
+        let client = client.dialer(self.dialer.clone()).build()?;
+        Ok(Signer::new(client, prover_key(self.troupe.seed, self.prover.number)))
+    }
+}

@@ -1,0 +1,106 @@
+//! An attacker who runs many provers at once, and watches every offer that the market makes.
+
+use std::time::Duration;
+
+use coppice_market::{Amount, Event, LeaseId, LeaseOutcome};
+use coppice_proof::JobId;
+use rustc_hash::FxHashMap;
+
+use super::leases::Request;
+use super::{Happening, World};
+use crate::adversary::Plan;
+use crate::attack::scheme::{Answer, Offer, Race, Scheme, is_attacker};
+
+/// How long before expiry a withheld proof is sent, whatever the scheme would like.
+const TIME_TO_DELIVER: Duration = Duration::from_secs(1);
+
+/// A scheme under way.
+pub(crate) struct Attacker {
+    scheme: &'static dyn Scheme,
+    start: Duration,
+    /// For each job on offer and not yet won, the copies in honest hands and when each was offered.
+    outsiders: FxHashMap<JobId, Vec<(LeaseId, Duration)>>,
+}
+
+impl Attacker {
+    pub(crate) fn new(scheme: &'static dyn Scheme, start: Duration) -> Self {
+        Self { scheme, start, outsiders: FxHashMap::default() }
+    }
+
+    fn forget(&mut self, lease: LeaseId) {
+        self.outsiders.entry(lease.job).and_modify(|copies| copies.retain(|it| it.0 != lease));
+    }
+}
+
+impl World<'_> {
+    pub(super) fn spy(&mut self, event: &Event) {
+        let Some(attacker) = &mut self.attacker else { return };
+        let is_own =
+            |prover| is_attacker(&self.cast.provers[self.prover_numbers[&prover]].group.name);
+        match *event {
+            Event::Offered(ref offer) => {
+                let copies = attacker.outsiders.entry(offer.lease.job).or_default();
+                copies.extend((!is_own(offer.prover())).then_some((offer.lease, self.now)));
+            }
+            Event::Ended(ref record) if matches!(record.outcome, LeaseOutcome::Won { .. }) => {
+                attacker.outsiders.remove(&record.lease.job);
+            }
+            Event::Ended(ref record) => attacker.forget(record.lease),
+            Event::Lapsed { prover, .. } if is_own(prover) => {
+                self.send(self.prover_numbers[&prover], Request::Announce);
+            }
+            Event::Lapsed { lease, .. } => attacker.forget(lease),
+            _ => {}
+        }
+    }
+
+    /// What `job` really takes, where the market was told `declared`.
+    pub(super) fn true_work(&self, job: JobId, declared: Duration) -> Duration {
+        let attacker = self.attacker.as_ref().filter(|_| is_attacker(job.batch.rollup.as_str()));
+        attacker.map_or(declared, |attacker| declared.mul_f64(attacker.scheme.understatement()))
+    }
+
+    /// What `prover` will really do with an offer and how long it waits to claim, unless it declines.
+    pub(super) fn scheme(
+        &mut self,
+        prover: usize,
+        lease: LeaseId,
+        plan: Plan,
+        expires_in: Duration,
+    ) -> Option<(Plan, Duration)> {
+        let Some(&Attacker { scheme, .. }) = self.attacker_of(prover) else {
+            return Some((plan, Duration::ZERO));
+        };
+        let chance = self.provers[prover].character.chance();
+        match scheme.answer(&Offer { lease, plan, expires_in, chance }) {
+            Answer::Take(plan) => Some((plan, Duration::ZERO)),
+            Answer::TakeLate(plan, delay) => Some((plan, delay)),
+            Answer::TakeAndFlee(plan) => {
+                self.provers[prover].stake = Amount::ZERO;
+                self.after(Duration::ZERO, Happening::Retires(prover));
+                Some((plan, Duration::ZERO))
+            }
+            Answer::Decline => None,
+        }
+    }
+
+    /// Whether `prover` keeps a finished proof to itself for now.
+    pub(super) fn withholds(&self, prover: usize, lease: LeaseId, proving: Duration) -> bool {
+        let Some(attacker) = self.attacker_of(prover) else { return false };
+        let Some(outsiders) = attacker.outsiders.get(&lease.job) else { return false };
+        let outsider = outsiders.first().map(|&(_, offered)| self.now - offered);
+        attacker.scheme.withholds(&Race { lease, proving, outsider })
+            && self.time_to_expiry(prover, lease).is_some_and(|left| left > TIME_TO_DELIVER)
+    }
+
+    fn time_to_expiry(&self, prover: usize, lease: LeaseId) -> Option<Duration> {
+        let held = self.market.prover(self.provers[prover].account)?.assignments;
+        let expires_at = held.iter().find(|assignment| assignment.lease == lease)?.expires_at?;
+        Some((expires_at - self.market.lease_time()).into())
+    }
+
+    fn attacker_of(&self, prover: usize) -> Option<&Attacker> {
+        let is_own = || is_attacker(&self.cast.provers[prover].group.name);
+        self.attacker.as_ref().filter(|attacker| self.now >= attacker.start && is_own())
+    }
+}

@@ -1,0 +1,113 @@
+//! How long each leg of a request takes. The constants describe an unhurried machine.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use coppice_market::Workload;
+use rand::Rng;
+
+use crate::cast::{Draws, Seed};
+use crate::scenario::{Network, Scenario};
+
+/// Signing, parsing and scheduling, for each message.
+const HANDLING: Duration = Duration::from_micros(500);
+/// Waiting for a group commit, and its fsync.
+const DURABLE_WRITE: Duration = Duration::from_millis(3);
+/// Hashing, copying and sending bulk data over one hop: 250 MB a second.
+const PER_BYTE: Duration = Duration::from_nanos(4);
+/// Every coordinator checks every proof, on the eight cores that we size it for.
+const CORES: u32 = 8;
+/// Followers wait out the leader's lease and an election timeout.
+const LEADER_SILENCE: Range<Duration> = Duration::from_millis(900)..Duration::from_millis(1100);
+
+pub(super) struct Delays {
+    network: Network,
+    check: Duration,
+    coordinators: usize,
+    /// When the coordinators' cores will have worked off the checks that wait.
+    checks_done: Duration,
+    round_trips: Vec<Duration>,
+    draws: Draws,
+}
+
+impl Delays {
+    pub(super) fn new(scenario: &Scenario) -> Self {
+        Self {
+            network: scenario.network,
+            check: scenario.work.check,
+            coordinators: scenario.coordinators,
+            checks_done: Duration::ZERO,
+            round_trips: Vec::new(),
+            draws: Seed(scenario.seed).draws("network", 0),
+        }
+    }
+
+    /// One small message between two processes.
+    pub(super) fn hop(&mut self) -> Duration {
+        self.network.one_way(&mut self.draws) + HANDLING
+    }
+
+    pub(super) fn round_trip(&mut self) -> Duration {
+        self.hop() + self.hop()
+    }
+
+    /// One message of `bytes`.
+    pub(super) fn transfer(&mut self, bytes: u64) -> Duration {
+        self.hop() + sending(bytes)
+    }
+
+    /// Between a gateway and the leader, either way.
+    pub(super) fn relay(&mut self, gateway_leads: bool) -> Duration {
+        if gateway_leads { Duration::ZERO } else { self.hop() }
+    }
+
+    /// From one node's asking until a majority has written, with `serving` nodes to ask.
+    pub(super) fn majority_write(&mut self, serving: usize) -> Duration {
+        let Some(last_needed) = (self.coordinators / 2).checked_sub(1) else {
+            return DURABLE_WRITE;
+        };
+        self.round_trips.clear();
+        for _ in 0..serving.saturating_sub(1).max(last_needed + 1) {
+            let round_trip = self.round_trip();
+            self.round_trips.push(round_trip);
+        }
+        self.round_trips.sort_unstable();
+        self.round_trips[last_needed] + DURABLE_WRITE
+    }
+
+    /// From a gateway's having `bytes` until a majority has stored them.
+    pub(super) fn store(&mut self, bytes: u64, serving: usize) -> Duration {
+        sending(bytes) + self.majority_write(serving)
+    }
+
+    /// Checking a proof that is sent `now`, behind the others that wait for a core.
+    pub(super) fn check(&mut self, now: Duration) -> Duration {
+        let wait = self.checks_done.saturating_sub(now);
+        self.checks_done = now + wait + self.check / CORES;
+        wait + self.check
+    }
+
+    /// What a coordinator reports. It knows no limit until it has timed a check.
+    pub(super) fn checks_per_second(&self, now: Duration, backlog_limit: Duration) -> u32 {
+        let each = if self.checks_done.is_zero() { Duration::ZERO } else { self.check / CORES };
+        Workload::rate(each, self.checks_done.saturating_sub(now), backlog_limit)
+    }
+
+    /// From losing a leader until another has been elected and has committed.
+    pub(super) fn election(&mut self) -> Duration {
+        self.within(LEADER_SILENCE) + self.round_trip() + self.round_trip() + self.round_trip()
+    }
+
+    pub(super) fn within(&mut self, range: Range<Duration>) -> Duration {
+        self.draws.random_range(range)
+    }
+
+    /// Any one of `choices`.
+    pub(super) fn pick(&mut self, choices: &[usize]) -> Option<usize> {
+        rand::seq::IndexedRandom::choose(choices, &mut self.draws).copied()
+    }
+}
+
+fn sending(bytes: u64) -> Duration {
+    PER_BYTE.saturating_mul(u32::try_from(bytes).unwrap_or(u32::MAX))
+}
