@@ -90,7 +90,10 @@ fn beside(
 }
 
 fn simulate(root: &Path, options: &str) -> Result<()> {
-    cargo(root, &format!("run --release --locked --package coppice-simulation -- {options}"))
+    cargo(
+        root,
+        &format!("run --release --locked --package coppice-cluster-simulation -- {options}"),
+    )
 }
 
 /// A minimal Rust installation comes without the formatter and the linter.

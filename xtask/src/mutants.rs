@@ -133,9 +133,9 @@ impl Scratch {
                 self.cargo(&format!("test {PROFILE} --test {test}"))?
             }
             Trial::Simulation { first, seeds } => {
-                self.build(&format!("build {PROFILE} --bin coppice-simulation"))?;
+                self.build(&format!("build {PROFILE} --bin coppice-cluster-simulation"))?;
                 let options = format!("--fail-fast --first {first} --seeds {seeds}");
-                let program = self.build.join("debug/coppice-simulation");
+                let program = self.build.join("debug/coppice-cluster-simulation");
                 Command::new(program).args(options.split(' ')).output()?
             }
         };

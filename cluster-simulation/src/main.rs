@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use coppice_cluster_simulation::{Outcome, simulate};
 use coppice_proof::Digest;
-use coppice_simulation::{Outcome, simulate};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 

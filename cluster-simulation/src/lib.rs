@@ -2,7 +2,8 @@
 //!
 //! The code under test is the code that ships: Raft, the boot gate, vetting, storage and repair,
 //! the gRPC service, the SDK and the prover daemon, with real signatures. Only what lies below the
-//! coordinator's seams is simulated.
+//! coordinator's seams is simulated. (`coppice sim` is the opposite: the real market alone, among
+//! modelled coordinators, which is what lets it play 20,000 provers.)
 //!
 //! A run stays on one thread. On each tick the `faults` act, the `network` delivers, every
 //! `process` runs, and the `checks` look inside the nodes. After a minute of that the faults end,

@@ -1,6 +1,6 @@
 //! A seed is a complete account of its run.
 
-use coppice_simulation::simulate;
+use coppice_cluster_simulation::simulate;
 
 /// The runs share a process, so task ids, addresses and hash keys all differ between them.
 #[test]
