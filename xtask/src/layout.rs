@@ -18,7 +18,7 @@ const CRATES: [&str; 5] = ["coordinator", "consensus", "protocol", "market", "pr
 /// What is encoded whole, by crate and name. Every other stored type is a part of one of these.
 const ROOTS: [(&str, &str); 6] = [
     ("market", "Market"),
-    ("consensus", "Batch"),
+    ("consensus", "Bundle"),
     ("coordinator", "Record"),
     ("coordinator", "Chapter"),
     ("coordinator", "Coverage"),

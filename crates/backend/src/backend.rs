@@ -7,8 +7,8 @@ use coppice_proof::{Cancelled, CheckError, ProveError, SystemName};
 
 use crate::quarantine::Quarantine;
 use crate::rehearsal::Repertoire;
+use crate::remote::Remote;
 use crate::supervisor::{Orders, Supervisor};
-use crate::system::Remote;
 use crate::wire::{call, reply};
 use crate::{Deadlines, Pin, Program, Purpose};
 

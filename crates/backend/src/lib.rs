@@ -9,6 +9,7 @@
 //! | | |
 //! |---|---|
 //! | [`Process`] | one run of the program: its calls, their deadlines, and its death |
+//! | `remote` | each method of a proof system as one of those calls |
 //! | `supervisor` | keeps a process running, and knows whether it is fit for work |
 //! | `rehearsal` | how a process shows that it is |
 //! | `quarantine` | a second process, for input that may have killed the first |
@@ -23,9 +24,9 @@ mod process;
 mod program;
 mod quarantine;
 mod rehearsal;
+mod remote;
 mod serve;
 mod supervisor;
-mod system;
 pub mod wire;
 
 pub use backend::Backend;

@@ -2,7 +2,7 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus};
+use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus, RpcUrl};
 use tokio::sync::OnceCell;
 
 use crate::{
@@ -40,6 +40,11 @@ impl Client {
             patience: DEFAULT_PATIENCE,
             seed: None,
         }
+    }
+
+    /// The coordinator that this client is using at present, and whose explorer should answer.
+    pub fn coordinator(&self) -> RpcUrl {
+        self.transport.preferred_url()
     }
 
     /// Starts later calls at another coordinator, because the present one gave an answer that

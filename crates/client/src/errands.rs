@@ -1,6 +1,6 @@
 //! Calls that ride on a prover's work stream.
 //!
-//! The stream is only another road to its coordinator. A call is raced as any other is, and an
+//! The stream is only another road to its coordinator. A call is hedged as any other is, and an
 //! attempt takes this road if it happens to be bound there. So hedges and failover are the same
 //! with it and without.
 
@@ -62,7 +62,7 @@ impl Shortcut {
                 }
             }
         };
-        client.transport.race(0, attempt).await.map(|(_, receipt)| receipt)
+        client.transport.hedge(0, attempt).await.map(|(_, receipt)| receipt)
     }
 }
 

@@ -1,7 +1,8 @@
 //! The SDK for operators and provers.
 //!
 //! A [`Client`] talks to a network through whichever of its coordinators answers. A [`Signer`] adds
-//! a key, and acts for one account. An [`Operator`] adds a rollup, and proves its batches.
+//! a key, and acts for one account. An [`Operator`] adds a rollup, and gets its batches proved.
+//! A prover hears of its offers on a [`WorkStream`].
 //!
 //! Callers need no retry logic. Every request is safe to send twice, so the client sends the same
 //! signed bytes to one coordinator after another until it has an answer, and streams resume from
@@ -44,4 +45,4 @@ pub use error::Error;
 pub use operator::{Operator, VerifiedProof};
 pub use signer::Signer;
 pub use transport::{Connection, Dial, Roots, Tcp};
-pub use work::Work;
+pub use work::WorkStream;

@@ -3,17 +3,12 @@
 use coppice_market::{BatchView, ProverPage};
 use coppice_protocol::{
     AttemptPage, AttemptsQuery, BatchesQuery, Cluster, EntryPage, ProversQuery, RecentQuery,
-    RpcUrl, SlashPage,
+    SlashPage,
 };
 
 use crate::{Client, Error, transport::call};
 
 impl Client {
-    /// The coordinator that this client is using at present, and whose explorer should answer.
-    pub fn coordinator(&self) -> RpcUrl {
-        self.transport.preferred_url()
-    }
-
     /// Every member's condition, as one coordinator last heard it.
     pub async fn cluster(&self) -> Result<Cluster, Error> {
         call!(self, get_cluster, ()).await

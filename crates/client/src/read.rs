@@ -81,7 +81,7 @@ impl Client {
         let ask = |_, mut stub: Stub, _| async move {
             decode(stub.get_batch(tonic::Request::new(batch.to_wire())).await?.into_inner())
         };
-        self.transport.race_with(Haste::Eager, 0, ask).await.map(|(_, view)| view)
+        self.transport.hedge_with(Haste::Eager, 0, ask).await.map(|(_, view)| view)
     }
 
     /// A final batch's proof, unchecked. [`crate::Operator::verified_proof`] checks it too.

@@ -13,7 +13,7 @@ use coppice_protocol::{
 };
 use tokio::sync::Mutex;
 
-use crate::{Client, Error, Work, errands::Shortcut};
+use crate::{Client, Error, WorkStream, errands::Shortcut};
 
 /// How often a number is read afresh because another process with the same key took it first.
 const MAX_CLASHES: usize = 16;
@@ -108,8 +108,8 @@ impl Signer {
     }
 
     /// Opens this prover's work stream. It connects when its first notice is asked for.
-    pub fn work(&self) -> Work {
-        Work::new(self.clone())
+    pub fn work(&self) -> WorkStream {
+        WorkStream::new(self.clone())
     }
 
     pub(crate) fn by_way_of(self, shortcut: Arc<Shortcut>) -> Self {

@@ -32,7 +32,7 @@ const FIRST_LEISURE: Duration = Duration::from_secs(4);
 /// A prover's notices, on a stream that reconnects and sends heartbeats by itself.
 ///
 /// Each connection starts with a [`Notice::Welcome`], which replaces all that was said before.
-pub struct Work {
+pub struct WorkStream {
     notices: BoxStream<'static, Result<(Notice, Option<Enclosure>), Error>>,
     /// What came with the latest notice.
     enclosure: Option<Enclosure>,
@@ -48,7 +48,7 @@ struct Beat {
     slowdown: u32,
 }
 
-impl Work {
+impl WorkStream {
     pub(crate) fn new(signer: Signer) -> Self {
         let beat = Arc::new(watch::Sender::new(Beat::default()));
         let (shared, shortcut) = (Arc::clone(&beat), Arc::<Shortcut>::default());
@@ -84,7 +84,7 @@ impl Work {
     }
 
     /// The prover's signer, made to send claims and short proofs on this stream when it can, which
-    /// costs both ends less. Its answers arrive only while [`Work::next`] is being awaited.
+    /// costs both ends less. Its answers arrive only while [`WorkStream::next`] is being awaited.
     pub fn signer(&self) -> &Signer {
         &self.signer
     }

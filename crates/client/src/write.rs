@@ -36,7 +36,7 @@ impl Client {
             });
             async move { decode(stub.submit_batch(stream::iter(pieces)).await?.into_inner()) }
         };
-        self.transport.race(data.len(), upload).await.map(|(_, receipt)| receipt)
+        self.transport.hedge(data.len(), upload).await.map(|(_, receipt)| receipt)
     }
 }
 

@@ -9,35 +9,40 @@
 //!
 //! Time comes from `tokio::time` and chance from [`Config::seed`]. On a [`SimulatedDisk`], a paused
 //! clock and one thread, a run repeats exactly.
+//!
+//! # Where things are
+//!
+//! - `replica` is the handle, `node` the state that its tasks share, and `lifecycle` their order.
+//! - `propose` takes a command to the log and back, and `read` is the barrier. Both gather what is
+//!   waiting into *bundles*, with `bundler`. One bundle of commands is one entry of the log.
+//! - `gate/` is the boot gate, with a model of it for the tests to explore.
+//! - `peers/` is what replicas say to each other, and `membership` changes who they are.
+//! - `raft/` fits openraft to those, and to `disk/`.
 
-mod ballot;
-mod batcher;
+mod bundler;
 mod config;
 mod disk;
 mod error;
 mod gate;
-mod leader;
 mod lifecycle;
 mod member;
 mod membership;
 mod node;
+mod peers;
 mod propose;
 mod raft;
 mod read;
 mod replica;
-mod serve;
 mod state_machine;
 mod status;
-mod transport;
-mod wire;
 
-pub use batcher::Haste;
+pub use bundler::Haste;
 pub use config::Config;
 pub use disk::{Disk, SimulatedDisk};
 pub use error::{BoxError, Fatal, Unavailable};
 pub use member::{Member, Members, NodeId};
+pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
 pub use propose::MAX_COMMAND_BYTES;
 pub use replica::Replica;
 pub use state_machine::{Committed, LogIndex, Lookout, StateMachine};
 pub use status::{Gate, Status};
-pub use transport::{Lane, MAX_MESSAGE_BYTES, Transport};

@@ -8,8 +8,9 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::timeout;
 
 use crate::node::Node;
+use crate::peers::leader;
 use crate::raft::Raft;
-use crate::{Members, NodeId, Unavailable, leader};
+use crate::{Members, NodeId, Unavailable};
 
 /// Long enough to send a newcomer a large snapshot.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(120);

@@ -6,13 +6,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::ballot::Truce;
 use crate::error::Alarm;
 use crate::gate::{Report, Roster};
 use crate::member::Boot;
+use crate::peers::wire::{Answer, Peers, Refusal};
+use crate::raft::ballot::Truce;
 use crate::raft::transfer::Incoming;
 use crate::raft::{Log, LogId, Raft, Snapshots};
-use crate::wire::{Answer, Peers, Refusal};
 use crate::{Config, Gate, LogIndex, Status};
 
 pub(crate) struct Node {

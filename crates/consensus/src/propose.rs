@@ -1,6 +1,6 @@
-//! The way of a command: into a batch, to the leader, through the log, and back.
+//! The way of a command: into a bundle, to the leader, through the log, and back.
 //!
-//! Every replica applies every batch, so the replica that proposed one takes the responses from
+//! Every replica applies every bundle, so the replica that proposed one takes the responses from
 //! its own state machine. They need no wire format, and a caller that has its response can read
 //! its own write on the same node.
 
@@ -15,8 +15,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::member::Boot;
 use crate::node::Node;
-use crate::wire::Request;
-use crate::{Haste, NodeId, Unavailable, batcher, leader};
+use crate::peers::leader;
+use crate::peers::wire::Request;
+use crate::{Haste, NodeId, Unavailable, bundler};
 
 /// The largest command that the log takes.
 pub const MAX_COMMAND_BYTES: usize = 1 << 20;
@@ -32,34 +33,34 @@ fn weigh(command: &Bytes) -> usize {
 /// The contents of one log entry.
 #[derive(Clone, Debug, Display, Serialize, Deserialize)]
 #[display("{} commands from node {}", commands.len(), id.origin)]
-pub(crate) struct Batch {
-    pub(crate) id: BatchId,
+pub(crate) struct Bundle {
+    pub(crate) id: BundleId,
     pub(crate) commands: Vec<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct BatchId {
+pub(crate) struct BundleId {
     pub(crate) origin: NodeId,
     boot: Boot,
     number: u64,
 }
 
-impl Batch {
+impl Bundle {
     pub(crate) fn weight(&self) -> usize {
         self.commands.iter().map(weigh).sum()
     }
 }
 
-/// This replica's batches in flight, each waiting to be applied.
-pub(crate) struct Awaited<R>(Mutex<BTreeMap<BatchId, oneshot::Sender<Vec<R>>>>);
+/// This replica's bundles in flight, each waiting to be applied.
+pub(crate) struct Awaited<R>(Mutex<BTreeMap<BundleId, oneshot::Sender<Vec<R>>>>);
 
 impl<R> Awaited<R> {
     pub(crate) fn new() -> Self {
         Self(Mutex::default())
     }
 
-    /// Hands over the responses to a batch, if it is ours and has not been applied before.
-    pub(crate) fn resolve(&self, id: BatchId, responses: Vec<R>) {
+    /// Hands over the responses to a bundle, if it is ours and has not been applied before.
+    pub(crate) fn resolve(&self, id: BundleId, responses: Vec<R>) {
         if let Some(waiting) = self.0.lock().remove(&id) {
             _ = waiting.send(responses);
         }
@@ -73,7 +74,7 @@ struct Proposal<R> {
 }
 
 pub(crate) struct Proposer<R> {
-    queue: batcher::Senders<Proposal<R>>,
+    queue: bundler::Senders<Proposal<R>>,
     room: Arc<Semaphore>,
 }
 
@@ -83,9 +84,9 @@ impl<R: Send + 'static> Proposer<R> {
         node: Arc<Node>,
         awaited: Arc<Awaited<R>>,
     ) -> (Self, impl Future<Output = ()>) {
-        let (queue, proposals) = batcher::queues(MAX_WAITING_WEIGHT / COMMAND_OVERHEAD);
-        let mut id = BatchId { origin: node.config.id, boot: node.boot(), number: 0 };
-        let task = batcher::run(
+        let (queue, proposals) = bundler::queues(MAX_WAITING_WEIGHT / COMMAND_OVERHEAD);
+        let mut id = BundleId { origin: node.config.id, boot: node.boot(), number: 0 };
+        let task = bundler::run(
             proposals,
             |proposal: &Proposal<R>| weigh(&proposal.command),
             move |proposals| {
@@ -111,7 +112,7 @@ impl<R: Send + 'static> Proposer<R> {
 async fn send<R>(
     node: Arc<Node>,
     awaited: Arc<Awaited<R>>,
-    id: BatchId,
+    id: BundleId,
     proposals: Vec<Proposal<R>>,
 ) {
     let (resolve, applied) = oneshot::channel();
@@ -120,7 +121,7 @@ async fn send<R>(
     let outcome = tokio::select! {
         biased;
         responses = applied => responses.or(Err(Unavailable::Stopped)),
-        reason = keep_sending(&node, Batch { id, commands }) => Err(reason),
+        reason = keep_sending(&node, Bundle { id, commands }) => Err(reason),
         () = tokio::time::sleep(leader::PATIENCE) => Err(Unavailable::TimedOut),
     };
     awaited.0.lock().remove(&id);
@@ -136,11 +137,11 @@ async fn send<R>(
     }
 }
 
-/// Applying the batch here cancels this future. It goes round again only if a snapshot carried
-/// this replica past the batch, in which case the responses can be had only by repeating it.
-async fn keep_sending(node: &Node, batch: Batch) -> Unavailable {
+/// Applying the bundle here cancels this future. It goes round again only if a snapshot carried
+/// this replica past the bundle, in which case the responses can be had only by repeating it.
+async fn keep_sending(node: &Node, bundle: Bundle) -> Unavailable {
     loop {
-        match leader::ask(node, || Request::Propose(batch.clone())).await {
+        match leader::ask(node, || Request::Propose(bundle.clone())).await {
             Ok(committed) => node.applied_through(committed).await,
             Err(reason) => return reason,
         }

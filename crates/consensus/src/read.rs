@@ -9,21 +9,22 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::node::Node;
-use crate::wire::Request;
-use crate::{Haste, Unavailable, batcher, leader};
+use crate::peers::leader;
+use crate::peers::wire::Request;
+use crate::{Haste, Unavailable, bundler};
 
 const MAX_WAITING_READERS: usize = 1 << 16;
 
 type Reader = oneshot::Sender<Result<(), Unavailable>>;
 
-pub(crate) struct ReadBarrier(batcher::Senders<Reader>);
+pub(crate) struct ReadBarrier(bundler::Senders<Reader>);
 
 impl ReadBarrier {
     /// Returns the barrier and the task that serves it.
     pub(crate) fn new(node: Arc<Node>) -> (Self, impl Future<Output = ()>) {
-        let (queue, readers) = batcher::queues(MAX_WAITING_READERS);
-        let weigh = |_: &Reader| batcher::FULL_WEIGHT / MAX_WAITING_READERS;
-        (Self(queue), batcher::run(readers, weigh, move |readers| release(node.clone(), readers)))
+        let (queue, readers) = bundler::queues(MAX_WAITING_READERS);
+        let weigh = |_: &Reader| bundler::FULL_WEIGHT / MAX_WAITING_READERS;
+        (Self(queue), bundler::run(readers, weigh, move |readers| release(node.clone(), readers)))
     }
 
     pub(crate) async fn pass(&self) -> Result<(), Unavailable> {

@@ -10,18 +10,19 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::ballot::Truce;
 use crate::error::Alarm;
 use crate::gate::{Report, Roster};
 use crate::member::Boot;
 use crate::node::Node;
+use crate::peers::serve;
+use crate::peers::wire::{self, Answer, Peers};
 use crate::propose::{Awaited, Proposer};
+use crate::raft::ballot::Truce;
 use crate::raft::{Log, Machine, Runtime, Snapshots};
 use crate::read::ReadBarrier;
-use crate::wire::{self, Answer, Peers};
 use crate::{
     Config, Disk, Fatal, Gate, Haste, LogIndex, Members, NodeId, StateMachine, Status, Transport,
-    Unavailable, lifecycle, membership, serve,
+    Unavailable, lifecycle, membership,
 };
 
 const READY_PAUSE: Duration = Duration::from_millis(20);

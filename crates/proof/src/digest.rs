@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use derive_more::{Display, FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::binary;
+use crate::text;
 
 /// Text that does not spell a digest or an address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,14 +65,14 @@ macro_rules! fixed_bytes {
             type Err = InvalidHex;
 
             fn from_str(text: &str) -> Result<Self, InvalidHex> {
-                let bytes = binary::read_hex(text).and_then(|bytes| bytes.try_into().ok());
+                let bytes = text::read_hex(text).and_then(|bytes| bytes.try_into().ok());
                 bytes.map(Self).ok_or(InvalidHex { digits: 2 * $length })
             }
         }
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                binary::write_hex(&self.0, formatter)
+                text::write_hex(&self.0, formatter)
             }
         }
 
@@ -95,7 +95,7 @@ macro_rules! fixed_bytes {
         impl<'de> Deserialize<'de> for $name {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
                 if deserializer.is_human_readable() {
-                    binary::parse(deserializer)
+                    text::parse(deserializer)
                 } else {
                     Deserialize::deserialize(deserializer).map(Self)
                 }

@@ -4,11 +4,11 @@
 //! node of the tree is a job, and each job has a [`Statement`]: *these transactions take the rollup
 //! from this state to that one*. A batch's [`Manifest`] holds the leaves' statements, and a merge's
 //! follows from its children's. A [`ProofSystem`] proves and checks statements; nothing else ever
-//! looks inside a proof.
+//! looks inside a proof. A [`Task`] is a statement as one prover has to prove it, and so is all that
+//! a check needs. The [`StandIn`] is the proof system that is built in.
 //!
 //! This crate has no I/O, clocks or floats, so every replica gets the same answer from it.
 
-mod binary;
 mod digest;
 mod ids;
 mod manifest;
@@ -17,6 +17,7 @@ mod profile;
 mod stand_in;
 mod statement;
 mod system;
+mod text;
 mod transactions;
 mod tree;
 

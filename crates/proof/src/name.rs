@@ -6,7 +6,7 @@ use std::{cmp::Ordering, fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::binary;
+use crate::text;
 
 const CAPACITY: usize = 32;
 
@@ -97,7 +97,7 @@ macro_rules! name {
 
         impl<'de> Deserialize<'de> for $name {
             fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                binary::parse(deserializer)
+                text::parse(deserializer)
             }
         }
     };

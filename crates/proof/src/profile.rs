@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Depth, SystemName, binary};
+use crate::{Depth, SystemName, text};
 
 /// A rollup's choice of proof system and tree.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ impl Settings {
 
 impl fmt::Debug for Settings {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        binary::write_hex(&self.0, formatter)
+        text::write_hex(&self.0, formatter)
     }
 }
 
@@ -60,7 +60,7 @@ impl Serialize for Settings {
 impl<'de> Deserialize<'de> for Settings {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = if deserializer.is_human_readable() {
-            binary::read_hex(&String::deserialize(deserializer)?)
+            text::read_hex(&String::deserialize(deserializer)?)
                 .ok_or_else(|| D::Error::custom("expected 0x and hexadecimal digits"))?
         } else {
             Vec::deserialize(deserializer)?

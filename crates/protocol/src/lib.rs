@@ -5,7 +5,6 @@
 //! at the last moment. A write travels as a [`SignedRequest`], made with a [`Key`] for the one
 //! network that a [`GenesisFile`] describes. Whatever goes wrong comes back as an [`ApiError`].
 
-mod cluster;
 mod error;
 mod genesis;
 pub mod json;
@@ -13,29 +12,22 @@ mod key;
 pub mod keystore;
 mod membership;
 mod opener;
-mod page;
 mod read;
 mod request;
 pub mod tls;
-mod tree;
 mod url;
 mod wire;
 mod work;
 
 use std::time::Duration;
 
-pub use cluster::{Cluster, MemberStatus};
 pub use coppice_market::Member;
 pub use error::{ApiError, ErrorCode};
 pub use genesis::{GenesisFile, GenesisFileError, UnlistedBackend};
 pub use key::{InvalidKey, InvalidSignature, Key, NetworkId, Purpose, Signature};
 pub use opener::Opener;
-pub use page::{BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
-pub use read::{
-    BackendStatus, LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport, WatchQuery,
-};
+pub use read::*;
 pub use request::{Action, BatchPiece, ProofUpload, SignedRequest};
-pub use tree::{AttemptPage, AttemptsQuery, TreeUpdate};
 pub use url::{InvalidUrl, RpcUrl, Security};
 pub use wire::{Malformed, Wire};
 pub use work::{

@@ -20,6 +20,12 @@
 //! a backend that breaks can cost the bonds of the leases in hand, and no more.
 //!
 //! How one job is done is up to a [`Worker`]. This crate has only the [`HonestWorker`].
+//!
+//! # Where things are
+//!
+//! `session` is the one loop, which asks three parts what to do: the `book` of leases in hand,
+//! `prudence` about which offers to leave alone, and `promises`, which takes no one coordinator's
+//! word that a lease has ended. Beside it, `upkeep` keeps the prover staked and announced.
 
 mod book;
 mod calibration;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_client::{Error, Signer, Work};
+use coppice_client::{Error, Signer, WorkStream};
 use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Tally};
 use coppice_protocol::{Notice, Welcome};
 use tokio::task::{AbortHandle, JoinSet};
@@ -34,7 +34,7 @@ pub(crate) struct Session<'a> {
     observer: Option<Arc<dyn Observer>>,
     prudence: Option<Prudence>,
     upkeep: &'a Upkeep,
-    work: Work,
+    work: WorkStream,
     /// Whether the work stream has been refused since the last welcome.
     was_refused: bool,
     book: Book,

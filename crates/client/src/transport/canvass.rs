@@ -5,7 +5,7 @@ use std::{iter, sync::Arc, time::Duration};
 use coppice_protocol::ApiError;
 use futures::{StreamExt, stream::FuturesUnordered};
 
-use super::{Stub, Transport, pace};
+use super::{Stub, Transport, waits};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -22,16 +22,16 @@ impl Transport {
         let first = self.preferred();
         let others = self.after(first).into_iter().take_while(|&other| other != first);
         let round: Vec<_> = iter::once(first).chain(others).collect();
-        let (wanted, limit) = (count.min(round.len()), pace::attempt_limit(0, Duration::ZERO));
+        let (wanted, limit) = (count.min(round.len()), waits::attempt_limit(0, Duration::ZERO));
         let mut unasked =
             round.into_iter().map(|index| self.limit(index, limit, attempt(self.stub(index))));
         let mut asked: FuturesUnordered<_> = unasked.by_ref().take(wanted).collect();
 
         // Each try costs a connection, so a slow one is left running, and the next waits longer.
-        let mut patience = PATIENCE.max(self.state.lock().pace.slow_answer() * 2);
+        let mut patience = PATIENCE.max(self.state.lock().latency.slow_answer() * 2);
         let mut answers = Vec::new();
         while answers.len() < wanted && !asked.is_empty() {
-            match pace::within(patience, asked.next()).await.flatten() {
+            match waits::within(patience, asked.next()).await.flatten() {
                 Some(Ok(answer)) => answers.push(answer),
                 Some(Err(_)) => asked.extend(unasked.next()),
                 None => {

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream::BoxStream};
 use tokio::time::{Instant, sleep};
 use tonic::{Status, transport::Channel};
 
-use super::{Haste, Index, Stub, Transport, pace};
+use super::{Haste, Index, Stub, Transport, waits};
 use crate::Error;
 
 /// A coordinator's streams all break together. This spreads their return.
@@ -103,14 +103,14 @@ impl<F: Feed> Follower<F> {
 }
 
 impl Transport {
-    /// A stream counts as open once it has spoken, so a mute coordinator loses the race.
+    /// A stream counts as open once it has spoken, so a mute coordinator is passed over.
     async fn open<F: Feed>(self: &Arc<Self>, feed: &F) -> Result<Heard<F>, Error> {
         let open = |index, stub, _| async move {
             let mut messages = feed.open(index, stub).await?;
             let first = receive(&mut messages).await?;
             Ok((messages, first))
         };
-        let (index, (messages, first)) = self.race_with(feed.haste(), 0, open).await?;
+        let (index, (messages, first)) = self.hedge_with(feed.haste(), 0, open).await?;
         Ok((Anchor::new(self, index), messages, Ok(first)))
     }
 
@@ -125,9 +125,9 @@ impl Transport {
         let (index, started) = (anchor.index, Instant::now());
         let pulse = PULSE * feed.slowdown();
         let late = || started.elapsed().saturating_sub(pulse);
-        let silence = self.state.lock().pace.silence_after(pulse);
-        if let Some(message) = pace::within(silence, receive(&mut messages)).await {
-            self.state.lock().pace.note_pulse(late());
+        let silence = self.state.lock().latency.silence_after(pulse);
+        if let Some(message) = waits::within(silence, receive(&mut messages)).await {
+            self.state.lock().latency.note_pulse(late());
             return Ok((anchor, messages, message));
         }
 
@@ -152,7 +152,7 @@ impl Transport {
     /// Returns to a coordinator that was left in vain, and to the connection that it had.
     fn go_back(&self, index: Index, connection: Option<Channel>, late: Duration) {
         let mut state = self.state.lock();
-        state.pace.note_in_vain(late, 0);
+        state.latency.note_in_vain(late, 0);
         state.channels[index] = connection.or(state.channels[index].take());
         let away = state.preferred;
         if state.round.contains(&index) {

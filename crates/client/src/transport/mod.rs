@@ -1,24 +1,24 @@
 //! Getting an answer out of a network, some of whose coordinators are down, frozen or cut off.
 //!
-//! Each client has its own *round* of the coordinators: a *home* first, and the rest shuffled, so
-//! that a failed coordinator's clients scatter evenly. Calls start at the *preferred* coordinator,
-//! which is whichever last proved quicker than the one before. A client that is away from home
-//! looks in now and then, and moves back when it can, so load evens out again after a failure.
+//! - `round` says which coordinator a client prefers, and `spare` spreads a busy client's calls.
+//! - `hedge` is one call, `follow` is one stream, and `canvass` asks for a second opinion.
+//! - `waits` says how long each of those gives a coordinator.
+//! - `dial` makes a connection, and `trust` sees who is at its other end.
 //!
-//! `race` is one call, `follow` is one stream, and `spare` spreads a busy client's calls. All time
-//! is tokio's, and all randomness comes from the seed, so a client can run in a simulation.
+//! All time is tokio's, and all randomness comes from the seed, so a client can run in a simulation.
 
 mod canvass;
 mod dial;
 mod follow;
-mod pace;
-mod race;
+mod hedge;
+mod round;
 mod spare;
 #[cfg(test)]
 mod tests;
 mod trust;
+mod waits;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use coppice_protocol::{
     ApiError, MAX_RESPONSE_BYTES, NodeStatus, RpcUrl, Wire,
@@ -28,18 +28,16 @@ pub use dial::{Connection, Dial, Tcp};
 pub(crate) use dial::{Connector, parse_url};
 pub(crate) use follow::{Feed, Messages};
 use futures::future::join_all;
-pub(crate) use pace::Haste;
-use pace::Pace;
+pub(crate) use hedge::Progress;
 use parking_lot::Mutex;
-pub(crate) use race::Progress;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tonic::transport::Channel;
 pub use trust::Roots;
+pub(crate) use waits::Haste;
+use waits::Latency;
 
-/// The longest between two looks at home, while away.
-const HOMESICKNESS: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The generated client of one coordinator.
@@ -85,7 +83,7 @@ struct State {
     streams: Vec<Index>,
     /// When to look at home next. Set while away.
     look_home_at: Option<Instant>,
-    pace: Pace,
+    latency: Latency,
     random: SmallRng,
 }
 
@@ -107,7 +105,7 @@ impl Transport {
             waiting: BTreeMap::new(),
             streams: Vec::new(),
             look_home_at: None,
-            pace: Pace::default(),
+            latency: Latency::default(),
             random,
             urls,
             round,
@@ -138,7 +136,7 @@ impl Transport {
         limit: Duration,
         attempt: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<T, ApiError> {
-        pace::within(limit, attempt).await.unwrap_or_else(|| {
+        waits::within(limit, attempt).await.unwrap_or_else(|| {
             self.state.lock().disconnect(index);
             Err(ApiError::unavailable(format!("silent for {limit:.1?}")))
         })
@@ -155,91 +153,7 @@ impl Transport {
         Stub::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 
-    fn home(&self) -> Index {
-        self.state.lock().round[0]
-    }
-
-    /// The round, turned so that `index` comes last if it is still there.
-    fn after(&self, index: Index) -> Vec<Index> {
-        let mut round = self.state.lock().round.clone();
-        let place = round.iter().position(|other| *other == index);
-        round.rotate_left(place.map_or(0, |place| place + 1));
-        round
-    }
-
-    /// The coordinator that calls start at.
-    pub(crate) fn preferred(self: &Arc<Self>) -> Index {
-        let mut state = self.state.lock();
-        if state.look_home_at.is_some_and(|due| due <= Instant::now()) {
-            state.look_home_at = Some(Instant::now() + state.jitter(HOMESICKNESS));
-            if !state.pace.is_strained() {
-                tokio::spawn(Arc::clone(self).look_home(state.preferred));
-            }
-        }
-        state.preferred
-    }
-
-    async fn look_home(self: Arc<Self>, away: Index) {
-        let ready = self.status(self.home()).await.is_ok_and(|status| status.ready);
-        self.prefer(away, if ready { self.home() } else { away });
-    }
-
-    /// Prefers the next coordinator of the round, if `index` is still the preferred one.
-    pub(crate) fn leave(&self, index: Index) {
-        self.trouble.notify_one();
-        self.prefer(index, self.after(index)[0]);
-    }
-
-    /// Moves the preference, unless another call has already, and stops using `from` as the spare.
-    fn prefer(&self, from: Index, to: Index) {
-        let mut state = self.state.lock();
-        if state.preferred == from && from != to {
-            tracing::debug!(from = %state.urls[from], to = %state.urls[to], "changed coordinator");
-            state.preferred = to;
-            state.look_home_at =
-                (to != state.round[0]).then(|| Instant::now() + state.jitter(HOMESICKNESS));
-        }
-        if from != to {
-            state.replace_spare(from);
-        }
-        state.hang_up();
-    }
-
-    /// Takes the coordinators at `members` into the round, and those at `gone` out of it. Each
-    /// newcomer gets a random place, so it becomes the home of its share of all clients.
-    pub(crate) fn revise(&self, serial: u64, members: &[RpcUrl], gone: &[RpcUrl]) {
-        let state = &mut *self.state.lock();
-        if state.serial >= Some(serial) {
-            return;
-        }
-        state.serial = Some(serial);
-        for url in members {
-            if !state.round.iter().any(|index| state.urls[*index].reaches(url)) {
-                let place = state.random.random_range(0..=state.round.len());
-                state.round.insert(place, state.urls.len());
-                state.urls.push(url.clone());
-                state.channels.push(None);
-            }
-        }
-        if !members.is_empty() {
-            let is_among = |list: &[RpcUrl], url: &RpcUrl| list.iter().any(|it| url.reaches(it));
-            let stays = |url| is_among(members, url) || !is_among(gone, url);
-            state.round.retain(|index| stays(&state.urls[*index]));
-        }
-        if !state.round.contains(&state.preferred) {
-            state.preferred = state.round[0];
-        }
-        if state.preferred != state.round[0] && state.look_home_at.is_none() {
-            state.look_home_at = Some(Instant::now() + state.jitter(HOMESICKNESS));
-        }
-    }
-
     /// Between half of `span` and all of it.
-    pub(crate) fn preferred_url(&self) -> RpcUrl {
-        let state = self.state.lock();
-        state.urls[state.preferred].clone()
-    }
-
     pub(crate) fn jitter(&self, span: Duration) -> Duration {
         self.state.lock().jitter(span)
     }

@@ -28,9 +28,10 @@ pub(crate) use self::survey::{Floor, Report, Roster};
 use self::survey::{Round, conclude};
 use crate::disk::Change;
 use crate::node::Node;
+use crate::peers::leader;
+use crate::peers::wire::Request;
 use crate::raft::{LogId, Raft, Vote};
-use crate::wire::Request;
-use crate::{Fatal, Gate, LogIndex, Member, Members, leader};
+use crate::{Fatal, Gate, LogIndex, Member, Members};
 
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);

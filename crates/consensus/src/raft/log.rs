@@ -169,8 +169,8 @@ impl RaftLogStorage<Types> for Log {
         I: IntoIterator<Item = Entry> + Send,
     {
         let entries = entries.into_iter().inspect(|entry| {
-            if let (Some(lookout), EntryPayload::Normal(batch)) = (&self.lookout, &entry.payload) {
-                lookout.sight(LogIndex(entry.log_id.index), &batch.commands);
+            if let (Some(lookout), EntryPayload::Normal(bundle)) = (&self.lookout, &entry.payload) {
+                lookout.sight(LogIndex(entry.log_id.index), &bundle.commands);
             }
         });
         self.write(entries.map(Change::Append), |outcome| flushed.io_completed(outcome))

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::disk::SavedSnapshot;
 use crate::error::Alarm;
-use crate::propose::{Awaited, Batch};
+use crate::propose::{Awaited, Bundle};
 use crate::{BoxError, Committed, Fatal, LogIndex, StateMachine};
 
 /// Bounds one call to the application when there is a backlog.
@@ -28,7 +28,7 @@ type Capture = BoxFuture<'static, Result<Bytes, BoxError>>;
 /// The application with its response type hidden, so that nothing else need be generic.
 #[async_trait]
 trait Application: Send + Sync {
-    async fn apply(&mut self, batches: Vec<(LogIndex, Batch)>) -> Result<(), BoxError>;
+    async fn apply(&mut self, bundles: Vec<(LogIndex, Bundle)>) -> Result<(), BoxError>;
     fn capture(&mut self) -> Capture;
     async fn install(&mut self, index: LogIndex, state: Bytes) -> Result<(), BoxError>;
 }
@@ -40,10 +40,10 @@ struct Responding<M: StateMachine> {
 
 #[async_trait]
 impl<M: StateMachine> Application for Responding<M> {
-    async fn apply(&mut self, batches: Vec<(LogIndex, Batch)>) -> Result<(), BoxError> {
+    async fn apply(&mut self, bundles: Vec<(LogIndex, Bundle)>) -> Result<(), BoxError> {
         let sizes: Vec<_> =
-            batches.iter().map(|(_, batch)| (batch.id, batch.commands.len())).collect();
-        let entries = batches.into_iter().map(|(index, Batch { id, commands })| Committed {
+            bundles.iter().map(|(_, bundle)| (bundle.id, bundle.commands.len())).collect();
+        let entries = bundles.into_iter().map(|(index, Bundle { id, commands })| Committed {
             index,
             origin: id.origin,
             commands,
@@ -125,7 +125,7 @@ impl RaftStateMachine<Types> for Machine {
     {
         let mut runs = entries.ready_chunks(MAX_ENTRIES_PER_APPLY);
         while let Some(run) = runs.next().await {
-            let (mut batches, mut responders) = (Vec::new(), Vec::new());
+            let (mut bundles, mut responders) = (Vec::new(), Vec::new());
             for item in run {
                 let (entry, responder) = item?;
                 responders.extend(responder);
@@ -133,15 +133,15 @@ impl RaftStateMachine<Types> for Machine {
                 self.meta.last_log_id = Some(entry.log_id);
                 match entry.payload {
                     EntryPayload::Blank => {}
-                    EntryPayload::Normal(batch) => batches.push((self.index(), batch)),
+                    EntryPayload::Normal(bundle) => bundles.push((self.index(), bundle)),
                     EntryPayload::Membership(members) => {
                         self.meta.last_membership =
                             StoredMembership::new(Some(entry.log_id), members);
                     }
                 }
             }
-            if !batches.is_empty() {
-                self.application.apply(batches).await.map_err(|error| self.alarm.raise(error))?;
+            if !bundles.is_empty() {
+                self.application.apply(bundles).await.map_err(|error| self.alarm.raise(error))?;
             }
             self.applied.send_replace(self.index());
             responders.into_iter().for_each(|responder| responder.send(()));

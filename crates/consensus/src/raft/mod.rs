@@ -1,5 +1,6 @@
 //! The adapters between openraft and this crate's seams, and the settings that it runs with.
 
+pub(crate) mod ballot;
 mod log;
 mod machine;
 mod network;
@@ -19,14 +20,14 @@ pub(crate) use self::log::Log;
 pub(crate) use self::machine::Machine;
 pub(crate) use self::snapshots::{SnapshotData, Snapshots};
 use crate::node::Node;
-use crate::propose::Batch;
+use crate::propose::Bundle;
 use crate::{Config, Fatal, NodeId};
 
 /// Tokio, with election timeouts drawn from a seed.
 pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
 
 openraft::declare_raft_types!(
-    pub(crate) Types: D = Batch, R = (), NodeId = NodeId, Node = String, AsyncRuntime = Runtime
+    pub(crate) Types: D = Bundle, R = (), NodeId = NodeId, Node = String, AsyncRuntime = Runtime
 );
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
@@ -42,7 +43,7 @@ pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(crate) fn weigh(entry: &Entry) -> usize {
     const ENTRY_OVERHEAD: usize = 128;
     match &entry.payload {
-        openraft::EntryPayload::Normal(batch) => ENTRY_OVERHEAD + batch.weight(),
+        openraft::EntryPayload::Normal(bundle) => ENTRY_OVERHEAD + bundle.weight(),
         _ => ENTRY_OVERHEAD,
     }
 }

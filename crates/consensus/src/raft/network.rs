@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::{Snapshot, SnapshotData, Types, Vote, transfer};
-use crate::ballot::Truce;
 use crate::gate::Report;
-use crate::wire::{Appended, Peers, Request};
+use crate::peers::wire::{Appended, Peers, Request};
+use crate::raft::ballot::Truce;
 use crate::{Member, NodeId};
 
 /// Appends in flight to one follower. When all are taken, the next carries everything that has

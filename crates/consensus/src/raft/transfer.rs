@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LogId, SnapshotMeta, Types, Vote};
 use crate::Member;
-use crate::wire::{Answer, Peers, Refusal, Request};
+use crate::peers::wire::{Answer, Peers, Refusal, Request};
 
 const PIECE_BYTES: usize = 1 << 20;
 const MAX_PIECES: u32 = 4096;

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use anyhow::Result;
 use bytes::Bytes;
-use coppice_client::{Builder, Client, Error, Operator, Signer, Work};
+use coppice_client::{Builder, Client, Error, Operator, Signer, WorkStream};
 use coppice_market::{
     Assignment, Instruction, LeaseOutcome, Policy, Registration, Span, Timestamp,
 };
@@ -27,7 +27,7 @@ pub(crate) struct Scene {
     pub(crate) operator: Operator,
     /// It has one slot.
     pub(crate) prover: Signer,
-    pub(crate) work: Work,
+    pub(crate) work: WorkStream,
 }
 
 /// Kestrel's terms: trees of two leaves and one merge, and two batches at a time.

@@ -7,20 +7,20 @@ use super::*;
 #[tokio::test(start_paused = true)]
 async fn a_frozen_coordinator_costs_half_a_second_once() {
     let transport = transport(0);
-    let first = race(&transport, &[Freeze, AnswerAfter(10)]).await;
+    let first = hedge(&transport, &[Freeze, AnswerAfter(10)]).await;
     assert_eq!((first.attempts, first.millis), (2, 510));
 
-    let second = race(&transport, &[AnswerAfter(10)]).await;
+    let second = hedge(&transport, &[AnswerAfter(10)]).await;
     assert_eq!((second.winner, second.millis), (first.winner, 10));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_busy_client_goes_on_being_answered_when_its_coordinator_freezes() {
     let transport = transport(0);
-    let frozen = futures::future::join_all((0..3).map(|_| race(&transport, &[Freeze, Fail])));
+    let frozen = futures::future::join_all((0..3).map(|_| hedge(&transport, &[Freeze, Fail])));
     let later = async {
         sleep(Duration::from_millis(20)).await;
-        race(&transport, &[AnswerAfter(10)]).await
+        hedge(&transport, &[AnswerAfter(10)]).await
     };
     let (_, later) = tokio::join!(frozen, later);
     assert_ne!(later.winner, Ok(0));
@@ -32,26 +32,26 @@ async fn a_spare_that_lets_a_call_down_is_replaced() {
     let transport = transport(0);
     let _crowd = [(); 3].map(|()| transport.ticket());
     let spare = transport.ticket().index;
-    race(&transport, &[Freeze, AnswerAfter(10)]).await;
+    hedge(&transport, &[Freeze, AnswerAfter(10)]).await;
     assert!(![0, spare].contains(&transport.ticket().index));
     assert_eq!(transport.preferred(), 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn dead_coordinators_cost_no_time() {
-    let outcome = race(&transport(0), &[Fail, Fail, AnswerAfter(10)]).await;
+    let outcome = hedge(&transport(0), &[Fail, Fail, AnswerAfter(10)]).await;
     assert_eq!((outcome.attempts, outcome.millis), (3, 10));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_slow_answer_still_counts_after_the_hedge_has_left() {
-    let outcome = race(&transport(3), &[AnswerAfter(700), Freeze]).await;
+    let outcome = hedge(&transport(3), &[AnswerAfter(700), Freeze]).await;
     assert_eq!((outcome.winner, outcome.attempts), (Ok(3), 2));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_refusal_is_an_answer() {
-    let outcome = race(&transport(0), &[Refuse]).await;
+    let outcome = hedge(&transport(0), &[Refuse]).await;
     assert_eq!(
         (outcome.winner, outcome.attempts),
         (Err(ApiError::from(Refusal::OwnerOnly).into()), 1)
@@ -60,7 +60,7 @@ async fn a_refusal_is_an_answer() {
 
 #[tokio::test(start_paused = true)]
 async fn an_upload_that_moves_is_not_hedged() {
-    let outcome = race(&transport(0), &[UploadFor(9_000)]).await;
+    let outcome = hedge(&transport(0), &[UploadFor(9_000)]).await;
     assert_eq!(outcome.attempts, 1);
 }
 
@@ -69,14 +69,14 @@ async fn a_network_that_is_slow_everywhere_soon_gets_no_copies() {
     let transport = transport(0);
     let mut attempts = Vec::new();
     for _ in 0..6 {
-        attempts.push(race(&transport, &[AnswerAfter(2_000)]).await.attempts);
+        attempts.push(hedge(&transport, &[AnswerAfter(2_000)]).await.attempts);
     }
     assert_eq!(attempts, [3, 1, 1, 1, 1, 1]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_majority_soon_has_a_copy_and_the_rest_much_later() {
-    let outcome = race(&transport(0), &[Freeze, Freeze, AnswerAfter(5_000)]).await;
+    let outcome = hedge(&transport(0), &[Freeze, Freeze, AnswerAfter(5_000)]).await;
     assert_eq!((outcome.attempts, outcome.millis), (3, 6_500));
 }
 
@@ -95,14 +95,14 @@ async fn a_starved_client_keeps_a_connection_that_it_was_too_busy_to_read() {
 async fn a_client_that_is_itself_starved_does_not_blame_its_coordinator() {
     let transport = transport(0);
     let starve = tokio::time::advance(Duration::from_millis(800));
-    let (outcome, ()) = tokio::join!(race(&transport, &[AnswerAfter(1_200)]), starve);
+    let (outcome, ()) = tokio::join!(hedge(&transport, &[AnswerAfter(1_200)]), starve);
     assert_eq!(outcome.attempts, 1);
 }
 
 #[tokio::test(start_paused = true)]
 async fn patience_ends_and_a_long_outage_is_not_hammered() {
     for reaction in [Fail, Freeze] {
-        let outcome = race(&transport(0), &[reaction]).await;
+        let outcome = hedge(&transport(0), &[reaction]).await;
         assert!(matches!(outcome.winner, Err(Error::Unreachable { .. })));
         assert_eq!(outcome.millis, PATIENCE.as_millis());
         assert!(outcome.attempts < 400, "{} attempts", outcome.attempts);
@@ -114,7 +114,7 @@ async fn a_fleet_spreads_evenly_and_so_do_a_failed_coordinators_clients() {
     let mut load = [0; 5];
     for seed in 0..2_000 {
         let script: &[_] = if seed % 5 == 0 { &[Fail, AnswerAfter(1)] } else { &[AnswerAfter(1)] };
-        load[race(&transport(seed), script).await.winner.unwrap()] += 1;
+        load[hedge(&transport(seed), script).await.winner.unwrap()] += 1;
     }
     assert!(load[0] == 0 && load[1..].iter().all(|load| (460..540).contains(load)), "{load:?}");
 }
@@ -133,12 +133,12 @@ async fn a_slow_second_opinion_is_waited_for() {
 #[tokio::test(start_paused = true)]
 async fn an_eager_read_sends_one_early_copy_until_it_knows_how_far_away_it_is() {
     let lagging =
-        race_with(Haste::Eager, &transport(0), &[AnswerAfter(400), AnswerAfter(20)]).await;
+        hedge_with(Haste::Eager, &transport(0), &[AnswerAfter(400), AnswerAfter(20)]).await;
     assert_eq!(lagging.millis, 30);
 
     let (transport, mut attempts) = (transport(0), Vec::new());
     for _ in 0..5 {
-        attempts.push(race_with(Haste::Eager, &transport, &[AnswerAfter(300)]).await.attempts);
+        attempts.push(hedge_with(Haste::Eager, &transport, &[AnswerAfter(300)]).await.attempts);
     }
     assert_eq!(attempts, [2, 2, 2, 1, 1]);
 }

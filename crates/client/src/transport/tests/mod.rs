@@ -1,9 +1,9 @@
-//! Races and streams against scripted coordinators, on a paused clock.
+//! Calls and streams against scripted coordinators, on a paused clock.
 
 mod calls;
 mod streams;
 
-use std::future::pending;
+use std::{future::pending, sync::Arc};
 
 use coppice_market::Refusal;
 use tokio::time::sleep;
@@ -35,12 +35,12 @@ struct Outcome {
     millis: u128,
 }
 
-/// Races one call, whose attempts meet `script` in turn, and its last reaction from then on.
-async fn race(transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
-    race_with(Haste::Usual, transport, script).await
+/// Makes one call, whose attempts meet `script` in turn, and its last reaction from then on.
+async fn hedge(transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
+    hedge_with(Haste::Usual, transport, script).await
 }
 
-async fn race_with(haste: Haste, transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
+async fn hedge_with(haste: Haste, transport: &Arc<Transport>, script: &[Reaction]) -> Outcome {
     let (started, attempts) = (Instant::now(), std::cell::Cell::new(0));
     let attempt = |_, _, progress: Progress| {
         let reaction = script[attempts.replace(attempts.get() + 1).min(script.len() - 1)];
@@ -60,6 +60,6 @@ async fn race_with(haste: Haste, transport: &Arc<Transport>, script: &[Reaction]
             Ok(())
         }
     };
-    let winner = transport.race_with(haste, 0, attempt).await.map(|(index, ())| index);
+    let winner = transport.hedge_with(haste, 0, attempt).await.map(|(index, ())| index);
     Outcome { winner, attempts: attempts.get(), millis: started.elapsed().as_millis() }
 }

@@ -89,11 +89,11 @@ async fn a_proof_never_has_to_queue_for_a_connection_beside_the_stream_s_own() {
 
     let unanswered = transport.canvass(2, |_| pending::<Result<(), _>>()).await;
     assert!(unanswered.is_none() && is_connected(&transport, 0), "after a second opinion");
-    race(&transport, &[Freeze, AnswerAfter(10)]).await;
+    hedge(&transport, &[Freeze, AnswerAfter(10)]).await;
     assert!(is_connected(&transport, 0), "after a hedge");
 
     drop(stream);
-    race(&transport, &[Fail, AnswerAfter(10)]).await;
+    hedge(&transport, &[Fail, AnswerAfter(10)]).await;
     assert!(!is_connected(&transport, 0));
 }
 
@@ -110,10 +110,10 @@ async fn a_coordinator_that_has_slowed_down_is_neither_left_nor_hedged() {
     let transport = transport(0);
     let speakers = transport.follow(pulses(6_400, 0, 8)).take(3).try_collect::<Vec<_>>().await;
     assert_eq!(speakers.unwrap(), [0; 3]);
-    assert_eq!(race(&transport, &[AnswerAfter(3_000)]).await.attempts, 1);
+    assert_eq!(hedge(&transport, &[AnswerAfter(3_000)]).await.attempts, 1);
 
-    let unbonded = transport.state.lock().pace.haste();
-    assert_eq!(race_with(unbonded, &transport, &[AnswerAfter(18_000)]).await.attempts, 1);
-    let proof = race(&transport, &[Freeze, AnswerAfter(10)]).await;
+    let unbonded = transport.state.lock().latency.haste();
+    assert_eq!(hedge_with(unbonded, &transport, &[AnswerAfter(18_000)]).await.attempts, 1);
+    let proof = hedge(&transport, &[Freeze, AnswerAfter(10)]).await;
     assert_eq!(proof.millis, 5_010, "a liar cannot talk a prover into waiting out its lease");
 }

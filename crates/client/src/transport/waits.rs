@@ -42,13 +42,13 @@ impl Haste {
 
 /// How long answers have lately taken.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Pace {
+pub(super) struct Latency {
     usual: Duration,
     /// Whether a stream's coordinator last said that it is overloaded.
     is_overloaded: bool,
 }
 
-impl Pace {
+impl Latency {
     /// Learns from an attempt that moved `size` bytes and was answered.
     pub(super) fn note(&mut self, took: Duration, size: usize) {
         let took = took.saturating_sub(time_for(size, USUAL_BYTES_PER_SECOND));

@@ -5,9 +5,10 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout_at};
 
 use crate::node::Node;
+use crate::peers::serve;
+use crate::peers::wire::{self, Answer, Refusal, Request};
 use crate::raft::LogId;
-use crate::wire::{self, Answer, Refusal, Request};
-use crate::{Member, Status, Unavailable, serve};
+use crate::{Member, Status, Unavailable};
 
 /// The longest that a proposal or a read is kept waiting.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);

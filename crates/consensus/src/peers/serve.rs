@@ -7,10 +7,11 @@ use openraft::ReadPolicy;
 use openraft::raft::{AppendEntriesRequest, AppendError};
 use serde::Serialize;
 
+use crate::NodeId;
 use crate::node::Node;
+use crate::peers::wire::{self, Answer, Appended, Refusal, Request};
+use crate::raft::ballot;
 use crate::raft::{LogId, Raft, Snapshot, SnapshotData, Types, Vote};
-use crate::wire::{self, Answer, Appended, Refusal, Request};
-use crate::{NodeId, ballot};
 
 /// How long an append waits for one that it has overtaken.
 const OVERTAKING_PATIENCE: Duration = Duration::from_millis(500);
@@ -23,9 +24,9 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
     match request {
         Request::Probe => reply(node.report().await),
         Request::Barrier => reply(barrier(raft?, from).await),
-        Request::Propose(batch) => reply(
+        Request::Propose(bundle) => reply(
             raft?
-                .client_write(batch)
+                .client_write(bundle)
                 .await
                 .map(|written| written.log_id)
                 .or(Err(Refusal::NotLeader)),
@@ -73,7 +74,7 @@ fn author(request: &Request) -> Option<NodeId> {
     let named_in = |vote: &Vote| Some(vote.leader_id.node_id);
     match request {
         Request::Probe | Request::Barrier | Request::ReadIndex => None,
-        Request::Propose(batch) => Some(batch.id.origin),
+        Request::Propose(bundle) => Some(bundle.id.origin),
         Request::Append { append, .. } => named_in(&append.vote),
         Request::PreVote(ballot) | Request::Vote(ballot) => named_in(&ballot.vote),
         Request::HandOver(hand_over) => named_in(hand_over.from_leader()),

@@ -1,4 +1,4 @@
-//! Byte strings as people see them: `0x` and hexadecimal digits.
+//! Values as people write them. Bytes are `0x` and hexadecimal digits.
 
 use std::{fmt, str::FromStr};
 

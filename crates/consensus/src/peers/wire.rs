@@ -8,7 +8,7 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::propose::Batch;
+use crate::propose::Bundle;
 use crate::raft::transfer::Piece;
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
 use crate::{Lane, Member, Transport};
@@ -22,8 +22,8 @@ pub(crate) enum Request {
     Probe,
     /// The [`LogId`] of a fresh entry, once it is committed.
     Barrier,
-    /// The [`LogId`] at which the batch was committed.
-    Propose(Batch),
+    /// The [`LogId`] at which the bundle was committed.
+    Propose(Bundle),
     /// The [`LogId`] that a linearizable read must see.
     ReadIndex,
     /// [`Appended`]. A `pipelined` request was sent without waiting for the one before it.

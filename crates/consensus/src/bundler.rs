@@ -1,10 +1,10 @@
-//! Gathers requests into batches, and keeps few of them in flight.
+//! Gathers requests into bundles, and keeps few of them in flight.
 //!
-//! A batch leaves at once when none is in flight. Otherwise it waits a little for each one that
-//! is. On a fast network that means one batch at a time; on a slow one, batches spread evenly
+//! A bundle leaves at once when none is in flight. Otherwise it waits a little for each one that
+//! is. On a fast network that means one bundle at a time; on a slow one, bundles spread evenly
 //! over the round trip instead of leaving in a burst and then stalling.
 //!
-//! Every batch costs every replica calls and a sync. So a request that is in no hurry does not set
+//! Every bundle costs every replica calls and a sync. So a request that is in no hurry does not set
 //! one going soon after the last: it waits a while to ride with a request that is.
 
 use std::time::Duration;
@@ -15,15 +15,15 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::time::{Instant, sleep_until};
 
 const MAX_IN_FLIGHT: usize = 16;
-const GAP_PER_BATCH_IN_FLIGHT: Duration = Duration::from_millis(6);
-/// The unhurried wait for twice as long as the last batch took, which on a quiet log is next to
+const GAP_PER_BUNDLE_IN_FLIGHT: Duration = Duration::from_millis(6);
+/// The unhurried wait for twice as long as the last bundle took, which on a quiet log is next to
 /// nothing, and never for longer than this.
 const LONGEST_LINGER: Duration = Duration::from_millis(40);
 
-/// A batch is closed by the request that takes it to this weight.
+/// A bundle is closed by the request that takes it to this weight.
 pub(crate) const FULL_WEIGHT: usize = 256 << 10;
 
-/// Whether a request is worth a batch of its own.
+/// Whether a request is worth a bundle of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Haste {
     /// Somebody is idle until it is answered.
@@ -70,7 +70,7 @@ pub(crate) async fn run<T, Sent: Future<Output = ()>>(
     mut send: impl FnMut(Vec<T>) -> Sent,
 ) {
     let mut in_flight = FuturesUnordered::new();
-    let (mut batch, mut weight, mut is_urgent) = (Vec::new(), 0, false);
+    let (mut bundle, mut weight, mut is_urgent) = (Vec::new(), 0, false);
     let (mut last_sent, mut linger, mut arrived) = (Instant::now(), Duration::ZERO, None);
     loop {
         while weight < FULL_WEIGHT
@@ -78,15 +78,15 @@ pub(crate) async fn run<T, Sent: Future<Output = ()>>(
         {
             weight += weigh(&request);
             is_urgent |= haste == Haste::Urgent;
-            batch.push(request);
+            bundle.push(request);
         }
-        let could_leave = !batch.is_empty() && in_flight.len() < MAX_IN_FLIGHT;
-        let gap = GAP_PER_BATCH_IN_FLIGHT * in_flight.len() as u32;
+        let could_leave = !bundle.is_empty() && in_flight.len() < MAX_IN_FLIGHT;
+        let gap = GAP_PER_BUNDLE_IN_FLIGHT * in_flight.len() as u32;
         let due = last_sent + if is_urgent { gap } else { gap.max(linger) };
         let is_full = weight >= FULL_WEIGHT;
         if could_leave && (is_full || due <= Instant::now()) {
             (weight, is_urgent, last_sent) = (0, false, Instant::now());
-            in_flight.push(send(std::mem::take(&mut batch)).map(move |()| last_sent.elapsed()));
+            in_flight.push(send(std::mem::take(&mut bundle)).map(move |()| last_sent.elapsed()));
             continue;
         }
         tokio::select! {
@@ -97,7 +97,7 @@ pub(crate) async fn run<T, Sent: Future<Output = ()>>(
                 let Some(request) = request else { return };
                 arrived = Some((request, Haste::Urgent));
             }
-            Some(request) = queues.unhurried.recv(), if batch.is_empty() => {
+            Some(request) = queues.unhurried.recv(), if bundle.is_empty() => {
                 arrived = Some((request, Haste::Unhurried));
             }
         }
@@ -110,12 +110,12 @@ mod tests {
 
     use super::*;
 
-    /// When each batch leaves, and what is in it, if each `takes` so long. All are in milliseconds,
+    /// When each bundle leaves, and what is in it, if each `takes` so long. All are in milliseconds,
     /// and a request is known by when it comes.
     async fn departures(takes: u64, requests: &[(u64, Haste)]) -> Vec<(u128, Vec<u64>)> {
         let ((senders, receivers), start, mut sent) = (queues(8), Instant::now(), Vec::new());
-        let send = |batch| {
-            sent.push((start.elapsed().as_millis(), batch));
+        let send = |bundle| {
+            sent.push((start.elapsed().as_millis(), bundle));
             sleep(Duration::from_millis(takes))
         };
         let arrive = async move {
@@ -137,7 +137,7 @@ mod tests {
         let expected = [(0, vec![0]), (15, vec![11, 15]), (35, vec![26]), (99, vec![99])];
         assert_eq!(departures(10, &requests).await, expected);
 
-        let after_a_slow_batch = departures(900, &[(0, Urgent), (901, Urgent), (902, Unhurried)]);
-        assert_eq!(after_a_slow_batch.await[2], (941, vec![902]));
+        let after_a_slow_bundle = departures(900, &[(0, Urgent), (901, Urgent), (902, Unhurried)]);
+        assert_eq!(after_a_slow_bundle.await[2], (941, vec![902]));
     }
 }

@@ -9,7 +9,7 @@ const SHORT_PAGE: usize = 50;
 const PROVERS_PER_PAGE: usize = 100;
 
 /// A limit of zero asks for the `most` that a page may hold.
-pub(crate) fn page_size(limit: u32, most: usize) -> usize {
+pub(super) fn page_size(limit: u32, most: usize) -> usize {
     if limit == 0 { most } else { most.min(limit as usize) }
 }
 

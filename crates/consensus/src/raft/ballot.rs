@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::node::Node;
+use crate::peers::wire::{Answer, Refusal};
 use crate::raft::{Raft, Types};
-use crate::wire::{Answer, Refusal};
 
 type Ballot = VoteRequest<Types>;
 

@@ -1,4 +1,11 @@
 //! How replicas reach each other.
+//!
+//! A request is encoded by `wire`, carried by the application's [`Transport`] and answered by
+//! `serve`. `leader` repeats one until whoever leads has answered it.
+
+pub(crate) mod leader;
+pub(crate) mod serve;
+pub(crate) mod wire;
 
 use std::io;
 

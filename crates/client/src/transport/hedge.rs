@@ -1,4 +1,4 @@
-//! One call, raced over as many coordinators as it takes.
+//! One call, tried at as many coordinators as it takes.
 //!
 //! An attempt that fails is replaced at once. One that is merely slow is left running while another
 //! starts beside it, because a frozen coordinator and a busy one look alike. The first answer wins.
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Response, Status};
 
-use super::{Haste, Index, Pace, Stub, Transport, decode, pace};
+use super::{Haste, Index, Latency, Stub, Transport, decode, waits};
 use crate::Error;
 
 /// When a call last got anywhere. An upload that is moving is neither hedged nor given up.
@@ -30,7 +30,7 @@ impl Progress {
 }
 
 impl Transport {
-    /// Races a call of one message each way.
+    /// Makes a call of one message each way.
     pub(crate) async fn unary<Query: Clone, Reply, Answer: Wire<Reply>, Call>(
         self: &Arc<Self>,
         query: impl Wire<Query>,
@@ -46,12 +46,12 @@ impl Transport {
             async move { decode(reply.await?.into_inner()) }
         };
         // What a bond depends on either moves bytes or goes by the work stream's shortcut.
-        let haste = if size == 0 { self.state.lock().pace.haste() } else { Haste::Usual };
-        self.race_with(haste, size, attempt).await.map(|(_, answer)| answer)
+        let haste = if size == 0 { self.state.lock().latency.haste() } else { Haste::Usual };
+        self.hedge_with(haste, size, attempt).await.map(|(_, answer)| answer)
     }
 
     /// Makes attempts until one is answered, and says by whom. `size` is the bytes that each moves.
-    pub(crate) async fn race<Answer, Attempt>(
+    pub(crate) async fn hedge<Answer, Attempt>(
         self: &Arc<Self>,
         size: usize,
         attempt: impl Fn(Index, Stub, Progress) -> Attempt,
@@ -59,11 +59,11 @@ impl Transport {
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
-        self.race_with(Haste::Usual, size, attempt).await
+        self.hedge_with(Haste::Usual, size, attempt).await
     }
 
     /// The same, with more or less than the usual `haste`.
-    pub(crate) async fn race_with<Answer, Attempt>(
+    pub(crate) async fn hedge_with<Answer, Attempt>(
         self: &Arc<Self>,
         haste: Haste,
         size: usize,
@@ -73,13 +73,13 @@ impl Transport {
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
         let ticket = self.ticket();
-        let mut race = Race { haste, ..Race::new(self, ticket.index, size) };
+        let mut hedge = Hedge { haste, ..Hedge::new(self, ticket.index, size) };
         let mut attempts = FuturesUnordered::new();
         loop {
-            if let Some(index) = race.start_next()? {
-                let limit = pace::attempt_limit(size, race.elapsed()) + haste.leisure() * 4;
+            if let Some(index) = hedge.start_next()? {
+                let limit = waits::attempt_limit(size, hedge.elapsed()) + haste.leisure() * 4;
                 let started = Instant::now();
-                let attempt = attempt(index, self.stub(index), race.progress.clone());
+                let attempt = attempt(index, self.stub(index), hedge.progress.clone());
                 attempts.push(async move {
                     (index, self.limit(index, limit, attempt).await, started.elapsed())
                 });
@@ -87,20 +87,20 @@ impl Transport {
             tokio::select! {
                 biased;
                 Some((index, outcome, took)) = attempts.next() => match outcome {
-                    Err(error) if error.retryable => race.fail(index, &error),
+                    Err(error) if error.retryable => hedge.fail(index, &error),
                     answer => {
-                        race.finish(index, took);
+                        hedge.finish(index, took);
                         return Ok((index, answer?));
                     }
                 },
-                () = sleep_until(race.wake_at()) => {}
+                () = sleep_until(hedge.wake_at()) => {}
             }
         }
     }
 }
 
 /// Decides when a call's next attempt starts, and where.
-struct Race<'a> {
+struct Hedge<'a> {
     transport: &'a Transport,
     size: usize,
     started: Instant,
@@ -108,7 +108,7 @@ struct Race<'a> {
     first: Index,
     /// Where the latest attempt went.
     latest: Index,
-    /// When the race last looked for a coordinator to try.
+    /// When it last looked for a coordinator to try.
     launched: Instant,
     running: Vec<Index>,
     launches: usize,
@@ -121,7 +121,7 @@ struct Race<'a> {
     haste: Haste,
 }
 
-impl<'a> Race<'a> {
+impl<'a> Hedge<'a> {
     fn new(transport: &'a Transport, first: Index, size: usize) -> Self {
         let started = Instant::now();
         Self {
@@ -154,7 +154,7 @@ impl<'a> Race<'a> {
             let last_failure = self.last_failure.take().unwrap_or_else(silent);
             return Err(Error::Unreachable { waited: self.elapsed(), last_failure });
         }
-        self.grace = pace::grace(self.grace, now.saturating_duration_since(self.hedge_at()));
+        self.grace = waits::grace(self.grace, now.saturating_duration_since(self.hedge_at()));
         if now < self.next_attempt_at() {
             return Ok(None);
         }
@@ -178,7 +178,7 @@ impl<'a> Race<'a> {
     fn hedge_at(&self) -> Instant {
         let state = self.transport.state.lock();
         let (running, coordinators) = (self.running.len(), state.round.len());
-        let wait = state.pace.hedge_after(self.size, self.haste, running, coordinators);
+        let wait = state.latency.hedge_after(self.size, self.haste, running, coordinators);
         self.launched.max(self.progress.last()) + wait + self.grace
     }
 
@@ -201,15 +201,15 @@ impl<'a> Race<'a> {
         self.transport.trouble.notify_one();
         let idle = self.transport.state.lock().round.len().saturating_sub(self.running.len());
         let rest = self.failures.is_multiple_of(idle) || error.is(ErrorCode::Busy);
-        let pause = if rest { pace::pause(self.elapsed()) } else { Duration::ZERO };
+        let pause = if rest { waits::pause(self.elapsed()) } else { Duration::ZERO };
         let pause = self.transport.jitter(pause);
         self.retry_at =
             Some(Instant::now() + pause.max(error.retry_after.unwrap_or_default().into()));
     }
 
     fn finish(&self, index: Index, took: Duration) {
-        let note = if self.running.len() > 1 { Pace::note_in_vain } else { Pace::note };
-        note(&mut self.transport.state.lock().pace, took, self.size);
+        let note = if self.running.len() > 1 { Latency::note_in_vain } else { Latency::note };
+        note(&mut self.transport.state.lock().latency, took, self.size);
         if self.launches > 1 {
             self.transport.prefer(self.first, index);
         }

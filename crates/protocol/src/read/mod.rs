@@ -1,46 +1,19 @@
 //! Questions and answers that the market has no type of its own for.
 
+mod cluster;
+mod page;
+mod tree;
+
 use bytes::Bytes;
 use coppice_market::{Entry, Headroom, LeaseTime, Slash, Supply, Timestamp};
-use coppice_proof::{Address, RollupName, SystemName};
+use coppice_proof::{Address, RollupName};
 use serde::{Deserialize, Serialize};
 
-use crate::page::page_size;
-use crate::{MAX_PAGE, NetworkId};
-
-/// One coordinator's view of itself, which may be out of date.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeStatus {
-    /// The network that it belongs to.
-    pub network: NetworkId,
-    /// The address of its key.
-    pub coordinator: Address,
-    /// Whether it has caught up and is in touch with a majority.
-    pub ready: bool,
-    /// Whom it takes to be the leader.
-    pub leader: Option<Address>,
-    /// The latest Raft term that it knows of.
-    pub term: u64,
-    /// The index of the last log entry that it has applied.
-    pub applied: u64,
-    /// The version of its software.
-    pub version: String,
-    /// What it lacks a copy of and is fetching from its peers, if anything.
-    pub repairing: Option<String>,
-    /// Its checker for each proof system that is a separate program.
-    pub backends: Vec<BackendStatus>,
-}
-
-/// How one coordinator's checker for one proof system stands.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BackendStatus {
-    /// The proof system.
-    pub system: SystemName,
-    /// Why it cannot check just now, if it cannot. The coordinator abstains meanwhile.
-    pub outage: Option<String>,
-    /// How many checks have come to no opinion since the coordinator started.
-    pub abstentions: u64,
-}
+pub use self::cluster::{BackendStatus, Cluster, MemberStatus, NodeStatus};
+use self::page::page_size;
+pub use self::page::{BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
+pub use self::tree::{AttemptPage, AttemptsQuery, TreeUpdate};
+use crate::MAX_PAGE;
 
 /// The market at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,65 @@
+//! The coordinators' condition, as each sees itself and the others.
+
+use coppice_market::{Member, Timestamp};
+use coppice_proof::{Address, SystemName};
+use serde::{Deserialize, Serialize};
+
+use crate::NetworkId;
+
+/// One coordinator's view of itself, which may be out of date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The network that it belongs to.
+    pub network: NetworkId,
+    /// The address of its key.
+    pub coordinator: Address,
+    /// Whether it has caught up and is in touch with a majority.
+    pub ready: bool,
+    /// Whom it takes to be the leader.
+    pub leader: Option<Address>,
+    /// The latest Raft term that it knows of.
+    pub term: u64,
+    /// The index of the last log entry that it has applied.
+    pub applied: u64,
+    /// The version of its software.
+    pub version: String,
+    /// What it lacks a copy of and is fetching from its peers, if anything.
+    pub repairing: Option<String>,
+    /// Its checker for each proof system that is a separate program.
+    pub backends: Vec<BackendStatus>,
+}
+
+/// How one coordinator's checker for one proof system stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackendStatus {
+    /// The proof system.
+    pub system: SystemName,
+    /// Why it cannot check just now, if it cannot. The coordinator abstains meanwhile.
+    pub outage: Option<String>,
+    /// How many checks have come to no opinion since the coordinator started.
+    pub abstentions: u64,
+}
+
+/// The coordinators, as one of them heard from the others within the last second or two.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cluster {
+    /// The present members, and those on their way in.
+    pub members: Vec<MemberStatus>,
+    /// The coordinator that is answering.
+    pub seen_by: Address,
+}
+
+/// One coordinator, as another sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Who it is.
+    pub member: Member,
+    /// What it says of itself, if it answered.
+    pub status: Option<NodeStatus>,
+    /// Why it may not vote yet after starting.
+    pub catching_up: Option<String>,
+    /// How many log entries it is behind the leader, or else the furthest on, if it answered.
+    pub lag: Option<u64>,
+    /// The time by its own clock, in its latest reading that reached the log.
+    pub last_reading: Timestamp,
+}
