@@ -19,7 +19,7 @@ const CRATES: [&str; 5] = ["coordinator", "consensus", "protocol", "market", "pr
 const ROOTS: [(&str, &str); 6] = [
     ("market", "Market"),
     ("consensus", "Bundle"),
-    ("coordinator", "Record"),
+    ("protocol", "Record"),
     ("coordinator", "Chapter"),
     ("coordinator", "Coverage"),
     ("coordinator", "Key"),

@@ -1,9 +1,9 @@
 //! Whether a slash was deserved, taking no coordinator's word for it.
 
 use anyhow::{Context, Result, bail, ensure};
-use coppice_coordinator::log::accusers;
 use coppice_market::{Blob, Claim, Delivery, Evidence, Membership, Span};
 use coppice_proof::{Address, CheckError, SystemName, Systems};
+use coppice_protocol::log::accusers;
 use coppice_protocol::{GenesisFile, SignedRequest, SlashReport};
 
 /// What a slash's evidence shows.

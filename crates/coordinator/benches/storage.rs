@@ -12,8 +12,8 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::{
-    machine::Workers,
-    storage::{Chapter, Content, Disk, Peers, Settings, Storage},
+    machine::{Disk, Workers},
+    storage::{Chapter, Content, Peers, Settings, Storage},
 };
 use coppice_market::{
     Amount, Blob, Entry, Event, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime, Pot, Reason, Span,

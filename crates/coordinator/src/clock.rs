@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use coppice_consensus::Haste;
 use coppice_market::{Reading, Span, Timestamp, Workload};
+use coppice_protocol::log::{Record, Sealed};
 use tokio::time::{self, Instant, MissedTickBehavior};
 
 use crate::Node;
-use crate::log::{Record, Sealed};
 
 /// How long a reading may stay uncommitted before clients are sent elsewhere. An election and the
 /// backlog behind it fit with room to spare, or the loss of a leader would hang up on every prover.

@@ -8,7 +8,7 @@ use coppice_proof::Address;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
 
 use crate::layout::LAYOUT;
-use crate::storage::DiskFailure;
+use crate::machine::disk::DiskFailure;
 use crate::{Divergence, TlsFiles};
 
 /// The end of a node. Each message says what to do.

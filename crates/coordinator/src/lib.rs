@@ -17,33 +17,28 @@
 
 mod bulletin;
 mod clock;
-mod codec;
 mod config;
 mod divergence;
 mod error;
 mod gateway;
 mod layout;
-mod limits;
-pub mod log;
+mod log;
 pub mod machine;
 mod membership;
 mod metrics;
 mod node;
 mod peers;
 mod replica;
-mod request;
 mod server;
 pub mod storage;
 mod strain;
-mod tasks;
 mod vetting;
 mod work;
 
-pub use config::{Config, ConfigError, TlsFiles};
+pub use config::{Config, ConfigError, Limits, TlsFiles};
 pub use divergence::Divergence;
 pub use error::NodeError;
 pub use gateway::Feed;
-pub use limits::Limits;
 pub use machine::Machine;
 pub use node::{Node, Settings};
 pub use server::{found, run, serve_connections};

@@ -13,12 +13,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::gateway::RollCall;
 use crate::log::{Log, Recovery};
-use crate::machine::Workers;
+use crate::machine::disk::DiskFailure;
+use crate::machine::{Tasks, Workers};
 use crate::peers::{self, Peers, contacts};
 use crate::replica::{Applier, Replica};
-use crate::storage::{self, DiskFailure, Needs, Storage};
+use crate::storage::{self, Needs, Storage};
 use crate::strain::Strain;
-use crate::tasks::Tasks;
 use crate::vetting::{Checker, Desks, Queues, Tries};
 use crate::{Divergence, Machine, NodeError};
 

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use coppice_consensus::{BoxError, Committed, LogIndex, Lookout, StateMachine};
 use coppice_market::{Command, Event, Genesis, Market, Membership, Span, VERSION};
 use coppice_proof::{Address, Digest};
+use coppice_protocol::codec;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::sync::{Notify, watch};
 
 use crate::bulletin::Bulletin;
-use crate::codec;
 use crate::divergence::Trail;
 use crate::layout::LAYOUT;
 use crate::log::{Outcome, Recovered, Recovery};
@@ -250,7 +250,7 @@ impl StateMachine for Applier {
         };
         let snapshot = async move {
             storage.await_copies(chapters, is_quorum).await?;
-            Ok(workers.run(move || codec::encode(SNAPSHOT_FORMAT, &state)).await)
+            Ok(workers.run(move || codec::encode_after(SNAPSHOT_FORMAT, &state)).await)
         };
         snapshot.boxed()
     }
@@ -258,7 +258,7 @@ impl StateMachine for Applier {
     /// The snapshot's own index may be that of an entry which Raft kept to itself. No node's history
     /// need reach that far, so the state carries the index of the last entry that the market saw.
     async fn install(&mut self, _: LogIndex, state: Bytes) -> Result<(), BoxError> {
-        let state = self.workers.run(move || codec::decode(SNAPSHOT_FORMAT, &state)).await;
+        let state = self.workers.run(move || codec::decode_after(SNAPSHOT_FORMAT, &state)).await;
         let (index, running, market) =
             state.ok_or("the snapshot is from another version; run that version")?;
         check_version(&market)?;
@@ -279,7 +279,8 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
-    use crate::storage::{Disk, Peers, Settings};
+    use crate::machine::Disk;
+    use crate::storage::{Peers, Settings};
 
     struct Alone;
 

@@ -5,11 +5,13 @@
 //! at the last moment. A write travels as a [`SignedRequest`], made with a [`Key`] for the one
 //! network that a [`GenesisFile`] describes. Whatever goes wrong comes back as an [`ApiError`].
 
+pub mod codec;
 mod error;
 mod genesis;
 pub mod json;
 mod key;
 pub mod keystore;
+pub mod log;
 mod membership;
 mod opener;
 mod read;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_coordinator::storage::disk::{Change, Disk, Row, SegmentId, Segments, Table};
+use coppice_coordinator::machine::disk::{Change, Disk, Row, SegmentId, Segments, Table};
 use parking_lot::Mutex;
 
 const SYNC_TAKES: Duration = Duration::from_millis(1);

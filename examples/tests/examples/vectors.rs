@@ -7,10 +7,10 @@ use std::fs;
 
 use anyhow::Result;
 use bytes::Bytes;
-use coppice_coordinator::log::{Attestation, Finding, Record, Sealed, accusers};
 use coppice_market::*;
 use coppice_proof::*;
 use coppice_protocol::json::{self, Spelt};
+use coppice_protocol::log::{Attestation, Finding, Record, Sealed, accusers};
 use coppice_protocol::tls::Certificate;
 use coppice_protocol::{Action, Key, NetworkId, SignedRequest, SlashReport, Wire, proto};
 use prost::Message;

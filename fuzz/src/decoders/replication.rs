@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use coppice_coordinator::log::accusers;
 use coppice_market::Market;
 use coppice_protocol::SlashReport;
+use coppice_protocol::log::accusers;
 
 use crate::cluster::RECORDING;
 use crate::market;

@@ -13,14 +13,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_proof::{Address, Digest};
+use coppice_protocol::codec;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use self::trail::Mark;
 pub(crate) use self::trail::Trail;
+use crate::Node;
 use crate::machine::Lane;
 use crate::peers::Topic;
-use crate::{Node, codec};
 
 const ROUND: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -77,7 +78,7 @@ impl Node {
         let dissent = async |peer| {
             let call = self.peers.call(peer, Lane::Control, question.clone());
             let answer = timeout(PATIENCE, call).await.ok()?.ok()?;
-            let theirs = codec::decode::<Option<Digest>>(&[], &answer)??;
+            let theirs = codec::decode::<Option<Digest>>(&answer)??;
             (theirs != own).then_some((peer, theirs))
         };
         let answers = join_all(self.colleagues().into_iter().map(dissent)).await;
@@ -86,7 +87,7 @@ impl Node {
 
     /// Tells a peer this node's digest at the place that it asks about, if it has one.
     pub(crate) fn answer_digest(&self, question: &[u8]) -> Option<Bytes> {
-        let digest = self.replica.trail.lock().at(codec::decode(&[], question)?);
-        Some(codec::encode(&[], &digest))
+        let digest = self.replica.trail.lock().at(codec::decode(question)?);
+        Some(codec::encode(&digest))
     }
 }

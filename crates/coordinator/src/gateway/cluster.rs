@@ -7,15 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_consensus::Gate;
 use coppice_market::Member;
-use coppice_protocol::{Cluster, MemberStatus, NodeStatus};
+use coppice_protocol::{Cluster, MemberStatus, NodeStatus, codec};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::Node;
 use crate::machine::Lane;
 use crate::peers::Topic;
-use crate::{Node, codec};
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -73,11 +73,11 @@ impl Node {
         let question = self.peers.message(Topic::RollCall, &());
         let call = self.peers.call(member.address, Lane::Control, question);
         let answer = timeout(PATIENCE, call).await.ok()?.ok()?;
-        (answer.len() <= MOST_ANSWER_BYTES).then(|| codec::decode(&[], &answer))?
+        (answer.len() <= MOST_ANSWER_BYTES).then(|| codec::decode(&answer))?
     }
 
     pub(crate) fn answer_roll_call(&self) -> Bytes {
-        codec::encode(&[], &self.own_answer())
+        codec::encode(&self.own_answer())
     }
 
     fn own_answer(&self) -> Answer {

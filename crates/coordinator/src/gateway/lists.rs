@@ -4,8 +4,8 @@ use coppice_market::{BatchView, Entry, ProverPage, Reason};
 use coppice_proof::{Address, BatchId, Sequence};
 use coppice_protocol::{ApiError, BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
 
-use super::reads::missing_from_history;
 use crate::Node;
+use crate::storage::missing_from_history;
 
 impl Node {
     /// A page of provers, in order of address.

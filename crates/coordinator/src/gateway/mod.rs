@@ -17,17 +17,10 @@ use futures::stream::BoxStream;
 pub(crate) use self::cluster::RollCall;
 pub(crate) use self::follow::{Cursor, Follower};
 use crate::Node;
-use crate::storage::Unavailable;
 
 /// A response stream. It speaks at least once a [`coppice_protocol::PULSE`], if only to say that
 /// there is no news, and ends with an error when this node loses touch with the majority.
 pub type Feed<T> = BoxStream<'static, Result<T, ApiError>>;
-
-impl From<Unavailable> for ApiError {
-    fn from(error: Unavailable) -> ApiError {
-        ApiError::unavailable(error)
-    }
-}
 
 fn out_of_service() -> ApiError {
     ApiError::unavailable("this coordinator is not in touch with a majority")

@@ -6,13 +6,13 @@ use coppice_market::{
     ProverReport, ProverView, Refusal, RollupView,
 };
 use coppice_proof::{Address, BatchId, Depth, JobId, Proof, RollupName};
+use coppice_protocol::log::Record;
 use coppice_protocol::{
     ApiError, JobInputs, LedgerPage, LedgerQuery, MAX_PAGE, MarketStatus, SlashReport,
 };
 
 use crate::Node;
-use crate::log::Record;
-use crate::storage::SlashRecord;
+use crate::storage::{SlashRecord, missing_from_history};
 
 impl Node {
     /// Looks at a market that reflects every write acknowledged so far, by any coordinator.
@@ -189,8 +189,4 @@ fn inputs_of(market: &Market, job: JobId) -> Result<Inputs, ApiError> {
 fn all_proved(depth: Depth) -> Vec<LevelProgress> {
     let widths = (0..=depth.get()).map(|level| depth.leaves() >> level);
     widths.map(|jobs| LevelProgress { jobs, leased: 0, proved: jobs }).collect()
-}
-
-pub(super) fn missing_from_history() -> ApiError {
-    ApiError::unavailable("this node's history lacks the answer")
 }

@@ -5,10 +5,10 @@
 
 use coppice_market::{Amount, Preview};
 use coppice_proof::Address;
+use coppice_protocol::log::Request;
 use coppice_protocol::{Action, ApiError, SignedRequest};
 
 use crate::Node;
-use crate::request::Request;
 
 impl Node {
     /// The account behind a staked prover's hello, or behind a claim, a delivery or a batch that

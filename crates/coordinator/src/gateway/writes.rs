@@ -9,14 +9,14 @@ use bytes::{Bytes, BytesMut};
 use coppice_consensus::Haste;
 use coppice_market::{Blob, Instruction, Market, Preview, Receipt, Refusal};
 use coppice_proof::CheckError;
+use coppice_protocol::log::{Record, Request};
 use coppice_protocol::{ApiError, Malformed, ProofUpload, SignedRequest};
 use futures::{Stream, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
 use tokio::time::timeout;
 
 use crate::Node;
-use crate::log::{Outcome, Record};
-use crate::request::Request;
+use crate::log::Outcome;
 use crate::storage::Content;
 use crate::vetting::{Case, Ruling};
 
@@ -102,7 +102,7 @@ impl Node {
 
     async fn conclude(&self, request: &Request, outcome: Outcome) -> Result<Receipt, ApiError> {
         match outcome {
-            Err(Refusal::Forgotten) => request.recall(&self.storage).await,
+            Err(Refusal::Forgotten) => self.storage.recall(request).await,
             outcome => Ok(outcome?),
         }
     }

@@ -1,25 +1,17 @@
 //! The replicated log as a node uses it: records go in, and the market's answers come out.
-//!
-//! It is public because nothing rests on who proposes a record, or on what they know of the format.
 
-mod accusers;
-mod record;
 mod recovery;
-mod sealed;
 
 use coppice_consensus::{Haste, Unavailable};
 use coppice_market::{Receipt, Refusal};
 use coppice_protocol::ApiError;
+use coppice_protocol::log::Record;
 
-pub use self::accusers::accusers;
-pub(crate) use self::record::MAX_GROUP;
-pub use self::record::Record;
 pub(crate) use self::recovery::{Recovered, Recovery};
-pub use self::sealed::{Attestation, Finding, Sealed, Testimony};
 use crate::Node;
 
 /// What the market made of one command.
-pub type Outcome = Result<Receipt, Refusal>;
+pub(crate) type Outcome = Result<Receipt, Refusal>;
 
 /// Gives a record's proposer one outcome for each command in it.
 pub(crate) type Log = coppice_consensus::Replica<Vec<Outcome>>;

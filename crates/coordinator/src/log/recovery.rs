@@ -11,11 +11,11 @@ use bytes::Bytes;
 use coppice_consensus::{Committed, LogIndex, Lookout};
 use coppice_market::Command;
 use coppice_protocol::Opener;
+use coppice_protocol::log::Record;
 use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done};
 use parking_lot::Mutex;
 
-use super::Record;
 use crate::machine::Workers;
 
 /// Up to this much of the log is recovered in place, which takes under a millisecond. Raft hands

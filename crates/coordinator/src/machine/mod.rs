@@ -4,7 +4,9 @@
 //! random number, so whole coordinators can run in a seeded simulation.
 
 mod backends;
+pub mod disk;
 mod network;
+mod tasks;
 mod wall_clock;
 mod workers;
 
@@ -14,11 +16,12 @@ use coppice_market::BootId;
 use tokio::runtime::Handle;
 
 pub use self::backends::Backends;
+pub use self::disk::Disk;
 pub use self::network::{Lane, Network, Unreachable};
+pub(crate) use self::tasks::Tasks;
 pub(crate) use self::wall_clock::SystemClock;
 pub use self::wall_clock::WallClock;
 pub use self::workers::Workers;
-use crate::storage::Disk;
 
 /// All that one start of a node is given to work with.
 pub struct Machine {

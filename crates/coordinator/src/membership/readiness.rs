@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Proposal, Readiness, Stage};
+use coppice_protocol::log::{Record, Sealed};
 use tokio::time::sleep;
 
 use super::GLANCE;
 use crate::Node;
-use crate::log::{Record, Sealed};
 use crate::peers::contacts;
 
 /// The market soon forgets that a node was ready, so it is told again and again.

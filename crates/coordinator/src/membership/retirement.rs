@@ -10,14 +10,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::{Member, Membership, Quorum};
 use coppice_proof::Address;
+use coppice_protocol::codec;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::GLANCE;
+use crate::Node;
 use crate::machine::Lane;
 use crate::peers::{Topic, node_id};
-use crate::{Node, codec};
 
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that knows no other coordinator needs a moment to ask this one for its successors.
@@ -36,7 +37,7 @@ impl Node {
         let (membership, status) = (self.local_membership(), self.log.status().borrow().clone());
         let is_dismissed =
             membership.is_retired(asker) && status.is_settled && !status.includes(node_id(asker));
-        codec::encode(&[], &Standing { membership, is_dismissed })
+        codec::encode(&Standing { membership, is_dismissed })
     }
 
     pub(super) async fn ask_standing(&self, member: &Member) -> Option<Standing> {
@@ -46,7 +47,7 @@ impl Node {
 
     async fn ask_standing_of(&self, peer: Address) -> Option<Standing> {
         let call = self.peers.call(peer, Lane::Control, self.peers.message(Topic::Standing, &()));
-        codec::decode(&[], &timeout(ASKING_INTERVAL, call).await.ok()?.ok()?)
+        codec::decode(&timeout(ASKING_INTERVAL, call).await.ok()?.ok()?)
     }
 
     /// Waits until this node has been removed, and may stop.

@@ -15,13 +15,13 @@ use bytes::Bytes;
 use coppice_consensus::{self as consensus, Members, NodeId};
 use coppice_market::{Member, Membership};
 use coppice_proof::Address;
-use coppice_protocol::{GenesisFile, NetworkId};
+use coppice_protocol::{GenesisFile, NetworkId, codec};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use self::roster::Roster;
 use crate::machine::{Lane, Network, Unreachable};
-use crate::{Node, NodeError, codec, storage};
+use crate::{Node, NodeError, storage};
 
 const VERSION: u8 = 1;
 
@@ -129,7 +129,7 @@ impl Peers {
     }
 
     pub(crate) fn message(&self, topic: Topic, body: &impl Serialize) -> Bytes {
-        codec::encode(&self.header(topic), body)
+        codec::encode_after(&self.header(topic), body)
     }
 
     fn message_of_bytes(&self, topic: Topic, body: &[u8]) -> Bytes {
@@ -137,7 +137,7 @@ impl Peers {
     }
 
     fn header(&self, topic: Topic) -> Bytes {
-        codec::encode(self.network.0.as_bytes(), &(VERSION, topic))
+        codec::encode_after(self.network.0.as_bytes(), &(VERSION, topic))
     }
 
     fn unwrap(&self, message: &Bytes) -> Option<(Topic, Bytes)> {

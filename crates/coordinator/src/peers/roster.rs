@@ -13,12 +13,13 @@ use bytes::Bytes;
 use coppice_consensus::{Members, NodeId};
 use coppice_market::Membership;
 use coppice_proof::Address;
+use coppice_protocol::codec;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::{Topic, node_id};
+use crate::Node;
 use crate::machine::Lane;
-use crate::{Node, codec};
 
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 /// The most that one peer can add to a roster.
@@ -124,7 +125,7 @@ impl Node {
         let ask = async |peer| {
             let call = self.peers.call(peer, Lane::Control, question.clone());
             let answer = timeout(ASKING_INTERVAL, call).await.ok()?.ok()?;
-            codec::decode::<Members>(&[], &answer).filter(|members| members.len() <= MAX_MEMBERS)
+            codec::decode::<Members>(&answer).filter(|members| members.len() <= MAX_MEMBERS)
         };
         let is_sound = |(id, contact): &(NodeId, String)| {
             read_contact(contact).is_some_and(|(address, _)| node_id(address) == *id)
@@ -134,7 +135,7 @@ impl Node {
     }
 
     pub(super) fn answer_roster(&self) -> Bytes {
-        codec::encode(&[], &self.peers.roster.read().own)
+        codec::encode(&self.peers.roster.read().own)
     }
 }
 

@@ -9,8 +9,9 @@ use coppice_proof::Address;
 use coppice_protocol::NetworkId;
 use coppice_protocol::tls::Certificate;
 
+use crate::NodeError;
 use crate::layout::LAYOUT;
-use crate::{NodeError, storage};
+use crate::machine::Disk;
 
 /// Opens the log's part of the directory, which also locks out a second process.
 pub(super) async fn open_log(
@@ -28,9 +29,9 @@ pub(super) async fn open_log(
     }
 }
 
-pub(super) async fn open_storage(data_dir: &Path) -> Result<storage::Disk, NodeError> {
+pub(super) async fn open_storage(data_dir: &Path) -> Result<Disk, NodeError> {
     let data_dir = data_dir.to_owned();
-    let opening = tokio::task::spawn_blocking(move || storage::Disk::open_lazily(&data_dir));
+    let opening = tokio::task::spawn_blocking(move || Disk::open_lazily(&data_dir));
     Ok(opening.await.map_err(|panic| NodeError::DataDirectory(panic.into()))??)
 }
 

@@ -3,10 +3,10 @@
 mod clients;
 mod data_dir;
 mod door;
-mod heaps;
 mod peers;
 mod probes;
 mod threads;
+mod trim_memory;
 mod web;
 
 use std::net::SocketAddr;
@@ -82,7 +82,7 @@ pub async fn run(
     let result = tokio::select! {
         () = leave => Ok(()),
         failure = node.failed() => Err(failure),
-        never = heaps::trim_when_quiet(&runtimes) => match never {},
+        never = trim_memory::trim_when_quiet(&runtimes) => match never {},
         never = peers::serve(node.clone(), peers, certificate, heavy.handle()) => match never {},
     };
     node.stop().await;

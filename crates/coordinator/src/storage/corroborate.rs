@@ -7,14 +7,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use coppice_protocol::codec::decode;
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
-use super::{
-    decode,
-    peers::{Neighbours, Request},
-};
+use super::peers::{Neighbours, Request};
 
 /// How long the peers that have not answered are waited for.
 const PATIENCE: Duration = Duration::from_secs(2);

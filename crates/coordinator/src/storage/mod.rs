@@ -6,8 +6,9 @@
 //! | `history` | the ledger, rollups' events, and settled orders, leases and slashes | for good |
 //! | `archive` | final proofs and forgeries | for good |
 //!
-//! `repair` restores what any of them lacks from the other coordinators, and `disk` is the seam
-//! beneath them all. Four rules hold throughout. Nothing is confirmed before it has been synced.
+//! `repair` restores what any of them lacks from the other coordinators.
+//!
+//! Four rules hold throughout. Nothing is confirmed before it has been synced.
 //! Nothing is served that fails its checksum. A node that lacks something asks its peers, or says
 //! that it cannot tell, but never answers as if the thing did not exist. What has no digest to
 //! check it by is not taken on one peer's word (`corroborate`).
@@ -15,11 +16,10 @@
 mod archive;
 mod blobs;
 mod corroborate;
-pub mod disk;
 mod history;
+mod key_locks;
 mod peers;
 mod repair;
-mod turns;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -28,25 +28,25 @@ use coppice_market::{Blob, Span, Timestamp};
 use coppice_proof::{BatchId, CheckError, Digest, Systems};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{Notify, Semaphore};
 
+pub(crate) use self::history::missing_from_history;
 use self::{
     archive::{Keepsake, Pin},
     blobs::{Blobs, WHOLE},
     history::History,
+    key_locks::KeyLocks,
     peers::Neighbours,
     repair::{DOWNLOAD_BUDGET, MENDING_BUDGET, Progress},
-    turns::Turns,
 };
 pub use self::{
     blobs::Content,
-    disk::{Disk, DiskFailure},
     history::{Chapter, SlashRecord},
     peers::Peers,
     repair::{Health, Needs, Upkeep},
 };
 use crate::machine::Workers;
+use crate::machine::disk::{Disk, DiskFailure};
 
 /// What storage needs to know of its network and its operator's wishes.
 #[derive(Clone, Debug)]
@@ -87,8 +87,8 @@ pub struct Storage {
     blobs: Blobs,
     history: History,
     pins: Mutex<BTreeMap<Keepsake, Pin>>,
-    archiving: Turns<Keepsake>,
-    fetching: Turns<Digest>,
+    archiving: KeyLocks<Keepsake>,
+    fetching: KeyLocks<Digest>,
     downloads: Semaphore,
     mends: Semaphore,
     repair: Mutex<Progress>,
@@ -112,8 +112,8 @@ impl Storage {
             blobs,
             history,
             pins: Mutex::default(),
-            archiving: Turns::new(),
-            fetching: Turns::new(),
+            archiving: KeyLocks::new(),
+            fetching: KeyLocks::new(),
             downloads: Semaphore::new(DOWNLOAD_BUDGET as usize),
             mends: Semaphore::new(MENDING_BUDGET as usize),
             repair: Mutex::default(),
@@ -167,12 +167,4 @@ impl Storage {
     pub async fn flush(&self) -> Result<(), Stopped> {
         self.history.sync().await
     }
-}
-
-fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data can be encoded").into()
-}
-
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes).ok()
 }

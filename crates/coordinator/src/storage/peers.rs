@@ -12,11 +12,12 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_proof::{Address, Digest};
+use coppice_protocol::codec::{decode, encode};
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
-use super::{Storage, archive::Keepsake, blobs::WHOLE, decode, encode, history::Search};
+use super::{Storage, archive::Keepsake, blobs::WHOLE, history::Search};
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);

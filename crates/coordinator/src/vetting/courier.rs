@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_proof::Address;
+use coppice_protocol::codec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::Report;
-use crate::codec;
 use crate::machine::Lane;
 use crate::peers::Peers;
 
@@ -116,7 +116,7 @@ impl Courier {
             }
         };
         let answer = tokio::time::timeout(PATIENCE, call).await.ok()??;
-        codec::decode::<Report>(&[], &answer).filter(|report| report.attestation.fits_a_record())
+        codec::decode::<Report>(&answer).filter(|report| report.attestation.fits_a_record())
     }
 
     async fn place_for(&self, message: &Bytes) -> Option<OwnedSemaphorePermit> {

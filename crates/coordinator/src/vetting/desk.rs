@@ -11,14 +11,13 @@ use std::time::Duration;
 use coppice_market::{Checkup, Preview};
 use coppice_proof::{CheckError, Profile, ProofSystem, SystemName, Systems};
 use coppice_protocol::BackendStatus;
+use coppice_protocol::log::{Record, Request, Sealed, Terms};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{Checker, Queues};
 use crate::Node;
-use crate::log::{Record, Sealed};
 use crate::machine::Backends;
-use crate::request::{Request, Terms};
 
 /// How often the desks are looked at, and how often the market is told if there is no news.
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);

@@ -8,16 +8,15 @@ use coppice_market::{
     BatchFinding, BatchTask, LeaseTime, Market, Preview, ProofFinding, Refusal, Timestamp,
 };
 use coppice_proof::{CheckError, Systems, Task, Transactions};
-use coppice_protocol::{Opener, SignedRequest};
+use coppice_protocol::log::{Attestation, Finding, MAX_GROUP, Request, Sealed, Terms};
+use coppice_protocol::{Opener, SignedRequest, codec};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::holdings::Docket;
 use super::{Case, Checker, Opinion, Parcel, Report};
-use crate::log::{Attestation, Finding, MAX_GROUP, Sealed};
-use crate::request::{Request, Terms};
+use crate::Node;
 use crate::storage::Content;
-use crate::{Node, codec};
 
 /// How long a coordinator that is behind holds a group while it catches up.
 const CATCH_UP: Duration = Duration::from_secs(2);
@@ -47,7 +46,7 @@ impl Standing {
 impl Node {
     /// Examines a group that another coordinator sent.
     pub(crate) async fn answer_parcel(&self, encoded: Bytes) -> Option<Bytes> {
-        let Parcel::<&[u8]> { applied, cases, on_duty } = codec::decode(&[], &encoded)?;
+        let Parcel::<&[u8]> { applied, cases, on_duty } = codec::decode(&encoded)?;
         if cases.len() > MAX_GROUP {
             return None;
         }
@@ -61,7 +60,7 @@ impl Node {
             self.quick_workers.map(cases, move |(sealed, bytes)| open(sealed, bytes, &opener));
         let cases: Vec<_> = cases.await.into_iter().collect::<Option<_>>()?;
         timeout(CATCH_UP, self.replica.reached(applied)).await.ok()?;
-        Some(codec::encode(&[], &self.examine(&cases, on_duty.contains(&self.address())).await?))
+        Some(codec::encode(&self.examine(&cases, on_duty.contains(&self.address())).await?))
     }
 
     /// A case with its bytes, which are looked for on this node's disk if they did not come along.
@@ -151,7 +150,7 @@ impl Node {
             }
             Standing::Settled => {
                 // It is too late for a verdict, but keeping the bytes saves fetching them again.
-                case.request.recall(&self.storage).await.ok()?;
+                self.storage.recall(&case.request).await.ok()?;
                 store().await.ok().and(None)
             }
             Standing::Unwanted => None,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::ApiError;
+use coppice_protocol::log::{Finding, MAX_GROUP, Record, Request};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -15,10 +16,9 @@ use super::rota::{self, Part, Rota};
 use super::tally::{Consensus, Tally};
 use super::{Case, Parcel, Report};
 use crate::Node;
-use crate::log::{Finding, MAX_GROUP, Outcome, Record};
+use crate::log::Outcome;
 use crate::machine::Lane;
 use crate::peers::Topic;
-use crate::request::Request;
 
 const QUEUE: usize = 8_192;
 /// A group stops growing at this size.

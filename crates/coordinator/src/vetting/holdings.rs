@@ -12,12 +12,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use coppice_market::{Abstention, Assignment, Blob, LeaseId, LeaseTime, Market, Rules, Timestamp};
 use coppice_proof::{Address, Digest};
+use coppice_protocol::log::{Finding, Request};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::{Case, Opinion};
-use crate::log::Finding;
-use crate::request::Request;
 
 /// What the smallest blob is charged, which bounds the number of holdings as well as their size.
 const LEAST_CHARGE: u64 = 16 << 10;

@@ -30,6 +30,7 @@ mod tries;
 
 use coppice_proof::Address;
 use coppice_protocol::SignedRequest;
+use coppice_protocol::log::{Attestation, Finding, Request, Sealed};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::checker::Checker;
@@ -37,8 +38,6 @@ pub(crate) use self::desk::Desks;
 pub(crate) use self::gather::{Queues, Ruling};
 pub(crate) use self::holdings::Holdings;
 pub(crate) use self::tries::Tries;
-use crate::log::{Attestation, Finding, Sealed};
-use crate::request::Request;
 use crate::storage::Content;
 
 /// A properly signed request, with the bytes that it names.

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use coppice_market::Quorum;
 use coppice_proof::Address;
+use coppice_protocol::log::{Attestation, Finding, Sealed};
 
 use super::{Opinion, Report};
-use crate::log::{Attestation, Finding, Sealed};
 
 /// The reports so far. They are taken at their word: the market checks the signatures later, and
 /// if it finds too few the gateway asks again, for more.

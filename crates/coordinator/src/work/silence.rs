@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Hint, LeaseId};
+use coppice_protocol::codec;
+use coppice_protocol::log::{Record, Sealed};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use crate::log::{Record, Sealed};
+use crate::Node;
 use crate::machine::Lane;
 use crate::peers::Topic;
-use crate::{Node, codec};
 
 const MISSED_HEARTBEATS: u32 = 3;
 /// What a busy machine may add to a heartbeat's journey, however fast the market's time runs.
@@ -39,7 +40,7 @@ impl Node {
         let ask = async |peer| -> Option<Vec<LeaseId>> {
             let call = self.peers.call(peer, Lane::Control, question.clone());
             let patience = self.heartbeat_interval() / 2 + SLACK;
-            codec::decode(&[], &timeout(patience, call).await.ok()?.ok()?)
+            codec::decode(&timeout(patience, call).await.ok()?.ok()?)
         };
         let answers = join_all(self.colleagues().into_iter().map(ask)).await;
         let heard: BTreeSet<LeaseId> = answers.into_iter().flatten().flatten().collect();
@@ -53,11 +54,11 @@ impl Node {
 
     /// Tells a peer which of the leases that it asks about are being heard here.
     pub(crate) fn answer_hearing(&self, question: &[u8]) -> Option<Bytes> {
-        let mut leases: Vec<LeaseId> = codec::decode(&[], question)?;
+        let mut leases: Vec<LeaseId> = codec::decode(question)?;
         leases.truncate(MAX_LEASES_PER_HINT);
         let (patience, switchboard) = (self.silence_patience(), self.replica.switchboard.lock());
         leases.retain(|lease| switchboard.is_hearing(lease, patience));
-        Some(codec::encode(&[], &leases))
+        Some(codec::encode(&leases))
     }
 
     fn heartbeat_interval(&self) -> Duration {

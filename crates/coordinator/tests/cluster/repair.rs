@@ -4,9 +4,9 @@ use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
-use coppice_coordinator::log::accusers;
 use coppice_market::{Amount, Instruction, LeaseId, LeaseOutcome};
 use coppice_protocol::Notice;
+use coppice_protocol::log::accusers;
 use coppice_testbed::Cluster;
 
 use crate::world::World;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use coppice_coordinator::storage::{Disk, disk::Change};
+use coppice_coordinator::machine::disk::{Change, Disk};
 use coppice_market::{Blob, Event};
 use futures::future::join_all;
 use tempfile::TempDir;

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::{
-    machine::Workers,
-    storage::{Chapter, Content, Disk, DiskFailure, Needs, Peers, Settings, Storage},
+    machine::{Disk, Workers, disk::DiskFailure},
+    storage::{Chapter, Content, Needs, Peers, Settings, Storage},
 };
 use coppice_market::{Blob, Event, Span, Timestamp};
 use coppice_proof::{Address, Digest, StandIn, Systems};

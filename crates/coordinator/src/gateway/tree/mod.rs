@@ -17,8 +17,9 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use self::critical_path::critical_path;
-use super::reads::{missing_from_history, rollup_of};
+use super::reads::rollup_of;
 use crate::Node;
+use crate::storage::missing_from_history;
 
 const ATTEMPTS_PER_PAGE: usize = 100;
 /// Each look at history waits for the write in progress, and these share that wait.

@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::history::{LOOKUP_COST, entry_cost, follow, list, see_through};
+use super::read_costs::{LOOKUP_COST, entry_cost, follow, list, see_through};
 use super::work;
 use crate::server::door::{CALL, Class, Visitor};
 use crate::{Feed, Node};

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::panic::resume_unwind;
 
 use coppice_market::{Delivery, LeaseRecord, Receipt, Signed};
+use coppice_protocol::log::Request;
 use coppice_protocol::{
     ApiError, Call, Enclosure, Errand, Heartbeat, MAX_ERRAND_PROOF_BYTES, Malformed, Notice, Reply,
     SignedRequest, WorkReport, WorkUpdate,
@@ -19,7 +20,6 @@ use tokio::task::JoinSet;
 use super::call::CALL_MEMORY;
 use super::service::Service;
 use crate::Feed;
-use crate::request::Request;
 use crate::server::door::CALL;
 use crate::work::{Letter, MAX_ERRANDS};
 
@@ -29,7 +29,7 @@ const OFFER_CREDIT: u64 = 32 * CALL;
 /// The most inputs in one update. On a thin link, more would hold up the news behind them.
 const ENCLOSED_BYTES: u64 = 32 << 10;
 
-struct Desk {
+struct WorkStream {
     service: Service,
     notices: Feed<Vec<Letter>>,
     reports: Fuse<Feed<WorkReport>>,
@@ -58,14 +58,14 @@ pub(super) async fn attend(
         }
     });
     let (reports, open, running) = (paid_for.boxed().fuse(), BTreeMap::new(), JoinSet::new());
-    let desk = Desk { service, notices, reports, heartbeats, open, running };
-    let updates = stream::try_unfold(desk, |mut desk| async move {
-        Ok(desk.next_update().await?.map(|update| (update, desk)))
+    let work = WorkStream { service, notices, reports, heartbeats, open, running };
+    let updates = stream::try_unfold(work, |mut work| async move {
+        Ok(work.next_update().await?.map(|update| (update, work)))
     });
     Ok(updates.boxed())
 }
 
-impl Desk {
+impl WorkStream {
     async fn next_update(&mut self) -> Result<Option<WorkUpdate>, ApiError> {
         loop {
             let has_room = self.running.len() < MAX_ERRANDS as usize;

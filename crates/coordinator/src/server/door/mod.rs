@@ -10,16 +10,16 @@
 //! |---|---|---|
 //! | connections | a newcomer displaces the oldest stranger of the most crowded source | `lobby` |
 //! | handshakes | so many a second for each source, and for the port | [`Visitor::may_shake_hands`] |
-//! | CPU, bandwidth | all is charged to the connection, which is not read while it is in debt | `tab` |
+//! | CPU, bandwidth | all is charged to the connection, which is not read while it is in debt | `charges` |
 //! | memory | when a class holds too much, those who hold most are dismissed | `lobby` |
 //!
 //! A flood is thus made to wait, not refused: a refusal costs as much as a cheap answer, and invites
 //! the next request at once.
 
 mod bucket;
+mod charges;
 mod lobby;
 mod metered;
-mod tab;
 mod visitor;
 
 use std::convert::Infallible;
@@ -36,10 +36,10 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::bucket::{Bucket, Rate};
+use self::charges::Purses;
+pub(super) use self::charges::{CALL, Class};
 use self::lobby::Lobby;
 pub(super) use self::metered::Metered;
-use self::tab::Purses;
-pub(super) use self::tab::{CALL, Class};
 pub(super) use self::visitor::{Debt, Hold, Visitor};
 use crate::Limits;
 

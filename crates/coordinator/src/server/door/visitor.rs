@@ -11,8 +11,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use super::charges::Tab;
 use super::lobby::Number;
-use super::tab::Tab;
 use super::{Allowance, Class, Door};
 
 /// How long a connection may take over its handshakes and the start of its first call.

@@ -16,11 +16,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::{Blob, Timestamp};
 use coppice_proof::{BatchId, Digest};
+use coppice_protocol::codec::decode;
 use futures::{StreamExt, future::ready, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Stopped, Storage, Unavailable, decode, history::Key, peers::Request};
+use super::{Stopped, Storage, Unavailable, history::Key, peers::Request};
 
 const ROUND: Duration = Duration::from_millis(250);
 const KEEPSAKES_PER_POLL: usize = 256;

@@ -17,7 +17,7 @@ const TYPICAL_BYTES: u64 = 1 << 20;
 impl Storage {
     /// A keepsake's bytes, of which this node then has a copy. A batch that is not final has none.
     pub(super) async fn obtain(&self, keepsake: Keepsake) -> Result<Option<Bytes>, Unavailable> {
-        let _turn = self.archiving.take(keepsake).await;
+        let _turn = self.archiving.lock(keepsake).await;
         if let Some(bytes) = self.kept(keepsake).await? {
             return Ok(Some(bytes));
         }

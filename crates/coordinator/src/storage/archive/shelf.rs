@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use coppice_proof::Digest;
+use coppice_protocol::codec::{decode, encode};
 use futures::{
     StreamExt,
     future::{ready, try_join_all},
@@ -9,10 +10,9 @@ use futures::{
 };
 
 use super::{KEEPSAKES_PER_POLL, Keepsake, OBTAINED_AT_ONCE};
+use crate::machine::disk::Change;
 use crate::storage::{
-    Stopped, Storage, decode,
-    disk::Change,
-    encode,
+    Stopped, Storage,
     history::{Key, View},
 };
 

@@ -9,7 +9,8 @@ use coppice_market::{Span, Timestamp};
 use coppice_proof::Digest;
 
 use super::format::{HEADER_BYTES, stored_length};
-use crate::storage::{Needs, disk::SegmentId};
+use crate::machine::disk::SegmentId;
+use crate::storage::Needs;
 
 /// A blob outlives the last need of it by this much, so a reader that has just learnt its digest
 /// still finds it.

@@ -28,10 +28,8 @@ use self::{
     index::Index,
     writer::{Append, Writer},
 };
-use super::{
-    Needs, Stopped,
-    disk::{DiskFailure, Segments, is_damage},
-};
+use super::{Needs, Stopped};
+use crate::machine::disk::{DiskFailure, Segments, is_damage};
 
 /// Longer blobs have a writer of their own, so that no proof waits for a batch to reach the disk.
 const LONGEST_SHORT_BYTES: usize = 1 << 20;

@@ -10,7 +10,7 @@ use super::{
     format::{HEADER_BYTES, Header, stored_length},
     index::{Index, Place},
 };
-use crate::storage::disk::{DiskFailure, SegmentId, Segments, is_damage};
+use crate::machine::disk::{DiskFailure, SegmentId, Segments, is_damage};
 
 /// Reading past this many unwanted bytes is cheaper than a second trip to the disk.
 const READ_AHEAD_BYTES: usize = 32 << 10;

@@ -14,7 +14,7 @@ use super::{
     format::{Header, stored_length},
     index::{Index, Place},
 };
-use crate::storage::disk::{DiskFailure, SegmentId, Segments};
+use crate::machine::disk::{DiskFailure, SegmentId, Segments};
 
 /// Space comes back a segment at a time, so a segment is sealed when it is this long or this old.
 const SEGMENT_BYTES: u64 = 64 << 20;

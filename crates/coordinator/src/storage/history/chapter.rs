@@ -7,10 +7,12 @@ use coppice_market::{
     BatchChange, Blob, Entry, Event, Evidence, LeaseRecord, OrderRecord, Pot, ProvedBatch, Reason,
     RollupEvent, Slash,
 };
+use coppice_protocol::codec::encode;
 use serde::{Deserialize, Serialize};
 
 use super::keys::{Key, Topic};
-use crate::storage::{archive::Keepsake, disk::Change, encode};
+use crate::machine::disk::Change;
+use crate::storage::archive::Keepsake;
 
 /// The lasting part of the events that one log entry caused. It is the same on every replica.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

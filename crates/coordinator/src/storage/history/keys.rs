@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use coppice_market::LeaseId;
 use coppice_proof::{Address, BatchId, RollupName};
+use coppice_protocol::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::archive::Keepsake;
@@ -48,6 +49,6 @@ impl Key {
     }
 
     pub(in crate::storage) fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a key can be encoded")
+        codec::encode(self).into()
     }
 }

@@ -16,6 +16,7 @@ mod copies;
 mod coverage;
 mod keys;
 mod queries;
+mod recall;
 mod recent;
 mod search;
 mod writer;
@@ -30,16 +31,16 @@ use std::{
 };
 
 use coppice_proof::Digest;
+use coppice_protocol::codec::decode;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 
 pub use self::chapter::{Chapter, SlashRecord};
+pub(crate) use self::recall::missing_from_history;
 use self::writer::{Step, Writer};
 pub(super) use self::{chapter::blobs_of, coverage::Coverage, keys::Key, search::Search};
-use super::{
-    Stopped, decode,
-    disk::{Change, Table, is_damage},
-};
+use super::Stopped;
+use crate::machine::disk::{Change, Table, is_damage};
 
 /// The apply path waits for the writer once it may be this many chapters ahead.
 const UNCONFIRMED_CHAPTERS: usize = 1024;

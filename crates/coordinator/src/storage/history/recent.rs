@@ -5,9 +5,10 @@
 
 use coppice_market::Entry;
 use coppice_proof::Address;
+use coppice_protocol::codec::decode;
 
 use super::keys::{Key, Topic};
-use crate::storage::{Storage, Unavailable, decode};
+use crate::storage::{Storage, Unavailable};
 
 /// How far a page may turn out to be from its suggested start. Only a gap puts it further.
 const MOST_ENTRIES_READ: usize = 10_000;

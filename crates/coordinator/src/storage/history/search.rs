@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use coppice_protocol::codec::decode;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +11,7 @@ use super::{
     chapter::Record,
     keys::{Key, Topic},
 };
-use crate::storage::{Storage, Unavailable, decode, peers::Request};
+use crate::storage::{Storage, Unavailable, peers::Request};
 
 const MOST_CHAPTERS: usize = 32;
 

@@ -9,14 +9,11 @@ use std::{
     },
 };
 
+use coppice_protocol::codec::{decode, encode};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{Chapter, Coverage, keys::Key, note_damage};
-use crate::storage::{
-    decode,
-    disk::{Change, DiskFailure, Table, is_damage},
-    encode,
-};
+use crate::machine::disk::{Change, DiskFailure, Table, is_damage};
 
 const FORMAT_VERSION: u32 = 1;
 const STEPS_PER_WRITE: usize = 256;

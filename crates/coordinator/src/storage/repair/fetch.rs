@@ -29,7 +29,7 @@ impl Storage {
         if let Some(bytes) = self.blobs.read(blob.digest, range.clone()).await {
             return Ok(bytes);
         }
-        let _turn = self.fetching.take(blob.digest).await;
+        let _turn = self.fetching.lock(blob.digest).await;
         if let Some(bytes) = self.blobs.read(blob.digest, range.clone()).await {
             return Ok(bytes);
         }
@@ -46,7 +46,7 @@ impl Storage {
     /// Makes sure that a blob is on this node's disk, and intact.
     pub(super) async fn mend(&self, blob: Blob) -> Result<(), Unavailable> {
         let _budget = self.mends.acquire_many(blob.size.min(MENDING_BUDGET.into()) as u32).await;
-        let _turn = self.fetching.take(blob.digest).await;
+        let _turn = self.fetching.lock(blob.digest).await;
         if !self.blobs.verify(blob.digest).await {
             self.fetch(blob).await?;
         }

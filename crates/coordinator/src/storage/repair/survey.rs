@@ -7,7 +7,8 @@ use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::{Needs, Stage};
-use crate::storage::{Stopped, Storage, disk::DiskFailure};
+use crate::machine::disk::DiskFailure;
+use crate::storage::{Stopped, Storage};
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const MENDED_AT_ONCE: usize = 64;

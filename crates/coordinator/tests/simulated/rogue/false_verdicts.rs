@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppice_coordinator::log::{Attestation, Finding, Sealed};
 use coppice_coordinator::machine::Lane;
 use coppice_market::ProofFinding;
 use coppice_proof::{Digest, ProofId};
 use coppice_protocol::SignedRequest;
+use coppice_protocol::log::{Attestation, Finding, Sealed};
 use serde::{Deserialize, Serialize};
 
 use super::{Rogue, Seat, trial};

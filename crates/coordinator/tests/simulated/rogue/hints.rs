@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use coppice_coordinator::log::{Record, Sealed};
 use coppice_market::{Hint, LeaseId};
 use coppice_proof::Depth;
+use coppice_protocol::log::{Record, Sealed};
 
 use super::trial::DEPTH;
 use super::{Rogue, Seat, trial};

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use coppice_coordinator::log::{Attestation, Finding, Record};
 use coppice_market::{Amount, BootId, Delivery, Instruction, Order, ProofFinding};
 use coppice_proof::{Address, Digest, ProofId};
+use coppice_protocol::log::{Attestation, Finding, Record};
 use coppice_protocol::{Key, SignedRequest};
 
 use super::{Rogue, Seat, trial};
@@ -41,7 +41,7 @@ impl InventedCommands {
         });
         let stranger = Key::from_seed(b"stranger");
         let unknown = Attestation { coordinator: stranger.address(), ..own.clone() };
-        let unknown = coppice_coordinator::log::Sealed::new(&stranger, seat.network(), unknown);
+        let unknown = coppice_protocol::log::Sealed::new(&stranger, seat.network(), unknown);
         let attestations = as_others.chain([seat.seal(own.clone()), unknown]).collect();
         let findings = vec![(request.clone(), Finding::Proof(finding))];
         seat.propose(Record::Vetted { findings, attestations }).await;

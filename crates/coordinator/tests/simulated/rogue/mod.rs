@@ -16,9 +16,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coppice_coordinator::Node;
-use coppice_coordinator::log::{Attestation, Finding, Record, Sealed};
 use coppice_market::{BootId, LeaseTime, ProofFinding, Timestamp};
 use coppice_proof::Digest;
+use coppice_protocol::log::{Attestation, Finding, Record, Sealed};
 use coppice_protocol::{Key, NetworkId, SignedRequest};
 use parking_lot::Mutex;
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_coordinator::log::Record;
 use coppice_coordinator::machine::Lane;
+use coppice_protocol::log::Record;
 use futures::future::join_all;
 use parking_lot::Mutex;
 

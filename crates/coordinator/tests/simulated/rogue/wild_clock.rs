@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
-use coppice_coordinator::log::{Record, Sealed};
 use coppice_market::{LeaseTime, Reading, Refusal, Timestamp, Workload};
+use coppice_protocol::log::{Record, Sealed};
 
 use super::{Rogue, Seat, trial};
 use crate::network::Tamper;

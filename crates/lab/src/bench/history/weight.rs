@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::Result;
-use coppice_coordinator::storage::Disk;
+use coppice_coordinator::machine::Disk;
 
 use crate::live::cluster::Cluster;
 

@@ -7,15 +7,15 @@ use std::{
 
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-pub(super) struct Turns<K>(parking_lot::Mutex<BTreeMap<K, Weak<Mutex<()>>>>);
+pub(super) struct KeyLocks<K>(parking_lot::Mutex<BTreeMap<K, Weak<Mutex<()>>>>);
 
-impl<K: Ord> Turns<K> {
+impl<K: Ord> KeyLocks<K> {
     pub(super) fn new() -> Self {
         Self(parking_lot::Mutex::default())
     }
 
-    /// Waits for the earlier turns on `key`. This one lasts until the guard is dropped.
-    pub(super) async fn take(&self, key: K) -> OwnedMutexGuard<()> {
+    /// Waits for those who asked for `key` earlier, and keeps it until the guard is dropped.
+    pub(super) async fn lock(&self, key: K) -> OwnedMutexGuard<()> {
         let line = {
             let mut lines = self.0.lock();
             lines.retain(|_, line| line.strong_count() > 0);

@@ -6,19 +6,17 @@
 
 use bytes::Bytes;
 use coppice_market::{Checkup, Command, Hint, ProofFinding, Readiness, Reading};
-use coppice_protocol::{Opener, SignedRequest};
 use serde::{Deserialize, Serialize};
 
-use super::{Attestation, Finding, Sealed};
-use crate::codec;
-use crate::request::Request;
+use super::{Attestation, Finding, Request, Sealed};
+use crate::{Opener, SignedRequest, codec};
 
 /// The market's version decides which format is in force. Only a majority can raise it, and a node
 /// stops at a version that it does not know. So any other format is garbage, and no reason to stop.
 const FORMAT: &[u8] = &[1];
 
 /// The most requests that are vetted together.
-pub(crate) const MAX_GROUP: usize = 128;
+pub const MAX_GROUP: usize = 128;
 
 /// One proposal for the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,13 +43,14 @@ pub enum Record {
 impl Record {
     /// The bytes that the log holds.
     pub fn encode(&self) -> Bytes {
-        codec::encode(FORMAT, self)
+        codec::encode_after(FORMAT, self)
     }
 
     /// An `encoded` record with only its findings against `delivery`. This is all of the log's format
     /// that is public: `docs/api/encodings.md` gives it to the byte.
-    pub(crate) fn against(encoded: &[u8], delivery: &[u8]) -> Option<Bytes> {
-        let Record::Vetted { mut findings, attestations } = codec::decode(FORMAT, encoded)? else {
+    pub fn against(encoded: &[u8], delivery: &[u8]) -> Option<Bytes> {
+        let Record::Vetted { mut findings, attestations } = codec::decode_after(FORMAT, encoded)?
+        else {
             return None;
         };
         findings.retain(|(request, finding)| {
@@ -62,9 +61,9 @@ impl Record {
     }
 
     /// The commands in an `encoded` record, or nothing if it is garbage.
-    pub(crate) fn recover(encoded: &[u8], opener: &Opener) -> Option<Vec<Command>> {
+    pub fn recover(encoded: &[u8], opener: &Opener) -> Option<Vec<Command>> {
         let network = opener.network();
-        let command = match codec::decode(FORMAT, encoded)? {
+        let command = match codec::decode_after(FORMAT, encoded)? {
             Record::Request(sealed) => Request::open(&sealed, opener).ok()?.plain()?,
             Record::Vetted { findings, attestations } => {
                 return recover_vetted(findings, attestations, opener);
@@ -102,9 +101,9 @@ fn recover_vetted(
 mod tests {
     use coppice_market::{Blob, BootId, Claim, Delivery, LeaseId, LeaseTime, Timestamp, Workload};
     use coppice_proof::{Address, Digest, ProofId};
-    use coppice_protocol::{Action, Key, NetworkId};
 
     use super::*;
+    use crate::{Action, Key, NetworkId};
 
     const NETWORK: NetworkId = NetworkId(Digest::ZERO);
 

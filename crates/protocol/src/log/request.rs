@@ -2,16 +2,17 @@
 
 use coppice_market::{
     Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Market, Order, Preview,
-    Receipt, Refusal, Signed, Submission, Verdict, Vetted,
+    Refusal, Signed, Submission, Verdict, Vetted,
 };
 use coppice_proof::{Address, Digest, Task};
-use coppice_protocol::{Action, ApiError, Malformed, Opener, SignedRequest};
 
-use crate::log::Finding;
-use crate::storage::Storage;
+use super::Finding;
+use crate::{Action, ApiError, Malformed, Opener, SignedRequest};
 
+/// Every [`Action`] that can enter the log.
 #[derive(Clone, Debug)]
-pub(crate) enum Request {
+#[allow(missing_docs, reason = "each variant is the action of the same name")]
+pub enum Request {
     Order(Signed<Order>),
     Announce(Signed<Announcement>),
     Claim(Signed<Claim>),
@@ -21,9 +22,12 @@ pub(crate) enum Request {
 }
 
 /// What a request's bytes have to be checked against.
-pub(crate) enum Terms {
+pub enum Terms {
+    /// It names none.
     NoBytes,
+    /// It is a submission.
     Batch(BatchTask),
+    /// It is a delivery.
     Proof(Box<Task>),
 }
 
@@ -42,11 +46,13 @@ macro_rules! on_signed {
 }
 
 impl Request {
-    pub(crate) fn open(sealed: &SignedRequest, opener: &Opener) -> Result<Request, ApiError> {
+    /// Checks the signature on a `sealed` request, and reads it.
+    pub fn open(sealed: &SignedRequest, opener: &Opener) -> Result<Request, ApiError> {
         Request::new(opener.open(sealed)?)
     }
 
-    pub(crate) fn new(signed: Signed<Action>) -> Result<Request, ApiError> {
+    /// Refuses an action that never enters the log.
+    pub fn new(signed: Signed<Action>) -> Result<Request, ApiError> {
         let Signed { account, signer, digest, envelope, request } = signed;
         macro_rules! signed {
             ($request:expr) => {
@@ -64,17 +70,18 @@ impl Request {
         })
     }
 
-    pub(crate) fn account(&self) -> Address {
+    /// The account in whose name it was signed.
+    pub fn account(&self) -> Address {
         on_signed!(self, signed => signed.account)
     }
 
     /// The digest of all that the client signed.
-    pub(crate) fn digest(&self) -> Digest {
+    pub fn digest(&self) -> Digest {
         on_signed!(self, signed => signed.digest)
     }
 
     /// The bytes that have to be vetted before the request may enter the log.
-    pub(crate) fn blob(&self) -> Option<Blob> {
+    pub fn blob(&self) -> Option<Blob> {
         match self {
             Request::Submit(signed) => Some(signed.request.data),
             Request::Deliver(signed) => Some(signed.request.proof),
@@ -85,7 +92,7 @@ impl Request {
     }
 
     /// What `market` would make of the request.
-    pub(crate) fn preview(&self, market: &Market) -> Result<Preview<Terms>, Refusal> {
+    pub fn preview(&self, market: &Market) -> Result<Preview<Terms>, Refusal> {
         fn map<T>(preview: Preview<T>, terms: impl FnOnce(T) -> Terms) -> Preview<Terms> {
             match preview {
                 Preview::Vet(found) => Preview::Vet(terms(found)),
@@ -105,34 +112,8 @@ impl Request {
         })
     }
 
-    /// Answers from history a request that the market has [forgotten](Refusal::Forgotten).
-    pub(crate) async fn recall(&self, storage: &Storage) -> Result<Receipt, ApiError> {
-        // The market does not remember how many offers a finished job had, so a lease that it has
-        // forgotten may be one that never was.
-        let lease = async |id| -> Result<_, ApiError> {
-            Ok(storage.lease(id).await?.ok_or(Refusal::UnknownLease(id))?)
-        };
-        let answer = match self {
-            Request::Order(signed) => {
-                let record = storage.order(signed.account, signed.request.nonce).await?;
-                record.map(|record| record.answer(signed))
-            }
-            Request::Submit(signed) => {
-                let record = storage.batch(signed.request.batch).await?;
-                record.map(|record| record.answer(&signed.request))
-            }
-            Request::Claim(signed) => Some(lease(signed.request.lease).await?.answer_claim(signed)),
-            Request::Deliver(signed) => {
-                Some(lease(signed.request.lease).await?.answer_delivery(signed))
-            }
-            Request::Announce(_) | Request::Consent(_) => None,
-        };
-        Ok(answer
-            .ok_or_else(|| ApiError::unavailable("this node's history lacks the answer"))??)
-    }
-
     /// The market's command for a request without bytes.
-    pub(crate) fn plain(self) -> Option<Command> {
+    pub(super) fn plain(self) -> Option<Command> {
         match self {
             Request::Order(signed) => Some(Command::Order(signed)),
             Request::Announce(signed) => Some(Command::Announce(signed)),
@@ -143,7 +124,7 @@ impl Request {
     }
 
     /// The market's command for a request with bytes, if `finding` is of the matching kind.
-    pub(crate) fn vetted(self, finding: Finding, verdicts: Vec<Verdict>) -> Option<Command> {
+    pub(super) fn vetted(self, finding: Finding, verdicts: Vec<Verdict>) -> Option<Command> {
         match (self, finding) {
             (Request::Submit(signed), Finding::Batch(finding)) => {
                 Some(Command::Submit(Vetted { signed, finding: *finding, verdicts }))

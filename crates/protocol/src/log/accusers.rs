@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use coppice_market::{Command, Evidence, ProofFinding};
 use coppice_proof::Address;
-use coppice_protocol::{NetworkId, Opener, SlashReport};
 
 use super::Record;
+use crate::{NetworkId, Opener, SlashReport};
 
 /// Everyone whose signature in `report` says that the slashed prover's delivery failed its check.
 /// A slash for forgery was deserved only if these include a majority of the coordinators.

@@ -5,11 +5,10 @@ use coppice_market::{
     Verdict,
 };
 use coppice_proof::{Address, Digest};
-use coppice_protocol::{Key, NetworkId, Purpose, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::MAX_GROUP;
-use crate::codec;
+use crate::{Key, NetworkId, Purpose, Signature, codec};
 
 /// Something that a coordinator says under its own name.
 pub trait Testimony: Serialize {
@@ -30,14 +29,14 @@ pub struct Sealed<T> {
 impl<T: Testimony> Sealed<T> {
     /// Signs `testimony` for this `network` alone.
     pub fn new(key: &Key, network: NetworkId, testimony: T) -> Sealed<T> {
-        let signature = key.sign(T::PURPOSE, network, &codec::encode(&[], &testimony));
+        let signature = key.sign(T::PURPOSE, network, &codec::encode(&testimony));
         Sealed { testimony, signature }
     }
 
     /// The testimony, if whoever it names signed it. Whether that is a coordinator at all is for
     /// the market to say.
     pub fn open(self, network: NetworkId) -> Option<T> {
-        let payload = codec::encode(&[], &self.testimony);
+        let payload = codec::encode(&self.testimony);
         let signer = self.signature.recover(T::PURPOSE, network, &payload).ok()?;
         (signer == self.testimony.coordinator()).then_some(self.testimony)
     }
@@ -106,7 +105,7 @@ pub struct Attestation {
 }
 
 impl Attestation {
-    pub(crate) fn verdict(&self, subject: Digest) -> Option<Verdict> {
+    pub(super) fn verdict(&self, subject: Digest) -> Option<Verdict> {
         let Attestation { coordinator, boot, expires_at, ref subjects } = *self;
         let &(_, received_at) = subjects.iter().find(|(attested, _)| *attested == subject)?;
         Some(Verdict { coordinator, boot, expires_at, received_at })
@@ -114,8 +113,8 @@ impl Attestation {
 }
 
 impl Sealed<Attestation> {
-    /// One that was padded would make its record too large for the log, and sink the others.
-    pub(crate) fn fits_a_record(&self) -> bool {
+    /// Whether it is short enough. One that was padded would make its record too large for the log, and sink the others.
+    pub fn fits_a_record(&self) -> bool {
         self.testimony.subjects.len() <= MAX_GROUP
     }
 }

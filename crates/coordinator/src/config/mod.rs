@@ -1,5 +1,7 @@
 //! One coordinator's settings. What all coordinators must share is in the genesis file instead.
 
+mod limits;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -11,7 +13,7 @@ use coppice_market::Member;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::Limits;
+pub use self::limits::Limits;
 
 /// A coordinator's config file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,8 +4,8 @@
 //! simulation can swap in a disk that forgets what was not synced.
 
 mod files;
+mod idle_flush;
 mod lsm;
-mod lull;
 
 use std::{fs, io, ops::Range, path::Path, sync::Arc};
 
@@ -135,14 +135,14 @@ pub struct DiskFailure {
 }
 
 impl DiskFailure {
-    pub(super) fn during(action: &'static str) -> impl FnOnce(io::Error) -> Self {
+    pub(crate) fn during(action: &'static str) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self { action, cause }
     }
 }
 
 /// Whether a failed read means that the data is gone, and not merely that descriptors or memory ran
 /// short. Mistaking one for the other would throw sound data away.
-pub(super) fn is_damage(error: &io::Error) -> bool {
+pub(crate) fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     const UNREADABLE_SECTOR: i32 = 5;
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)

@@ -138,7 +138,7 @@ mod tests {
 
     use super::*;
 
-    /// How long `tab` takes to pay for so many `calls`.
+    /// How long `charges` takes to pay for so many `calls`.
     fn time_to_pay(tab: &mut Tab, calls: u64, source: &Purses, port: &Purses) -> Duration {
         let (total, start) = (tab.charge(calls * CALL), Instant::now());
         let mut now = start;

@@ -10,7 +10,7 @@ const WORTH_FLUSHING_BYTES: u64 = 1 << 20;
 /// fjall keeps a flushed memtable in memory until another flush begins after that one has ended.
 const FLUSHES: u8 = 2;
 
-pub(super) struct Lull {
+pub(super) struct IdleFlush {
     /// When the last write or flush was.
     began: Instant,
     /// Written since the last lull that led to a flush.
@@ -18,7 +18,7 @@ pub(super) struct Lull {
     flushes_left: u8,
 }
 
-impl Lull {
+impl IdleFlush {
     /// For a memtable that holds `bytes` already.
     pub(super) fn new(bytes: u64, now: Instant) -> Self {
         Self { began: now, bytes, flushes_left: 0 }
@@ -53,12 +53,12 @@ mod tests {
     /// How many flushes a minute brings, with a sync every ten seconds and these writes before each.
     fn flushes(held: u64, rows: usize) -> usize {
         let start = Instant::now();
-        let mut lull = Lull::new(held, start);
+        let mut idle_flush = IdleFlush::new(held, start);
         let changes = vec![Change::Delete(vec![0; 8]); rows];
         let times = (1..=6).map(|step| start + Duration::from_secs(10 * step));
         let sync = |now: &Instant| {
-            lull.note(&changes, *now);
-            lull.claim_flush(*now)
+            idle_flush.note(&changes, *now);
+            idle_flush.claim_flush(*now)
         };
         times.filter(sync).count()
     }
@@ -67,8 +67,8 @@ mod tests {
     #[test]
     fn the_second_flush_leaves_time_for_the_first() {
         let start = Instant::now();
-        let mut lull = Lull::new(WORTH_FLUSHING_BYTES, start);
-        let flushes = [1, 1, 2].map(|spells| lull.claim_flush(start + QUIET * spells));
+        let mut idle_flush = IdleFlush::new(WORTH_FLUSHING_BYTES, start);
+        let flushes = [1, 1, 2].map(|spells| idle_flush.claim_flush(start + QUIET * spells));
         assert_eq!(flushes, [true, false, true]);
     }
 

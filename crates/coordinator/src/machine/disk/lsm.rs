@@ -17,7 +17,7 @@ use fjall::{
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Change, Row, Table, blocking, is_damage, lull::Lull};
+use super::{Change, Row, Table, blocking, idle_flush::IdleFlush, is_damage};
 
 /// The operating system caches the files too, so a miss costs little more than a checksum.
 const CACHE_BYTES: u64 = 1 << 20;
@@ -38,7 +38,7 @@ struct Shared {
 struct Store {
     rows: Keyspace,
     database: Database,
-    lull: Mutex<Lull>,
+    idle_flush: Mutex<IdleFlush>,
 }
 
 impl LsmTable {
@@ -78,7 +78,7 @@ impl Shared {
 impl Table for LsmTable {
     async fn write(&self, changes: Vec<Change>) -> io::Result<()> {
         self.with(|store| {
-            store.lull.lock().note(&changes, Instant::now());
+            store.idle_flush.lock().note(&changes, Instant::now());
             let mut batch = store.database.batch();
             for change in changes {
                 match change {
@@ -163,14 +163,14 @@ impl Store {
                 .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
                 .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
         })?;
-        let lull = Mutex::new(Lull::new(database.write_buffer_size(), Instant::now()));
-        Ok(Self { rows, database, lull })
+        let idle_flush = Mutex::new(IdleFlush::new(database.write_buffer_size(), Instant::now()));
+        Ok(Self { rows, database, idle_flush })
     }
 
     /// Every snapshot syncs, so this is called even at rest. A flush is begun, and not waited for.
     fn sync(&self) -> fjall::Result<()> {
         self.database.persist(PersistMode::SyncData)?;
-        if self.lull.lock().claim_flush(Instant::now()) {
+        if self.idle_flush.lock().claim_flush(Instant::now()) {
             self.rows.rotate_memtable()?;
         }
         Ok(())
