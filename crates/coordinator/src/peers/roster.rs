@@ -3,7 +3,8 @@
 //! That is the membership in its own log, or its first contacts while it has none. A node that is behind
 //! may not know the member who now leads, and only that leader can bring it up to date. So while it
 //! hears no leader it asks the members that it does know for their rosters, and admits whom they
-//! name until its own is current again.
+//! name until its own is current again. Those whom it knows to have been removed are neither asked
+//! nor admitted, since a stolen key is a common reason for a removal.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -128,10 +129,18 @@ impl Node {
             codec::decode::<Members>(&answer).filter(|members| members.len() <= MAX_MEMBERS)
         };
         let is_sound = |(id, contact): &(NodeId, String)| {
-            read_contact(contact).is_some_and(|(address, _)| node_id(address) == *id)
+            read_contact(contact).is_some_and(|(it, _)| node_id(it) == *id && !self.is_removed(it))
         };
-        let rosters = join_all(self.peers.acquaintances().into_iter().map(ask)).await;
-        rosters.into_iter().flatten().flatten().filter(is_sound).collect()
+        let peers = self.peers.acquaintances().into_iter().filter(|it| !self.is_removed(*it));
+        join_all(peers.map(ask)).await.into_iter().flatten().flatten().filter(is_sound).collect()
+    }
+
+    /// Whether consensus has dropped `peer` for good. After a restart the market may not know of
+    /// that yet, but every log begins with the founders.
+    fn is_removed(&self, peer: Address) -> bool {
+        let was_member = self.replica.membership.lock().is_retired(peer)
+            || super::check_founder(&self.genesis, peer).is_ok();
+        was_member && !self.peers.roster.read().own.contains_key(&node_id(peer))
     }
 
     pub(super) fn answer_roster(&self) -> Bytes {

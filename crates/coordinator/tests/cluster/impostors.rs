@@ -4,25 +4,38 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use coppice_client::Client;
 use coppice_protocol::Key;
 use coppice_protocol::tls::{self, Certificate, SERVER_NAME, Verifier};
-use coppice_testbed::Cluster;
+use coppice_testbed::{Cluster, PATIENCE, eventually};
+use futures::stream;
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use hyper::client::conn::http2;
+use hyper::{Request, StatusCode};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use rustls::ClientConfig;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 fn showing(certificate: Option<&Certificate>) -> ClientConfig {
     tls::client(Verifier::new(|_| true), certificate)
 }
 
-/// Succeeds if node 0 begins to speak HTTP/2.
-async fn knock(cluster: &Cluster, config: ClientConfig) -> io::Result<u8> {
+async fn connect(cluster: &Cluster, config: ClientConfig) -> io::Result<TlsStream<TcpStream>> {
     let socket = TcpStream::connect(&cluster.genesis().coordinators[0].peer).await?;
     let connector = TlsConnector::from(Arc::new(config));
-    connector.connect(SERVER_NAME.try_into().unwrap(), socket).await?.read_u8().await
+    connector.connect(SERVER_NAME.try_into().unwrap(), socket).await
+}
+
+/// Succeeds if node 0 begins to speak HTTP/2.
+async fn knock(cluster: &Cluster, config: ClientConfig) -> io::Result<u8> {
+    connect(cluster, config).await?.read_u8().await
 }
 
 #[tokio::test]
@@ -53,4 +66,23 @@ async fn a_member_does_not_pass_for_another_by_sitting_at_its_place() {
     let client = Client::builder(cluster.urls());
     let client = client.patience(Duration::from_secs(3)).build().unwrap();
     client.market().await.unwrap_err();
+}
+
+/// It may still connect, to ask where it stands. But its key may be the very reason why it went.
+#[tokio::test]
+async fn a_member_that_was_removed_is_refused_a_long_message_before_it_is_read() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.change_to(&[0, 1]).await;
+    let stream = connect(&cluster, showing(Some(&Certificate::new(cluster.key(2))))).await.unwrap();
+    let handshake = http2::handshake(TokioExecutor::new(), TokioIo::new(stream));
+    let (mut calls, connection) = handshake.await.unwrap();
+    tokio::spawn(connection);
+
+    // Node 0 may be the last to learn that consensus has dropped it.
+    let answer = eventually("a refusal", async || {
+        let never_sent = StreamBody::new(stream::pending::<io::Result<Frame<Bytes>>>());
+        let call = Request::post("https://peer/").header("content-length", 200 << 20);
+        timeout(PATIENCE / 30, calls.send_request(call.body(never_sent).unwrap())).await.ok()
+    });
+    assert_eq!(answer.await.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
 }

@@ -1,16 +1,21 @@
 //! Changes of members and of leader, with the power cut at every moment in turn.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use coppice_consensus::{Members, NodeId};
 use coppice_coordinator::Node;
+use coppice_coordinator::machine::Lane;
 use coppice_market::Stage::Learning;
-use coppice_market::{Blob, Consent};
+use coppice_market::{Blob, Consent, Member};
+use coppice_proof::Address;
 use coppice_protocol::Key;
 use coppice_testbed::eventually;
 use memchr::memmem;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::network::Manner;
+use crate::network::{Manner, Tamper};
 use crate::stage::{Stage, key, member, proof_for};
 
 const NEWCOMER: usize = 3;
@@ -163,4 +168,42 @@ async fn a_peer_of_another_version_is_refused_and_so_is_a_stranger() {
     assert!(node.answer_peer(peer, to_consensus(1)).await.is_ok());
     assert!(node.answer_peer(peer, to_consensus(2)).await.is_err());
     assert!(node.answer_peer(Key::random().address(), to_consensus(1)).await.is_err());
+}
+
+/// Says that these are the members, to whoever asks for its roster.
+struct FalseRoster(Vec<Address>);
+
+impl Tamper for FalseRoster {
+    fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {
+        const ROSTER: u8 = 5;
+        let entry = |it: &Address| (NodeId(Member::number(*it)), format!("{it}@somewhere:1"));
+        match message[32..] {
+            [_, ROSTER] => {
+                postcard::to_stdvec(&self.0.iter().map(entry).collect::<Members>()).unwrap().into()
+            }
+            _ => answer,
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_founder_that_was_removed_gets_nobody_back_into_consensus() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.start(NEWCOMER).await;
+    stage.agree(&[0, 1, NEWCOMER]).await;
+    stage.nodes[2].failed().await;
+    let (removed, accomplice) = (key(2).address(), Key::from_seed(b"accomplice").address());
+    stage.tamper(2, Arc::new(FalseRoster(vec![removed, accomplice])));
+    // A member on an empty disk names the founders in good faith.
+    stage.tamper(1, Arc::new(FalseRoster(vec![removed])));
+
+    // Node 0 goes out of service, and so asks around.
+    stage.nodes[0].leave().await;
+    sleep(Duration::from_secs(5)).await;
+
+    let node = &stage.nodes[0];
+    let to_consensus = Bytes::from([&node.genesis().id().0.as_bytes()[..], &[1, 0]].concat());
+    assert!(node.answer_peer(key(NEWCOMER).address(), to_consensus.clone()).await.is_ok());
+    assert!(node.answer_peer(accomplice, to_consensus.clone()).await.is_err());
+    assert!(node.answer_peer(removed, to_consensus).await.is_err());
 }

@@ -22,13 +22,16 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{FRAME_BYTES, HEAVY_NAME, WINDOW_BYTES, buffered, read_message};
+use super::{FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, read_message};
 use crate::machine::Unreachable;
-use crate::server::door::{self, Visitor};
+use crate::server::door::{self, CALL, Visitor};
 use crate::{Limits, Node};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(30);
+/// One that has been removed, or has yet to join, has only short questions, and few of them.
+const MAX_QUESTION_BYTES: usize = 1 << 10;
+const QUESTION_COST: u64 = 8 * CALL;
 /// Strangers get no further than a handshake, so they need few seats and hold no memory.
 const LIMITS: Limits =
     Limits { connections: 768, strangers: 512, stranger_memory: 0, regular_memory: u64::MAX };
@@ -65,7 +68,7 @@ async fn attend(
     let _never_idle = visitor.hold(1);
     let is_heavy = stream.get_ref().1.server_name() == Some(HEAVY_NAME);
     let runtime = if is_heavy { heavy } else { Handle::current() };
-    AbortOnDropHandle::new(runtime.spawn(converse(stream, node, sender))).await.ok()?
+    AbortOnDropHandle::new(runtime.spawn(converse(stream, node, sender, visitor))).await.ok()?
 }
 
 /// Serves one connection, whose other end has proved to be `sender`.
@@ -73,8 +76,9 @@ async fn converse(
     stream: TlsStream<BufReader<TcpStream>>,
     node: Arc<Node>,
     sender: Address,
+    visitor: Arc<Visitor>,
 ) -> Option<()> {
-    let service = service_fn(|call| answer(node.clone(), sender, call));
+    let service = service_fn(|call| answer(node.clone(), sender, visitor.clone(), call));
     http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(WINDOW_BYTES)
@@ -92,9 +96,16 @@ async fn converse(
 async fn answer(
     node: Arc<Node>,
     sender: Address,
+    visitor: Arc<Visitor>,
     call: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, hyper::http::Error> {
-    let answer = match read_message(call.into_body()).await {
+    let most = if node.peers.id_of(sender).is_some() {
+        MAX_MESSAGE_BYTES
+    } else {
+        visitor.charge(QUESTION_COST).await;
+        MAX_QUESTION_BYTES
+    };
+    let answer = match read_message(call.into_body(), most).await {
         Some(message) => node.answer_peer(sender, message).await,
         None => Err(Unreachable("the message was cut short, or is too long".into())),
     };

@@ -22,7 +22,7 @@ use tonic::body::Body;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
-use super::{FRAME_BYTES, HEAVY_NAME, WINDOW_BYTES, buffered, read_message};
+use super::{FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, read_message};
 use crate::NodeError;
 use crate::machine::{Lane, Network, Unreachable};
 
@@ -121,7 +121,7 @@ impl Network for Dialler {
         let reply = reply
             .map_err(|error| Unreachable(Status::from_error(error.into()).message().into()))?;
         let is_answer = reply.status().is_success();
-        match read_message(reply.into_body()).await {
+        match read_message(reply.into_body(), MAX_MESSAGE_BYTES).await {
             Some(answer) if is_answer => Ok(answer),
             Some(reason) => Err(Unreachable(String::from_utf8_lossy(&reason).into())),
             None => Err(Unreachable("its answer was cut short, or is too long".into())),

@@ -34,8 +34,8 @@ fn buffered(socket: TcpStream) -> BufReader<TcpStream> {
 }
 
 /// A whole message, in a buffer of its own size. HTTP/2 holds a body to the length that it states.
-async fn read_message(mut body: impl Body<Data = Bytes> + Unpin) -> Option<Bytes> {
-    let length = body.size_hint().exact().filter(|length| *length <= MAX_MESSAGE_BYTES as u64)?;
+async fn read_message(mut body: impl Body<Data = Bytes> + Unpin, most: usize) -> Option<Bytes> {
+    let length = body.size_hint().exact().filter(|length| *length <= most as u64)?;
     let mut message = BytesMut::with_capacity(length as usize);
     while let Some(frame) = body.frame().await {
         message.put(frame.ok()?.into_data().ok()?);
