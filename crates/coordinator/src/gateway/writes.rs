@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use coppice_consensus::Haste;
-use coppice_market::{Blob, Instruction, Market, Preview, Receipt, Refusal};
+use coppice_market::{Blob, Instruction, LeaseTime, Market, Preview, Receipt, Refusal};
 use coppice_proof::CheckError;
 use coppice_protocol::log::{Record, Request};
 use coppice_protocol::{ApiError, Malformed, ProofUpload, SignedRequest};
@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use crate::Node;
 use crate::log::Outcome;
 use crate::storage::Content;
-use crate::vetting::{Case, Ruling};
+use crate::vetting::{Case, Docket, Ruling};
 
 /// How long an upload may stay silent while it holds memory.
 const CHUNK_PATIENCE: Duration = Duration::from_secs(10);
@@ -132,14 +132,16 @@ impl Node {
         if let Some(receipt) = self.screen(&request).await? {
             return Ok(receipt);
         }
-        self.replica.look(|market| self.charge_account(&request, named, market)).await?;
+        let held = self.replica.look(|market| self.charge_account(&request, named, market)).await?;
+        // Naming a proof in time saves no bond. Bringing it does, even if there is no room for it.
+        let note_arrival = || held.iter().for_each(|(docket, time)| _ = docket.receive(*time));
         let bytes = bytes.await?;
         if let Request::Submit(signed) = &request
             && !self.tries.take(signed.request.batch)
         {
             return Err(ApiError::busy("this batch has just been vetted several times"));
         }
-        let room = Arc::new(self.make_room(bytes.len())?);
+        let room = Arc::new(self.make_room(bytes.len()).inspect_err(|_| note_arrival())?);
         let content = match bytes.len() {
             ..QUICK_TO_HASH_BYTES => Content::new(bytes),
             _ => self.quick_workers.run(|| Content::new(bytes)).await,
@@ -147,6 +149,7 @@ impl Node {
         if content.blob() != named {
             return Err(ApiError::digest_mismatch(named));
         }
+        note_arrival();
 
         if self.give_way_to_original(&request).await
             && let Some(receipt) = self.screen(&request).await?
@@ -179,20 +182,19 @@ impl Node {
         self.screen(&case.request).await?.ok_or_else(unvouched)
     }
 
-    /// Charges an upload to its account before it is read.
+    /// Charges an upload to its account before it is read. Gives its docket, and the time.
     fn charge_account(
         &self,
         request: &Request,
         blob: Blob,
         market: &Market,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Option<(Arc<Docket>, LeaseTime)>, ApiError> {
         // A request that has been applied meanwhile would never be released from the charge.
-        if matches!(request.preview(market), Ok(Preview::Vet(_)))
-            && self.replica.holdings.lock().hold(request, blob, market).is_none()
-        {
-            return Err(ApiError::busy("too much that this account sent is still uncommitted"));
-        }
-        Ok(())
+        let Ok(Preview::Vet(_)) = request.preview(market) else { return Ok(None) };
+        let at_its_limit =
+            || ApiError::busy("too much that this account sent is still uncommitted");
+        let docket = self.replica.holdings.lock().hold(request, blob, market);
+        Ok(Some((docket.ok_or_else(at_its_limit)?, market.lease_time())))
     }
 
     /// Room is given to bytes that have come. Promises of bytes could take all of it for nothing.

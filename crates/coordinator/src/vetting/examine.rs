@@ -30,8 +30,8 @@ const COMPANY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What this node's market makes of one case.
 enum Standing {
-    /// It is worth checking.
-    Open(Terms, Arc<Docket>),
+    /// It is worth checking, and has been here since then.
+    Open(Terms, Arc<Docket>, LeaseTime),
     /// The log may have accepted it already, on the word of quicker coordinators.
     Settled,
     Unwanted,
@@ -39,7 +39,7 @@ enum Standing {
 
 impl Standing {
     fn terms(&self) -> Option<&Terms> {
-        if let Standing::Open(terms, _) = self { Some(terms) } else { None }
+        if let Standing::Open(terms, ..) = self { Some(terms) } else { None }
     }
 }
 
@@ -123,9 +123,12 @@ impl Node {
     fn appraise(&self, cases: &[Arc<Case>], market: &Market) -> (Vec<Standing>, Timestamp) {
         let mut holdings = self.replica.holdings.lock();
         let standing = |case: &Arc<Case>| match case.request.preview(market) {
-            Ok(Preview::Vet(terms)) => holdings
-                .admit(case, market)
-                .map_or(Standing::Unwanted, |docket| Standing::Open(terms, docket)),
+            Ok(Preview::Vet(terms)) => {
+                holdings.admit(case, market).map_or(Standing::Unwanted, |docket| {
+                    let received_at = docket.receive(market.lease_time());
+                    Standing::Open(terms, docket, received_at)
+                })
+            }
             Ok(Preview::Answered(_)) | Err(Refusal::Forgotten) => Standing::Settled,
             Err(_) => Standing::Unwanted,
         };
@@ -142,11 +145,11 @@ impl Node {
         // A sweep that goes by any later time has seen the holding, or the market's own need.
         let store = || self.storage.put(case.content.clone(), appraised_at);
         match standing {
-            Standing::Open(terms, docket) => {
+            Standing::Open(terms, docket, received_at) => {
                 let bytes = case.content.bytes().clone();
-                let check = self.check_once(terms, bytes, docket.clone(), stands_by);
+                let check = self.check_once(terms, bytes, docket, stands_by);
                 let (opinion, stored) = futures::join!(check, store());
-                stored.ok().and(opinion).map(|opinion| (opinion, docket.received_at))
+                stored.ok().and(opinion).map(|opinion| (opinion, received_at))
             }
             Standing::Settled => {
                 // It is too late for a verdict, but keeping the bytes saves fetching them again.

@@ -7,8 +7,8 @@
 //! count any more: the verdicts have expired, or the log has accepted the request.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use coppice_market::{Abstention, Assignment, Blob, LeaseId, LeaseTime, Market, Rules, Timestamp};
 use coppice_proof::{Address, Digest};
@@ -46,10 +46,10 @@ struct Holding {
 }
 
 /// What this node remembers of a request that may be sent to it again.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Docket {
-    /// When it first came, which may decide whether its lease is slashed.
-    pub(super) received_at: LeaseTime,
+    /// When it first came with its bytes, which may decide whether its lease is slashed.
+    received_at: OnceLock<LeaseTime>,
     /// Clients resend when answers are slow. If that cost another check, a network that was short
     /// of CPU would spend it all on repeats.
     opinion: Mutex<Option<Opinion>>,
@@ -64,6 +64,11 @@ pub(crate) struct Docket {
 }
 
 impl Docket {
+    /// Notes that the bytes were here at `time`, and says when they first were.
+    pub(crate) fn receive(&self, time: LeaseTime) -> LeaseTime {
+        *self.received_at.get_or_init(|| time)
+    }
+
     /// The opinion, if it has been formed. This never blocks.
     pub(super) fn opinion(&self) -> Option<Opinion> {
         self.opinion.try_lock()?.clone()
@@ -94,15 +99,8 @@ impl Docket {
 }
 
 impl Holding {
-    fn new(charge: u64, received_at: LeaseTime, expires_at: Timestamp) -> Holding {
-        let docket = Arc::new(Docket {
-            received_at,
-            opinion: Mutex::default(),
-            turn: Arc::default(),
-            accepted: CancellationToken::new(),
-            is_referred: AtomicBool::new(false),
-            has_failed: AtomicBool::new(false),
-        });
+    fn new(charge: u64, expires_at: Timestamp) -> Holding {
+        let docket = Arc::default();
         Holding { charge, expires_at, arrived: None, groups: 0, punctual_for: None, docket }
     }
 }
@@ -123,7 +121,7 @@ impl Holdings {
         market: &Market,
     ) -> Option<Arc<Docket>> {
         let expires_at = market.now() + market.rules().verdict_lifetime;
-        let holding = Holding::new(blob.size.max(LEAST_CHARGE), market.lease_time(), expires_at);
+        let holding = Holding::new(blob.size.max(LEAST_CHARGE), expires_at);
         let account = self.accounts.entry(request.account()).or_default();
         account.add(request.digest(), holding, self.limit)
     }
@@ -230,16 +228,16 @@ mod tests {
     const OWNER: [u8; 20] = [1; 20];
 
     fn hold(holdings: &mut Holdings, name: &str, time: u64) -> Option<LeaseTime> {
-        let holding = Holding::new(40, LeaseTime(time), Timestamp(time + 60));
+        let holding = Holding::new(40, Timestamp(time + 60));
         let account = holdings.accounts.entry(OWNER.into()).or_default();
         account
             .add(Digest::of(name.as_bytes()), holding, holdings.limit)
-            .map(|docket| docket.received_at)
+            .map(|docket| docket.receive(LeaseTime(time)))
     }
 
     #[test]
     fn a_resend_is_checked_again_only_if_the_checker_could_not_tell() {
-        let docket = Holding::new(1, LeaseTime(0), Timestamp(0)).docket;
+        let docket = Docket::default();
         let opinion = Some(Opinion::Unprovable("truncated".into()));
         assert_eq!(docket.form_opinion(|| None), None);
         assert_eq!(docket.form_opinion(|| opinion.clone()), opinion);

@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::checker::Checker;
 pub(crate) use self::desk::Desks;
 pub(crate) use self::gather::{Queues, Ruling};
-pub(crate) use self::holdings::Holdings;
+pub(crate) use self::holdings::{Docket, Holdings};
 pub(crate) use self::tries::Tries;
 use crate::storage::Content;
 

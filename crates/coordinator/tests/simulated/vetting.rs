@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_market::{LeaseOutcome, Receipt, RefusalCode, Rules, Span};
+use coppice_market::{Blob, Claim, LeaseOutcome, Receipt, RefusalCode, Rules, Span};
 use coppice_proof::{Address, BatchId, Sequence};
-use coppice_protocol::{ApiError, ErrorCode, Key};
+use coppice_protocol::{ApiError, ErrorCode, Key, ProofUpload};
 use coppice_testbed::eventually;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -95,6 +95,22 @@ async fn a_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
     [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
     sleep(Duration::from_secs(3)).await;
     assert!(has_won(&deliver(1).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_was_only_named_before_expiry_is_late() {
+    let stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("withholder").await;
+    let proof = proof_for(&leases[0]);
+    let request = stage.sign(&prover, Claim::from(&leases[0]).deliver(Blob::of(&proof)));
+    for node in &stage.nodes {
+        let promise = ProofUpload { request: request.clone(), proof: Bytes::new() };
+        assert!(node.deliver(promise).await.unwrap_err().is(ErrorCode::DigestMismatch));
+    }
+
+    sleep((leases[0].time_allowed + Span::seconds(8)).into()).await;
+    let late = stage.nodes[0].deliver(ProofUpload { request, proof }).await;
+    assert!(late.unwrap_err().is(RefusalCode::LeaseExpired));
 }
 
 #[tokio::test(start_paused = true)]
