@@ -164,6 +164,21 @@ async fn a_forgery_and_its_verdicts_outlive_pruning_and_a_wipe() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_frozen_peer_does_not_keep_a_wiped_node_from_a_forgery_whose_blob_is_pruned() {
+    let (mut world, forged) = (World::of(3).await, noise(0, 5000));
+    let blob = world.vet(&[0, 1, 2], &forged).await;
+    world.commit(vec![Event::Slashed(Box::new(Batch::prove(0).forgery(blob)))]);
+    wait(2 * RETENTION).await;
+    assert_eq!(world.blob_bytes(1), 0);
+    world.set_conduct(&[2], Conduct::Frozen);
+    world.wipe(0).await;
+
+    let asked = Instant::now();
+    assert_eq!(world.node(0).forged_proof(blob).await, Ok(forged));
+    assert!(asked.elapsed() < Duration::from_millis(200), "{:?}", asked.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_frozen_peer_does_not_keep_a_reader_from_a_proof_with_one_part_missing() {
     let (mut world, batch) = (World::of(3).await, Batch::prove(0));
     batch.vet(&world, &[1]).await;
