@@ -5,6 +5,7 @@
 
 import asyncio
 import contextlib
+import time
 
 from blake3 import blake3
 
@@ -50,7 +51,7 @@ class Prover:
                         self.drop(name(notice.ended.lease))
 
     async def reports(self):
-        yield WorkReport(hello=self.wallet.sign(hello=Hello()))
+        yield WorkReport(hello=self.wallet.sign(hello=Hello(serial=time.time_ns() // 1_000_000)))
         interval = self.wallet.genesis["rules"]["heartbeat_interval"] / 1000
         while True:
             await asyncio.sleep(interval * self.slowdown)

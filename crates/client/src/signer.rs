@@ -9,7 +9,8 @@ use coppice_market::{
 };
 use coppice_proof::{Address, BatchId, SystemName, Transactions};
 use coppice_protocol::{
-    Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, Malformed, ProofUpload, SignedRequest,
+    Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, Malformed, NetworkId, ProofUpload,
+    SignedRequest,
 };
 use tokio::sync::Mutex;
 
@@ -58,7 +59,11 @@ impl Signer {
 
     /// Signs an action without sending it.
     pub async fn sign(&self, action: impl Into<Action>) -> Result<SignedRequest, Error> {
-        Ok(SignedRequest::new(&self.key, self.client.network().await?, self.account, action))
+        Ok(self.sign_for(self.client.network().await?, action))
+    }
+
+    pub(crate) fn sign_for(&self, network: NetworkId, action: impl Into<Action>) -> SignedRequest {
+        SignedRequest::new(&self.key, network, self.account, action)
     }
 
     /// Gives an order under the account's next nonce.

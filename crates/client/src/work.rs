@@ -1,11 +1,14 @@
 //! A prover's line to the market.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
-use coppice_market::LeaseId;
+use coppice_market::{LeaseId, Span};
 use coppice_proof::JobId;
 use coppice_protocol::{
-    ApiError, Enclosure, Heartbeat, Hello, JobInputs, MAX_SLOWDOWN, Notice, SignedRequest, Wire,
+    ApiError, Enclosure, Heartbeat, Hello, JobInputs, MAX_SLOWDOWN, NetworkId, Notice, Wire,
     WorkReport, WorkUpdate, proto,
 };
 use futures::{
@@ -54,15 +57,15 @@ impl WorkStream {
         let (shared, shortcut) = (Arc::clone(&beat), Arc::<Shortcut>::default());
         let hurried = signer.clone().by_way_of(Arc::clone(&shortcut));
         let notices = async_stream::stream! {
-            let hello = loop {
-                match signer.sign(Hello {}).await {
-                    Ok(hello) => break hello,
+            let network = loop {
+                match signer.client().network().await {
+                    Ok(network) => break network,
                     Err(error) => yield Err(error),
                 }
             };
             loop {
                 let (beat, shortcut) = (Arc::clone(&shared), Arc::clone(&shortcut));
-                let line = Line { hello: hello.clone(), beat, shortcut };
+                let line = Line { signer: signer.clone(), network, beat, shortcut };
                 for await notice in signer.client().transport.follow(line) {
                     yield notice;
                 }
@@ -96,7 +99,8 @@ impl WorkStream {
 }
 
 struct Line {
-    hello: SignedRequest,
+    signer: Signer,
+    network: NetworkId,
     beat: Arc<watch::Sender<Beat>>,
     shortcut: Arc<Shortcut>,
 }
@@ -112,7 +116,10 @@ impl Feed for Line {
         let (errands, outbox) = Errands::new(index);
         let later =
             stream::select(outbox.map(WorkReport::Errand), heartbeats(self.beat.subscribe()));
-        let reports = stream::iter([WorkReport::Hello(self.hello.clone())]).chain(later);
+        // Each coordinator gets a hello of its own, which outranks those that others have seen.
+        let Span(serial) = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().into();
+        let hello = self.signer.sign_for(self.network, Hello { serial });
+        let reports = stream::iter([WorkReport::Hello(hello)]).chain(later);
         let reports = reports.map(Wire::<proto::WorkReport>::to_wire).take_until(abandoned);
         let updates = stub.work(reports).await?.into_inner().inspect(move |_| _ = &reading);
         let errands = Arc::new(Mutex::new(errands));

@@ -13,10 +13,13 @@ pub const MAX_SLOWDOWN: u32 = 8;
 
 /// Opens the work stream of the request's account.
 ///
-/// It carries no time, so that a prover with a wrong clock is not locked out. Whoever replays it
-/// sees offers, which are public, and can send heartbeats, which move no expiry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Hello {}
+/// It never expires, so that a wrong clock locks nobody out. Whoever replays it sees offers, which
+/// are public, and can send heartbeats, which move no expiry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hello {
+    /// Greater for each new stream. When an account has too many, that with the lowest gives way.
+    pub serial: u64,
+}
 
 /// The leases that a prover is working on.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

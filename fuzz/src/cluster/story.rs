@@ -53,7 +53,7 @@ impl Story {
         story.deliver(&node, &forger, forged, "trust me".into()).await;
 
         let prover = story.hire(&node, "prover").await;
-        let hello = story.sign(&node, &prover, Hello {});
+        let hello = story.sign(&node, &prover, Hello::default());
         let mut notices = answer(async || node.work(hello.clone(), stream::pending()).await).await;
         while let Some(Assignment { lease, task, .. }) = story.take_a_job(&node, &prover).await {
             let bytes = StandIn::new(cluster.genesis.stand_in).solve(&task, &|| false);

@@ -7,7 +7,6 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::Signed;
 use coppice_proof::Address;
 use coppice_protocol::{
     ApiError, Heartbeat, Hello, MAX_PAGE, Notice, PULSE, SignedRequest, Welcome,
@@ -55,17 +54,19 @@ impl Node {
         hello: SignedRequest,
         heartbeats: impl Stream<Item = Heartbeat> + Send + 'static,
     ) -> Result<Feed<Vec<Letter>>, ApiError> {
-        let Signed { account: prover, signer, .. } = hello.open::<Hello>(self.network)?;
+        let hello = hello.open::<Hello>(self.network)?;
+        let prover = hello.account;
         // Nothing is applied between the welcome and the first notice, so none is missed.
         let connected = self.consult(|market| {
-            market.may_work(prover, signer)?;
+            market.may_work(prover, hello.signer)?;
+            let has_stake = market.account(prover).stake >= market.rules().working_stake();
             let welcome = Welcome {
                 now: market.lease_time(),
                 heartbeat_interval: market.rules().heartbeat_interval,
                 prover: market.prover(prover),
                 max_errands: MAX_ERRANDS,
             };
-            self.replica.switchboard.lock().connect(prover, welcome)
+            self.replica.switchboard.lock().connect(&hello, has_stake, welcome)
         });
         let notices = connected.await??;
         let heartbeats = heartbeats.boxed().fuse();

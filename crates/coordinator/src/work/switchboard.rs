@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{Event, Inputs, LeaseId, Market, Rules};
+use coppice_market::{Event, Inputs, LeaseId, Market, OrderRecord, Rules, Signed};
 use coppice_proof::Address;
-use coppice_protocol::{ApiError, Notice, Welcome};
+use coppice_protocol::{ApiError, Hello, Notice, Welcome};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-/// Beyond this, only accounts that have announced themselves are let in, since that takes stake.
+/// Beyond this, only accounts that have stake, or had it to announce themselves, are let in.
 const MAX_PROVERS: usize = 100_000;
 /// A prover that reconnects may leave a dead stream behind, and its hello can be replayed. So a
-/// new stream does not displace the last one.
+/// new stream does not displace the last one, and beyond these it displaces the earliest hello's.
 const MAX_LINES_PER_PROVER: usize = 4;
 
 /// A notice, and for an offer where its job's inputs are. So passing it on needs no look at the
@@ -31,9 +31,16 @@ impl From<Notice> for Letter {
 pub(crate) struct Switchboard {
     /// A stream that falls this far behind is dropped. Its next welcome replaces what it missed.
     backlog: usize,
-    lines: BTreeMap<Address, Vec<mpsc::Sender<Letter>>>,
+    lines: BTreeMap<Address, Vec<Jack>>,
     /// A lease stays here when its prover's stream drops, which is how that is noticed.
     watched: BTreeMap<LeaseId, Watched>,
+}
+
+/// The switchboard's end of a line, and what its hello said.
+struct Jack {
+    signer: Address,
+    serial: u64,
+    letters: mpsc::Sender<Letter>,
 }
 
 struct Watched {
@@ -49,23 +56,26 @@ impl Switchboard {
 
     pub(super) fn connect(
         &mut self,
-        prover: Address,
+        hello: &Signed<Hello>,
+        has_stake: bool,
         welcome: Welcome,
     ) -> Result<mpsc::Receiver<Letter>, ApiError> {
-        if self.lines.len() >= MAX_PROVERS && welcome.prover.is_none() {
+        let &Signed { account: prover, signer, request: Hello { serial }, .. } = hello;
+        if self.lines.len() >= MAX_PROVERS && !has_stake && welcome.prover.is_none() {
             return Err(ApiError::busy("this coordinator has too many provers connected"));
         }
         let assignments = welcome.prover.iter().flat_map(|prover| &prover.assignments);
         for held in assignments.filter(|assignment| assignment.expires_at.is_some()) {
             self.watch(held.lease, prover);
         }
-        let (line, notices) = mpsc::channel(self.backlog);
-        line.try_send(Notice::Welcome(welcome).into()).expect("a new line has room");
+        let (letters, notices) = mpsc::channel(self.backlog);
+        letters.try_send(Notice::Welcome(welcome).into()).expect("a new line has room");
         let lines = self.lines.entry(prover).or_default();
         if lines.len() == MAX_LINES_PER_PROVER {
+            lines.sort_by_key(|line| line.serial);
             lines.remove(0);
         }
-        lines.push(line);
+        lines.push(Jack { signer, serial, letters });
         Ok(notices)
     }
 
@@ -75,7 +85,7 @@ impl Switchboard {
 
     /// Forgets those of a prover's lines that have closed.
     pub(super) fn tidy(&mut self, prover: Address) {
-        self.retain_lines(prover, |line| !line.is_closed());
+        self.retain_lines(prover, |line| !line.letters.is_closed());
     }
 
     /// Drops every stream. A node that has missed events knows nothing of who has gone quiet.
@@ -101,15 +111,19 @@ impl Switchboard {
                 self.watched.remove(&record.lease);
                 self.notify(record.prover, || Notice::Ended(record.clone()).into());
             }
+            // It may have revoked a hot key.
+            &Event::Order(OrderRecord { account, .. }) => {
+                self.retain_lines(account, |line| market.may_work(account, line.signer).is_ok());
+            }
             _ => {}
         }
     }
 
     fn notify(&mut self, prover: Address, letter: impl Fn() -> Letter) {
-        self.retain_lines(prover, |line| line.try_send(letter()).is_ok());
+        self.retain_lines(prover, |line| line.letters.try_send(letter()).is_ok());
     }
 
-    fn retain_lines(&mut self, prover: Address, keep: impl FnMut(&mpsc::Sender<Letter>) -> bool) {
+    fn retain_lines(&mut self, prover: Address, keep: impl FnMut(&Jack) -> bool) {
         let Some(lines) = self.lines.get_mut(&prover) else { return };
         lines.retain(keep);
         if lines.is_empty() {
@@ -141,5 +155,29 @@ impl Switchboard {
     /// Whether this node would notice if `lease` went silent, and it has not so far.
     pub(super) fn is_hearing(&self, lease: &LeaseId, patience: Duration) -> bool {
         self.watched.get(lease).is_some_and(|watched| watched.heard_at.elapsed() <= patience)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_proof::Digest;
+
+    use super::*;
+
+    fn connect(switchboard: &mut Switchboard, number: usize, has_stake: bool) -> bool {
+        let digest = Digest::of(&number.to_be_bytes());
+        let account = Address(*digest.0.first_chunk().unwrap());
+        let (envelope, request, now, heartbeat_interval) = Default::default();
+        let hello = Signed { account, signer: account, digest, envelope, request };
+        let welcome = Welcome { now, heartbeat_interval, prover: None, max_errands: 0 };
+        switchboard.connect(&hello, has_stake, welcome).is_ok()
+    }
+
+    #[test]
+    fn free_keys_cannot_keep_out_a_prover_with_stake_that_has_yet_to_announce_itself() {
+        let mut switchboard = Switchboard::new(&Rules::default());
+        assert!((0..MAX_PROVERS).all(|free_key| connect(&mut switchboard, free_key, false)));
+        assert!(!connect(&mut switchboard, MAX_PROVERS, false));
+        assert!(connect(&mut switchboard, MAX_PROVERS, true));
     }
 }

@@ -38,7 +38,7 @@ async fn a_wrong_signature_or_network() -> Result<()> {
     let stranger = Signer::new(lost, Key::random());
     scene.refuses(ErrorCode::WrongNetwork, stranger.order(Instruction::Faucet)).await;
 
-    scene.refuses(ErrorCode::Malformed, client.send(&owner.sign(Hello {}).await?)).await;
+    scene.refuses(ErrorCode::Malformed, client.send(&owner.sign(Hello::default()).await?)).await;
     Ok(())
 }
 

@@ -11,21 +11,28 @@ use tonic::Streaming;
 
 use crate::scene::{Scene, transactions};
 
-struct Line {
+pub(crate) struct Line {
     reports: mpsc::Sender<WorkReport>,
     updates: Streaming<proto::WorkUpdate>,
 }
 
 impl Line {
-    async fn open(scene: &Scene) -> Result<Line> {
+    pub(crate) async fn open(scene: &Scene) -> Result<Line> {
+        Line::greet(scene, scene.prover.sign(Hello::default()).await?).await
+    }
+
+    pub(crate) async fn greet(scene: &Scene, hello: SignedRequest) -> Result<Line> {
         let mut stub = CoordinatorClient::connect(scene.cluster.cleartext_urls().remove(0)).await?;
         let (mut reports, outbox) = mpsc::channel(1);
-        reports.send(WorkReport::Hello(scene.prover.sign(Hello {}).await?)).await?;
+        reports.send(WorkReport::Hello(hello)).await?;
         let updates = stub.work(outbox.map(Wire::to_wire)).await?.into_inner();
         Ok(Line { reports, updates })
     }
 
-    async fn until(&mut self, is_it: impl Fn(&WorkUpdate) -> bool) -> Result<WorkUpdate, ApiError> {
+    pub(crate) async fn until(
+        &mut self,
+        is_it: impl Fn(&WorkUpdate) -> bool,
+    ) -> Result<WorkUpdate, ApiError> {
         loop {
             let update = WorkUpdate::from_wire(self.updates.next().await.expect("an error")?)?;
             if is_it(&update) {

@@ -5,8 +5,10 @@
 mod bad_input;
 mod errands;
 mod failover;
+mod hellos;
 mod http;
 mod looking_around;
 mod proving;
 mod repeats;
 mod scene;
+mod trickery;

@@ -59,7 +59,7 @@ structs! {
     Announcement { serial, slots, systems }
     ProverView as Prover { announcement_serial, slots, systems, standing, tally, assignments }
     Tally { won, expired, forged, rewards, slashed }
-    Hello {}
+    Hello { serial }
     Heartbeat { leases }
     Welcome { now, heartbeat_interval, prover, max_errands }
     Enclosure { job, inputs }

@@ -101,7 +101,7 @@ pub(super) async fn pour_errands(plot: &Plot, victim: &Member) -> Result<()> {
 }
 
 fn hello(plot: &Plot, key: &Key) -> Bytes {
-    frame(&Wire::<proto::WorkReport>::to_wire(WorkReport::Hello(sign(plot, key, Hello {}))))
+    frame(&Wire::<proto::WorkReport>::to_wire(WorkReport::Hello(sign(plot, key, Hello::default()))))
 }
 
 pub(super) async fn drain_faucet(plot: &Plot, victim: &Member) -> Result<()> {
