@@ -3,6 +3,7 @@
 mod directory;
 mod simulated;
 mod snapshot_file;
+mod torn_tail;
 mod write_ahead_log;
 
 use std::io;

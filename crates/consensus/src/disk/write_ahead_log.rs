@@ -9,13 +9,13 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
+use raft_log::RaftLog;
 use raft_log::api::raft_log_writer::RaftLogWriter;
-use raft_log::codeq::{Decode, Encode, Span};
-use raft_log::{Dump, DumpApi, RaftLog};
+use raft_log::codeq::{Decode, Encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Change, LogStore, Summary, Synced, damaged};
+use super::{Change, LogStore, Summary, Synced, damaged, torn_tail};
 use crate::MAX_MESSAGE_BYTES;
 use crate::raft::{Entry, LogId, Vote};
 
@@ -44,7 +44,9 @@ impl WriteAheadLog {
         config.wal.flush_batch_wait = Some(Duration::ZERO);
         let config = Arc::new(config);
         let log = match RaftLog::open(config.clone()) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData && cut_torn_tail(&config)? => {
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidData && torn_tail::cut(&config)? =>
+            {
                 RaftLog::open(config)
             }
             opened => opened,
@@ -64,41 +66,6 @@ impl WriteAheadLog {
         let close = move || files.into_iter().for_each(|_file| thread::sleep(FREEING_PAUSE));
         thread::Builder::new().name("log-freeing".into()).spawn(close).map(drop)
     }
-}
-
-/// Drops the end of the log if a power cut tore it, and says whether it did.
-///
-/// An unsynced write can land with holes, which read as sectors of zeros. raft-log forgives that
-/// only when a hole begins exactly at a record. But one power cut can tear every node's log at
-/// once, and to set them all aside would lose what they had synced.
-fn cut_torn_tail(config: &Arc<raft_log::Config>) -> io::Result<bool> {
-    const SECTOR_BYTES: usize = 512;
-    let mut last_good = None;
-    let read = Dump::<Records>::new(config.clone())?.write_with(|file, _, record| {
-        last_good = Some((file, record?.0.end().0 - file.offset()));
-        Ok(())
-    });
-    let (Err(_), Some((file, end))) = (read, last_good) else { return Ok(false) };
-    let path = PathBuf::from(config.wal.chunk_path(file));
-    for other in fs::read_dir(&config.wal.dir)? {
-        // Only the newest file has unsynced writes.
-        if other?.path() > path {
-            return Ok(false);
-        }
-    }
-    let bytes = fs::read(&path)?;
-    let tail = bytes.get(end as usize..).unwrap_or_default();
-    let (part, whole) = tail.split_at(tail.len().min(SECTOR_BYTES - end as usize % SECTOR_BYTES));
-    // A sound record begins with a few zeros of its own.
-    let is_hole = |sector: &[u8]| sector.len() >= 8 && sector.iter().all(|byte| *byte == 0);
-    let torn = is_hole(part) || whole.chunks(SECTOR_BYTES).any(is_hole);
-    if torn {
-        tracing::warn!("dropping {} bytes torn at the end of {}", tail.len(), path.display());
-        let file = File::options().write(true).open(path)?;
-        file.set_len(end)?;
-        file.sync_all()?;
-    }
-    Ok(torn)
 }
 
 impl LogStore for WriteAheadLog {
@@ -144,7 +111,7 @@ impl LogStore for WriteAheadLog {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Records;
+pub(super) struct Records;
 
 impl raft_log::Types for Records {
     type LogId = Field<LogId>;
@@ -163,7 +130,7 @@ impl raft_log::Types for Records {
 }
 
 /// Reports a failure even if the syncing thread dies without calling it.
-struct WhenSynced(Option<Synced>);
+pub(super) struct WhenSynced(Option<Synced>);
 
 impl raft_log::Callback for WhenSynced {
     fn send(mut self, outcome: io::Result<()>) {
@@ -181,7 +148,7 @@ impl Drop for WhenSynced {
 
 /// Part of a record: a length, then postcard.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Field<T>(T);
+pub(super) struct Field<T>(T);
 
 impl<T: Serialize> Encode for Field<T> {
     fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {

@@ -142,6 +142,26 @@ async fn a_power_cut_that_tears_every_log_loses_nothing_that_was_synced() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_one_that_tears_the_start_of_a_new_file() {
+    let mut machines = Machines::launch(3, u64::MAX).await;
+    machines.cluster.write(1, 100).await;
+    machines.cluster.settle().await;
+    for id in 1..=3 {
+        machines.stop(id).await;
+    }
+    for id in 1..=3 {
+        // A file is named after the place in the log at which it starts.
+        let first = machines.log_files(id).remove(0);
+        let end = fs::metadata(&first).unwrap().len();
+        let name = format!("r-00_000_000_000_000_{:03}_{:03}.wal", end / 1_000, end % 1_000);
+        fs::write(first.with_file_name(name), [[0; 4096], [0xc0; 4096]].concat()).unwrap();
+        machines.start(id).await;
+        assert!(!machines.directory(id).join("damaged").exists());
+    }
+    machines.cluster.settle().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_log_that_has_lost_its_first_file_is_set_aside() {
     let mut machines = Machines::launch(1, u64::MAX).await;
     while machines.log_files(1).len() < 2 {
