@@ -202,9 +202,8 @@ impl<'a> Hedge<'a> {
         let idle = self.transport.state.lock().round.len().saturating_sub(self.running.len());
         let rest = self.failures.is_multiple_of(idle) || error.is(ErrorCode::Busy);
         let pause = if rest { waits::pause(self.elapsed()) } else { Duration::ZERO };
-        let pause = self.transport.jitter(pause);
-        self.retry_at =
-            Some(Instant::now() + pause.max(error.retry_after.unwrap_or_default().into()));
+        let asked = waits::requested_pause(error.retry_after.unwrap_or_default().into());
+        self.retry_at = Some(Instant::now() + self.transport.jitter(pause).max(asked));
     }
 
     fn finish(&self, index: Index, took: Duration) {

@@ -139,6 +139,12 @@ pub(super) fn pause(elapsed: Duration) -> Duration {
     (elapsed / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
 }
 
+/// How long to rest when a coordinator has `asked` for that long. It speaks only for itself, and
+/// must not be able to keep a proof from the others until the lease has expired.
+pub(super) fn requested_pause(asked: Duration) -> Duration {
+    asked.min(LONGEST_PAUSE)
+}
+
 /// How long an attempt may take. It grows as the call ages, in case the answer is merely huge.
 pub(super) fn attempt_limit(size: usize, elapsed: Duration) -> Duration {
     SHORTEST_ATTEMPT + time_for(size, THIN_BYTES_PER_SECOND) + elapsed

@@ -59,6 +59,12 @@ async fn a_refusal_is_an_answer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_coordinator_cannot_put_a_call_off_for_long() {
+    let outcome = hedge(&transport(0), &[PutOff, AnswerAfter(10)]).await;
+    assert_eq!((outcome.winner.is_ok(), outcome.millis), (true, 2_010));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_upload_that_moves_is_not_hedged() {
     let outcome = hedge(&transport(0), &[UploadFor(9_000)]).await;
     assert_eq!(outcome.attempts, 1);

@@ -5,7 +5,7 @@ mod streams;
 
 use std::{future::pending, sync::Arc};
 
-use coppice_market::Refusal;
+use coppice_market::{Refusal, Span};
 use tokio::time::sleep;
 
 use super::*;
@@ -25,6 +25,8 @@ enum Reaction {
     UploadFor(u64),
     Refuse,
     Fail,
+    /// Says that it is busy, and to come back in a day.
+    PutOff,
     Freeze,
 }
 use Reaction::*;
@@ -55,6 +57,10 @@ async fn hedge_with(haste: Haste, transport: &Arc<Transport>, script: &[Reaction
                 }
                 Refuse => return Err(Refusal::OwnerOnly.into()),
                 Fail => return Err(ApiError::unavailable("no majority")),
+                PutOff => {
+                    let retry_after = Some(Span::seconds(86_400));
+                    return Err(ApiError { retry_after, ..ApiError::busy("no time") });
+                }
                 Freeze => pending().await,
             }
             Ok(())
