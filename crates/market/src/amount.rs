@@ -22,6 +22,11 @@ impl Amount {
         Amount(scale(self.0, numerator, denominator))
     }
 
+    /// The sum of amounts that a stranger names, which need not be money that exists.
+    pub fn saturating_add(self, other: Amount) -> Amount {
+        Amount(self.0.saturating_add(other.0))
+    }
+
     /// What is left after taking `other`, or nothing.
     pub fn saturating_sub(self, other: Amount) -> Amount {
         Amount(self.0.saturating_sub(other.0))

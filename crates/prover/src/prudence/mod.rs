@@ -85,7 +85,8 @@ impl Prudence {
     }
 
     fn check_risk(&self, offer: &Assignment) -> Result<(), Qualm> {
-        let bonded = self.taken.values().map(|taken| taken.assignment.bond).sum();
+        let bonds = self.taken.values().map(|taken| taken.assignment.bond);
+        let bonded = bonds.fold(Amount::ZERO, Amount::saturating_add);
         let (bond, lost) = (offer.bond, self.deficit);
         match self.max_at_risk {
             Some(most) if bond > most.saturating_sub(bonded).saturating_sub(lost) => {
@@ -108,7 +109,7 @@ impl Prudence {
     /// Takes in slashes whose notices were lost.
     pub(crate) fn welcomed(&mut self, slashed: Amount) {
         let known = self.slashed.unwrap_or(slashed);
-        self.deficit += slashed.saturating_sub(known);
+        self.deficit = self.deficit.saturating_add(slashed.saturating_sub(known));
         self.slashed = Some(slashed.max(known));
     }
 
@@ -134,7 +135,7 @@ impl Prudence {
             LeaseOutcome::Expired { slashed } | LeaseOutcome::Forged { slashed } => {
                 // The job takes at least this long.
                 self.time(lease, now);
-                self.welcomed(self.slashed.unwrap_or_default() + slashed);
+                self.welcomed(self.slashed.unwrap_or_default().saturating_add(slashed));
             }
             _ => {}
         }

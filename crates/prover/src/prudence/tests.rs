@@ -96,3 +96,16 @@ fn it_takes_three_slow_jobs_to_stop_and_then_it_tries_again() {
     }
     assert_eq!((4..).find(|&index| story.takes(index)), Some(12));
 }
+
+#[test]
+fn a_gateway_that_names_impossible_sums_does_not_stop_the_daemon() {
+    let (mut story, most) = (Story::new(Caution::default()), Amount(u64::MAX));
+    for index in 0..2 {
+        story.step(index, Step::Offered(&Assignment { bond: most, ..offer(index) }));
+    }
+    assert!(story.takes(2));
+    for index in 0..2 {
+        story.step(index, Step::Ended(LeaseOutcome::Expired { slashed: most }));
+    }
+    assert!(story.takes(3));
+}

@@ -51,7 +51,7 @@ impl Pages {
     fn note(&mut self, lease: LeaseId, outcome: LeaseOutcome) {
         let (ending, story) = match outcome {
             LeaseOutcome::Won { reward } => {
-                self.earned += reward;
+                self.earned = self.earned.saturating_add(reward);
                 ("won", format!("won {reward}"))
             }
             LeaseOutcome::Discharged => {
@@ -65,11 +65,11 @@ impl Pages {
                 ("excused", "its proof could not be checked; nothing is lost".into())
             }
             LeaseOutcome::Expired { slashed } => {
-                self.lost += slashed;
+                self.lost = self.lost.saturating_add(slashed);
                 ("expired", format!("lost {slashed}, since no proof came before the lease expired"))
             }
             LeaseOutcome::Forged { slashed } => {
-                self.lost += slashed;
+                self.lost = self.lost.saturating_add(slashed);
                 ("forged", format!("lost {slashed}, since the proof was bad"))
             }
         };
