@@ -34,9 +34,24 @@ pub enum Error {
         /// What the proof system said.
         reason: CheckError,
     },
+    /// The caller's own checker gave no verdict on a final proof, which may well be good.
+    #[error("the proof of {batch} cannot be checked here: {reason}")]
+    BadBackend {
+        /// The batch that it was meant to prove.
+        batch: BatchId,
+        /// What is wrong with the checker.
+        reason: String,
+    },
 }
 
 impl Error {
+    pub(crate) fn of_check(batch: BatchId, error: CheckError) -> Self {
+        match error {
+            CheckError::Rejected(_) => Self::BadProof { batch, reason: error },
+            CheckError::Unavailable(reason) => Self::BadBackend { batch, reason },
+        }
+    }
+
     /// Whether the network answered with `code`: an [`ErrorCode`] or a refusal's.
     pub fn is(&self, code: impl Into<ErrorCode>) -> bool {
         matches!(self, Self::Api(error) if error.is(code))
@@ -49,6 +64,7 @@ impl Error {
             Self::Unreachable { .. } => "unreachable",
             Self::BadUrl(_) => "bad_url",
             Self::BadProof { .. } => "bad_proof",
+            Self::BadBackend { .. } => "bad_backend",
         }
     }
 

@@ -107,17 +107,28 @@ impl Operator {
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
         let (client, batch) = (self.signer.client(), self.batch(sequence));
-        let bytes = client.final_proof(batch).await?;
-
-        let (profile, transactions) = (self.registration.profile.clone(), transactions.clone());
-        let check = tokio::task::spawn_blocking(move || {
-            let system = systems.get(profile.system)?;
-            system.wait_until_started();
-            let end = system.check_final(&profile, batch, start, &transactions, &bytes)?;
-            Ok(VerifiedProof { bytes, end })
-        });
-        let checked = check.await.expect("a proof system never panics");
-        checked.map_err(|reason| Error::BadProof { batch, reason })
+        let profile = &self.registration.profile;
+        let fetch = async || {
+            let bytes = client.final_proof(batch).await?;
+            let (systems, profile) = (systems.clone(), profile.clone());
+            let transactions = transactions.clone();
+            let check = tokio::task::spawn_blocking(move || {
+                let system = systems.get(profile.system)?;
+                system.wait_until_started();
+                let end = system.check_final(&profile, batch, start, &transactions, &bytes)?;
+                Ok(VerifiedProof { bytes, end })
+            });
+            let checked = check.await.expect("a proof system never panics");
+            checked.map_err(|error| Error::of_check(batch, error))
+        };
+        match fetch().await {
+            // The fault may be this coordinator's, and asking it again would never show that.
+            Err(Error::BadProof { .. }) => {
+                client.move_on();
+                fetch().await
+            }
+            answer => answer,
+        }
     }
 
     fn batch(&self, sequence: Sequence) -> BatchId {

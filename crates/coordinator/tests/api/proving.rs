@@ -1,11 +1,12 @@
 //! The main job, and what anyone can read back about it.
 
 use anyhow::Result;
+use coppice_backend::{Backend, Pin};
 use coppice_client::Operator;
 use coppice_market::{
     Amount, BatchChange, Blob, Delivery, Entry, Evidence, LeaseOutcome, Pot, RollupEvent,
 };
-use coppice_proof::{Sequence, Transactions};
+use coppice_proof::{Digest, Sequence, Systems, Transactions};
 use coppice_protocol::{LedgerQuery, SignedRequest};
 use futures::{StreamExt, TryStreamExt};
 
@@ -31,6 +32,11 @@ async fn an_operator_gets_proofs_in_order_that_cover_its_own_transactions() -> R
         let error = operator.verified_proof(Sequence(1), start, data).await.unwrap_err();
         assert_eq!(error.code(), "bad_proof");
     }
+    let no_checker =
+        Backend::missing(kestrel().profile.system, Pin { identity: Digest::ZERO, seal_bytes: 0 });
+    let systems = Systems::default().with(no_checker);
+    let unchecked = operator.verified_proof_with(systems, Sequence(0), START, &large).await;
+    assert_eq!(unchecked.unwrap_err().code(), "bad_backend");
 
     let events = scene.client.watch_rollup(kestrel().name, 2).take(2);
     let story = |event: RollupEvent| (event.sequence().0, event.change);

@@ -1,12 +1,12 @@
-//! The prover's home coordinator lies to it, and the prover loses no money.
+//! A client's home coordinator lies to it. A prover loses no money, and an operator no proof.
 
 use std::convert::Infallible;
 use std::future::ready;
 
 use anyhow::Result;
-use coppice_client::{Client, Signer};
+use coppice_client::{Client, Operator, Signer};
 use coppice_market::*;
-use coppice_proof::Address;
+use coppice_proof::{Address, Sequence};
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{
     ApiError, Call, Errand, Notice, Reply, Wire, WorkReport, WorkUpdate, proto,
@@ -24,7 +24,7 @@ use tonic::{Request, Response, Status, Streaming};
 use tonic_prost::ProstCodec;
 use tower::{ServiceExt, service_fn};
 
-use crate::rig::Stage;
+use crate::rig::{START, Stage, kestrel, payments};
 
 const ELSEWHERE: Address = Address([7; 20]);
 
@@ -36,6 +36,8 @@ enum Lie {
     Receipts(fn(Receipt) -> Result<Receipt, Refusal>),
     /// Drops every proof, and says that it won.
     SwallowsProofs,
+    /// Gives other bytes for every final proof.
+    SpoilsFinalProofs,
     /// Turns down every call of this method for good.
     Refuses(&'static str),
 }
@@ -91,7 +93,7 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
                 *answer = answer.clone().and_then(|receipt| Ok(rewrite(receipt)?));
             }
         }
-        Lie::SwallowsProofs | Lie::Refuses(_) => {}
+        Lie::SwallowsProofs | Lie::SpoilsFinalProofs | Lie::Refuses(_) => {}
     }
     update
 }
@@ -124,6 +126,12 @@ async fn answer(
                 Ok(Response::<proto::Receipt>::new(WON.to_wire()))
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(swallow), call).await
+        }
+        (Lie::SpoilsFinalProofs, "GetFinalProof") => {
+            let spoil = |_: Request<proto::BatchId>| async move {
+                Ok(Response::new(proto::FinalProof { bytes: "no proof".into() }))
+            };
+            Grpc::new(ProstCodec::default()).unary(service_fn(spoil), call).await
         }
         _ => {
             node.clone().oneshot(call).await.unwrap_or_else(|_| Status::unavailable("").into_http())
@@ -225,5 +233,18 @@ async fn a_payment_that_is_applied_and_denied_is_made_once() -> Result<()> {
     let (payer, _liar) = deceive(&stage, lie, Road::Calls)?;
     payer.order(Instruction::Transfer { to: ELSEWHERE, amount: Amount(5) }).await?;
     assert_eq!(stage.client.account(ELSEWHERE).await?.balance, Amount(5));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_spoilt_final_proof() -> Result<()> {
+    let mut stage = Stage::set(|_| ()).await?;
+    let daemon = stage.start();
+    stage.submit().await?;
+    stage.finish(&daemon).await?;
+
+    let (signer, _liar) = deceive(&stage, Lie::SpoilsFinalProofs, Road::Calls)?;
+    let operator = Operator::open(signer, kestrel()?.name).await?;
+    operator.verified_proof(Sequence(0), START, &payments()?).await?;
     Ok(())
 }

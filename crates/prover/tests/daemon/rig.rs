@@ -24,9 +24,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) const NODES: usize = 3;
-const START: State = State(Digest::ZERO);
+pub(crate) const START: State = State(Digest::ZERO);
 
-fn kestrel() -> Result<Registration> {
+pub(crate) fn kestrel() -> Result<Registration> {
     Ok(Registration {
         name: "kestrel".parse()?,
         profile: StandInSettings::new(Work(1_000), Work(500)).profile(Depth::try_from(1)?),
@@ -36,7 +36,7 @@ fn kestrel() -> Result<Registration> {
     })
 }
 
-fn payments() -> Result<Transactions> {
+pub(crate) fn payments() -> Result<Transactions> {
     Ok(Transactions::new(["one payment", "another payment"])?)
 }
 
