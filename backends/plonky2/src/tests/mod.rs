@@ -1,6 +1,7 @@
 //! Proofs are dear, so the tests share one system and one proved tree.
 
 mod circuits;
+mod decoder;
 mod system;
 
 use std::sync::LazyLock;
