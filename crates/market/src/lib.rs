@@ -71,6 +71,7 @@ pub use market::Market;
 pub use membership::*;
 pub use receipt::{Admission, Receipt};
 pub use refusal::{Refusal, RefusalCode};
+pub use rollup::look_of;
 pub use rules::{Policy, Rules};
 pub use schedule::{Outlook, Performance, ProverPage, ProverReport, ProverSummary};
 pub use settled::*;

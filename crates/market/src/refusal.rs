@@ -42,7 +42,7 @@ pub enum Refusal {
     #[error("the faucet only tops a balance up to {limit}; spend some of it first")]
     AlreadyFunded { limit: Amount },
 
-    #[error("the name {0} is taken; register another")]
+    #[error("the name {0} is taken, and so is any that looks like it; register another")]
     RollupExists(RollupName),
     #[error("there is no rollup called {0}; check the name, or register it")]
     UnknownRollup(RollupName),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use coppice_proof::{Address, BatchId, JobId, RollupName, Sequence, State, SystemName};
+use coppice_proof::{Address, BatchId, Digest, JobId, RollupName, Sequence, State, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Contest};
@@ -47,31 +47,48 @@ impl Rollup {
 
 /// Every rollup. The `find` methods take ids from strangers; the rest take the market's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Rollups(BTreeMap<RollupName, Rollup>);
+pub(crate) struct Rollups {
+    by_name: BTreeMap<RollupName, Rollup>,
+    by_look: BTreeMap<Digest, RollupName>,
+}
+
+/// What a name looks like. No two rollups may share that: it is the same for names that Unicode's
+/// standard (UTS 39) calls confusable, and for those that differ only in their spacing.
+pub fn look_of(name: RollupName) -> Digest {
+    let skeleton: String = unicode_security::skeleton(name.as_str()).collect();
+    Digest::of_value("look", &Vec::from_iter(skeleton.split_whitespace()))
+}
 
 impl Rollups {
     pub(crate) fn insert(&mut self, rollup: Rollup) {
-        self.0.insert(rollup.registration.name, rollup);
+        let name = rollup.registration.name;
+        self.by_look.insert(look_of(name), name);
+        self.by_name.insert(name, rollup);
+    }
+
+    /// The registered name that is this one, or looks like it.
+    pub(crate) fn namesake(&self, name: RollupName) -> Option<RollupName> {
+        self.by_look.get(&look_of(name)).copied()
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Rollup> {
-        self.0.values()
+        self.by_name.values()
     }
 
     pub(crate) fn find(&self, name: RollupName) -> Result<&Rollup, Refusal> {
-        self.0.get(&name).ok_or(Refusal::UnknownRollup(name))
+        self.by_name.get(&name).ok_or(Refusal::UnknownRollup(name))
     }
 
     pub(crate) fn find_batch(&self, id: BatchId) -> Option<&Batch> {
-        self.0.get(&id.rollup)?.batches.get(&id.sequence).map(Arc::as_ref)
+        self.by_name.get(&id.rollup)?.batches.get(&id.sequence).map(Arc::as_ref)
     }
 
     pub(crate) fn get(&self, name: RollupName) -> &Rollup {
-        &self.0[&name]
+        &self.by_name[&name]
     }
 
     pub(crate) fn get_mut(&mut self, name: RollupName) -> &mut Rollup {
-        self.0.get_mut(&name).expect("a rollup is never removed")
+        self.by_name.get_mut(&name).expect("a rollup is never removed")
     }
 
     pub(crate) fn system(&self, job: JobId) -> SystemName {

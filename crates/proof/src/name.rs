@@ -20,7 +20,11 @@ struct Name([u8; CAPACITY]);
 
 impl Name {
     fn new(text: &str) -> Result<Self, InvalidName> {
-        let forbidden = |character: char| character.is_control() || character == '/';
+        // These two ranges set the direction of text, and so can make one name read as another.
+        let forbidden = |character: char| {
+            character.is_control()
+                || matches!(character, '/' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+        };
         if text.is_empty() || text.len() > CAPACITY || text.contains(forbidden) {
             return Err(InvalidName);
         }

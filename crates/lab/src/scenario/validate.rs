@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use coppice_market::Rules;
-use coppice_proof::{Depth, RollupName, StandIn, SystemName};
+use coppice_market::look_of;
+use coppice_proof::{Depth, Digest, StandIn, SystemName};
 
 use super::{Fault, FaultKind, ProverGroup, RollupGroup, Scenario, ScenarioError, Target};
 
@@ -112,12 +113,14 @@ impl Scenario {
     }
 }
 
-fn rollups(section: &Section, group: &RollupGroup, names: &mut BTreeSet<String>) -> Checked {
+fn rollups(section: &Section, group: &RollupGroup, names: &mut BTreeSet<Digest>) -> Checked {
     section.within("count", group.count, 0.0..=MOST_IN_A_GROUP)?;
     for name in group.names() {
         let requirement = "must make names of 1 to 32 bytes, without '/' or control characters";
-        section.require(name.parse::<RollupName>().is_ok(), "name", requirement)?;
-        section.require(names.insert(name), "name", "is used by an earlier rollup")?;
+        let look = name.parse().map(look_of);
+        section.require(look.is_ok(), "name", requirement)?;
+        let is_new = look.is_ok_and(|look| names.insert(look));
+        section.require(is_new, "name", "is used by an earlier rollup, or looks like its name")?;
     }
     section.span("every", group.every)?;
     section.within("burst", group.burst, 1.0..=MOST_IN_A_GROUP)?;

@@ -9,6 +9,7 @@ mod leases;
 mod ledger;
 mod membership;
 mod money;
+mod names;
 mod sabotage;
 mod storms;
 mod systems;

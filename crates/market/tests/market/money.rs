@@ -128,3 +128,20 @@ fn a_stolen_hot_key_cannot_use_up_the_announcements() {
     world.order(ADA, Authorize(None)).unwrap();
     world.announce(ADA, 2).unwrap();
 }
+
+#[test]
+fn a_late_claim_needs_the_stake_that_was_withdrawn_meanwhile() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let offer = world.offer_to(ADA);
+    world.wait(world.market.rules().offer_lifetime.scaled(2, 1));
+
+    // An offer that has lapsed locks no bond, so all the stake can leave.
+    world.order(ADA, Unbond(STAKE)).unwrap();
+    world.wait(world.market.rules().unbonding_delay);
+    world.order(ADA, Withdraw(STAKE)).unwrap();
+
+    assert_eq!(world.claim(&offer), Ok(Receipt::NotNeeded));
+    assert!(world.deliver(&offer).is_err());
+}

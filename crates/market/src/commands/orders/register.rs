@@ -15,8 +15,8 @@ impl Market {
         registration: &Registration,
     ) -> Result<Movement, Refusal> {
         let Registration { name, profile, window, backlog_limit, .. } = registration;
-        if self.rollups.find(*name).is_ok() {
-            return Err(Refusal::RollupExists(*name));
+        if let Some(taken) = self.rollups.namesake(*name) {
+            return Err(Refusal::RollupExists(taken));
         }
         if !self.systems.contains(&profile.system) {
             return Err(Refusal::UnknownSystem(profile.system));
