@@ -47,7 +47,7 @@ fn first_bad_record(config: &Arc<Config>) -> io::Result<Option<(PathBuf, u64)>> 
     _ = Dump::<Records>::new(config.clone())?.write_with(|file, number, record| {
         let start = if number == 0 { 0 } else { good_until };
         let note = |_: &io::Error| bad = Some((config.wal.chunk_path(file).into(), start));
-        good_until = record.inspect_err(note)?.0.end().0 - file.offset();
+        good_until = record.inspect_err(note)?.0.end().0;
         Ok(())
     });
     Ok(bad)

@@ -161,6 +161,38 @@ async fn so_does_one_that_tears_the_start_of_a_new_file() {
     machines.cluster.settle().await;
 }
 
+/// A lone node, stopped, whose log has `count` files with commands in each.
+async fn with_log_files(count: usize) -> Machines {
+    let mut machines = Machines::launch(1, u64::MAX).await;
+    while machines.log_files(1).len() < count {
+        let command = vec![0xc0; MAX_COMMAND_BYTES];
+        machines.cluster.replica(1).propose(command.into()).await.expect("it leads");
+    }
+    machines.cluster.write(1, 100).await;
+    machines.stop(1).await;
+    machines
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_file_is_cut_exactly_where_it_was_torn() {
+    let mut machines = with_log_files(2).await;
+    let newest = machines.log_files(1).pop().unwrap();
+    let synced = fs::read(&newest).unwrap();
+    edit(&newest, |bytes| bytes.extend([[0; 4096], [0xc0; 4096]].concat()));
+    drop(machines.open(1).await);
+    assert_eq!(fs::read(&newest).unwrap(), synced);
+    machines.start(1).await;
+    machines.cluster.settle().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_hole_in_a_file_that_was_synced_is_damage() {
+    let machines = with_log_files(3).await;
+    edit(&machines.log_files(1)[1], |bytes| bytes[4096..8192].fill(0));
+    machines.open(1).await;
+    assert!(machines.directory(1).join("damaged").exists());
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_log_that_has_lost_its_first_file_is_set_aside() {
     let mut machines = Machines::launch(1, u64::MAX).await;
