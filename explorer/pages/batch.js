@@ -49,6 +49,7 @@ function describe({ status, time, lease_time }, tree, crown) {
         batch.isFinal
           ? ['Paid', count(BigInt(record.admission.fee) - BigInt(record.finality.refund))]
           : ['In escrow', `up to ${count(record.admission.fee)}`],
+        ['Handling fee', `${count(record.admission.handling_fee)}, burnt`],
         ['State', [hex(record.admission.start), ' → ', hex(record.admission.end)]]))),
     h('div.split', {}, criticalPath(tree, Number(lease_time), batch.expectedIn), incidents(tree)),
   ];

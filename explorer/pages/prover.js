@@ -105,9 +105,10 @@ function purpose({ reason, from, to: into }, address) {
     case 'reward': return ['Won ', jobLink(detail.job)];
     case 'slash': return [link(to.slash(detail), 'Slashed'), ' over ', jobLink(detail.job)];
     case 'fee': return ['Fee for ', batchLink(into.escrow)];
+    case 'handling_fee': return ['Handling fee for ', batchLink(detail)];
     case 'refund': return ['Refund from ', batchLink(from.escrow)];
     case 'registration': return ['Registered ', rollupLink(detail)];
     case 'transfer': return from.balance === address ? ['Paid to ', proverLink(into.balance)] : ['Paid by ', proverLink(from.balance)];
-    default: return { genesis: 'Opening balance', faucet: 'Faucet', stake: 'Staked', unbond: 'Began unbonding', withdrawal: 'Withdrew stake' }[kind];
+    default: return { genesis: 'Opening balance', faucet: 'Faucet', stake: 'Staked', unbond: 'Began unbonding', withdrawal: 'Withdrew stake', order_fee: 'Order fee' }[kind];
   }
 }

@@ -30,6 +30,7 @@ pub(crate) struct Books {
     opening: VecDeque<(Address, Amount)>,
     faucet: Amount,
     registration_fee: Amount,
+    order_fee: Amount,
     last: Option<Entry>,
     /// Wider than an amount, so that no doctored entry can overflow them.
     pots: BTreeMap<Pot, i128>,
@@ -54,6 +55,7 @@ impl Books {
             opening: opening.filter(|(_, amount)| *amount > Amount::ZERO).collect(),
             faucet: genesis.faucet.unwrap_or_default(),
             registration_fee: genesis.rules.registration_fee,
+            order_fee: genesis.rules.order_fee,
             ..Books::default()
         }
     }
@@ -80,6 +82,10 @@ impl Books {
             let expected = (Reason::Genesis, Mint, Balance(account), opening);
             return require((reason, from, to, amount) == expected, "is not the opening balance");
         }
+        if let Some(transfer) = previous.filter(|it| it.reason == Reason::Transfer) {
+            let is_its_fee = (reason, from) == (Reason::OrderFee, transfer.from);
+            require(is_its_fee || self.order_fee == Amount::ZERO, "follows an unpaid transfer")?;
+        }
         match (reason, from, to) {
             (Reason::Faucet, Mint, Balance(_)) => {
                 require(self.holds(to) == self.faucet, "is not what the faucet gives")
@@ -95,6 +101,14 @@ impl Books {
             }
             (Reason::Fee, Balance(operator), Escrow(batch)) => {
                 require(self.payers.insert(batch, operator).is_none(), "charges for a batch again")
+            }
+            (Reason::OrderFee, Balance(_), Burnt) => {
+                require(amount == self.order_fee, "is not the order fee")
+            }
+            (Reason::HandlingFee(batch), Balance(_), Burnt) => {
+                let fee = previous.map(|it| (it.reason, it.from, it.to));
+                let follows = fee == Some((Reason::Fee, from, Escrow(batch)));
+                require(follows, "does not come with its batch's fee")
             }
             (Reason::Refund, Escrow(batch), Balance(payee)) => {
                 require(

@@ -63,7 +63,15 @@ mod tests {
         let (batch, time) = (format!("{rollup}/{cursor}").parse().unwrap(), Timestamp(0));
         let (start, end, fee) = (State(Digest::ZERO), State(Digest::ZERO), Default::default());
         let batch = BatchRecord {
-            admission: Admission { batch, admitted_at: time, deadline: time, fee, start, end },
+            admission: Admission {
+                batch,
+                admitted_at: time,
+                deadline: time,
+                fee,
+                handling_fee: fee,
+                start,
+                end,
+            },
             data: Blob::of(b""),
             transaction_count: 1,
             sealed_at: time,

@@ -34,6 +34,8 @@ pub struct Admission {
     pub deadline: Timestamp,
     /// What was escrowed.
     pub fee: Amount,
+    /// What was burnt besides, for its bytes and checks.
+    pub handling_fee: Amount,
     /// The rollup's state before it.
     pub start: State,
     /// The rollup's state after it.

@@ -1,6 +1,6 @@
 //! The constants of one network, and the prices and times that follow from them.
 
-use coppice_proof::{Depth, Manifest, Position, Work};
+use coppice_proof::{Depth, Manifest, Position, Profile, Work};
 use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString};
 
@@ -34,6 +34,12 @@ pub struct Rules {
     pub minimum_stake: Amount,
     /// What registering a rollup costs. It is burnt, and keeps names from being free to hoard.
     pub registration_fee: Amount,
+    /// What a transfer burns, as does any other order that is not free.
+    pub order_fee: Amount,
+    /// What a batch burns for each MiB of its data and proofs.
+    pub storage_price: Amount,
+    /// What a batch burns for each million hashes that its rollup adds to the checks of its proofs.
+    pub check_price: Amount,
     /// The largest batch, in bytes.
     pub max_batch_bytes: u64,
     /// The largest proof of one job, in bytes.
@@ -70,6 +76,9 @@ impl Default for Rules {
             price: Amount(1_000),
             minimum_stake: Amount(1_000_000),
             registration_fee: Amount(100_000),
+            order_fee: Amount(1_000),
+            storage_price: Amount(10_000),
+            check_price: Amount(10_000),
             max_batch_bytes: 64 << 20,
             max_proof_bytes: 4 << 20,
             max_backlog_limit: 10_000,
@@ -91,6 +100,8 @@ impl Default for Rules {
 const PREMIUM_DIVISOR: u64 = 2;
 /// The least work that a job is billed as. However small, it holds a slot for a few round trips.
 const LEAST_BILLED: Work = Work(200);
+/// The fewest bytes that a job is billed as. However short its proof, it leaves records in history.
+const LEAST_BILLED_BYTES: u64 = 1 << 10;
 
 impl Rules {
     /// The same rules with every duration divided by `factor`.
@@ -150,6 +161,16 @@ impl Rules {
             |work, jobs| scale(self.reward(work).0.saturating_add(self.premium(work).0), jobs, 1);
         let leaves = u64::from(depth.leaves());
         Amount(most(leaf, leaves).saturating_add(most(merge, leaves - 1)))
+    }
+
+    /// What a batch of `data_bytes` burns, for what it costs the coordinators to store and check.
+    /// Nobody earns it, so an operator that proves its own batches does not get it back.
+    pub fn handling_fee(&self, profile: &Profile, data_bytes: u64) -> Amount {
+        let (jobs, padding) = (profile.depth.jobs() as u64, profile.padding());
+        let proof_bytes = jobs * LEAST_BILLED_BYTES.max(padding.proof_bytes.into());
+        let storage = self.storage_price.scaled(data_bytes.saturating_add(proof_bytes), 1 << 20);
+        let checks = self.check_price.scaled(padding.check_hashes.saturating_mul(jobs), 1_000_000);
+        Amount(storage.0.saturating_add(checks.0))
     }
 
     /// The stake below which a prover gets no offers. It is less than the minimum, so that one

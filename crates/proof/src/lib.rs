@@ -25,7 +25,7 @@ pub use digest::{Address, Digest, InvalidHex, ProofId, State};
 pub use ids::{BatchId, InvalidBatchId, JobId, Sequence, Work};
 pub use manifest::{Leaf, Manifest};
 pub use name::{InvalidName, RollupName, SystemName};
-pub use profile::{Profile, Settings, SettingsTooLong};
+pub use profile::{Padding, Profile, Settings, SettingsTooLong};
 pub use stand_in::{StandIn, StandInConfig, StandInSettings, calibrate};
 pub use statement::{Mismatch, Statement, Task};
 pub use system::{Cancelled, CheckError, Part, Proof, ProofSystem, ProveError, Systems};

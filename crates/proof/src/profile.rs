@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Depth, SystemName, text};
+use crate::{Depth, StandInSettings, SystemName, text};
 
 /// A rollup's choice of proof system and tree.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,6 +15,28 @@ pub struct Profile {
     pub depth: Depth,
     /// Whatever else that proof system wants to know.
     pub settings: Settings,
+}
+
+impl Profile {
+    /// What the rollup has chosen to add to each job. Only the stand-in has such settings.
+    pub fn padding(&self) -> Padding {
+        StandInSettings::of(self).map_or_else(
+            |_| Padding::default(),
+            |StandInSettings { proof_bytes, check_hashes, .. }| Padding {
+                proof_bytes,
+                check_hashes,
+            },
+        )
+    }
+}
+
+/// What makes a job dearer for the coordinators than it has to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Padding {
+    /// The size to which its proof is padded.
+    pub proof_bytes: u32,
+    /// The hashes that are added to its check.
+    pub check_hashes: u64,
 }
 
 /// Bytes that only the proof system understands. Cheap to clone.

@@ -113,7 +113,7 @@ impl Upkeep {
                 tracing::info!(%amount, "staked");
                 Ok(shortfall - amount)
             }
-            // The owner spent the balance in the meantime.
+            // The owner spent the balance in the meantime, or gave so many orders that this has a fee.
             Err(error) if error.is(RefusalCode::InsufficientFunds) => Ok(shortfall),
             Err(error) => Err(error),
         }

@@ -64,7 +64,11 @@ fn takes_a_lawful_way(entry: &Entry) -> bool {
         (Reason::Reward(lease), Pot::Escrow(batch), Pot::Balance(_)) => lease.job.batch == batch,
         (Reason::Genesis | Reason::Faucet, Pot::Mint, Pot::Balance(_))
         | (Reason::Transfer, Pot::Balance(_), Pot::Balance(_))
-        | (Reason::Registration(_), Pot::Balance(_), Pot::Burnt)
+        | (
+            Reason::Registration(_) | Reason::OrderFee | Reason::HandlingFee(_),
+            Pot::Balance(_),
+            Pot::Burnt,
+        )
         | (Reason::Fee, Pot::Balance(_), Pot::Escrow(_))
         | (Reason::Refund, Pot::Escrow(_), Pot::Balance(_))
         | (Reason::Slash(_), Pot::Stake(_) | Pot::Unbonding(_), Pot::Burnt) => true,

@@ -43,6 +43,7 @@ const LEDGER: &[(&str, Doctor)] = &[
     ("did not pay", |it| it.entry(|it| it.reason == Reason::Refund).to = Pot::Balance(THIEF)),
     ("overdraws", |it| it.entry(|it| it.reason == Reason::Stake).amount = Amount(u64::MAX)),
     ("pays for a job again", |it| it.split(is_reward)),
+    ("come with its batch's fee", |it| it.split(|it| matches!(it.reason, Reason::HandlingFee(_)))),
     ("slashes a lease again", |it| it.split(is_slash)),
 ];
 

@@ -133,7 +133,9 @@ async fn too_little_money_or_stake() -> Result<()> {
     scene.refuses(InsufficientStake, owner.announce(1, vec![kestrel().profile.system])).await;
     scene.refuses(InsufficientStake, prover.order(Instruction::Unbond(FUNDS))).await;
 
-    pay(client.account(owner.account()).await?.balance).await?;
+    let balance = client.account(owner.account()).await?.balance;
+    scene.refuses(InsufficientFunds, pay(balance)).await;
+    pay(balance - scene.cluster.genesis().rules.order_fee).await?;
     scene.refuses(InsufficientFunds, owner.submit(batch(0), &transactions("first"), NOW)).await;
     Ok(())
 }

@@ -57,7 +57,7 @@ impl Events {
     async fn read_into(&mut self, seen: &mut Vec<u64>, field: &str, end: u64) -> Result<()> {
         while (seen.len() as u64) < end {
             let (first, data) = self.next().await?;
-            let number = data[field].as_str().context("a cursor")?;
+            let number = data[field].as_str().with_context(|| format!("no {field} in {data}"))?;
             assert_eq!(first, format!("id: {number}"));
             seen.push(number.parse()?);
         }

@@ -75,6 +75,8 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
 
     let data = transactions("first").bytes().clone();
     let submission = Submission { batch: batch(0), data: Blob::of(&data), sealed_at: NOW };
+    let rules = scene.cluster.genesis().rules.clone();
+    let handling_fee = rules.handling_fee(&kestrel().profile, submission.data.size);
     transcript.add(&scene, Request::Batch(owner.sign(submission).await?, data)).await?;
 
     let mut rewards = Amount::ZERO;
@@ -98,9 +100,10 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
     (0..NODES).for_each(|node| scene.cluster.restart(node));
     transcript.replay(&scene).await?;
 
-    let (rules, paid) = (&scene.cluster.genesis().rules, Amount(7) + rewards);
+    let paid = Amount(7) + rewards;
+    let burnt = rules.registration_fee + rules.order_fee + handling_fee;
     let balance = async |account| client.account(account).await.map(|account| account.balance);
-    assert_eq!(balance(owner.account()).await?, FUNDS - rules.registration_fee - paid);
+    assert_eq!(balance(owner.account()).await?, FUNDS - burnt - paid);
     assert_eq!(balance(prover.account()).await?, FUNDS - rules.minimum_stake + paid);
     Ok(())
 }

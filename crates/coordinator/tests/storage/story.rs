@@ -104,6 +104,7 @@ impl Batch {
                 admitted_at: time,
                 deadline: time,
                 fee,
+                handling_fee: fee,
                 start: START,
                 end,
             },

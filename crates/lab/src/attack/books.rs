@@ -140,6 +140,9 @@ impl<'run> Books<'run> {
                     self.attacker.fees += amount;
                 }
             }
+            (Reason::HandlingFee(batch), ..) if is_attacker(batch.rollup.as_str()) => {
+                self.attacker.fees += amount;
+            }
             (Reason::Slash(_), Pot::Stake(prover) | Pot::Unbonding(prover), _) => {
                 self.takings(prover).slashed += amount;
             }

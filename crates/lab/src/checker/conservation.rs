@@ -1,5 +1,5 @@
 //! Money is conserved: replaying the ledger overdraws nothing and gives every account's balance,
-//! and each batch is charged its fee once and leaves nothing in escrow.
+//! and each batch is charged its fees once and leaves nothing in escrow.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,7 @@ pub(super) struct Conservation {
     /// Every pot that holds something.
     pots: FxHashMap<Pot, Amount>,
     fees: BTreeMap<BatchId, Amount>,
+    handling_fees: BTreeMap<BatchId, Amount>,
     /// Accounts as they were read, until the replay shows the same. A slash may settle while the
     /// auditor reads, so the replay may still have to catch up.
     unexplained: BTreeMap<Address, Holdings>,
@@ -59,6 +60,11 @@ impl Promise for Conservation {
             if charged != Some(fee) && batch.seen_admitted.is_some_and(|at| story.is_audited(at)) {
                 found.add(format!("{id}'s fee is {fee}, but it was charged {charged:?}"));
             }
+            let due = record.admission.handling_fee;
+            let burnt = self.handling_fees.get(&id).copied().unwrap_or_default();
+            if burnt != due && batch.seen_admitted.is_some_and(|at| story.is_audited(at)) {
+                found.add(format!("{id}'s handling fee is {due}, but {burnt} was burnt"));
+            }
             if let Some(left) = self.pots.get(&Pot::Escrow(id))
                 && batch.seen_final.is_some_and(|at| story.is_audited(at))
             {
@@ -91,6 +97,11 @@ impl Conservation {
         {
             found.add(format!("entry {serial} charges for {batch} a second time"));
         }
+        if let Reason::HandlingFee(batch) = reason
+            && self.handling_fees.insert(batch, amount).is_some()
+        {
+            found.add(format!("entry {serial} charges for handling {batch} a second time"));
+        }
         [from, to].iter().filter_map(Pot::account).for_each(|account| self.explain(account));
     }
 
@@ -113,7 +124,11 @@ fn is_lawful(&Entry { from, to, reason, .. }: &Entry) -> bool {
     match (reason, from, to) {
         (Reason::Genesis | Reason::Faucet, Mint, Balance(_))
         | (Reason::Transfer, Balance(_), Balance(_))
-        | (Reason::Registration(_), Balance(_), Burnt)
+        | (
+            Reason::Registration(_) | Reason::OrderFee | Reason::HandlingFee(_),
+            Balance(_),
+            Burnt,
+        )
         | (Reason::Fee, Balance(_), Escrow(_))
         | (Reason::Refund, Escrow(_), Balance(_))
         | (Reason::Slash(_), Stake(_) | Unbonding(_), Burnt) => true,

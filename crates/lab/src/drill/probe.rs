@@ -20,7 +20,8 @@ const WRITING_INTERVAL: Duration = Duration::from_millis(20);
 /// An account has one order out at a time, so writing on while answers are slow takes many. Once
 /// all are waiting, their resends keep up the knocking.
 const ACCOUNTS: u64 = 128;
-const FUNDS: Amount = Amount(1_000_000_000);
+/// Enough for one account to pay the fee on every write for years.
+const FUNDS: Amount = Amount(10_000_000_000_000);
 
 /// Pays one unit from one of its accounts to the next every 20 ms, through an ordinary client.
 pub(super) struct Probe {

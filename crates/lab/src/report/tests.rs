@@ -66,7 +66,15 @@ fn batch(number: u64) -> BatchId {
 fn admission(number: u64) -> Admission {
     let (time, state) = (Timestamp(0), State(Digest::ZERO));
     let (batch, fee) = (batch(number), Amount::ZERO);
-    Admission { batch, admitted_at: time, deadline: time, fee, start: state, end: state }
+    Admission {
+        batch,
+        admitted_at: time,
+        deadline: time,
+        fee,
+        handling_fee: fee,
+        start: state,
+        end: state,
+    }
 }
 
 #[test]

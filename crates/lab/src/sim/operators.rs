@@ -60,7 +60,8 @@ impl SimulatedRollup {
     pub(super) fn funds(&self, rules: &Rules) -> Amount {
         let fee =
             rules.fee(self.rollup.group.depth, self.settings.leaf_work, self.settings.merge_work);
-        rules.registration_fee + fee.scaled(self.rollup.seals().count() as u64, 1)
+        let handling_fee = rules.handling_fee(&self.registration.profile, self.batch_bytes());
+        rules.registration_fee + (fee + handling_fee).scaled(self.rollup.seals().count() as u64, 1)
     }
 
     pub(super) fn is_drained(&mut self) -> bool {

@@ -65,15 +65,17 @@ impl Market {
             return Err(Refusal::EmptyBatch);
         }
         let fee = self.rules.fee(profile.depth, manifest.leaf_work, manifest.merge_work);
-        self.ledger.check_balance(signed.account, fee)?;
-
         let Submission { batch: id, data, sealed_at } = signed.request;
+        let handling_fee = self.rules.handling_fee(&profile, data.size);
+        self.ledger.check_balance_for_both(signed.account, fee, handling_fee)?;
+
         let now = self.clock.now();
         let sealed_at = sealed_at.min(now + MAX_SEAL_LEAD);
         let rollup = self.rollups.get_mut(id.rollup);
         let deadline = sealed_at + rollup.registration.window;
         let (start, end) = (manifest.start, manifest.end());
-        let admission = Admission { batch: id, admitted_at: now, deadline, fee, start, end };
+        let admission =
+            Admission { batch: id, admitted_at: now, deadline, fee, handling_fee, start, end };
         let transaction_count = manifest.transaction_count;
         let record = BatchRecord {
             admission,
@@ -88,6 +90,7 @@ impl Market {
         rollup.state = end;
 
         self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);
+        self.pay(Pot::Balance(signed.account), Pot::Burnt, handling_fee, Reason::HandlingFee(id));
         self.tell_readers(id, BatchChange::Admitted);
         self.deadlines.insert((deadline, id));
         self.mark_late();

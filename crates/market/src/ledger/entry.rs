@@ -42,7 +42,7 @@ pub enum Pot {
     /// A batch's fee, until it is earned or refunded.
     #[display("escrow of {_0}")]
     Escrow(BatchId),
-    /// Slashes and registration fees. Nothing leaves it.
+    /// Slashes, and the fees for registrations, orders and handling. Nothing leaves it.
     #[display("burnt")]
     Burnt,
 }
@@ -93,4 +93,10 @@ pub enum Reason {
     /// A lease expired or forged. One slash makes two entries if it reaches unbonding stake.
     #[display("slash for {_0}")]
     Slash(LeaseId),
+    /// An order had to be paid for.
+    #[display("order fee")]
+    OrderFee,
+    /// A batch was admitted, and its bytes and checks were paid for.
+    #[display("handling fee for {_0}")]
+    HandlingFee(BatchId),
 }

@@ -13,7 +13,7 @@ use crate::{Amount, Entry, Pot, Reason, Refusal, Supply, Timestamp};
 pub(crate) struct Ledger {
     /// Empty pots are left out, so that a settled escrow costs no memory.
     pots: BTreeMap<Pot, Amount>,
-    /// Kept up entry by entry. Anybody can open a pot for one unit, so nothing may read them all.
+    /// Kept up entry by entry. Anybody can open a pot for a small fee, so nothing may read them all.
     supply: Supply,
 }
 
@@ -33,6 +33,20 @@ impl Ledger {
         } else {
             Err(Refusal::InsufficientFunds { needed, available })
         }
+    }
+
+    /// The sum of the two need not fit in an amount.
+    pub(crate) fn check_balance_for_both(
+        &self,
+        account: Address,
+        first: Amount,
+        second: Amount,
+    ) -> Result<(), Refusal> {
+        let Some(needed) = first.0.checked_add(second.0) else {
+            let available = self.amount(Pot::Balance(account));
+            return Err(Refusal::InsufficientFunds { needed: Amount(u64::MAX), available });
+        };
+        self.check_balance(account, Amount(needed))
     }
 
     pub(crate) fn post(

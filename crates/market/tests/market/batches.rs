@@ -18,7 +18,12 @@ fn a_full_tree_is_proved_paid_for_and_forgotten() {
     assert_eq!(world.story(), [(Admitted, 0), (Final, 0)]);
     let earned = Amount(256 * 10_000 + 255 * 4_000);
     assert_eq!(world.market.prover(ADA).unwrap().tally.rewards, earned);
-    assert_eq!(world.market.account(OPERATOR).balance, before - earned, "the rest is refunded");
+    let handling_fee = Amount(4_990);
+    assert_eq!(
+        world.market.account(OPERATOR).balance,
+        before - earned - handling_fee,
+        "the rest is refunded"
+    );
     assert_eq!(world.market.supply().escrowed, Amount::ZERO);
     assert_eq!(world.market.batch(kestrel(0)), None);
 }

@@ -41,6 +41,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
 struct Model {
     pots: BTreeMap<Pot, i128>,
     unbonded_at: BTreeMap<Address, Timestamp>,
+    orders: BTreeMap<Address, u64>,
 }
 
 impl Model {
@@ -81,10 +82,20 @@ impl Model {
             _ => return false,
         };
         let can_pay = from == Pot::Mint || self.holds(from) >= amount.0.into();
-        if amount == Amount::ZERO || !can_pay {
+        let is_free = match instruction {
+            Instruction::Faucet => true,
+            Instruction::Transfer { .. } => false,
+            _ if from != balance && self.holds(from) == amount.0.into() => true,
+            _ => self.orders.get(&owner).is_none_or(|&given| given < 16),
+        };
+        let fee = if is_free { Amount::ZERO } else { market.rules().order_fee };
+        let spent = if from == balance { amount.0.into() } else { 0 };
+        if amount == Amount::ZERO || !can_pay || self.holds(balance) < spent + i128::from(fee.0) {
             return false;
         }
         self.shift(from, to, amount);
+        self.shift(balance, Pot::Burnt, fee);
+        *self.orders.entry(owner).or_default() += 1;
         if to == unbonding {
             self.unbonded_at.insert(owner, market.now());
         }

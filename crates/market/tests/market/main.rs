@@ -5,6 +5,7 @@
 mod batches;
 mod checkers;
 mod clock;
+mod fees;
 mod leases;
 mod ledger;
 mod membership;

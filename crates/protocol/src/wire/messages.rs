@@ -41,7 +41,7 @@ structs! {
 
     // batch.proto
     Submission { batch, data, sealed_at }
-    Admission { batch, admitted_at, deadline, fee, start, end }
+    Admission { batch, admitted_at, deadline, fee, handling_fee, start, end }
     BatchRecord as Batch { admission, data, transaction_count, sealed_at, late, finality }
     Finality { at, refund, root }
     BatchView as BatchStatus { record, levels, estimate }
@@ -137,7 +137,7 @@ oneofs! {
     Pot in pot { Mint, Balance(balance), Stake(stake), Unbonding(unbonding), Escrow(escrow), Burnt }
     Reason in reason {
         Genesis, Faucet, Transfer, Stake, Unbond, Withdrawal, Registration(registration), Fee,
-        Refund, Reward(reward), Slash(slash)
+        Refund, Reward(reward), Slash(slash), OrderFee, HandlingFee(handling_fee)
     }
     Evidence in evidence { Expiry { claim, term, settled_at }, Forgery { delivery, task, proof } }
 }

@@ -37,6 +37,7 @@ pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output)
         .field("sealed", date(sealed_at))
         .field("transactions", format!("{transaction_count}, in {} bytes", data.size))
         .field("fee", fee)
+        .field("handling fee", format!("{}, burnt", admission.handling_fee))
         .field("start state", admission.start)
         .field("end state", admission.end);
     output.print(&view, format!("{table}\n{}", progress::tree(&view.levels)));

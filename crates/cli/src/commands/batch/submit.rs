@@ -78,7 +78,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let signer = arguments.signing.signer()?;
     let admission = submit(&arguments, &signer, &transactions).await?;
 
-    let Admission { batch, fee, admitted_at, deadline, .. } = admission;
+    let Admission { batch, fee, handling_fee, admitted_at, deadline, .. } = admission;
     if deadline <= admitted_at {
         tracing::warn!("{batch} is late already: its window had closed before it was accepted");
     }
@@ -86,6 +86,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let explorer = signer.client().coordinator().explorer_of(batch);
     let accepted = format!(
         "Accepted {batch}: {count} transactions, fee {fee}, due by {deadline}.\n\
+         Its bytes and checks cost {handling_fee} more, which is burnt.\n\
          See its tree fill in: {explorer}"
     );
     let admission = Accepted { admission, explorer };

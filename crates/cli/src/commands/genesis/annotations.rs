@@ -2,12 +2,15 @@
 
 use coppice_protocol::GenesisFile;
 
-const MEANINGS: [(&str, &str); 21] = [
+const MEANINGS: [(&str, &str); 24] = [
     ("faucet", "anybody's balance is topped up to this, so the money is worthless"),
     ("policy", "when a job goes to more than one prover: race, timeout or duplicate"),
     ("price", "the reward for one second of work"),
     ("minimum_stake", "what a prover needs to start, and the least that a forgery costs"),
     ("registration_fee", "burnt when a rollup takes a name"),
+    ("order_fee", "burnt by each transfer, and by other orders once the free ones are used"),
+    ("storage_price", "burnt for each MiB of a batch's data and proofs"),
+    ("check_price", "burnt for each million hashes that a batch adds to its checks"),
     ("max_batch_bytes", "the largest batch"),
     ("max_proof_bytes", "the largest proof of one job"),
     ("max_backlog_limit", "the most open batches that a rollup may ask for"),

@@ -34,6 +34,10 @@ struct Rollup {
     view: RollupView,
     /// What each batch escrows, if its size makes no difference.
     fee: Option<Amount>,
+    /// What each batch burns before its data is counted.
+    least_handling_fee: Amount,
+    /// What each MiB of its data burns.
+    storage_price: Amount,
 }
 
 pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> Outcome {
@@ -55,6 +59,10 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     if let Some(fee) = fee {
         table.field("fee", format!("{fee} a batch; what provers do not earn is refunded"));
     }
-    output.print(&Rollup { view, fee }, table);
+    let (least_handling_fee, storage_price) =
+        (genesis.rules.handling_fee(profile, 0), genesis.rules.storage_price);
+    let handling = format!("{least_handling_fee} a batch and {storage_price} a MiB of data, burnt");
+    table.field("handling fee", handling);
+    output.print(&Rollup { view, fee, least_handling_fee, storage_price }, table);
     Ok(())
 }

@@ -7,6 +7,9 @@ use crate::options::OrderOptions;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
+It is free for an account's first 16 orders, and one more for each reward or slash. After that it burns
+the network's `order_fee`, so leave that much in the balance.
+
 Example:
   coppice stake deposit 5000000";
 

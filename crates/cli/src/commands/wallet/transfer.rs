@@ -7,6 +7,8 @@ use crate::options::OrderOptions;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
+Each transfer also burns the network's `order_fee`, so leave that much in the balance.
+
 Example:
   coppice wallet transfer 0x5aAe.. 250000";
 
@@ -23,6 +25,8 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { to, amount, order }: Arguments, output: Output) -> Outcome {
     let to = order.signing.keystore.resolve(&to)?;
-    let (signer, done) = (order.signing.signer()?, format!("Paid {amount} to {to}."));
+    let signer = order.signing.signer()?;
+    let fee = signer.client().genesis().await?.rules.order_fee;
+    let done = format!("Paid {amount} to {to}. A fee of {fee} was burnt.");
     order.conclude(&signer, Instruction::Transfer { to, amount }, &done, output).await
 }

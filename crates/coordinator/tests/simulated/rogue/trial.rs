@@ -155,6 +155,10 @@ impl<R: Rogue> Court<R> {
             }
         }
         assert_eq!(jobs.len(), JOBS);
-        assert_eq!(others, [Reason::Transfer, Reason::Fee, Reason::Slash(forged)]);
+        let [payment, batch] = [
+            [Reason::Transfer, Reason::OrderFee],
+            [Reason::Fee, Reason::HandlingFee(forged.job.batch)],
+        ];
+        assert_eq!(others, [&payment[..], &batch, &[Reason::Slash(forged)]].concat());
     }
 }

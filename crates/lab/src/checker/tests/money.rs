@@ -67,6 +67,14 @@ fn a_fee_charged_twice() {
 }
 
 #[test]
+fn a_handling_fee_charged_twice() {
+    let mut history = truth();
+    let fee = *history.entry(|reason| matches!(reason, Reason::HandlingFee(_))).1;
+    history.append_entry(fee);
+    history.breaks("conservation", "charges for handling tern/0 a second time");
+}
+
+#[test]
 fn money_from_nowhere() {
     let mut history = truth();
     history.entry(is_reward).1.from = Pot::Mint;

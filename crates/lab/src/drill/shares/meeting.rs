@@ -35,8 +35,12 @@ impl Meetings {
     }
 
     /// The opening balances that they need.
-    pub(super) fn funds(seed: Seed, shares: usize) -> impl Iterator<Item = (Address, Amount)> {
-        let funds = Amount(Occasion::COUNT as u64);
+    pub(super) fn funds(
+        seed: Seed,
+        shares: usize,
+        order_fee: Amount,
+    ) -> impl Iterator<Item = (Address, Amount)> {
+        let funds = (Amount(1) + order_fee).scaled(Occasion::COUNT as u64, 1);
         (0..shares).map(move |number| (share_key(seed, number).address(), funds))
     }
 

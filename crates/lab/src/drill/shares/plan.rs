@@ -44,7 +44,7 @@ impl Plan {
     ) -> Result<()> {
         let mut genesis = stage.genesis("drill", rules);
         genesis.balances.extend(Probe::funds(stage.cast.seed));
-        genesis.balances.extend(Meetings::funds(stage.cast.seed, shares));
+        genesis.balances.extend(Meetings::funds(stage.cast.seed, shares, genesis.rules.order_fee));
         found_at(directory, genesis, sites).await?;
 
         let &Stage { pace, hashes_per_second, .. } = stage;

@@ -1,6 +1,7 @@
 //! Orders: what only an account's owner may do. A nonce makes each apply once.
 
 mod authorize;
+mod fee;
 mod payments;
 mod register;
 mod staking;
@@ -26,8 +27,9 @@ impl Market {
         self.check_order(signed).map(|_| Preview::Vet(()))
     }
 
-    fn check_order(&self, signed: &Signed<Order>) -> Result<Option<Movement>, Refusal> {
-        let account = signed.account;
+    /// The order's fee, and what else it moves.
+    fn check_order(&self, signed: &Signed<Order>) -> Result<(Amount, Option<Movement>), Refusal> {
+        let (account, instruction) = (signed.account, &signed.request.instruction);
         self.may_work(account, signed.signer)?;
         if signed.signer != account {
             return Err(Refusal::OwnerOnly);
@@ -39,12 +41,26 @@ impl Market {
         if signed.request.nonce > expected {
             return Err(Refusal::NonceGap { expected });
         }
-        match &signed.request.instruction {
+        let fee = self.order_fee(account, instruction);
+        let spent = match *instruction {
+            Instruction::Transfer { amount, .. } | Instruction::Stake(amount) => amount,
+            _ => Amount::ZERO,
+        };
+        self.ledger.check_balance_for_both(account, spent, fee)?;
+        Ok((fee, self.check_instruction(account, instruction)?))
+    }
+
+    fn check_instruction(
+        &self,
+        account: Address,
+        instruction: &Instruction,
+    ) -> Result<Option<Movement>, Refusal> {
+        match instruction {
             Instruction::Faucet => self.check_faucet(account).map(Some),
             Instruction::Transfer { to, amount } => {
-                self.check_transfer(account, *to, *amount).map(Some)
+                payments::transfer(account, *to, *amount).map(Some)
             }
-            Instruction::Stake(amount) => self.check_stake(account, *amount).map(Some),
+            Instruction::Stake(amount) => staking::stake(account, *amount).map(Some),
             Instruction::Unbond(amount) => self.check_unbond(account, *amount).map(Some),
             Instruction::Withdraw(amount) => self.check_withdraw(account, *amount).map(Some),
             Instruction::Authorize(_) => self.check_authorize(account).map(|()| None),
@@ -55,9 +71,11 @@ impl Market {
     }
 
     pub(crate) fn order(&mut self, signed: Signed<Order>) -> Result<Receipt, Refusal> {
-        if let Some(Movement { from, to, amount, reason }) = self.check_order(&signed)? {
+        let (fee, movement) = self.check_order(&signed)?;
+        if let Some(Movement { from, to, amount, reason }) = movement {
             self.pay(from, to, amount, reason);
         }
+        self.pay(Pot::Balance(signed.account), Pot::Burnt, fee, Reason::OrderFee);
         let Signed { account, digest, request: Order { nonce, instruction }, .. } = signed;
         self.accounts.entry(account).or_default().next_nonce = nonce + 1;
         self.follow_up(account, instruction);

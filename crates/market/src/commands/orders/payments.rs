@@ -18,20 +18,10 @@ impl Market {
         }
         Ok(Movement { from: Pot::Mint, to, amount, reason: Reason::Faucet })
     }
+}
 
-    pub(super) fn check_transfer(
-        &self,
-        from: Address,
-        to: Address,
-        amount: Amount,
-    ) -> Result<Movement, Refusal> {
-        check_positive(amount)?;
-        self.ledger.check_balance(from, amount)?;
-        Ok(Movement {
-            from: Pot::Balance(from),
-            to: Pot::Balance(to),
-            amount,
-            reason: Reason::Transfer,
-        })
-    }
+pub(super) fn transfer(from: Address, to: Address, amount: Amount) -> Result<Movement, Refusal> {
+    check_positive(amount)?;
+    let (from, to) = (Pot::Balance(from), Pot::Balance(to));
+    Ok(Movement { from, to, amount, reason: Reason::Transfer })
 }

@@ -5,22 +5,13 @@ use coppice_proof::Address;
 use super::{Movement, check_positive};
 use crate::{Amount, Market, Pot, Reason, Refusal};
 
-impl Market {
-    pub(super) fn check_stake(
-        &self,
-        account: Address,
-        amount: Amount,
-    ) -> Result<Movement, Refusal> {
-        check_positive(amount)?;
-        self.ledger.check_balance(account, amount)?;
-        Ok(Movement {
-            from: Pot::Balance(account),
-            to: Pot::Stake(account),
-            amount,
-            reason: Reason::Stake,
-        })
-    }
+pub(super) fn stake(account: Address, amount: Amount) -> Result<Movement, Refusal> {
+    check_positive(amount)?;
+    let (from, to) = (Pot::Balance(account), Pot::Stake(account));
+    Ok(Movement { from, to, amount, reason: Reason::Stake })
+}
 
+impl Market {
     pub(super) fn check_unbond(
         &self,
         account: Address,
