@@ -7,10 +7,3 @@
 pub mod history;
 pub mod snapshots;
 pub mod throughput;
-
-use std::time::Duration;
-
-/// In milliseconds, to one decimal.
-fn milliseconds(time: Duration) -> f64 {
-    (time.as_micros() / 100) as f64 / 10.0
-}

@@ -3,6 +3,7 @@
 use coppice_proof::{BatchId, Sequence};
 use serde::Serialize;
 
+use super::Latency;
 use crate::cast::Rollup;
 use crate::history::story::{BatchStory, Story};
 
@@ -23,17 +24,6 @@ pub struct Service {
     pub seal_to_final_s: Latency,
 }
 
-/// A distribution of times. All zero if there were none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct Latency {
-    /// The median.
-    pub p50: f64,
-    /// The 99th percentile.
-    pub p99: f64,
-    /// The longest.
-    pub max: f64,
-}
-
 impl Service {
     pub(super) fn of<'a>(rollups: impl IntoIterator<Item = &'a Rollup>, story: &Story) -> Self {
         let mut service = Self::default();
@@ -50,9 +40,8 @@ impl Service {
                 }
             }
         }
-        let [p50, p99, max] = percentiles(seconds, [50, 99, 100]);
         let on_time = share(on_time as f64, service.accepted);
-        Self { on_time, seal_to_final_s: Latency { p50, p99, max }, ..service }
+        Self { on_time, seal_to_final_s: Latency::of(seconds), ..service }
     }
 
     /// The share on time, with refusals counted as misses.
@@ -66,8 +55,7 @@ pub(super) fn stretch_p99(story: &Story) -> f64 {
         let taken = batches_of(rollup, story).filter_map(BatchStory::seal_to_final);
         taken.map(|taken| taken.div_duration_f64(rollup.critical_path()))
     });
-    let [p99] = percentiles(stretches.collect(), [99]);
-    p99
+    Latency::of(stretches).p99
 }
 
 fn batches_of<'a>(rollup: &Rollup, story: &'a Story) -> impl Iterator<Item = &'a BatchStory> {
@@ -78,13 +66,4 @@ fn batches_of<'a>(rollup: &Rollup, story: &'a Story) -> impl Iterator<Item = &'a
 /// Of nothing, nothing was missed.
 fn share(part: f64, whole: u64) -> f64 {
     if whole == 0 { 1.0 } else { part / whole as f64 }
-}
-
-/// By nearest rank, so each is a value that really occurred.
-pub(super) fn percentiles<const N: usize>(mut values: Vec<f64>, percents: [usize; N]) -> [f64; N] {
-    values.sort_by(f64::total_cmp);
-    percents.map(|percent| {
-        let rank = (values.len() * percent).div_ceil(100);
-        rank.checked_sub(1).map_or(0.0, |index| values[index])
-    })
 }

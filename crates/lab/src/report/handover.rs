@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use coppice_proof::JobId;
 
-use super::batches::{Latency, percentiles};
+use super::Latency;
 use crate::history::{Fact, Observation, Step};
 
 #[derive(Default)]
@@ -53,9 +53,6 @@ impl Handovers {
 
     /// In real milliseconds.
     pub(super) fn finish(self, speedup: u32) -> Latency {
-        let milliseconds = |wait: Duration| ((wait / speedup).as_micros() / 100) as f64 / 10.0;
-        let waits = self.waits.into_iter().map(milliseconds).collect();
-        let [p50, p99, max] = percentiles(waits, [50, 99, 100]);
-        Latency { p50, p99, max }
+        Latency::in_milliseconds(self.waits.into_iter().map(|wait| wait / speedup))
     }
 }

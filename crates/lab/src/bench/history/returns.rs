@@ -14,8 +14,8 @@ use serde::Serialize;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
-use crate::bench::milliseconds;
 use crate::live::cluster::Cluster;
+use crate::report::{Latency, milliseconds};
 
 /// The time of a return depends on where it falls between two snapshots, so the tries, a pause
 /// apart, must span that.
@@ -89,9 +89,9 @@ impl Returns {
 }
 
 impl Timing {
-    fn of(mut times: Vec<Duration>) -> Self {
-        times.sort_unstable();
-        Self { p50: milliseconds(times[TRIES / 2]), worst: milliseconds(times[TRIES - 1]) }
+    fn of(times: Vec<Duration>) -> Self {
+        let Latency { p50, max, .. } = Latency::in_milliseconds(times);
+        Self { p50, worst: max }
     }
 }
 

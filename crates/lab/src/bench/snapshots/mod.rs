@@ -16,10 +16,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::milliseconds;
 use crate::live::cluster::{Cluster, Node};
 use crate::live::operator::Operation;
 use crate::live::{Clock, Pace, Recorder, RunDirectory, Stage, prover_key};
+use crate::report::Latency;
 use crate::scenario::{Overrides, Scenario};
 
 const LOAD: &str = include_str!("load.toml");
@@ -75,16 +75,15 @@ async fn measure(
         writers.map(|(at, it)| write(Signer::new(at.clone(), stage.operator_key(it)), end));
     let counters = cluster.nodes().iter().map(|node| count_snapshots(node, end));
     let (waits, counts) = tokio::try_join!(try_join_all(writers), try_join_all(counters))?;
-    let mut waits = waits.concat();
-    waits.sort_unstable();
-    let at = |percent: usize| milliseconds(waits[(waits.len() - 1) * percent / 100]);
+    let waits = waits.concat();
+    let Latency { p50, p99, max } = Latency::in_milliseconds(waits.iter().copied());
     Ok(Figures {
         snapshots: counts.iter().sum(),
         snapshot_bytes: snapshot(&cluster.nodes()[0]).map_or(0, |(_, bytes)| bytes),
         writes: waits.len(),
-        p50_ms: at(50),
-        p99_ms: at(99),
-        worst_ms: at(100),
+        p50_ms: p50,
+        p99_ms: p99,
+        worst_ms: max,
     })
 }
 

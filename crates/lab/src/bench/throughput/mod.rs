@@ -29,13 +29,13 @@ use tokio::time::{sleep, timeout};
 pub use disk::DiskFigures;
 use disk::Yardstick;
 use meter::Meter;
-pub use tally::Latency;
 use tally::Tally;
 
 use crate::live::cluster::Cluster;
 use crate::live::fleet::Fleet;
 use crate::live::operator::Operation;
 use crate::live::{Clock, Pace, Recorder, RunDirectory, Stage};
+use crate::report::Latency;
 use crate::scenario::{Overrides, Scenario};
 
 const LOAD: &str = include_str!("load.toml");

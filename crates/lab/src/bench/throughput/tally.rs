@@ -6,32 +6,21 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use coppice_market::{LeaseId, LeaseOutcome};
-use hdrhistogram::Histogram;
-use serde::Serialize;
 
 use crate::history::{Fact, Observation, Step};
-
-/// Percentiles, in milliseconds.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct Latency {
-    /// The median.
-    pub p50: f64,
-    /// The 99th percentile.
-    pub p99: f64,
-}
+use crate::report::Latency;
 
 pub(super) struct Tally {
     measured: Range<Duration>,
     /// When each delivery that is still unanswered was sent.
     sent: HashMap<LeaseId, Duration>,
-    microseconds: Histogram<u64>,
+    waits: Vec<Duration>,
     pub(super) proofs_checked: u64,
 }
 
 impl Tally {
     pub(super) fn new(measured: Range<Duration>) -> Self {
-        let microseconds = Histogram::new(3).expect("three digits are within its range");
-        Self { measured, sent: HashMap::new(), microseconds, proofs_checked: 0 }
+        Self { measured, sent: HashMap::new(), waits: Vec::new(), proofs_checked: 0 }
     }
 
     /// Fails if a final proof did.
@@ -46,7 +35,7 @@ impl Tally {
                         (self.sent.remove(&lease), outcome)
                         && self.measured.contains(&at)
                     {
-                        self.microseconds.record(at.saturating_sub(sent).as_micros() as u64)?;
+                        self.waits.push(at.saturating_sub(sent));
                     }
                 }
                 Fact::ProofChecked { result: Ok(_), .. } => self.proofs_checked += 1,
@@ -59,13 +48,12 @@ impl Tally {
         Ok(())
     }
 
-    pub(super) fn jobs(&self) -> u64 {
-        self.microseconds.len()
+    pub(super) fn jobs(&self) -> usize {
+        self.waits.len()
     }
 
     pub(super) fn latency(&self) -> Latency {
-        let at = |quantile| (self.microseconds.value_at_quantile(quantile) / 100) as f64 / 10.0;
-        Latency { p50: at(0.5), p99: at(0.99) }
+        Latency::in_milliseconds(self.waits.iter().copied())
     }
 }
 
@@ -105,7 +93,10 @@ mod tests {
         tally.count(delivery(2, 5_100, 5_500, LeaseOutcome::Cancelled)).unwrap();
         tally.count(delivery(3, 5_900, 6_000, WON)).unwrap();
 
-        assert_eq!((tally.jobs(), tally.latency()), (1, Latency { p50: 20.0, p99: 20.0 }));
+        assert_eq!(
+            (tally.jobs(), tally.latency()),
+            (1, Latency { p50: 20.0, p99: 20.0, max: 20.0 })
+        );
     }
 
     #[test]
