@@ -24,16 +24,10 @@ impl Table {
 
 impl Display for Table {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let width = |column: usize| {
-            let cells = self.0.iter().filter_map(|row| row.get(column));
-            cells.map(|cell| cell.chars().count()).max().unwrap_or(0)
-        };
-        let widths: Vec<_> = (0..self.0.first().map_or(0, Vec::len)).map(width).collect();
-        for row in &self.0 {
-            let cells = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}  "));
-            writeln!(formatter, "{}", cells.collect::<String>().trim_end())?;
-        }
-        Ok(())
+        let mut table = comfy_table::Table::new();
+        table.load_style(comfy_table::presets::NOTHING).add_rows(&self.0);
+        table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+        table.lines().try_for_each(|line| writeln!(formatter, "{}", line.trim_end()))
     }
 }
 
@@ -46,5 +40,13 @@ mod tests {
         let mut table = Table::with_header(&["name", "batches"]);
         table.row(&[&"mossgate", &7]).row(&[&"tern", &12]);
         assert_eq!(table.to_string(), "NAME      BATCHES\nmossgate  7\ntern      12\n");
+    }
+
+    #[test]
+    fn a_name_in_wide_letters_takes_the_room_that_a_terminal_gives_it() {
+        let mut table = Table::default();
+        table.field("燕", 7).field("tern", 12);
+        assert_eq!(table.to_string(), "燕    7\ntern  12\n");
+        assert_eq!(Table::default().to_string(), "");
     }
 }

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use serde::Serialize;
 
 use super::{Comparison, Outcome};
-use crate::report::write_table;
+use crate::report::Table;
 
 const MILLION: f64 = 1e6;
 
@@ -51,18 +51,22 @@ impl Display for Standings {
             let amounts = amounts.into_iter().chain([it.profit()]).map(millions);
             std::iter::once(name.clone()).chain(amounts).collect()
         });
-        write_table(out, &["provers", "rewards", "slashed", "costs", "profit"], rows)?;
+        writeln!(
+            out,
+            "{}",
+            Table::new(["provers", "rewards", "slashed", "costs", "profit"], rows)
+        )?;
         let (usual, slow) = (wait(*newcomer_wait_s), wait(*slow_newcomer_wait_s));
         writeln!(out, "Seconds until every newcomer was paid: {usual}; at half speed: {slow}.\n")?;
 
         writeln!(out, "Each cell reads: attacker behaving > attacker attacking.\n")?;
-        let headings: Vec<_> = ["attack"].into_iter().chain(COLUMNS.map(|it| it.0)).collect();
+        let headings = ["attack"].into_iter().chain(COLUMNS.map(|it| it.0));
         let rows = self.attacks.iter().map(|Comparison { attack, honest, hostile }| {
             let cells = COLUMNS.map(|(_, cell)| format!("{} > {}", cell(honest), cell(hostile)));
             std::iter::once(attack.to_string()).chain(cells).collect()
         });
         let none = std::iter::once("none".to_owned()).chain(COLUMNS.map(|it| it.1(&self.baseline)));
-        write_table(out, &headings, std::iter::once(none.collect()).chain(rows))
+        writeln!(out, "{}", Table::new(headings, std::iter::once(none.collect()).chain(rows)))
     }
 }
 

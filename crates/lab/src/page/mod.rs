@@ -5,7 +5,7 @@ mod plots;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::report::{Report, Table, percent};
-use crate::sim::sizing::{Sizing, Trial};
+use crate::sim::sizing::Sizing;
 
 /// The page for `report`, of the scenario called `title`.
 pub fn render(title: &str, report: &Report, sizing: Option<&Sizing>) -> String {
@@ -58,11 +58,10 @@ fn fleet(sizing: Option<&Sizing>) -> Markup {
     let Some(sizing) = sizing else {
         return html! { p.aside { "Run it again with " code { "--size-fleet" } " to find out." } };
     };
-    let rows = sizing.trials.iter().map(Trial::cells).collect();
     html! {
         p { (sizing.answer()) }
         figure { (PreEscaped(plots::fleets(sizing))) }
-        (table(Table { headings: Trial::HEADINGS.into(), rows }))
+        (table(sizing.table()))
         p.aside { "Each row is one simulation, with every group of provers scaled alike." }
     }
 }

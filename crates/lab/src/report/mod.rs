@@ -12,6 +12,7 @@ mod judge;
 mod latency;
 mod proofs;
 mod provers;
+mod table;
 mod text;
 
 use std::collections::BTreeMap;
@@ -28,7 +29,7 @@ pub use latency::Latency;
 pub(crate) use latency::milliseconds;
 pub use proofs::ProofCost;
 pub use provers::Earnings;
-pub(crate) use text::{Table, percent, write_table};
+pub(crate) use table::{Table, percent};
 
 pub use crate::checker::Violation;
 pub use crate::history::story::Run;

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use super::table::{Table, percent};
 use super::{Earnings, FaultReport, Latency, ProofCost, Report, Service, Unmet, Violation};
 
 /// With more rollups than this, only the worst served are listed. `--json` has them all.
@@ -10,10 +11,10 @@ const MOST_ROLLUPS_LISTED: usize = 12;
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(out, "{}\n", self.conditions())?;
-        for Table { headings, rows } in [self.rollup_table(), self.prover_table()] {
-            write_table(out, &headings, rows.into_iter())?;
+        writeln!(out, "{}\n{}", self.rollup_table(), self.prover_table())?;
+        if !self.final_proofs.is_empty() {
+            writeln!(out, "{}", self.proof_table())?;
         }
-        self.write_proofs(out)?;
         self.faults.iter().try_for_each(|fault| writeln!(out, "{fault}"))?;
         if !self.faults.is_empty() {
             writeln!(out)?;
@@ -33,12 +34,6 @@ impl Display for FaultReport {
         let Self { kind, at_s, longest_gap_s, .. } = self;
         write!(out, "{kind} at {at_s} s: writes paused for at most {longest_gap_s:.2} s")
     }
-}
-
-/// Names on the left and figures on the right.
-pub(crate) struct Table {
-    pub(crate) headings: Vec<&'static str>,
-    pub(crate) rows: Vec<Vec<String>>,
 }
 
 impl Report {
@@ -84,17 +79,14 @@ impl Report {
         });
         let headings =
             [heading, "accepted", "final", "late", "refused", "on time", "p50", "p99", "max"];
-        Table { headings: headings.into(), rows: rows.collect() }
+        Table::new(headings, rows)
     }
 
-    fn write_proofs(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        if self.final_proofs.is_empty() {
-            return Ok(());
-        }
+    fn proof_table(&self) -> Table {
         let rows = self.final_proofs.iter().map(|(system, ProofCost { bytes, check_ms })| {
             vec![system.clone(), bytes.to_string(), format!("{check_ms:.1} ms")]
         });
-        write_table(out, &["final proofs", "bytes", "check"], rows)
+        Table::new(["final proofs", "bytes", "check"], rows)
     }
 
     pub(crate) fn prover_table(&self) -> Table {
@@ -103,34 +95,6 @@ impl Report {
             let counts = [jobs_won, rewards.0, slashed.0, provers_never_paid];
             [&[name.clone()][..], &counts.map(|count| count.to_string())].concat()
         });
-        let headings = vec!["provers", "jobs won", "rewards", "slashed", "never paid"];
-        Table { headings, rows: rows.collect() }
+        Table::new(["provers", "jobs won", "rewards", "slashed", "never paid"], rows)
     }
-}
-
-/// Names on the left and figures on the right, then a blank line.
-pub(crate) fn write_table(
-    out: &mut Formatter<'_>,
-    headings: &[&str],
-    rows: impl Iterator<Item = Vec<String>>,
-) -> fmt::Result {
-    let headings = headings.iter().map(ToString::to_string).collect();
-    let rows: Vec<Vec<String>> = std::iter::once(headings).chain(rows).collect();
-    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
-    for row in &rows {
-        for (column, cell) in row.iter().enumerate() {
-            let width = width(column).unwrap_or(0);
-            match column {
-                0 => write!(out, "{cell:<width$}")?,
-                _ => write!(out, "  {cell:>width$}")?,
-            }
-        }
-        writeln!(out)?;
-    }
-    writeln!(out)
-}
-
-/// Rounds down, so that one miss in ten thousand never reads as 100%.
-pub(crate) fn percent(share: f64) -> String {
-    format!("{:.2}%", (share * 10_000.0 + 1e-6).floor() / 100.0)
 }

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::cast::Cast;
-use crate::report::{Passage, percent, write_table};
+use crate::report::{Passage, Table, percent};
 use crate::scenario::Scenario;
 use crate::sim::simulate;
 
@@ -66,6 +66,11 @@ impl Sizing {
         Sizing { enough: least_under(1.0), recommended: least_under(PROMISED_LOAD), trials }
     }
 
+    pub(crate) fn table(&self) -> Table {
+        let headings = ["provers", "load", "on time", "p99", "window used"];
+        Table::new(headings, self.trials.iter().map(Trial::cells))
+    }
+
     /// The conclusion, in a sentence or two.
     pub fn answer(&self) -> String {
         match (self.enough, self.recommended) {
@@ -80,7 +85,7 @@ impl Sizing {
             }
             (None, _) => {
                 "No fleet tried kept every batch on time. A window must allow for a leaf and \
-                          eight merges in a row, and for the longest outage."
+                 eight merges in a row, and for the longest outage."
                     .into()
             }
         }
@@ -88,8 +93,6 @@ impl Sizing {
 }
 
 impl Trial {
-    pub(crate) const HEADINGS: [&str; 5] = ["provers", "load", "on time", "p99", "window used"];
-
     fn run(scenario: &Scenario, rules: &Rules) -> Trial {
         let report = simulate(scenario, rules);
         let shares = report.course.batches.iter().map(Passage::share_of_window);
@@ -102,7 +105,7 @@ impl Trial {
         }
     }
 
-    pub(crate) fn cells(&self) -> Vec<String> {
+    fn cells(&self) -> Vec<String> {
         let [load, used] = [self.load, self.window_used].map(|it| format!("{:.0}%", it * 100.0));
         let p99 = format!("{:.1} s", self.p99_s);
         vec![self.provers.to_string(), load, percent(self.on_time_worst), p99, used]
@@ -111,8 +114,7 @@ impl Trial {
 
 impl Display for Sizing {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        write_table(out, &Trial::HEADINGS, self.trials.iter().map(Trial::cells))?;
-        writeln!(out, "{}", self.answer())
+        writeln!(out, "{}\n{}", self.table(), self.answer())
     }
 }
 
