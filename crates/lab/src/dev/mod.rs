@@ -24,7 +24,7 @@ pub use news::{News, Pulse};
 use crate::live::cluster::{Cluster, DEFAULT_PORT, Node};
 use crate::live::fleet::Fleet;
 use crate::live::operator::Operation;
-use crate::live::{Backends, Clock, Recorder, RunDirectory, Stage};
+use crate::live::{Backends, Recorder, RunDirectory, Stage};
 
 /// Few enough processes for a laptop, and still several to lose one of.
 const PROVERS_PER_PROCESS: usize = 150;
@@ -99,15 +99,11 @@ impl DevNetwork {
     async fn serve(&self, program: &Path, tell: &impl Fn(News)) -> Result<Infallible> {
         self.cluster.start(program).await?;
         let client = self.cluster.client().patience(Duration::MAX).build()?;
-        let rollups = self.stage.cast.rollups.iter();
-        let operations = rollups.map(|rollup| Operation::open(&self.stage, rollup, client.clone()));
-        let operations = try_join_all(operations).await?;
+        let operations = Operation::open_all(&self.stage, |_| Ok(client.clone())).await?;
 
         let (stage, genesis) = (&self.stage, self.genesis());
-        let mut fleet =
-            Fleet::launch(program, &self.directory, stage, genesis, PROVERS_PER_PROCESS).await?;
-        let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), stage.pace.speedup));
-        fleet.begin(&recorder).await?;
+        let (fleet, recorder) =
+            Fleet::start(program, &self.directory, stage, genesis, PROVERS_PER_PROCESS).await?;
         let rollups = stage.cast.rollups.iter().map(|rollup| rollup.name).collect();
         tell(News::Ready { provers: stage.cast.provers.len(), rollups });
 

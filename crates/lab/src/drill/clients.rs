@@ -38,9 +38,7 @@ impl Clients {
             let client = client.patience(Duration::MAX).seed(number as u64);
             Uplink::attach(uplink.as_ref(), client).build()
         };
-        let openings = stage.cast.rollups.iter().enumerate();
-        let openings = openings.map(async |(at, it)| Operation::open(stage, it, client(at)?).await);
-        let operations = timeout(SETUP_TIMEOUT, try_join_all(openings)).await;
+        let operations = timeout(SETUP_TIMEOUT, Operation::open_all(stage, client)).await;
         let operations = operations.context("the rollups' registrations were never answered")??;
         let readers = (0..urls.len()).map(client).collect::<Result<_, _>>()?;
         let probe = Probe::new(seed, client(0)?);

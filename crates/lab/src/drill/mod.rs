@@ -36,7 +36,7 @@ use probe::Probe;
 use crate::live::cluster::Cluster;
 use crate::live::fleet::Fleet;
 use crate::live::network::Mesh;
-use crate::live::{Backends, Clock, Pace, Recorder, RunDirectory, Stage};
+use crate::live::{Backends, Pace, Recorder, RunDirectory, Stage};
 use crate::report::{Report, Run};
 use crate::scenario::Scenario;
 
@@ -114,10 +114,8 @@ impl Drill {
         let clients = Clients::open(&stage, cluster.genesis()).await?;
 
         let (program, packing) = (&options.program, options.provers_per_process);
-        let mut fleet =
-            Fleet::launch(program, directory, &stage, cluster.genesis(), packing).await?;
-        let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), stage.pace.speedup));
-        fleet.begin(&recorder).await?;
+        let (fleet, recorder) =
+            Fleet::start(program, directory, &stage, cluster.genesis(), packing).await?;
         Ok(Self { stage, cluster, fleet, mesh, clients, recorder })
     }
 

@@ -127,7 +127,7 @@ fn reference_speed() -> [f64; 2] {
     [1.0, 1.0]
 }
 
-fn stand_in() -> SystemName {
+pub(crate) fn stand_in() -> SystemName {
     StandIn::NAME.parse().expect("the stand-in's name is a name")
 }
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use fault::{Fault, FaultKind, Offset, Role, Target};
+pub(crate) use groups::stand_in;
 pub use groups::{ProverGroup, RollupGroup};
 pub use network::Network;
 

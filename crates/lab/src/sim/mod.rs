@@ -47,7 +47,7 @@ use self::provers::SimulatedProver;
 use crate::cast::{Cast, Seed};
 use crate::history::{Fact, Observation, Timeline};
 use crate::report::{Judge, Report, Run};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, stand_in};
 
 /// Simulated runs begin at the start of 2030.
 const TIMELINE: Timeline = Timeline { epoch: Timestamp(1_893_456_000_000), speedup: 1 };
@@ -143,7 +143,7 @@ impl<'run> World<'run> {
         let genesis = Genesis {
             rules: rules.clone(),
             coordinators: cluster.nodes.iter().map(|node| member(node.address)).collect(),
-            systems: [proofs::system()].into(),
+            systems: [stand_in()].into(),
             balances: stakes.chain(funds).chain([(probe::ACCOUNT, Amount(1 << 40))]).collect(),
             faucet: None,
         };

@@ -3,15 +3,10 @@
 
 use coppice_market::ProvedBatch;
 use coppice_proof::{
-    Depth, Digest, JobId, Leaf, Manifest, Profile, ProofId, StandIn, StandInSettings, State,
-    Statement, SystemName, Task,
+    Depth, Digest, JobId, Leaf, Manifest, Profile, ProofId, StandInSettings, State, Statement, Task,
 };
 
 use super::World;
-
-pub(super) fn system() -> SystemName {
-    StandIn::NAME.parse().expect("the stand-in's name is a name")
-}
 
 /// Describes the batch whose transactions have the digest `data`.
 pub(super) fn describe(

@@ -8,11 +8,11 @@ use coppice_proof::Address;
 use super::connections::{Client, Line};
 use super::coordinators::signed;
 use super::leases::{Held, Request};
-use super::{Happening, World, address, proofs};
+use super::{Happening, World, address};
 use crate::adversary::Character;
 use crate::cast::{Prover, Seed, Visit};
 use crate::history::Fact;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, stand_in};
 
 /// How often a prover that has left asks again for the rest of its stake.
 const RETIREMENT_PAUSE: Duration = Duration::from_secs(10);
@@ -91,7 +91,7 @@ impl World<'_> {
         let prover = &mut self.provers[number];
         prover.announcements += 1;
         let (serial, slots) = (prover.announcements, self.cast.provers[number].group.slots.into());
-        let announcement = Announcement { serial, slots, systems: vec![proofs::system()] };
+        let announcement = Announcement { serial, slots, systems: vec![stand_in()] };
         let command = Command::Announce(signed(prover.account, serial, announcement));
         // A prover that the rules turn away just gets no offers.
         self.apply(command).ok();

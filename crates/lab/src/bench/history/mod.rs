@@ -8,7 +8,6 @@
 mod returns;
 mod weight;
 
-use std::convert::Infallible;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -25,6 +24,7 @@ use tokio::time::{Instant, sleep};
 use self::returns::restart_all;
 pub use self::returns::{Returns, Timing};
 use self::weight::weigh;
+use super::supervise;
 use crate::live::cluster::Cluster;
 use crate::live::fleet::Fleet;
 use crate::live::operator::Operation;
@@ -36,7 +36,6 @@ const PROVERS_PER_PROCESS: usize = 50;
 /// Longer than a node keeps blobs and its log.
 const REST: Duration = Duration::from_secs(50);
 const BATCHES_AFTER_RESTART: u64 = 1_000;
-const ROUND: Duration = Duration::from_millis(250);
 
 /// What to measure.
 #[derive(Clone, Debug)]
@@ -101,9 +100,7 @@ async fn age(
     let cluster = Cluster::found(directory, genesis, size, None).await?;
     cluster.start(program).await?;
     let client = |number: usize| cluster.client().seed(number as u64).build();
-    let openings = stage.cast.rollups.iter().enumerate();
-    let openings = openings.map(async |(at, it)| Operation::open(stage, it, client(at)?).await);
-    let operations = try_join_all(openings).await?;
+    let operations = Operation::open_all(stage, client).await?;
 
     let (rollups, mut each) = (operations.len() as u64, 0);
     let mut reach = async |batches: u64| {
@@ -144,16 +141,15 @@ async fn finalize(
     directory: &Path,
 ) -> Result<Duration> {
     let genesis = cluster.genesis();
-    let mut fleet = Fleet::launch(program, directory, stage, genesis, PROVERS_PER_PROCESS).await?;
-    let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), 1));
-    fleet.begin(&recorder).await?;
+    let (fleet, recorder) =
+        Fleet::start(program, directory, stage, genesis, PROVERS_PER_PROCESS).await?;
     recorder.clock.sleep_until(Duration::ZERO).await;
 
     let (started, backlog) = (Instant::now(), stage.scenario.rollups[0].backlog_limit.into());
     let feeds = operations.iter().map(|it| feed(it, sequences.clone(), backlog, &recorder));
     tokio::select! {
         fed = try_join_all(feeds) => fed?,
-        Err(error) = supervise(cluster, &fleet, &recorder) => return Err(error),
+        Err(error) = supervise(cluster, &fleet, &recorder, |_| Ok(())) => return Err(error),
     };
     let took = started.elapsed();
     fleet.stop().await?;
@@ -184,15 +180,6 @@ async fn feed(
         }
     }
     Ok(())
-}
-
-async fn supervise(cluster: &Cluster, fleet: &Fleet, recorder: &Recorder) -> Result<Infallible> {
-    loop {
-        recorder.take();
-        cluster.check().await?;
-        fleet.check().await?;
-        sleep(ROUND).await;
-    }
 }
 
 /// Checks every final proof offline and audits the whole ledger, at two nodes.

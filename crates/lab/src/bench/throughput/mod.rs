@@ -12,7 +12,6 @@ mod disk;
 mod meter;
 mod tally;
 
-use std::convert::Infallible;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -24,17 +23,18 @@ use coppice_proof::{Depth, Sequence};
 use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 pub use disk::DiskFigures;
 use disk::Yardstick;
 use meter::Meter;
 use tally::Tally;
 
+use super::supervise;
 use crate::live::cluster::Cluster;
 use crate::live::fleet::Fleet;
 use crate::live::operator::Operation;
-use crate::live::{Clock, Pace, Recorder, RunDirectory, Stage};
+use crate::live::{Pace, Recorder, RunDirectory, Stage};
 use crate::report::Latency;
 use crate::scenario::{Overrides, Scenario};
 
@@ -42,7 +42,6 @@ const LOAD: &str = include_str!("load.toml");
 const WARM_UP: Duration = Duration::from_secs(5);
 /// How long the open batches may take to finish once the measurement is over.
 const DRAIN_TIMEOUT: Duration = Duration::from_mins(10);
-const ROUND: Duration = Duration::from_millis(250);
 /// Enough processes that no one of them is ever short of a core before the coordinators are.
 const PROVERS_PER_PROCESS: usize = 25;
 /// What the proofs of open batches may take on each coordinator's disk.
@@ -129,15 +128,12 @@ async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<(
     }
     cluster.start(program).await?;
     let client = |number: usize| cluster.client().seed(number as u64).build();
-    let openings = stage.cast.rollups.iter().enumerate();
-    let openings = openings.map(async |(at, it)| Operation::open(stage, it, client(at)?).await);
-    let operations = try_join_all(openings).await?;
+    let operations = Operation::open_all(stage, client).await?;
     let readers = (0..size).map(client).collect::<Result<Vec<_>, _>>()?;
 
     let genesis = cluster.genesis();
-    let mut fleet = Fleet::launch(program, directory, stage, genesis, PROVERS_PER_PROCESS).await?;
-    let recorder = Recorder::new(Clock::starting_in(fleet.lead_time(), 1));
-    fleet.begin(&recorder).await?;
+    let (fleet, recorder) =
+        Fleet::start(program, directory, stage, genesis, PROVERS_PER_PROCESS).await?;
 
     let measured = options.measured();
     let open_batches = stage.scenario.rollups[0].backlog_limit.into();
@@ -149,7 +145,7 @@ async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<(
     let mut tally = Tally::new(measured.clone());
     let (_, usage) = tokio::select! {
         done = async { tokio::try_join!(load, meter) } => done?,
-        Err(error) = supervise(&cluster, &fleet, &recorder, &mut tally) => return Err(error),
+        Err(error) = supervise(&cluster, &fleet, &recorder, |seen| tally.count(seen)) => return Err(error),
     };
     fleet.stop().await?;
     tally.count(recorder.take())?;
@@ -190,18 +186,4 @@ async fn saturate(
         Ok(accepted)
     };
     operation.read_during(submit, readers, &checked, recorder).await
-}
-
-async fn supervise(
-    cluster: &Cluster,
-    fleet: &Fleet,
-    recorder: &Recorder,
-    tally: &mut Tally,
-) -> Result<Infallible> {
-    loop {
-        tally.count(recorder.take())?;
-        cluster.check().await?;
-        fleet.check().await?;
-        sleep(ROUND).await;
-    }
 }

@@ -58,7 +58,7 @@ impl Share {
         let mut fleet =
             Fleet::launch(program, directory.path(), &hand, genesis, provers_per_process).await?;
 
-        let lead_time = Span::from(NOTICE + fleet::lead_time(stage.cast.provers.len()));
+        let lead_time = Span::from(NOTICE + fleet::lead_time(stage));
         let epoch = meetings.attend(Occasion::Ready).await? + lead_time;
         let timeline = Timeline { epoch, speedup: stage.pace.speedup };
         let recorder = Recorder::new(Clock::of(timeline));

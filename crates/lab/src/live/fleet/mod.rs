@@ -26,7 +26,7 @@ pub use life::life_of;
 
 use crate::history::Observation;
 use crate::live::process::{self, Process};
-use crate::live::{Recorder, Stage};
+use crate::live::{Clock, Recorder, Stage};
 
 /// The hidden subcommand that calls [`host`].
 pub const SUBCOMMAND: &str = "lab-provers";
@@ -52,6 +52,21 @@ struct Host {
 }
 
 impl Fleet {
+    /// Launches and begins. Time zero on the recorder's clock is when the first provers are ready.
+    pub(crate) async fn start(
+        program: &Path,
+        directory: &Path,
+        stage: &Stage,
+        genesis: &GenesisFile,
+        provers_per_process: usize,
+    ) -> Result<(Self, Recorder)> {
+        let mut fleet =
+            Self::launch(program, directory, stage, genesis, provers_per_process).await?;
+        let recorder = Recorder::new(Clock::starting_in(lead_time(stage), stage.pace.speedup));
+        fleet.begin(&recorder).await?;
+        Ok((fleet, recorder))
+    }
+
     /// Starts the processes, which log to `directory`, and waits until they are listening.
     pub async fn launch(
         program: &Path,
@@ -90,11 +105,6 @@ impl Fleet {
         }
         let coordinators = genesis.coordinators.len();
         Ok(Self { hosts, coordinators, log, unheard, listeners: Mutex::default() })
-    }
-
-    /// How long before time zero to [`Self::begin`], so that those who join then are ready for it.
-    pub fn lead_time(&self) -> Duration {
-        lead_time(self.hosts.iter().map(|host| host.provers.len()).sum())
     }
 
     /// Sets the provers going on the recorder's clock. They run until they are stopped.
@@ -143,9 +153,9 @@ impl Fleet {
     }
 }
 
-/// How long so many `provers` need to stake and connect.
-pub(crate) fn lead_time(provers: usize) -> Duration {
-    Duration::from_secs(2) + Duration::from_micros(500) * provers as u32
+/// How long before time zero to begin, so that those who join then have staked and connected.
+pub(crate) fn lead_time(stage: &Stage) -> Duration {
+    Duration::from_secs(2) + Duration::from_micros(500) * stage.cast.provers.len() as u32
 }
 
 fn ended(log: &Path) -> anyhow::Error {

@@ -10,6 +10,7 @@ use coppice_backend::Purpose;
 use coppice_client::{Client, Error, Signer};
 use coppice_market::{Blob, Instruction, RefusalCode, Registration, RollupEvent};
 use coppice_proof::{BatchId, ProofSystem, Sequence, State, Transactions};
+use futures::future::try_join_all;
 use futures::stream::BoxStream;
 
 use crate::cast::{Operator, Rollup};
@@ -56,6 +57,16 @@ impl Operation {
             known => known.map(|view| (view.next_sequence, view.next_cursor))?,
         };
         Ok(Self { rollup: rollup.clone(), registration, system, signer, first, first_cursor })
+    }
+
+    /// Opens every rollup of the cast, each through the `client` of its number.
+    pub(crate) async fn open_all(
+        stage: &Stage,
+        client: impl Fn(usize) -> Result<Client, Error>,
+    ) -> Result<Vec<Self>> {
+        let rollups = stage.cast.rollups.iter().enumerate();
+        try_join_all(rollups.map(async |(number, it)| Self::open(stage, it, client(number)?).await))
+            .await
     }
 
     /// The rollup's events since it was opened.
