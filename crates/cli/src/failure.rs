@@ -1,8 +1,6 @@
 //! Why a command did not succeed, in terms that both a person and a script can act on.
 
 use std::fmt::Display;
-use std::io;
-use std::path::Path;
 
 use coppice_coordinator::{ConfigError, NodeError};
 use coppice_market::{RefusalCode, Span};
@@ -50,16 +48,6 @@ impl Failure {
     /// A fault in what the user gave us.
     pub(crate) fn bad_input(code: &str, message: impl Display) -> Self {
         Self::new(Exit::BadInput, code, message)
-    }
-
-    pub(crate) fn unreadable(path: &Path, error: &io::Error) -> Self {
-        let message = format!("cannot read {}: {error}; check the path", path.display());
-        Self::bad_input("cannot_read", message)
-    }
-
-    pub(crate) fn unwritable(path: &Path, error: &io::Error) -> Self {
-        let message = format!("cannot write {}: {error}; choose another path", path.display());
-        Self::bad_input("cannot_write", message)
     }
 
     /// A backend could not give a verdict, which says nothing about any proof.

@@ -7,6 +7,7 @@
 mod account;
 mod commands;
 mod failure;
+mod files;
 mod logging;
 mod options;
 mod output;

@@ -3,8 +3,8 @@
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use coppice_lab::attack::{Attack, compare_all};
 
-use super::scenario_options::ScenarioOptions;
 use crate::failure::{Exit, Failure, Outcome};
+use crate::options::ScenarioOptions;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\

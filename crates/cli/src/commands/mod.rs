@@ -10,13 +10,10 @@ mod coordinator;
 mod dev;
 mod drill;
 mod genesis;
-mod lab_provers;
 mod ledger;
 mod node;
 mod prover;
-mod report_options;
 mod rollup;
-mod scenario_options;
 mod sim;
 mod stake;
 mod status;
@@ -87,9 +84,9 @@ impl Command {
             Self::Sim(arguments) => sim::run(&arguments, output),
             Self::Attack(arguments) => attack::run(&arguments, output),
             Self::Drill(arguments) => drill::run(&arguments, output),
-            Self::Bench(arguments) => bench::run(&arguments, output),
+            Self::Bench(arguments) => block_on(bench::run(arguments, output)),
             Self::Backend(command) => command.run(output),
-            Self::LabProvers => lab_provers::run(),
+            Self::LabProvers => Ok(coppice_lab::live::fleet::host()?),
             Self::Wallet(command) => block_on(command.run(output)),
             Self::Rollup(command) => block_on(command.run(output)),
             Self::Batch(command) => block_on(command.run(output)),

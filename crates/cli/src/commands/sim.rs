@@ -2,9 +2,8 @@
 
 use coppice_lab::sim::simulate;
 
-use super::report_options::ReportOptions;
-use super::scenario_options::ScenarioOptions;
 use crate::failure::Outcome;
+use crate::options::{ReportOptions, ScenarioOptions};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\

@@ -1,22 +1,28 @@
 //! Flags that several commands share, each with what it takes to act on it.
 
 mod backend;
+mod card;
 mod keystore;
 mod network;
 mod node;
 mod password;
 mod profile;
+mod report;
+mod scenario;
 mod signer;
 mod transactions;
 
 use coppice_market::Span;
 
 pub(crate) use backend::BackendOptions;
+pub(crate) use card::parse_card;
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
 pub(crate) use network::NetworkOptions;
 pub(crate) use node::{NodeOptions, bind_address};
 pub(crate) use password::PasswordOptions;
 pub(crate) use profile::{ProfileOptions, parse_settings};
+pub(crate) use report::{ReportOptions, conclude};
+pub(crate) use scenario::ScenarioOptions;
 pub(crate) use signer::{OrderOptions, SignerOptions};
 pub(crate) use transactions::Format;
 

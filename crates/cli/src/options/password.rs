@@ -2,14 +2,15 @@
 //!
 //! There is no flag for the password itself, because other users can read a process's arguments.
 
+use std::env;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
-use std::{env, fs};
 
 use coppice_protocol::{Key, keystore};
 use zeroize::Zeroizing;
 
 use crate::failure::{Failure, Outcome};
+use crate::files;
 
 const VARIABLE: &str = "COPPICE_PASSWORD";
 
@@ -48,7 +49,7 @@ impl PasswordOptions {
         let Some(path) = &self.password_file else {
             return Ok(env::var(VARIABLE).ok().map(Zeroizing::new));
         };
-        let text = fs::read_to_string(path).map_err(|error| Failure::unreadable(path, &error))?;
+        let text = files::read_text(path)?;
         Ok(Some(Zeroizing::new(text).trim_end_matches(['\r', '\n']).to_owned().into()))
     }
 }

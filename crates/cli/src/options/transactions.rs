@@ -1,11 +1,11 @@
 //! The file in which a user keeps a batch's transactions.
 
-use std::fs;
 use std::path::Path;
 
 use coppice_proof::{InvalidTransactions, Transactions};
 
 use crate::failure::{Failure, Outcome};
+use crate::files;
 
 /// How a file sets its transactions apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, strum::Display)]
@@ -22,7 +22,7 @@ pub(crate) enum Format {
 
 impl Format {
     pub(crate) fn read(self, path: &Path) -> Outcome<Transactions> {
-        self.parse(fs::read(path).map_err(|error| Failure::unreadable(path, &error))?)
+        self.parse(files::read(path)?)
     }
 
     fn parse(self, contents: Vec<u8>) -> Outcome<Transactions> {

@@ -4,6 +4,7 @@ mod progress;
 mod proof;
 mod status;
 mod submit;
+mod terms;
 mod verify;
 mod watch;
 

@@ -1,14 +1,14 @@
 //! `coppice batch proof`
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use coppice_client::Client;
 use coppice_proof::BatchId;
 use serde_json::json;
 
-use super::verify::Terms;
-use crate::failure::{Failure, Outcome};
+use super::terms::Terms;
+use crate::failure::Outcome;
+use crate::files;
 use crate::options::{BackendOptions, NetworkOptions};
 use crate::output::Output;
 
@@ -55,6 +55,6 @@ pub(super) async fn download(
 ) -> Outcome<(PathBuf, bytes::Bytes)> {
     let proof = client.final_proof(batch).await?;
     let path = out.unwrap_or_else(|| format!("{}-{}.proof", batch.rollup, batch.sequence).into());
-    fs::write(&path, &proof).map_err(|error| Failure::unwritable(&path, &error))?;
+    files::write(&path, &proof)?;
     Ok((path, proof))
 }

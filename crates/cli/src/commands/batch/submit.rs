@@ -8,7 +8,7 @@ use coppice_market::{Admission, BatchRecord, RefusalCode, Span, Timestamp};
 use coppice_proof::{BatchId, RollupName, Sequence, Transactions};
 use serde::Serialize;
 
-use super::verify::Terms;
+use super::terms::Terms;
 use super::{progress, proof};
 use crate::failure::{Failure, Outcome};
 use crate::options::{BackendOptions, Format, SignerOptions};

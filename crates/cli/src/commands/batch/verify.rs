@@ -1,19 +1,16 @@
 //! `coppice batch verify`
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use coppice_client::Client;
-use coppice_proof::{
-    BatchId, CheckError, Digest, Profile, ProofSystem, StandIn, StandInConfig, State, Transactions,
-};
+use coppice_proof::{BatchId, Digest, State};
 use coppice_protocol::GenesisFile;
 use serde_json::json;
 
-use crate::failure::{Exit, Failure, Outcome};
+use super::terms::{Standard, Terms};
+use crate::failure::Outcome;
+use crate::files;
 use crate::options::{BackendOptions, Format, ProfileOptions};
 use crate::output::Output;
-use crate::shell;
 
 const EXAMPLES: &str = "\
 This asks no coordinator, and believes nothing that the proof says of itself: the transactions, the
@@ -68,7 +65,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
         (_, Some(rate), _) => Standard::HashRate(rate),
         (.., identity) => Standard::Identity(identity.expect("clap asks for one of the three")),
     };
-    let proof = fs::read(proof).map_err(|error| Failure::unreadable(proof, &error))?;
+    let proof = files::read(proof)?;
     let transactions = format.read(transactions)?;
     let terms = Terms { batch: *batch, profile, start: *start, standard };
     let end = terms.check(&arguments.backends, &transactions, &proof)?;
@@ -80,117 +77,4 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let data = json!({ "valid": true, "batch": batch, "transaction_count": count, "end": end });
     output.print(&data, text);
     Ok(())
-}
-
-/// All that a final proof is checked against, besides the transactions.
-pub(super) struct Terms {
-    batch: BatchId,
-    profile: Profile,
-    start: State,
-    standard: Standard,
-}
-
-/// What the genesis file says that a proof system must be.
-#[derive(Clone, Copy)]
-enum Standard {
-    HashRate(u64),
-    Identity(Digest),
-}
-
-impl Standard {
-    fn of(genesis: &GenesisFile, profile: &Profile) -> Self {
-        let pin = genesis.backends.get(&profile.system);
-        pin.map_or(Self::HashRate(genesis.stand_in.hashes_per_second), |it| {
-            Self::Identity(it.identity)
-        })
-    }
-}
-
-impl Terms {
-    /// The terms on which the network says that it accepted `batch`.
-    pub(super) async fn ask(client: &Client, batch: BatchId) -> Outcome<Self> {
-        let profile = client.rollup(batch.rollup).await?.registration.profile;
-        let standard = Standard::of(&*client.genesis().await?, &profile);
-        let start = client.batch(batch).await?.record.admission.start;
-        Ok(Self { batch, profile, start, standard })
-    }
-
-    /// Checks `proof`, and returns the state after the batch.
-    pub(super) fn check(
-        &self,
-        backends: &BackendOptions,
-        transactions: &Transactions,
-        proof: &[u8],
-    ) -> Outcome<State> {
-        let Self { batch, profile, start, .. } = self;
-        let checked =
-            self.system(backends)?.check_final(profile, *batch, *start, transactions, proof);
-        checked.map_err(|error| match error {
-            CheckError::Unavailable(reason) => Failure::bad_backend(profile.system, reason),
-            CheckError::Rejected(reason) => {
-                let message = format!(
-                    "this is no proof of {batch} with these transactions: {reason}\n\
-                     If they are the right ones, check --start, and that the rollup registered \
-                     with {}.",
-                    ProfileOptions::flags(profile)
-                );
-                Failure::new(Exit::Failed, "bad_proof", message)
-            }
-        })
-    }
-
-    fn system(&self, backends: &BackendOptions) -> Outcome<Box<dyn ProofSystem>> {
-        let name = self.profile.system;
-        let trouble = match self.standard {
-            // The caps protect coordinators from a rollup, and have no bearing on a proof.
-            Standard::HashRate(hashes_per_second) if name.as_str() == StandIn::NAME => {
-                let (max_padding_bytes, max_check_hashes) = (u32::MAX, u64::MAX);
-                let config =
-                    StandInConfig { hashes_per_second, max_padding_bytes, max_check_hashes };
-                return Ok(Box::new(StandIn::new(config)));
-            }
-            Standard::HashRate(_) => "nothing pins it; check --system, or give --identity".into(),
-            Standard::Identity(pinned) => match backends.start(name)? {
-                Some(process) if process.identity() == pinned => return Ok(Box::new(process)),
-                Some(process) => format!("its identity is {}, not {pinned}", process.identity()),
-                None => format!("give its program with --backend {name}=PROGRAM"),
-            },
-        };
-        Err(Failure::bad_backend(name, trouble))
-    }
-
-    /// Whether the check takes a program that `backends` does not name.
-    pub(super) fn lacks_a_backend(&self, backends: &BackendOptions) -> bool {
-        matches!(self.standard, Standard::Identity(_))
-            && !backends.programs().contains_key(&self.profile.system)
-    }
-
-    /// The command that makes the same check offline.
-    pub(super) fn command(
-        &self,
-        backends: &BackendOptions,
-        proof: &Path,
-        transactions: &Path,
-        format: Format,
-    ) -> String {
-        let Self { batch, profile, start, standard } = self;
-        let (proof, transactions) =
-            (shell::quote(proof.display()), shell::quote(transactions.display()));
-        let standard = match standard {
-            Standard::HashRate(rate) => format!("--hash-rate {rate}"),
-            Standard::Identity(identity) => {
-                let program = backends.programs().remove(&profile.system);
-                let program = program.map_or("PROGRAM".into(), String::from);
-                let backend = shell::quote(format!("{}={program}", profile.system));
-                format!("--identity {identity} --backend {backend}")
-            }
-        };
-        format!(
-            "{} batch verify {} --proof {proof} --transactions {transactions} --format {format} \
-             --start {start} {standard} {}",
-            shell::program(),
-            shell::quote(batch),
-            ProfileOptions::flags(profile),
-        )
-    }
 }

@@ -3,8 +3,8 @@
 use coppice_market::Member;
 
 use super::consent::ConsentOptions;
-use crate::commands::genesis::parse_member;
 use crate::failure::Outcome;
+use crate::options::parse_card;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
@@ -15,7 +15,7 @@ Example:
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// Each newcomer: its key's address, where clients reach it, and where its peers do
-    #[arg(required = true, value_name = "ADDRESS,HOST:PORT,HOST:PORT", value_parser = parse_member)]
+    #[arg(required = true, value_name = "ADDRESS,HOST:PORT,HOST:PORT", value_parser = parse_card)]
     newcomers: Vec<Member>,
     #[command(flatten)]
     consent: ConsentOptions,

@@ -1,14 +1,13 @@
 //! `coppice coordinator init`
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use coppice_coordinator::Config;
 use coppice_protocol::{Key, Member};
 use serde_json::json;
 
 use crate::failure::{Failure, Outcome};
+use crate::files;
 use crate::options::{NetworkOptions, PasswordOptions, bind_address};
 use crate::output::Output;
 
@@ -60,12 +59,15 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         genesis = Some(client.genesis().await?);
         members = client.membership().await?.present().members.clone();
     }
-    fs::create_dir_all(&folder).map_err(|error| Failure::unwritable(&folder, &error))?;
+    files::create_folder(&folder)?;
     password.lock(&folder.join("key.json"), &key)?;
     let (config, copy) = (folder.join("node.toml"), folder.join("genesis.toml"));
-    create(&config, &Config::template(bind_address(&public), bind_address(&peer), &members))?;
+    files::create(
+        &config,
+        &Config::template(bind_address(&public), bind_address(&peer), &members),
+    )?;
     if let Some(genesis) = genesis {
-        create(&copy, &genesis.to_toml())?;
+        files::create(&copy, &genesis.to_toml())?;
     }
 
     let (card, config, copy) =
@@ -86,9 +88,4 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     }
     output.print(&json!({ "address": address, "card": card, "config": config.to_string() }), &card);
     Ok(())
-}
-
-fn create(path: &Path, text: &str) -> Outcome {
-    let written = File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes()));
-    written.map_err(|error| Failure::unwritable(path, &error))
 }

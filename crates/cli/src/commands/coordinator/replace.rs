@@ -4,8 +4,8 @@ use coppice_market::Member;
 use coppice_proof::Address;
 
 use super::consent::ConsentOptions;
-use crate::commands::genesis::parse_member;
 use crate::failure::Outcome;
+use crate::options::parse_card;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
@@ -19,7 +19,7 @@ pub(crate) struct Arguments {
     #[arg(value_name = "ADDRESS")]
     leaver: Address,
     /// The newcomer: its key's address, where clients reach it, and where its peers do
-    #[arg(value_name = "ADDRESS,HOST:PORT,HOST:PORT", value_parser = parse_member)]
+    #[arg(value_name = "ADDRESS,HOST:PORT,HOST:PORT", value_parser = parse_card)]
     newcomer: Member,
     #[command(flatten)]
     consent: ConsentOptions,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use coppice_lab::drill::shares::Histories;
 
-use crate::commands::report_options::conclude;
 use crate::failure::{Failure, Outcome};
+use crate::options::conclude;
 use crate::output::Output;
 
 const EXAMPLE: &str = "\

@@ -7,7 +7,9 @@ mod options;
 mod prepare;
 mod share;
 
+use self::options::{PaceOptions, PackingOptions};
 use crate::failure::Outcome;
+use crate::options::{BackendOptions, ReportOptions, ScenarioOptions};
 use crate::output::Output;
 
 const DETAILS: &str = "\
@@ -24,15 +26,15 @@ pub(crate) struct Arguments {
     #[command(subcommand)]
     command: Option<Command>,
     #[command(flatten)]
-    scenario: Option<super::scenario_options::ScenarioOptions>,
+    scenario: Option<ScenarioOptions>,
     #[command(flatten)]
-    pace: options::PaceOptions,
+    pace: PaceOptions,
     #[command(flatten)]
-    packing: options::PackingOptions,
+    packing: PackingOptions,
     #[command(flatten)]
-    backends: crate::options::BackendOptions,
+    backends: BackendOptions,
     #[command(flatten)]
-    reporting: super::report_options::ReportOptions,
+    reporting: ReportOptions,
 }
 
 #[derive(clap::Subcommand)]

@@ -9,8 +9,8 @@ use coppice_lab::live::cluster::{PASSWORD, Site};
 use serde_json::json;
 
 use super::options::PaceOptions;
-use crate::commands::scenario_options::ScenarioOptions;
 use crate::failure::{Failure, Outcome};
+use crate::options::ScenarioOptions;
 use crate::output::Output;
 use crate::runtime::block_on;
 

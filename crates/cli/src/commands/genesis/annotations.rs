@@ -49,10 +49,10 @@ pub(super) fn annotated(genesis: &GenesisFile) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::commands::genesis::new::parse_member;
+    use crate::options::parse_card;
 
     fn named(name: &str) -> GenesisFile {
-        let founder = parse_member(&format!("0x{},oak:1,oak:2", "ab".repeat(20))).unwrap();
+        let founder = parse_card(&format!("0x{},oak:1,oak:2", "ab".repeat(20))).unwrap();
         GenesisFile::new(name, vec![founder])
     }
 

@@ -5,7 +5,6 @@ mod found;
 mod new;
 mod show;
 
-pub(super) use self::new::parse_member;
 use crate::failure::Outcome;
 use crate::output::Output;
 

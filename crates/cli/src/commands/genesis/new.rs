@@ -1,18 +1,17 @@
 //! `coppice genesis new`
 
-use std::fs::File;
-use std::io::Write;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use coppice_market::{Amount, Policy};
 use coppice_proof::{Address, calibrate};
-use coppice_protocol::{GenesisFile, Member, RpcUrl};
+use coppice_protocol::{GenesisFile, Member};
 use serde_json::json;
 
 use super::annotations::annotated;
-use crate::failure::{Failure, Outcome};
-use crate::options::BackendOptions;
+use crate::failure::Outcome;
+use crate::files;
+use crate::options::{BackendOptions, parse_card};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
@@ -32,7 +31,7 @@ pub(crate) struct Arguments {
     /// A coordinator's card: its key's address, where clients reach it, and where its peers do.
     /// Repeat it for each; an odd number is best
     #[arg(long, required = true, value_name = "ADDRESS,HOST:PORT,HOST:PORT")]
-    #[arg(value_parser = parse_member)]
+    #[arg(value_parser = parse_card)]
     coordinator: Vec<Member>,
     /// An opening balance; may be repeated
     #[arg(long, value_name = "ADDRESS=AMOUNT", value_parser = parse_balance)]
@@ -67,9 +66,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
 
     // A network cannot start again without its genesis file, so one is never overwritten.
     let path = arguments.out;
-    File::create_new(&path)
-        .and_then(|mut file| file.write_all(annotated(&genesis).as_bytes()))
-        .map_err(|error| Failure::unwritable(&path, &error))?;
+    files::create(&path, &annotated(&genesis))?;
 
     let (id, file) = (genesis.id(), path.display());
     let next = "Give every coordinator a copy, to run `coppice genesis found` with.";
@@ -78,20 +75,6 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let text = format!("Wrote {file}, for network {id}.\n{next}\n{clients}");
     output.print(&json!({ "network": id, "file": file.to_string(), "rpc_urls": urls }), text);
     Ok(())
-}
-
-pub(crate) fn parse_member(text: &str) -> Result<Member, String> {
-    let [address, rpc, peer] = text.split(',').collect::<Vec<_>>()[..] else {
-        return Err(
-            "give the card itself, as in $(cat north.card): three parts, with commas between"
-                .into(),
-        );
-    };
-    Ok(Member {
-        address: address.parse().map_err(|error| format!("{error}"))?,
-        rpc_url: rpc.parse::<RpcUrl>().map_err(|error| error.to_string())?.to_string(),
-        peer: peer.into(),
-    })
 }
 
 fn parse_balance(text: &str) -> Result<(Address, Amount), String> {

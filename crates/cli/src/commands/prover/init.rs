@@ -1,7 +1,7 @@
 //! `coppice prover init`
 
 use std::num::NonZero;
-use std::{fs, path, thread};
+use std::{path, thread};
 
 use coppice_client::Signer;
 use coppice_market::Instruction;
@@ -14,6 +14,7 @@ use tokio::task::block_in_place;
 use super::settings::{FileOption, Settings, WorkOptions};
 use crate::account::Account;
 use crate::failure::{Exit, Failure, Outcome};
+use crate::files;
 use crate::options::SignerOptions;
 use crate::output::Output;
 use crate::shell;
@@ -69,9 +70,8 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     } else {
         (settings.owner, settings.stake) = (Some(signer.account()), None);
     }
-    fs::create_dir_all(path.parent().unwrap_or(&path))
-        .and_then(|()| fs::write(&path, settings.commented()))
-        .map_err(|error| Failure::unwritable(&path, &error))?;
+    files::create_folder(path.parent().unwrap_or(&path))?;
+    files::write(&path, settings.commented())?;
 
     let account = Account::read(signer.client(), signer.account()).await?;
     let next = format!("{} prover run{}", shell::program(), file.flag());

@@ -1,7 +1,6 @@
 //! A prover's settings: flags over variables over the file that `coppice prover init` wrote.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -12,6 +11,7 @@ use coppice_protocol::{GenesisFile, NetworkId};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, Outcome};
+use crate::files;
 use crate::options::{BackendOptions, KeystoreOptions};
 use crate::shell;
 
@@ -79,7 +79,7 @@ impl FileOption {
         if self.config.is_none() && !path.exists() {
             return Ok(Settings::default());
         }
-        let text = fs::read_to_string(&path).map_err(|error| Failure::unreadable(&path, &error))?;
+        let text = files::read_text(&path)?;
         let mut settings: Settings = toml::from_str(&text).map_err(|error| {
             let advice = format!("{} is wrong; correct it and try again\n{error}", path.display());
             Failure::bad_input("bad_config", advice)

@@ -6,7 +6,8 @@ use coppice_proof::Address;
 use coppice_protocol::keystore;
 use serde::Serialize;
 
-use crate::failure::{Failure, Outcome};
+use crate::failure::Outcome;
+use crate::files;
 use crate::options::Wallets;
 use crate::output::Output;
 use crate::table::Table;
@@ -30,16 +31,16 @@ struct Wallet {
 
 pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let folder = arguments.wallets.folder();
-    let files = match fs::read_dir(&folder) {
-        Ok(files) => files.flatten().collect(),
+    let found = match fs::read_dir(&folder) {
+        Ok(found) => found.flatten().collect(),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        Err(error) => return Err(Failure::unreadable(&folder, &error)),
+        Err(error) => return Err(files::unreadable(&folder, &error)),
     };
     let read = |file: &fs::DirEntry| {
         let address = keystore::address(&file.path()).ok()?;
         Some(Wallet { name: file.file_name().into_string().ok()?, address })
     };
-    let mut wallets: Vec<_> = files.iter().filter_map(read).collect();
+    let mut wallets: Vec<_> = found.iter().filter_map(read).collect();
     wallets.sort();
 
     let mut table = Table::with_header(&["name", "address"]);

@@ -1,4 +1,4 @@
-//! What `coppice sim` and `coppice drill` have in common.
+//! Which scenario `sim`, `attack` or `drill` plays, and under which policy.
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -1,32 +1,16 @@
-//! `coppice bench`
-
-mod over_time;
+//! `coppice bench` without a subcommand
 
 use std::time::Duration;
 
 use coppice_lab::bench::throughput::{self, DiskFigures, Figures, Options};
 
-use self::over_time::OverTime;
 use crate::failure::Outcome;
 use crate::output::Output;
-use crate::runtime::{block_on, this_program, unless_stopped};
-
-const DETAILS: &str = "\
-Five real coordinators run with fsync, signatures and vetting on. They are saturated by 600 provers \
-whose proofs take next to no work, on batches of 256 transactions, and every final proof is checked.
-
-The coordinators' data goes under TMPDIR, which should be on the disk that you mean to measure. \
-With --proof-bytes 250000 it needs 11 GB free, and on a fast disk 0.6 GB more for each core.
-
-Examples:
-  coppice bench
-  coppice bench --proof-bytes 250000 --json";
+use crate::runtime::{this_program, unless_stopped};
 
 #[derive(clap::Args)]
-#[command(after_help = DETAILS, args_conflicts_with_subcommands = true)]
-pub(crate) struct Arguments {
-    #[command(subcommand)]
-    over_time: Option<OverTime>,
+#[group(skip)]
+pub(super) struct Arguments {
     /// How long to measure for, after five seconds of warm-up
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
@@ -40,20 +24,15 @@ fn proof_bytes() -> impl clap::builder::TypedValueParser<Value = u32> {
     clap::value_parser!(u32).range(..=most)
 }
 
-pub(crate) fn run(arguments: &Arguments, output: Output) -> Outcome {
-    if let Some(over_time) = &arguments.over_time {
-        return over_time.run(output);
-    }
+pub(super) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let options = Options {
         program: this_program()?,
         duration: Duration::from_secs(arguments.seconds.into()),
         proof_bytes: arguments.proof_bytes,
     };
-    block_on(async {
-        let figures = unless_stopped(throughput::run(&options)).await??;
-        output.print(&figures, describe(&figures));
-        Ok(())
-    })
+    let figures = unless_stopped(throughput::run(&options)).await??;
+    output.print(&figures, describe(&figures));
+    Ok(())
 }
 
 fn describe(figures: &Figures) -> String {

@@ -1,6 +1,5 @@
 //! How `coppice sim` and `coppice drill` end: with a report, and an exit status to match.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use coppice_lab::page;
@@ -9,8 +8,9 @@ use coppice_lab::sim::sizing::Sizing;
 use serde::Serialize;
 use serde_json::json;
 
-use super::scenario_options::ScenarioOptions;
+use super::ScenarioOptions;
 use crate::failure::{Exit, Failure, Outcome};
+use crate::files;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -61,7 +61,7 @@ pub(crate) fn conclude(
     output.print(&Findings { report, sizing }, format!("{report}\n{fleets}"));
     if let Some(path) = html {
         let page = page::render(title, report, sizing);
-        fs::write(path, page).map_err(|error| Failure::unwritable(path, &error))?;
+        files::write(path, page)?;
         output.note(&json!({ "html": path }), format!("Wrote {}.", path.display()));
     }
     if report.passed() {
