@@ -1,35 +1,21 @@
-//! Real coordinators inside a test's own process: sockets, signatures, fsync and all.
-//!
-//! Anything that goes wrong here panics, and fails the test. Set `RUST_LOG` to see the nodes' logs.
+//! What other crates' tests share: a [`Cluster`] in their own process, [`Links`] and a
+//! [`MemoryDisk`] that they can break, and a [`Flood`] to set on the open ports.
 
+mod cluster;
 mod flood;
-mod host;
 mod links;
-mod membership;
 mod memory_disk;
 mod python;
-mod web;
 
-use std::fs;
-use std::path::Path;
 use std::time::Duration;
 
-use coppice_client::{Client, Signer};
-use coppice_coordinator::Config;
-use coppice_market::{Amount, Instruction};
-use coppice_protocol::{GenesisFile, Key, Member, NodeStatus, RpcUrl};
-use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
-use tracing_subscriber::EnvFilter;
 
+pub use self::cluster::{Builder, Cluster, FUNDS};
 pub use self::flood::{Attack, Flood, JUNK};
-use self::host::{Host, Port};
 pub use self::links::{Links, Way};
 pub use self::memory_disk::{MemoryDisk, Platter};
 pub use self::python::python;
-
-/// What the faucet gives, unless the test says otherwise.
-pub const FUNDS: Amount = Amount(1_000_000_000);
 
 /// Only a test that has failed waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -45,200 +31,4 @@ pub async fn eventually<T>(wanted: &str, mut probe: impl AsyncFnMut() -> Option<
         }
     });
     found.await.unwrap_or_else(|_| panic!("gave up waiting for {wanted}"))
-}
-
-/// A network's coordinators, numbered from 0. Dropping it kills them and deletes their disks.
-pub struct Cluster {
-    genesis: GenesisFile,
-    seats: Vec<Seat>,
-    folder: TempDir,
-}
-
-struct Seat {
-    key: Key,
-    config: Config,
-    host: Option<Host>,
-    _ports: [Port; 2],
-}
-
-impl Seat {
-    fn new(folder: &Path, node: usize) -> Seat {
-        let ports = [Port::reserve(), Port::reserve()];
-        let [clients, peers] = ports.each_ref().map(Port::address);
-        let (data_dir, genesis) =
-            (folder.join(format!("node-{node}")), folder.join("genesis.toml"));
-        let config = Config::new(data_dir, folder.join("key"), genesis, clients, peers);
-        Seat { key: Key::random(), config, host: None, _ports: ports }
-    }
-
-    fn member(&self) -> Member {
-        Member {
-            address: self.key.address(),
-            rpc_url: format!("https://{}", self.config.listen),
-            peer: self.config.peer_listen.to_string(),
-        }
-    }
-}
-
-/// A cluster that has not been founded yet.
-pub struct Builder(Cluster);
-
-impl Builder {
-    /// Edits the genesis file.
-    pub fn genesis(mut self, edit: impl FnOnce(&mut GenesisFile)) -> Builder {
-        edit(&mut self.0.genesis);
-        self
-    }
-
-    /// Edits every node's config.
-    pub fn config(mut self, mut edit: impl FnMut(&mut Config)) -> Builder {
-        self.0.seats.iter_mut().for_each(|seat| edit(&mut seat.config));
-        self
-    }
-
-    /// Founds the network, and waits until every node serves.
-    pub async fn start(self) -> Cluster {
-        let Builder(mut cluster) = self;
-        fs::write(&cluster.seats[0].config.genesis, cluster.genesis.to_toml()).expect("a disk");
-        for node in 0..cluster.seats.len() {
-            let Seat { key, config, .. } = &cluster.seats[node];
-            coppice_coordinator::found(config, key).await.expect("a new network can be founded");
-            cluster.restart(node);
-        }
-        cluster.ready().await;
-        cluster
-    }
-}
-
-impl Cluster {
-    /// Starts `size` coordinators, with the default rules and a faucet.
-    pub async fn start(size: usize) -> Cluster {
-        Cluster::builder(size).start().await
-    }
-
-    /// The same, with a chance to change things first.
-    pub fn builder(size: usize) -> Builder {
-        let logs = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env());
-        let _ = logs.with_test_writer().try_init();
-
-        let folder = tempfile::tempdir().expect("a temporary folder");
-        let seats: Vec<_> = (0..size).map(|node| Seat::new(folder.path(), node)).collect();
-        let mut genesis = GenesisFile::new("testbed", seats.iter().map(Seat::member).collect());
-        genesis.faucet = Some(FUNDS);
-        Builder(Cluster { genesis, seats, folder })
-    }
-
-    /// The network's genesis file.
-    pub fn genesis(&self) -> &GenesisFile {
-        &self.genesis
-    }
-
-    /// A node's key.
-    pub fn key(&self, node: usize) -> &Key {
-        &self.seats[node].key
-    }
-
-    /// A node's config, which takes effect when it is next started.
-    pub fn config(&mut self, node: usize) -> &mut Config {
-        &mut self.seats[node].config
-    }
-
-    /// Where clients reach each node.
-    pub fn urls(&self) -> Vec<String> {
-        self.seats.iter().map(|seat| RpcUrl::of(&seat.member()).to_string()).collect()
-    }
-
-    /// The same without TLS, for tests that speak gRPC themselves or tamper with what is said.
-    pub fn cleartext_urls(&self) -> Vec<String> {
-        self.seats.iter().map(|seat| format!("http://{}", seat.config.listen)).collect()
-    }
-
-    /// A client that knows of every node.
-    pub fn client(&self) -> Client {
-        Client::builder(self.urls()).patience(PATIENCE).build().expect("the URLs are sound")
-    }
-
-    /// A client that knows of one node only.
-    pub fn client_of(&self, node: usize) -> Client {
-        let builder = Client::builder([&self.urls()[node]]);
-        builder.patience(PATIENCE).build().expect("the URL is sound")
-    }
-
-    /// A new account that has been to the faucet.
-    pub async fn signer(&self) -> Signer {
-        let signer = Signer::new(self.client(), Key::random());
-        signer.order(Instruction::Faucet).await.expect("the faucet pays");
-        signer
-    }
-
-    /// What a node says of itself, if it answers.
-    pub async fn status(&self, node: usize) -> Option<NodeStatus> {
-        self.client_of(node).node_statuses().await.pop()?.1.ok()
-    }
-
-    /// Waits until every node that was started serves.
-    pub async fn ready(&self) {
-        for (node, seat) in self.seats.iter().enumerate() {
-            let Some(host) = &seat.host else { continue };
-            let probe = async || {
-                assert!(!host.has_ended(), "node {node} has failed");
-                self.status(node).await.filter(|status| status.ready)
-            };
-            eventually(&format!("node {node} to serve"), probe).await;
-        }
-    }
-
-    /// Waits until a node serves and has its own copy of everything.
-    pub async fn whole(&self, node: usize) {
-        let is_whole = |status: &NodeStatus| status.ready && status.repairing.is_none();
-        let probe = async || self.status(node).await.filter(is_whole);
-        eventually(&format!("node {node} to be whole"), probe).await;
-    }
-
-    /// Waits until some node says that it leads.
-    pub async fn leader(&self) -> usize {
-        let leads = |status: &NodeStatus| status.ready && status.leader == Some(status.coordinator);
-        let probe = async || {
-            let statuses = self.client().node_statuses().await;
-            let (url, _) = statuses.iter().find(|(_, status)| status.as_ref().is_ok_and(leads))?;
-            self.urls().iter().position(|known| known == url)
-        };
-        eventually("a leader", probe).await
-    }
-
-    /// Ends a node without warning. What it had written survives, as after `kill -9`.
-    pub fn kill(&mut self, node: usize) {
-        self.take_host(node).kill().expect("the node was well");
-    }
-
-    /// Ends a node in good order.
-    pub fn stop(&mut self, node: usize) {
-        self.take_host(node).stop().expect("the node was well");
-    }
-
-    /// Kills a node and empties its disk.
-    pub fn wipe(&mut self, node: usize) {
-        self.kill(node);
-        fs::remove_dir_all(&self.seats[node].config.data_dir).expect("the disk can be emptied");
-    }
-
-    /// Starts a node that is down, without waiting for it to serve.
-    pub fn restart(&mut self, node: usize) {
-        let Seat { key, config, host, .. } = &mut self.seats[node];
-        assert!(host.is_none(), "node {node} is running already");
-        *host = Some(Host::start(config.clone(), key.clone()));
-    }
-
-    fn take_host(&mut self, node: usize) -> Host {
-        self.seats[node].host.take().expect("the node is running")
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        for host in self.seats.iter_mut().filter_map(|seat| seat.host.take()) {
-            let result = host.kill();
-            assert!(result.is_ok() || std::thread::panicking(), "a node failed: {result:?}");
-        }
-    }
 }

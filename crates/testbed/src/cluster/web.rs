@@ -8,7 +8,7 @@ use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 
-use crate::Cluster;
+use super::Cluster;
 
 impl Cluster {
     /// A running node's whole answer to a request for `path`.

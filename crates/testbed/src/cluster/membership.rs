@@ -4,7 +4,8 @@ use coppice_client::Signer;
 use coppice_coordinator::NodeError;
 use coppice_market::{Membership, Proposal};
 
-use crate::{Cluster, Seat, eventually};
+use super::{Cluster, Seat};
+use crate::eventually;
 
 impl Cluster {
     /// Makes a seat for a newcomer, who is told of one running node. It is not started.
