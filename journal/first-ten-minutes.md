@@ -41,6 +41,10 @@ Every documented command worked as written, and no exit status contradicted `--h
 | `coppice submit` suggested `audit`; `batch show` and `rollup status` did not exist | `batch submit`; aliases |
 | `node --config north` and `--coordinator north.card` failed obscurely, and `node`'s usage hid `--config` | A folder will do; the error shows `$(cat …)`; both forms are shown |
 | The Python prover ended in a traceback on Ctrl-C, and the operator without a name | Quiet, and its usage |
+| With every coordinator down, the error quoted the last one's "try another coordinator" | It quotes only the reason |
+| `prover status` gave a pace (0.01 times the time) where the explorer gave a speed (83×) | A speed in both. `prover.toml` keeps the pace |
+| `sim` said that "[expect] holds" of a scenario that has none | It says only that no promise was broken |
+| The explorer's search box cut its hint short on a phone | A shorter hint |
 | Small things: no newline after curl's JSON, "in 27 s" for a batch that was over, "several rollups" unnamed, `--html` silent, "choose another --out" where there is none, nothing on why a newcomer wins so much on `dev` | Mended |
 
 We considered letting `prover init --force` drop the pin. But the file may also name an owner who
@@ -49,8 +53,4 @@ protects little. Deleting the file is one line, and always right.
 
 ## Left as it is
 
-- When every coordinator is down, the last one's "try another coordinator" is quoted in the error.
-- `prover status` gives a pace (0.01 times the time) where the explorer gives a speed (83×).
-- `sim` says that "[expect] holds" of a scenario that has none.
-- Amounts have no separators on the command line, so that they can be pasted back.
-- The explorer's search box cuts its hint short on a phone.
+Amounts have no separators on the command line, so that they can be pasted back.

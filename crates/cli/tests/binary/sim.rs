@@ -33,6 +33,13 @@ fn the_flags_override_the_file_and_the_same_seed_gives_the_same_report() {
 }
 
 #[test]
+fn a_scenario_without_limits_is_not_said_to_meet_them() {
+    let user = User::new();
+    user.write("scenario.toml", SCENARIO.split("[expect]").next().unwrap());
+    assert!(user.run(SIM).ends_with("Passed: no promise was broken."));
+}
+
+#[test]
 fn a_missed_limit_fails_and_still_prints_the_report() {
     let user = user_with("stretch_p99 = 0.5");
     user.fails(SIM, FAILED, "expectation_missed");

@@ -196,7 +196,7 @@ impl<'a> Hedge<'a> {
     fn fail(&mut self, index: Index, error: &ApiError) {
         self.running.retain(|&other| other != index);
         self.failures += 1;
-        self.last_failure = Some(format!("{}: {error}", self.transport.url(index)));
+        self.last_failure = Some(format!("{}: {}", self.transport.url(index), error.reason()));
 
         self.transport.trouble.notify_one();
         let idle = self.transport.state.lock().round.len().saturating_sub(self.running.len());

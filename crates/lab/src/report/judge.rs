@@ -11,6 +11,7 @@ use super::{Course, ProofCost, Report, Run, expect, proofs};
 use crate::checker::{Checker, most_live_leases};
 use crate::history::Observation;
 use crate::history::story::{JobStory, Story};
+use crate::scenario::Expect;
 
 /// Follows one run's history, which must come in order of time.
 pub struct Judge {
@@ -95,6 +96,7 @@ impl Judge {
             faults: gaps.finish(&story),
             violations: checker.conclude(&story),
             unmet: Vec::new(),
+            has_limits: scenario.expect != Expect::default(),
             course: course.finish(&story),
         };
         report.unmet = expect::unmet(&scenario.expect, &report);

@@ -72,6 +72,9 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// The limits in `[expect]` that were missed.
     pub unmet: Vec<Unmet>,
+    /// Whether `[expect]` sets any limit.
+    #[serde(skip)]
+    has_limits: bool,
     /// How it all unfolded.
     #[serde(skip)]
     pub course: Course,

@@ -52,7 +52,8 @@ impl Report {
 
     pub(crate) fn verdict(&self) -> &'static str {
         match (self.violations.is_empty(), self.unmet.is_empty()) {
-            (true, true) => "Passed: no promise was broken, and [expect] holds.",
+            (true, true) if self.has_limits => "Passed: no promise was broken, and [expect] holds.",
+            (true, true) => "Passed: no promise was broken.",
             (true, false) => "Failed: no promise was broken, but [expect] is missed.",
             (false, _) => "Failed: a promise was broken.",
         }

@@ -12,6 +12,8 @@ use tonic::Code;
 pub use self::code::ErrorCode;
 use crate::{Malformed, NetworkId};
 
+const TRY_ANOTHER: &str = "; try another coordinator";
+
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
@@ -36,7 +38,12 @@ impl ApiError {
 
     /// The coordinator cannot answer, because of `reason`.
     pub fn unavailable(reason: impl fmt::Display) -> Self {
-        Self::new(ErrorCode::Unavailable, format!("{reason}; try another coordinator"))
+        Self::new(ErrorCode::Unavailable, format!("{reason}{TRY_ANOTHER}"))
+    }
+
+    /// The message, less any advice to try another coordinator, for one who has tried them all.
+    pub fn reason(&self) -> &str {
+        self.message.strip_suffix(TRY_ANOTHER).unwrap_or(&self.message)
     }
 
     /// The coordinator has reached a bound, which `reason` names.

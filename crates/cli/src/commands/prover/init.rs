@@ -12,6 +12,7 @@ use serde_json::json;
 use tokio::task::block_in_place;
 
 use super::settings::{FileOption, Settings, WorkOptions};
+use super::speed::speed;
 use crate::account::Account;
 use crate::failure::{Exit, Failure, Outcome};
 use crate::files;
@@ -85,7 +86,7 @@ fn summary(account: &Account, settings: &Settings) -> Table {
     let mut table = account.table();
     table.field("slots", settings.slots.unwrap_or(1));
     for (system, pace) in &settings.paces {
-        table.field("pace", format!("{system}: {pace} times the reference prover's time"));
+        table.field("speed", format!("{system}: {}", speed(*pace)));
     }
     if let Some(most) = settings.max_at_risk {
         table.field("at risk", format!("at most {most}"));

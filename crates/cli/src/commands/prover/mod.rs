@@ -3,6 +3,7 @@
 mod init;
 mod run;
 mod settings;
+mod speed;
 mod status;
 
 use crate::failure::Outcome;

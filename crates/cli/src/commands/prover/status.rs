@@ -5,6 +5,7 @@ use coppice_protocol::RecentQuery;
 use serde::Serialize;
 
 use super::settings::FileOption;
+use super::speed::speed;
 use crate::account::Account;
 use crate::failure::Outcome;
 use crate::options::{NetworkOptions, Whose};
@@ -88,8 +89,8 @@ impl Status {
 
 fn record(Performance { system, pace, reliability, .. }: &Performance) -> String {
     let Some(pace) = pace else { return format!("{system}: none yet") };
-    let (pace, reliability) = (*pace as f64 / 1000.0, reliability / 10);
-    format!("{system}: {pace:.2} times the reference prover's time, {reliability}% reliable")
+    let (speed, reliability) = (speed(*pace as f64 / 1000.0), reliability / 10);
+    format!("{system}: {speed}, {reliability}% reliable")
 }
 
 fn reason(Slash { lease, amount, time, evidence, .. }: &Slash) -> String {

@@ -148,3 +148,9 @@ async fn an_eager_read_sends_one_early_copy_until_it_knows_how_far_away_it_is() 
     }
     assert_eq!(attempts, [2, 2, 2, 1, 1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_who_has_tried_every_coordinator_is_not_told_to_try_another() {
+    let error = hedge(&transport(0), &[Fail]).await.winner.unwrap_err().to_string();
+    assert!(error.ends_with(": no majority)"), "{error}");
+}
