@@ -95,6 +95,21 @@ fn every_kind_of_fault_costs_time_but_no_right_answer() {
 }
 
 #[test]
+fn provers_without_work_are_reported_as_the_simulator_reports_them() {
+    let (code, drilled, _) = Drill::start("absent.toml", "").finish();
+    assert_eq!(code, Some(0));
+    let simulated = Command::new(env!("CARGO_BIN_EXE_coppice"))
+        .args(["sim", "--json", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/drill/absent.toml")])
+        .output();
+    let simulated: Value = serde_json::from_slice(&simulated.unwrap().stdout).unwrap();
+
+    for (group, never_paid) in [("poor", 2), ("penniless", 2), ("too late", 0)] {
+        assert_eq!(drilled["provers"][group]["provers_never_paid"], never_paid, "{group}");
+        assert_eq!(drilled["provers"][group], simulated["provers"][group], "{group}");
+    }
+}
+
+#[test]
 fn a_missed_expectation_exits_with_1_and_keeps_the_logs() {
     let (code, report, kept) = Drill::start("lone.toml", "--burn --duration 1s").finish();
 

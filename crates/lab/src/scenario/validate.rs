@@ -140,7 +140,7 @@ fn provers(section: &Section, group: &ProverGroup) -> Checked {
     section.within("speed", fastest, FACTOR)?;
     section.require(slowest <= fastest, "speed", "must be [min, max], the lesser first")?;
     section.within("slots", group.slots, 1.0..=Rules::default().max_slots.into())?;
-    section.within("stake", group.stake, 1.0..=1e6)?;
+    section.within("stake", group.stake, 0.0..=1e6)?;
     section.moment("join", group.join)?;
     let joins_first = group.leave.is_none_or(|leave| leave >= group.join);
     section.require(joins_first, "leave", "must not come before `join`")?;

@@ -46,10 +46,15 @@ impl Life {
     pub(super) async fn live(self) -> Result<()> {
         let (clock, group) = (self.recorder.clock, &self.prover.group);
         let address = prover_key(self.troupe.seed, self.prover.number).address();
-        self.recorder.record(Fact::Joined { prover: address, group: group.name.clone() });
         let actor = Actor::new(&self.prover, address, &self.troupe, self.recorder.clone());
         let actor = Arc::new(actor);
+        let mut joined = Some(Fact::Joined { prover: address, group: group.name.clone() });
         for visit in self.prover.visits() {
+            // Those who are there from the start use the lead time to stake and connect.
+            if !visit.from.is_zero() {
+                clock.sleep_until(visit.from).await;
+            }
+            joined.take().into_iter().for_each(|fact| self.recorder.record(fact));
             self.visit(visit, &actor).await?;
         }
         if let Some(leave) = group.leave {
@@ -62,10 +67,6 @@ impl Life {
     /// Runs a fresh daemon, which knows nothing of the last visit, and pulls its plug.
     async fn visit(&self, visit: Visit, actor: &Arc<Actor>) -> Result<()> {
         let clock = self.recorder.clock;
-        // Those who are there from the start use the lead time to stake and connect.
-        if !visit.from.is_zero() {
-            clock.sleep_until(visit.from).await;
-        }
         let config = Config {
             slots: self.prover.group.slots.into(),
             stake_target: Some(self.troupe.stake_of(&self.prover)),
