@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cast::{Cast, Rollup, Seed};
 use crate::live::Backends;
+use crate::live::network::Conditions;
 use crate::scenario::{Network, Scenario};
 
 /// Enough that no operator ever runs short, however long the run.
@@ -88,12 +89,11 @@ impl Stage {
         Key::from_seed(&self.cast.seed.bytes(&format!("operator of {}", rollup.name), 0))
     }
 
-    /// What lies between processes, in real time. Nothing does unless it is slow or can be cut.
-    pub(crate) fn network(&self) -> Option<Network> {
-        let Network { rtt, jitter, loss } = self.scenario.network;
-        let speedup = self.pace.speedup;
-        let network = Network { rtt: rtt / speedup, jitter: jitter / speedup, loss };
-        (network != Network::default() || !self.scenario.faults.is_empty()).then_some(network)
+    /// What lies between processes. Nothing does unless it is slow or can be cut.
+    pub(crate) fn network(&self) -> Option<Conditions> {
+        let network = self.scenario.network;
+        let conditions = Conditions { network, speedup: self.pace.speedup };
+        (network != Network::default() || !self.scenario.faults.is_empty()).then_some(conditions)
     }
 
     fn stand_in(&self) -> StandInConfig {

@@ -15,8 +15,9 @@ use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use crate::cast::{Prover, Seed};
 use crate::history::Timeline;
+use crate::live::network::Conditions;
 use crate::live::{Backends, Stage};
-use crate::scenario::{Network, ProvingCosts};
+use crate::scenario::ProvingCosts;
 
 const MOST_FRAME_BYTES: usize = 256 << 20;
 
@@ -41,7 +42,7 @@ pub(super) struct Troupe {
     pub(super) seed: Seed,
     pub(super) costs: ProvingCosts,
     pub(super) burn: bool,
-    pub(super) conditions: Option<Network>,
+    pub(super) conditions: Option<Conditions>,
     pub(super) network: NetworkId,
     pub(super) urls: Vec<String>,
     pub(super) rules: Rules,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -16,6 +17,13 @@ const CHUNK_BYTES: usize = 16 << 10;
 /// Eight megabytes in flight each way, like a wide TCP window. Beyond it the sender has to wait.
 const CHUNKS_IN_FLIGHT: usize = 512;
 
+/// A scenario's network, and what divides its delays. That includes the wait for a retransmission.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Conditions {
+    pub(crate) network: Network,
+    pub(crate) speedup: u32,
+}
+
 /// Carries the connections that one process dials to another. Clones are the same link.
 ///
 /// A cut link is silent. It neither delivers nor closes anything, so each end has to notice by
@@ -25,14 +33,13 @@ pub(crate) struct Link(Arc<Shared>);
 
 #[derive(Debug)]
 struct Shared {
-    /// In real time.
-    conditions: Network,
+    conditions: Conditions,
     draws: Mutex<Draws>,
     open: watch::Sender<bool>,
 }
 
 impl Link {
-    pub(crate) fn new(conditions: Network, draws: Draws) -> Self {
+    pub(crate) fn new(conditions: Conditions, draws: Draws) -> Self {
         Self(Arc::new(Shared { conditions, draws: draws.into(), open: watch::Sender::new(true) }))
     }
 
@@ -88,7 +95,8 @@ impl Link {
 
     /// When something sent now should arrive.
     fn due(&self) -> Instant {
-        Instant::now() + self.0.conditions.one_way(&mut *self.0.draws.lock())
+        let Conditions { network, speedup } = self.0.conditions;
+        Instant::now() + network.one_way(&mut *self.0.draws.lock()) / speedup
     }
 
     async fn arrival(&self, due: Instant) {
@@ -115,8 +123,8 @@ mod tests {
     use super::*;
     use crate::cast::Seed;
 
-    fn connect(conditions: Network) -> (Link, DuplexStream, DuplexStream) {
-        let link = Link::new(conditions, Seed(1).draws("link", 0));
+    fn connect(network: Network) -> (Link, DuplexStream, DuplexStream) {
+        let link = Link::new(Conditions { network, speedup: 1 }, Seed(1).draws("link", 0));
         let ((client, near), (far, server)) = (duplex(1024), duplex(1024));
         let relay = link.clone();
         tokio::spawn(async move { relay.relay(near, far).await });
@@ -135,6 +143,17 @@ mod tests {
 
         assert_eq!(client.read_u8().await.unwrap(), 7);
         assert_eq!(start.elapsed(), rtt);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_speedup_divides_the_wait_for_a_retransmission() {
+        let network = Network { loss: 0.5, ..Network::default() };
+        let [real, sped_up] = [1, 4].map(|speedup| {
+            let link = Link::new(Conditions { network, speedup }, Seed(1).draws("link", 0));
+            (0..20).map(|_| link.due() - Instant::now()).sum::<Duration>()
+        });
+        assert!(!real.is_zero());
+        assert_eq!(sped_up, real / 4);
     }
 
     #[tokio::test(start_paused = true)]

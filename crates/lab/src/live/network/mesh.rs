@@ -8,9 +8,8 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
-use super::Link;
+use super::{Conditions, Link};
 use crate::cast::Seed;
-use crate::scenario::Network;
 
 /// Accepting fails when files run out, which trying again at once would not cure.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -26,7 +25,7 @@ impl Mesh {
     /// Starts proxies between the coordinators that listen for their peers at `nodes`.
     pub(crate) async fn start(
         nodes: &[SocketAddr],
-        conditions: Network,
+        conditions: Conditions,
         seed: Seed,
     ) -> io::Result<Self> {
         let (mut proxies, mut tasks) = (BTreeMap::new(), JoinSet::new());

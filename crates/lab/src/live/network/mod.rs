@@ -9,6 +9,7 @@ mod link;
 mod mesh;
 mod uplink;
 
+pub(crate) use link::Conditions;
 use link::Link;
 pub(crate) use mesh::Mesh;
 pub(crate) use uplink::Uplink;

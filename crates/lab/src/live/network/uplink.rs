@@ -9,9 +9,8 @@ use coppice_client::{Builder, Connection, Dial, Tcp};
 use rand::SeedableRng;
 use tokio::sync::watch;
 
-use super::Link;
+use super::{Conditions, Link};
 use crate::cast::Draws;
-use crate::scenario::Network;
 
 const BUFFER_BYTES: usize = 64 << 10;
 /// A coordinator that has not given up on a silent client by now is told that it has gone.
@@ -26,7 +25,7 @@ pub(crate) struct Uplink {
 
 impl Uplink {
     /// Links to the coordinators at `urls`, which are in the order of their numbers.
-    pub(crate) fn new(urls: &[String], conditions: Network, mut draws: Draws) -> Self {
+    pub(crate) fn new(urls: &[String], conditions: Conditions, mut draws: Draws) -> Self {
         let mut link = || Link::new(conditions, Draws::from_rng(&mut draws));
         let links = urls.iter().map(|url| (url.clone(), link())).collect();
         Self { links, silences: watch::Sender::new(()) }
