@@ -67,12 +67,12 @@ impl Forgery {
     ];
 
     /// The kinds that are possible at `level`.
-    pub fn at_level(level: u8) -> &'static [Self] {
+    pub(crate) fn at_level(level: u8) -> &'static [Self] {
         if level == 0 { &Self::ALL[..Self::SwappedChildren as usize] } else { &Self::ALL }
     }
 
     /// Makes the bad proof for `task`, at about the cost of a good one.
-    pub fn commit(
+    pub(crate) fn commit(
         self,
         system: &StandIn,
         task: &Task,
@@ -84,7 +84,7 @@ impl Forgery {
 
     /// The same through a real backend, which proves nothing false. Where it will not prove the
     /// lie, the forger passes off the left child's proof as its own, or flips a bit in a leaf's.
-    pub fn commit_through(
+    pub(crate) fn commit_through(
         self,
         system: &dyn ProofSystem,
         task: &Task,

@@ -30,7 +30,7 @@ pub struct Takings {
 
 impl Takings {
     /// What is left when everything is paid for.
-    pub fn profit(&self) -> i64 {
+    pub(crate) fn profit(&self) -> i64 {
         self.rewards.0 as i64 - (self.slashed + self.costs + self.fees).0 as i64
     }
 }

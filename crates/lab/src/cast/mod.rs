@@ -45,7 +45,7 @@ impl Cast {
 
     /// The numbers, ascending, of the `share` of all provers that the scenario's `fault`th fault
     /// cuts off.
-    pub fn provers_cut_by(&self, fault: usize, share: f64) -> Vec<usize> {
+    pub(crate) fn provers_cut_by(&self, fault: usize, share: f64) -> Vec<usize> {
         let count = (self.provers.len() as f64 * share).round() as usize;
         let mut draws = self.seed.draws("fault", fault as u64);
         let mut cut = rand::seq::index::sample(&mut draws, self.provers.len(), count).into_vec();

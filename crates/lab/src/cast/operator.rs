@@ -34,7 +34,7 @@ impl Operator {
     }
 
     /// What to send until it is answered, or `None` when the rollup has sealed its last.
-    pub fn pending(&mut self) -> Option<Submission> {
+    pub(crate) fn pending(&mut self) -> Option<Submission> {
         self.seals.peek().map(|&sealed| Submission { sequence: self.sequence, sealed })
     }
 
@@ -50,7 +50,7 @@ impl Operator {
     }
 
     /// How many of its batches have been accepted.
-    pub fn batches_accepted(&self) -> u64 {
+    pub(crate) fn batches_accepted(&self) -> u64 {
         self.sequence.0
     }
 }

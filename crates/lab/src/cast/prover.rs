@@ -50,7 +50,7 @@ impl Prover {
 
     /// Its visits in order, from `join` to `leave`: endless for one that comes and goes for ever.
     /// Times online and away are exponential.
-    pub fn visits(&self) -> impl Iterator<Item = Visit> + Send + use<> {
+    pub(crate) fn visits(&self) -> impl Iterator<Item = Visit> + Send + use<> {
         let ProverGroup { join, leave, uptime, downtime, .. } = *self.group;
         let mut draws = self.draws("presence");
         let mut next = Some(join);

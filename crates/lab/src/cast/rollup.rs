@@ -47,7 +47,7 @@ impl Rollup {
     }
 
     /// The seal time of each batch, in order. A burst repeats a time.
-    pub fn seals(&self) -> impl Iterator<Item = Duration> + Send + use<> {
+    pub(crate) fn seals(&self) -> impl Iterator<Item = Duration> + Send + use<> {
         let (stop, RollupGroup { every, burst, .. }) = (self.stop, &self.group);
         let (every, burst) = (*every, *burst as usize);
         std::iter::successors(Some(self.first_seal), move |&seal| Some(seal + every))
@@ -75,7 +75,7 @@ impl Rollup {
 
     /// The terms on which it registers. Its window is in real time, and its work in the
     /// scenario's, which the market's rules convert.
-    pub fn registration(&self, speedup: u32, check_hashes: u64) -> Registration {
+    pub(crate) fn registration(&self, speedup: u32, check_hashes: u64) -> Registration {
         let RollupGroup { system, depth, .. } = self.group;
         let padded = StandInSettings { check_hashes, ..self.settings() }.profile(depth);
         let plain = Profile { system, depth, settings: Settings::default() };
@@ -89,12 +89,12 @@ impl Rollup {
     }
 
     /// One leaf and a merge for each level, in a row at speed 1, against which stretch is measured.
-    pub fn critical_path(&self) -> Duration {
+    pub(crate) fn critical_path(&self) -> Duration {
         self.leaf + u32::from(self.group.depth.get()) * self.merge
     }
 
     /// One attempt at every job of a batch, at speed 1.
-    pub fn work_per_batch(&self) -> Duration {
+    pub(crate) fn work_per_batch(&self) -> Duration {
         let leaves = u32::from(self.group.depth.leaves());
         leaves * self.leaf + (leaves - 1) * self.merge
     }

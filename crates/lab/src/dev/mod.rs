@@ -1,6 +1,6 @@
 //! A whole network on this machine, to try Coppice against.
 //!
-//! It is a drill that never ends and judges nothing: the same [`Cluster`], [`Fleet`] and operators,
+//! It is a drill that never ends and judges nothing: the same `Cluster`, `Fleet` and operators,
 //! with a faucet for newcomers and ports that other commands can guess. A coordinator that a
 //! curious user kills is started again.
 

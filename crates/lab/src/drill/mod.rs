@@ -1,6 +1,6 @@
 //! A scenario, played by real processes.
 //!
-//! A drill founds a [`Cluster`], starts a [`Fleet`], and itself plays the operators, their readers,
+//! A drill founds a `Cluster`, starts a `Fleet`, and itself plays the operators, their readers,
 //! the probe, the auditor and the faults. Rollups seal until the scenario's `duration`. The run then
 //! drains until every accepted batch is final and every lease has ended, and closes with an audit.
 //! The report is judged from what all those clients saw, and from nothing else.

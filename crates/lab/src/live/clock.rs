@@ -32,7 +32,7 @@ impl Clock {
     }
 
     /// A clock whose time zero is `delay` from now, in real time.
-    pub fn starting_in(delay: Duration, speedup: u32) -> Self {
+    pub(crate) fn starting_in(delay: Duration, speedup: u32) -> Self {
         let epoch = Timestamp(0) + Span::from(wall_clock() + delay);
         Self::of(Timeline { epoch, speedup })
     }

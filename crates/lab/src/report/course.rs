@@ -26,14 +26,14 @@ pub struct Passage {
 
 impl Passage {
     /// Over 1 is late.
-    pub fn share_of_window(&self) -> f64 {
+    pub(crate) fn share_of_window(&self) -> f64 {
         self.taken.div_duration_f64(self.window)
     }
 }
 
 impl Course {
     /// How many leases were held, at the end of each second.
-    pub fn leases_held(&self) -> impl Iterator<Item = f64> {
+    pub(crate) fn leases_held(&self) -> impl Iterator<Item = f64> {
         self.lease_changes.iter().scan(0.0, |held, change| {
             *held += f64::from(*change);
             Some(*held)

@@ -84,7 +84,7 @@ pub struct Offset {
 
 impl Fault {
     /// How long after its end a fault is still blamed for a gap in acknowledgements.
-    pub const AFTERMATH: Duration = Duration::from_secs(30);
+    pub(crate) const AFTERMATH: Duration = Duration::from_secs(30);
 
     /// When it is undone.
     pub fn end(&self) -> Duration {

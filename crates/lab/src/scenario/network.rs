@@ -36,7 +36,7 @@ impl Network {
     }
 
     /// The delay from losses that only one message in a billion exceeds.
-    pub fn worst_retransmissions(&self) -> Duration {
+    pub(crate) fn worst_retransmissions(&self) -> Duration {
         self.timeouts().take(1e-9_f64.log(self.loss).ceil() as usize).sum()
     }
 

@@ -56,7 +56,7 @@ impl Section {
 
 impl Scenario {
     /// Checks every value. Needed only for a scenario that was built or changed in code.
-    pub fn validate(&self) -> Result<(), ScenarioError> {
+    pub(crate) fn validate(&self) -> Result<(), ScenarioError> {
         let top = Section(String::new());
         top.span("duration", self.duration)?;
         top.require((1..=15).contains(&self.coordinators), "coordinators", "must be from 1 to 15")?;

@@ -33,7 +33,7 @@ use crate::live::network::Mesh;
 use crate::live::process;
 
 /// Where a coordinator serves its clients, unless it is told otherwise.
-pub const DEFAULT_PORT: u16 = 7400;
+pub(crate) const DEFAULT_PORT: u16 = 7400;
 pub(crate) const GENESIS: &str = "genesis.toml";
 /// The password of every node's keystore, which guards nothing but play money.
 pub const PASSWORD: &str = "coppice";
@@ -43,7 +43,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A cluster and its files. Dropping it kills the processes and leaves the files.
 #[derive(Debug)]
-pub struct Cluster {
+pub(crate) struct Cluster {
     genesis: GenesisFile,
     nodes: Vec<Node>,
     /// Each speaks to one node alone, past every proxy and cut.
@@ -56,7 +56,7 @@ impl Cluster {
     ///
     /// Clients reach the nodes on consecutive ports from `first_port`, and peers on the ports after
     /// those. Without a `first_port`, free ones are found.
-    pub async fn found(
+    pub(crate) async fn found(
         directory: &Path,
         genesis: GenesisFile,
         size: usize,
@@ -79,7 +79,7 @@ impl Cluster {
     }
 
     /// Opens the cluster that was founded in `directory`, with its data and its ports.
-    pub fn open(directory: &Path) -> Result<Self> {
+    pub(crate) fn open(directory: &Path) -> Result<Self> {
         let genesis = GenesisFile::load(&directory.join(GENESIS))?;
         let (mut nodes, mut consoles) = (Vec::new(), Vec::new());
         for (number, member) in genesis.coordinators.iter().enumerate() {
@@ -99,7 +99,7 @@ impl Cluster {
     }
 
     /// Starts every node as a subcommand of `program`, and waits until all are ready.
-    pub async fn start(&self, program: &Path) -> Result<()> {
+    pub(crate) async fn start(&self, program: &Path) -> Result<()> {
         process::raise_open_file_limit()?;
         try_join_all(self.nodes.iter().map(|node| node.start(program))).await?;
         let deadline = Instant::now() + START_TIMEOUT;
@@ -113,22 +113,22 @@ impl Cluster {
     }
 
     /// Fails if a coordinator has ended by itself.
-    pub async fn check(&self) -> Result<()> {
+    pub(crate) async fn check(&self) -> Result<()> {
         try_join_all(self.nodes.iter().map(Node::check)).await.map(drop)
     }
 
     /// The network's founding document.
-    pub fn genesis(&self) -> &GenesisFile {
+    pub(crate) fn genesis(&self) -> &GenesisFile {
         &self.genesis
     }
 
     /// A client of the whole cluster.
-    pub fn client(&self) -> Builder {
+    pub(crate) fn client(&self) -> Builder {
         Client::builder(self.urls()).network(self.genesis.id())
     }
 
     /// Where clients reach each node.
-    pub fn urls(&self) -> Vec<String> {
+    pub(crate) fn urls(&self) -> Vec<String> {
         self.genesis.urls()
     }
 

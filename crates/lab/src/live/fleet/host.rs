@@ -16,7 +16,7 @@ use crate::live::{Clock, Recorder};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Hosts the provers that a [`Fleet`](super::Fleet) sends over standard input, until it says stop.
+/// Hosts the provers that a fleet sends over standard input, until it says stop.
 ///
 /// One thread runs them all, and others exist only while there is hashing to do, so that a machine
 /// can hold thousands of hosts.

@@ -1,6 +1,6 @@
 //! The cast's provers, as real daemons in child processes.
 //!
-//! The parent's [`Fleet`] hands each child a troupe of provers over a socket. The child, in
+//! The parent's `Fleet` hands each child a troupe of provers over a socket. The child, in
 //! [`host`], plays each one's [life](life) with the real daemon, to which an [actor](actor) adds the
 //! prover's pace and vices. Observations flow back over the same socket.
 
@@ -36,7 +36,7 @@ const SPARE_FILES: u64 = 2_000;
 
 /// The processes that host a run's provers. Dropping it kills them.
 #[derive(Debug)]
-pub struct Fleet {
+pub(crate) struct Fleet {
     hosts: Vec<Host>,
     coordinators: usize,
     log: PathBuf,
@@ -68,7 +68,7 @@ impl Fleet {
     }
 
     /// Starts the processes, which log to `directory`, and waits until they are listening.
-    pub async fn launch(
+    pub(crate) async fn launch(
         program: &Path,
         directory: &Path,
         stage: &Stage,
@@ -108,7 +108,7 @@ impl Fleet {
     }
 
     /// Sets the provers going on the recorder's clock. They run until they are stopped.
-    pub async fn begin(&mut self, recorder: &Recorder) -> Result<()> {
+    pub(crate) async fn begin(&mut self, recorder: &Recorder) -> Result<()> {
         for mut observations in self.unheard.drain(..) {
             let recorder = recorder.clone();
             self.listeners.get_mut().spawn(async move {
@@ -122,7 +122,7 @@ impl Fleet {
     }
 
     /// Fails if a process has ended by itself.
-    pub async fn check(&self) -> Result<()> {
+    pub(crate) async fn check(&self) -> Result<()> {
         self.listeners.lock().await.try_join_next().map_or(Ok(()), |_| Err(ended(&self.log)))
     }
 
