@@ -69,6 +69,18 @@ cluster waits for every member, or for an operator.
 
 A damaged log or snapshot is set aside, and the node starts empty. But one power cut can tear the
 unsynced end of *every* log, and setting them all aside would lose everything. raft-log forgives a
-short last record, or zeros that begin exactly at a record; a hole inside a record is an error. So
+short last record, or zeros from the start of a record to the end; any other hole is an error. So
 if the rest of the newest file holds a sector of zeros, we cut it at the last good record. At worst
 that makes an old disk, which the gate allows for.
+
+That was tested only on a log of one file, and was wrong in three ways.
+
+| the tear | what happened | found by |
+|---|---|---|
+| a hole in any file but the log's first, which lasts for 1,024 records | a panic at every start: the file's place in the log was taken from a place in the file | zeroing a block of a stopped node's log |
+| a hole over the first record of a new file | the disk was set aside, and nodes start new files at nearly the same entry | reading |
+| a hole of under eight bytes, at the start of the write or at its end | the disk was set aside | 14 of 5,000 random tears |
+
+The real power cuts in [power-cuts.md](power-cuts.md) met none of them. A test now tears real files at
+random, across a change of file, and 5,000 tears lose nothing that was synced
+(`POWER_CUTS=5000 cargo test -p coppice-consensus --lib torn_tail`).

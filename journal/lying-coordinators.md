@@ -14,6 +14,8 @@ log, and were found by asking of each message who believes it.
 | "Won", for a proof that it dropped | the bond | endings are confirmed |
 | "Cancelled", or "not needed" for a claim that it applied | the bond | the same |
 | "No such inputs", or a refused work stream | one bond, or all | another coordinator is asked |
+| "Busy, come back in a day" | the bond, since no other coordinator was tried meanwhile | the client waits two seconds at most |
+| Bonds, rewards or slashes that add up past 2^64 | every bond, since the daemon panicked | its sums saturate |
 | "Nonce conflict", for an order that it applied | the payment, signed and made again | the same order goes to another first |
 
 Endings could be confirmed in three ways. Receipts signed by a majority need a second round of
@@ -51,6 +53,8 @@ balance must match the books at some entry between two readings of the totals.
   that it said was refused, and send it later. For a claim that works only while the job still
   lacks a prover. A gateway can also misstate the next nonce to get such a request.
 - A gateway can hide a lease from a daemon that has just restarted and so remembers none.
+- A gateway can swamp a daemon with offers that it has made up. The daemon starts on each, however
+  many, and its real leases go short of CPU. (Found by reading, and not tried.)
 - Under the `timeout` and `duplicate` policies a lease is too short to do a job twice.
 - The ledger does not hold the signed orders behind transfers, nor past hot keys. One coordinator's
   wholly consistent false ledger shows only against an audit of another.
