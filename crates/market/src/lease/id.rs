@@ -26,12 +26,12 @@ impl fmt::Display for LeaseId {
 /// Text that is not a [`LeaseId`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a lease reads ROLLUP/BATCH/LEVEL.INDEX/ATTEMPT, such as kestrel/12/3.4/0")]
-pub struct ParseLeaseIdError;
+pub struct InvalidLeaseId;
 
 impl FromStr for LeaseId {
-    type Err = ParseLeaseIdError;
+    type Err = InvalidLeaseId;
 
-    fn from_str(text: &str) -> Result<LeaseId, ParseLeaseIdError> {
+    fn from_str(text: &str) -> Result<LeaseId, InvalidLeaseId> {
         let parse = || {
             let [rollup, sequence, position, attempt] =
                 text.split('/').collect::<Vec<_>>().try_into().ok()?;
@@ -43,6 +43,6 @@ impl FromStr for LeaseId {
             let position = Position { level: level.parse().ok()?, index: index.parse().ok()? };
             Some(LeaseId { job: JobId { batch, position }, attempt: attempt.parse().ok()? })
         };
-        parse().ok_or(ParseLeaseIdError)
+        parse().ok_or(InvalidLeaseId)
     }
 }
