@@ -1,31 +1,33 @@
 //! A coordinator: one of the few nodes that replicate the market and keep its data.
 //!
 //! [`run`] is the whole program. Inside it is a [`Node`], a plain async API that reaches the world
-//! only through its [`Machine`]. A write passes through the modules in this order:
+//! only through its [`Machine`]. The modules are layers, and each uses only those below it:
 //!
-//! | | module | what happens |
-//! |---|---|---|
-//! | take | `gateway` | the signature is checked, and the market asked whether it could succeed |
-//! | vet | `vetting` | a majority check its bytes, sync them to `storage` and sign verdicts |
-//! | order | `log` | the request and the verdicts, never the bytes, go through consensus |
-//! | decide | `replica` | every node recovers every signer, and applies it to its own market |
-//! | tell | `work`, `bulletin`, `storage` | provers and rollups hear what happened, and history is written |
+//! | module | what it does |
+//! |---|---|
+//! | `server` | sockets, TLS and threads: lets connections in, and prices their calls |
+//! | `node` | puts the parts together, starts them and stops them |
+//! | `gateway` | the public API: [`Writes`], [`Reads`], and the provers' [`Work`] |
+//! | `chores` | what is done unasked: readings of the clock, hints, comparing digests |
+//! | `membership` | carries out changes of members |
+//! | `vetting` | has a majority check an upload's bytes, sync them and sign verdicts |
+//! | `log` | orders requests and verdicts, never the bytes, and recovers their signers |
+//! | `replica` | applies them to the market, and tells provers, readers and history |
+//! | `strain` | times the queues, and asks for less work when they grow |
+//! | `peers` | what coordinators say to each other, and who may say it |
+//! | [`storage`] | blobs, history and final proofs, and their repair |
+//! | [`machine`] | the network, the disk, the wall clock and the threads, as seams |
+//! | `config`, `layout` | the config file, and the version of what is on disk |
 //!
-//! Beside these, `clock` commits this node's readings of the time, `membership` carries out changes
-//! of members, `strain` asks for less work when queues grow, and `divergence` stops a node whose
-//! market differs from the majority's.
+//! A write goes straight down: `server`, `gateway`, `vetting`, `log`, `replica`, `storage`.
 
-mod bulletin;
-mod clock;
+mod chores;
 mod config;
-mod divergence;
-mod error;
 mod gateway;
 mod layout;
 mod log;
 pub mod machine;
 mod membership;
-mod metrics;
 mod node;
 mod peers;
 mod replica;
@@ -33,12 +35,10 @@ mod server;
 pub mod storage;
 mod strain;
 mod vetting;
-mod work;
 
+pub use chores::Divergence;
 pub use config::{Config, ConfigError, Limits, TlsFiles};
-pub use divergence::Divergence;
-pub use error::NodeError;
-pub use gateway::Feed;
+pub use gateway::{Feed, Reads, Work, Writes};
 pub use machine::Machine;
-pub use node::{Node, Settings};
+pub use node::{Node, NodeError, Settings};
 pub use server::{found, run, serve_connections};

@@ -6,9 +6,7 @@ use coppice_proof::{Address, Digest};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    ApiError, ErrorCode, Hello, Key, Malformed, NetworkId, Purpose, Signature, Wire, proto,
-};
+use crate::{ApiError, Hello, Key, Malformed, NetworkId, Purpose, Signature, Wire, proto};
 
 /// Payloads go into the log as they are, unknown fields and all, so their size is capped.
 const MAX_PAYLOAD_BYTES: u64 = 2_048;
@@ -94,7 +92,7 @@ impl SignedRequest {
             signer: self.signer,
             digest: Digest::of(&self.payload),
             envelope,
-            request: action.try_into().map_err(|_| misdirected())?,
+            request: action.try_into().map_err(|_| ApiError::misdirected())?,
         })
     }
 
@@ -107,11 +105,6 @@ impl SignedRequest {
     pub fn decode(encoded: Bytes) -> Result<Self, Malformed> {
         Self::from_wire(proto::SignedRequest::decode(encoded).map_err(Malformed::new)?)
     }
-}
-
-fn misdirected() -> ApiError {
-    let message = "this call takes another kind of action; see `Action` in request.proto";
-    ApiError::new(ErrorCode::Malformed, message)
 }
 
 /// One message of a batch's upload.

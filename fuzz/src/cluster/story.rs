@@ -54,7 +54,8 @@ impl Story {
 
         let prover = story.hire(&node, "prover").await;
         let hello = story.sign(&node, &prover, Hello::default());
-        let mut notices = answer(async || node.work(hello.clone(), stream::pending()).await).await;
+        let mut notices =
+            answer(async || node.work.open(hello.clone(), stream::pending()).await).await;
         while let Some(Assignment { lease, task, .. }) = story.take_a_job(&node, &prover).await {
             let bytes = StandIn::new(cluster.genesis.stand_in).solve(&task, &|| false);
             let bytes = bytes.expect("nothing cancels it");
@@ -69,9 +70,9 @@ impl Story {
 
         let wiped = cluster.wipe_last().await;
         sleep(Duration::from_secs(3)).await;
-        _ = wiped.ledger(LedgerQuery::default()).await;
-        _ = wiped.slash(forged).await;
-        _ = wiped.final_proof(batch()).await;
+        _ = wiped.reads.ledger(LedgerQuery::default()).await;
+        _ = wiped.reads.slash(forged).await;
+        _ = wiped.reads.final_proof(batch()).await;
         story.applied = node.status().applied;
         story
     }
@@ -94,7 +95,8 @@ impl Story {
         let submission = Submission { batch: batch(), data: Blob::of(&self.data), sealed_at: NOON };
         let request = self.sign(node, &operator, submission);
         let chunks = || stream::iter([Ok(self.data.clone())]);
-        let receipt = answer(async || node.submit_batch(request.clone(), chunks()).await).await;
+        let receipt =
+            answer(async || node.writes.submit_batch(request.clone(), chunks()).await).await;
         self.note::<proto::Receipt>(receipt);
         self.note::<proto::BatchPiece>(BatchPiece::Request(request));
     }
@@ -117,33 +119,39 @@ impl Story {
     }
 
     async fn take_a_job(&mut self, node: &Node, prover: &Key) -> Option<Assignment> {
-        let view = answer(async || node.prover(prover.address()).await).await;
+        let view = answer(async || node.reads.prover(prover.address()).await).await;
         let offer = view.assignments.first()?.clone();
         self.send(node, prover, Claim::from(&offer)).await;
         self.note::<proto::Prover>(view);
-        self.note::<proto::JobInputs>(answer(async || node.inputs(offer.lease.job).await).await);
+        self.note::<proto::JobInputs>(
+            answer(async || node.reads.inputs(offer.lease.job).await).await,
+        );
         Some(offer)
     }
 
     async fn deliver(&mut self, node: &Node, prover: &Key, lease: LeaseId, proof: Bytes) {
         let request = self.sign(node, prover, Claim::from(lease).deliver(Blob::of(&proof)));
         let upload = ProofUpload { request, proof };
-        self.note::<proto::Receipt>(answer(async || node.deliver(upload.clone()).await).await);
+        self.note::<proto::Receipt>(
+            answer(async || node.writes.deliver(upload.clone()).await).await,
+        );
         self.note::<proto::ProofUpload>(upload);
     }
 
     async fn read_back(&mut self, node: &Arc<Node>, forged: LeaseId) {
-        self.final_proof = answer(async || node.final_proof(batch()).await).await;
-        let slash = answer(async || node.slash(forged).await).await;
+        self.final_proof = answer(async || node.reads.final_proof(batch()).await).await;
+        let slash = answer(async || node.reads.slash(forged).await).await;
         let query = WatchQuery { rollup: batch().rollup, cursor: 0 };
-        let mut events = answer(async || node.watch_rollup(query).await).await;
+        let mut events = answer(async || node.reads.watch_rollup(query).await).await;
         self.note::<proto::RollupEvents>(events.next_page(async || ()).await.unwrap_or_default());
-        let ledger = answer(async || node.ledger(LedgerQuery::default()).await).await;
+        let ledger = answer(async || node.reads.ledger(LedgerQuery::default()).await).await;
         self.note::<proto::LedgerPage>(ledger);
-        self.note::<proto::Account>(answer(async || node.account(slash.slash.prover).await).await);
-        self.note::<proto::BatchStatus>(answer(async || node.batch(batch()).await).await);
-        self.note::<proto::RollupPage>(answer(async || node.rollups(None).await).await);
-        self.note::<proto::MarketStatus>(answer(async || node.market().await).await);
+        self.note::<proto::Account>(
+            answer(async || node.reads.account(slash.slash.prover).await).await,
+        );
+        self.note::<proto::BatchStatus>(answer(async || node.reads.batch(batch()).await).await);
+        self.note::<proto::RollupPage>(answer(async || node.reads.rollups(None).await).await);
+        self.note::<proto::MarketStatus>(answer(async || node.reads.market().await).await);
         self.note::<proto::NodeStatus>(node.status());
         self.note::<proto::Network>(node.genesis().clone());
         self.note::<proto::SlashReport>(slash.clone());
@@ -152,7 +160,7 @@ impl Story {
 
     async fn send(&mut self, node: &Node, key: &Key, action: impl Into<Action>) {
         let request = self.sign(node, key, action);
-        answer(async || node.send(request.clone()).await).await;
+        answer(async || node.writes.send(request.clone()).await).await;
     }
 
     fn sign(&mut self, node: &Node, key: &Key, action: impl Into<Action>) -> SignedRequest {

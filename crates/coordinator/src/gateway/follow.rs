@@ -11,7 +11,7 @@ use coppice_protocol::{ApiError, LedgerPage, LedgerQuery, MAX_PAGE, PULSE, Watch
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::Node;
+use super::Reads;
 use crate::replica::Replica;
 
 /// A reader that finds nothing for itself looks again no sooner than this.
@@ -25,11 +25,13 @@ pub trait Cursor: Send + Sync + 'static {
     type Page: Send;
 
     /// Takes the next page, if that needs no look at history.
-    fn at_hand(&mut self, node: &Node) -> Option<Self::Page>;
+    fn at_hand(&mut self, reads: &Reads) -> Option<Self::Page>;
 
     /// Reads on, and moves past what was read.
-    fn advance(&mut self, node: &Node)
-    -> impl Future<Output = Result<Self::Page, ApiError>> + Send;
+    fn advance(
+        &mut self,
+        reads: &Reads,
+    ) -> impl Future<Output = Result<Self::Page, ApiError>> + Send;
 
     /// How many items a `page` has.
     fn count(page: &Self::Page) -> usize;
@@ -38,12 +40,17 @@ pub trait Cursor: Send + Sync + 'static {
 impl Cursor for WatchQuery {
     type Page = Vec<RollupEvent>;
 
-    fn at_hand(&mut self, node: &Node) -> Option<Vec<RollupEvent>> {
-        node.replica.bulletin.lock().page(*self).inspect(|news| self.cursor += news.len() as u64)
+    fn at_hand(&mut self, reads: &Reads) -> Option<Vec<RollupEvent>> {
+        reads
+            .replica
+            .recent_events
+            .lock()
+            .page(*self)
+            .inspect(|news| self.cursor += news.len() as u64)
     }
 
-    async fn advance(&mut self, node: &Node) -> Result<Vec<RollupEvent>, ApiError> {
-        let events = node.storage.rollup_events(self.rollup, self.cursor, MAX_PAGE).await?;
+    async fn advance(&mut self, reads: &Reads) -> Result<Vec<RollupEvent>, ApiError> {
+        let events = reads.storage.rollup_events(self.rollup, self.cursor, MAX_PAGE).await?;
         self.cursor = events.last().map_or(self.cursor, |last| last.cursor + 1);
         Ok(events)
     }
@@ -56,13 +63,13 @@ impl Cursor for WatchQuery {
 impl Cursor for LedgerQuery {
     type Page = LedgerPage;
 
-    fn at_hand(&mut self, node: &Node) -> Option<LedgerPage> {
-        let end = *node.replica.next_serial.borrow();
+    fn at_hand(&mut self, reads: &Reads) -> Option<LedgerPage> {
+        let end = *reads.replica.next_serial.borrow();
         (self.from >= end).then(|| LedgerPage { entries: Vec::new(), next: self.from })
     }
 
-    async fn advance(&mut self, node: &Node) -> Result<LedgerPage, ApiError> {
-        node.ledger_page(*self).await.inspect(|page| self.from = page.next)
+    async fn advance(&mut self, reads: &Reads) -> Result<LedgerPage, ApiError> {
+        reads.ledger_page(*self).await.inspect(|page| self.from = page.next)
     }
 
     fn count(page: &LedgerPage) -> usize {
@@ -72,13 +79,13 @@ impl Cursor for LedgerQuery {
 
 /// One reader of one stream.
 pub struct Follower<C> {
-    node: Arc<Node>,
+    reads: Arc<Reads>,
     cursor: C,
     news: watch::Receiver<u64>,
     patience: Duration,
 }
 
-impl Node {
+impl Reads {
     /// A rollup's batches being admitted, marked late and finalized.
     pub async fn watch_rollup(
         self: &Arc<Self>,
@@ -94,7 +101,7 @@ impl Node {
         self: &Arc<Self>,
         query: LedgerQuery,
     ) -> Result<Follower<LedgerQuery>, ApiError> {
-        self.serve(self.barrier()).await?;
+        self.replica.serve(self.log.barrier()).await?;
         Ok(self.follow(query, self.replica.next_serial.subscribe()))
     }
 
@@ -107,7 +114,7 @@ impl Node {
     }
 
     fn follow<C>(self: &Arc<Self>, cursor: C, news: watch::Receiver<u64>) -> Follower<C> {
-        Follower { node: self.clone(), cursor, news, patience: Duration::ZERO }
+        Follower { reads: self.clone(), cursor, news, patience: Duration::ZERO }
     }
 }
 
@@ -119,31 +126,33 @@ impl<C: Cursor> Follower<C> {
         &mut self,
         turn: impl Fn() -> Turn,
     ) -> Result<C::Page, ApiError> {
-        let Follower { node, cursor, news, patience } = self;
+        let Follower { reads, cursor, news, patience } = self;
         let deadline = Instant::now() + std::mem::replace(patience, PULSE / 2);
-        node.serve(async {
-            loop {
-                news.mark_unchanged();
-                let page = match cursor.at_hand(node) {
-                    Some(page) => page,
-                    None => {
-                        let _turn = turn().await;
-                        cursor.advance(node).await?
+        reads
+            .replica
+            .serve(async {
+                loop {
+                    news.mark_unchanged();
+                    let page = match cursor.at_hand(reads) {
+                        Some(page) => page,
+                        None => {
+                            let _turn = turn().await;
+                            cursor.advance(reads).await?
+                        }
+                    };
+                    if C::count(&page) > 0 {
+                        return Ok(page);
                     }
-                };
-                if C::count(&page) > 0 {
-                    return Ok(page);
+                    reads.insist_on_fresh_news()?;
+                    if Instant::now() >= deadline {
+                        return Ok(page);
+                    }
+                    let Replica { next_serial, rollup_news, .. } = &*reads.replica;
+                    let readers = next_serial.receiver_count() + rollup_news.receiver_count();
+                    let rest = sleep(REST.max(REST_PER_READER * readers as u32));
+                    let _ = timeout_at(deadline, futures::future::join(news.changed(), rest)).await;
                 }
-                node.insist_on_fresh_news()?;
-                if Instant::now() >= deadline {
-                    return Ok(page);
-                }
-                let Replica { next_serial, rollup_news, .. } = &*node.replica;
-                let readers = next_serial.receiver_count() + rollup_news.receiver_count();
-                let rest = sleep(REST.max(REST_PER_READER * readers as u32));
-                let _ = timeout_at(deadline, futures::future::join(news.changed(), rest)).await;
-            }
-        })
-        .await
+            })
+            .await
     }
 }

@@ -4,14 +4,14 @@ use coppice_market::{BatchView, Entry, ProverPage, Reason};
 use coppice_proof::{Address, BatchId, Sequence};
 use coppice_protocol::{ApiError, BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
 
-use crate::Node;
+use super::Reads;
 use crate::storage::missing_from_history;
 
-impl Node {
+impl Reads {
     /// A page of provers, in order of address.
     pub async fn provers(&self, query: ProversQuery) -> Result<ProverPage, ApiError> {
         let from = query.from.unwrap_or(Address::ZERO);
-        self.consult(|market| market.provers(from, query.page_size())).await
+        self.log.consult(|market| market.provers(from, query.page_size())).await
     }
 
     /// A page of a rollup's batches, newest first. The log moves on between one and the next.
@@ -48,7 +48,7 @@ impl Node {
     }
 
     async fn end_of(&self, query: RecentQuery) -> Result<u64, ApiError> {
-        self.serve(self.barrier()).await?;
+        self.replica.serve(self.log.barrier()).await?;
         let end = *self.replica.next_serial.borrow();
         Ok(end.min(query.before.unwrap_or(end)))
     }

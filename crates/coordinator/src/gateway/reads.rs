@@ -1,5 +1,7 @@
 //! Questions with one answer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use coppice_market::{
     AccountView, BatchView, Child, Evidence, Inputs, LeaseId, LevelProgress, Market, Membership,
@@ -11,67 +13,74 @@ use coppice_protocol::{
     ApiError, JobInputs, LedgerPage, LedgerQuery, MAX_PAGE, MarketStatus, SlashReport,
 };
 
-use crate::Node;
-use crate::storage::{SlashRecord, missing_from_history};
+use crate::log::Log;
+use crate::replica::Replica;
+use crate::storage::{SlashRecord, Storage, missing_from_history};
 
-impl Node {
-    /// Looks at a market that reflects every write acknowledged so far, by any coordinator.
-    pub(crate) async fn consult<T>(&self, look: impl FnOnce(&Market) -> T) -> Result<T, ApiError> {
-        self.serve(self.barrier()).await?;
-        Ok(self.replica.look(look).await)
-    }
+/// Answers questions, from the market and from history.
+pub struct Reads {
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
+}
 
+impl Reads {
     /// The market's clocks, spare capacity and money supply.
     pub async fn market(&self) -> Result<MarketStatus, ApiError> {
-        self.consult(|market| MarketStatus {
-            time: market.now(),
-            lease_time: market.lease_time(),
-            headroom: market.headroom(),
-            supply: market.supply(),
-        })
-        .await
+        self.log
+            .consult(|market| MarketStatus {
+                time: market.now(),
+                lease_time: market.lease_time(),
+                headroom: market.headroom(),
+                supply: market.supply(),
+            })
+            .await
     }
 
     /// The coordinators, past, present and proposed.
     pub async fn membership(&self) -> Result<Membership, ApiError> {
-        self.consult(|market| market.membership().clone()).await
+        self.log.consult(|market| market.membership().clone()).await
     }
 
     /// The same as far as this node has applied the log, which needs no majority.
     pub fn local_membership(&self) -> Membership {
-        self.replica.membership.lock().clone()
+        self.replica.membership()
     }
 
     /// An account's money.
     pub async fn account(&self, address: Address) -> Result<AccountView, ApiError> {
-        self.consult(|market| market.account(address)).await
+        self.log.consult(|market| market.account(address)).await
     }
 
     /// A prover that has announced itself.
     pub async fn prover(&self, address: Address) -> Result<ProverView, ApiError> {
-        let prover = self.consult(|market| market.prover(address)).await?;
+        let prover = self.log.consult(|market| market.prover(address)).await?;
         prover.ok_or_else(|| ApiError::not_found(format!("prover {address}")))
     }
 
     /// An account's stake and record, and why it is or is not getting work.
     pub async fn prover_report(&self, address: Address) -> Result<ProverReport, ApiError> {
-        self.consult(|market| market.prover_report(address)).await
+        self.log.consult(|market| market.prover_report(address)).await
     }
 
     /// One rollup.
     pub async fn rollup(&self, name: RollupName) -> Result<RollupView, ApiError> {
-        Ok(self.consult(|market| market.rollup(name)).await?.ok_or(Refusal::UnknownRollup(name))?)
+        Ok(self
+            .log
+            .consult(|market| market.rollup(name))
+            .await?
+            .ok_or(Refusal::UnknownRollup(name))?)
     }
 
     /// A page of the rollups whose names come `after`.
     pub async fn rollups(&self, after: Option<RollupName>) -> Result<Vec<RollupView>, ApiError> {
         let is_wanted = |rollup: &RollupView| Some(rollup.registration.name) > after;
-        self.consult(|market| market.rollups().filter(is_wanted).take(MAX_PAGE).collect()).await
+        self.log.consult(|market| market.rollups().filter(is_wanted).take(MAX_PAGE).collect()).await
     }
 
     /// A batch's progress.
     pub async fn batch(&self, id: BatchId) -> Result<BatchView, ApiError> {
-        let rollup = self.consult(|market| rollup_of(market, id)).await??;
+        let rollup = self.log.consult(|market| rollup_of(market, id)).await??;
         self.accepted_batch(id, rollup.registration.profile.depth).await
     }
 
@@ -91,7 +100,7 @@ impl Node {
 
     /// A final batch's proof.
     pub async fn final_proof(&self, id: BatchId) -> Result<Bytes, ApiError> {
-        if id.sequence >= self.consult(|market| rollup_of(market, id)).await??.next_final {
+        if id.sequence >= self.log.consult(|market| rollup_of(market, id)).await??.next_final {
             return Err(ApiError::not_final(id));
         }
         self.storage.final_proof(id).await?.ok_or_else(missing_from_history)
@@ -99,7 +108,7 @@ impl Node {
 
     /// A page of the ledger.
     pub async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage, ApiError> {
-        self.serve(self.barrier()).await?;
+        self.replica.serve(self.log.barrier()).await?;
         self.ledger_page(query).await
     }
 
@@ -114,7 +123,7 @@ impl Node {
 
     /// Why a lease was slashed.
     pub async fn slash(&self, lease: LeaseId) -> Result<SlashReport, ApiError> {
-        self.serve(self.barrier()).await?;
+        self.replica.serve(self.log.barrier()).await?;
         let unslashed = || ApiError::not_found(format!("slash for {lease}"));
         let SlashRecord { slash, command } =
             self.storage.slash(lease).await?.ok_or_else(unslashed)?;
@@ -131,9 +140,9 @@ impl Node {
         let known = self.replica.look(|market| market.inputs(job)).await;
         let inputs = match known {
             Some(inputs) => inputs,
-            None => self.consult(|market| inputs_of(market, job)).await??,
+            None => self.log.consult(|market| inputs_of(market, job)).await??,
         };
-        self.serve(self.fetch(inputs)).await
+        self.replica.serve(self.fetch(inputs)).await
     }
 
     /// A job's inputs, if they are in memory and fit the `room`, which they then use up.

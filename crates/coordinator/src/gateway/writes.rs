@@ -10,47 +10,83 @@ use coppice_consensus::Haste;
 use coppice_market::{Blob, Instruction, LeaseTime, Market, Preview, Receipt, Refusal};
 use coppice_proof::CheckError;
 use coppice_protocol::log::{Record, Request};
-use coppice_protocol::{ApiError, Malformed, ProofUpload, SignedRequest};
+use coppice_protocol::{ApiError, Malformed, Opener, ProofUpload, SignedRequest};
 use futures::{Stream, StreamExt};
-use tokio::sync::{OwnedSemaphorePermit, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use crate::Node;
-use crate::log::Outcome;
-use crate::storage::Content;
-use crate::vetting::{Case, Docket, Ruling};
+use super::vetting_limit::VettingLimit;
+use crate::log::Log;
+use crate::machine::Workers;
+use crate::replica::{Docket, Outcome, Replica};
+use crate::storage::{Content, Storage};
+use crate::vetting::{Case, Checkers, Queues, Ruling};
 
+/// The most bytes of batches and proofs that a gateway holds while they are vetted.
+const UPLOAD_ROOM: usize = 512 << 20;
+/// The most orders and announcements that a gateway has on their way through the log.
+const ORDER_ROOM: usize = 256;
 /// How long an upload may stay silent while it holds memory.
 const CHUNK_PATIENCE: Duration = Duration::from_secs(10);
 /// Hashing less than this takes less time than handing it to another thread.
 const QUICK_TO_HASH_BYTES: usize = 16 << 10;
 
-impl Node {
+/// Takes requests in, and sees each through to the log.
+pub struct Writes {
+    pub(crate) opener: Arc<Opener>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) checkers: Arc<Checkers>,
+    pub(crate) queues: Queues,
+    pub(crate) quick_workers: Workers,
+    pub(crate) room: Room,
+}
+
+/// The bounds on what is in hand.
+pub(crate) struct Room {
+    uploads: Arc<Semaphore>,
+    orders: Semaphore,
+    tries: VettingLimit,
+}
+
+impl Default for Room {
+    fn default() -> Room {
+        let (uploads, orders) = (Arc::new(Semaphore::new(UPLOAD_ROOM)), Semaphore::new(ORDER_ROOM));
+        Room { uploads, orders, tries: VettingLimit::default() }
+    }
+}
+
+impl Writes {
     /// Applies an order, an announcement, a claim or a consent.
     pub async fn send(&self, sealed: SignedRequest) -> Result<Receipt, ApiError> {
         let request = Request::open(&sealed, &self.opener)?;
         if request.blob().is_some() {
-            return Err(misdirected("Send"));
+            return Err(ApiError::misdirected());
         }
-        self.serve(async {
-            if let Some(receipt) = self.screen(&request).await? {
-                return Ok(receipt);
-            }
-            self.validate_profile(&request).await?;
-            let turn = self.turn_for(&request).await;
-            // A copy that was sent to another coordinator may have gone in meanwhile.
-            if turn.is_some()
-                && let Some(receipt) = self.screen(&request).await?
-            {
-                return Ok(receipt);
-            }
-            // A prover is already proving while its claim is on the way.
-            let haste =
-                if matches!(request, Request::Claim(_)) { Haste::Unhurried } else { Haste::Urgent };
-            let outcome = self.commit_one(&Record::Request(sealed), haste).await?;
-            self.conclude(&request, outcome).await
-        })
-        .await
+        self.replica
+            .serve(async {
+                if let Some(receipt) = self.screen(&request).await? {
+                    return Ok(receipt);
+                }
+                self.validate_profile(&request).await?;
+                let turn = self.turn_for(&request).await;
+                // A copy that was sent to another coordinator may have gone in meanwhile.
+                if turn.is_some()
+                    && let Some(receipt) = self.screen(&request).await?
+                {
+                    return Ok(receipt);
+                }
+                // A prover is already proving while its claim is on the way.
+                let haste = if matches!(request, Request::Claim(_)) {
+                    Haste::Unhurried
+                } else {
+                    Haste::Urgent
+                };
+                let outcome = self.log.commit_one(&Record::Request(sealed), haste).await?;
+                self.conclude(&request, outcome).await
+            })
+            .await
     }
 
     /// Submits a batch. Its `chunks` are read only if the market has a place for it.
@@ -60,17 +96,19 @@ impl Node {
         chunks: impl Stream<Item = Result<Bytes, ApiError>>,
     ) -> Result<Receipt, ApiError> {
         let request = Request::open(&sealed, &self.opener)?;
-        let Request::Submit(signed) = &request else { return Err(misdirected("SubmitBatch")) };
+        let Request::Submit(signed) = &request else { return Err(ApiError::misdirected()) };
         let data = signed.request.data;
-        self.serve(self.upload(sealed, request, data, receive(chunks, data))).await
+        self.replica.serve(self.upload(sealed, request, data, receive(chunks, data))).await
     }
 
     /// Delivers a proof.
     pub async fn deliver(&self, upload: ProofUpload) -> Result<Receipt, ApiError> {
         let request = Request::open(&upload.request, &self.opener)?;
-        let Request::Deliver(signed) = &request else { return Err(misdirected("Deliver")) };
+        let Request::Deliver(signed) = &request else { return Err(ApiError::misdirected()) };
         let proof = signed.request.proof;
-        self.serve(self.upload(upload.request, request, proof, async { Ok(upload.proof) })).await
+        self.replica
+            .serve(self.upload(upload.request, request, proof, async { Ok(upload.proof) }))
+            .await
     }
 
     /// Orders and announcements cost nothing to make, so they get only so much of the log at once.
@@ -78,7 +116,7 @@ impl Node {
     async fn turn_for(&self, request: &Request) -> Option<SemaphorePermit<'_>> {
         match request {
             Request::Claim(_) | Request::Consent(_) => None,
-            _ => self.order_room.acquire().await.ok(),
+            _ => self.room.orders.acquire().await.ok(),
         }
     }
 
@@ -88,7 +126,7 @@ impl Node {
         let preview = || self.replica.look(|market| request.preview(market));
         let preview = match preview().await {
             Err(_) => {
-                self.barrier().await?;
+                self.log.barrier().await?;
                 preview().await
             }
             hopeful => hopeful,
@@ -112,12 +150,7 @@ impl Node {
         if let Request::Order(signed) = request
             && let Instruction::Register(registration) = &signed.request.instruction
         {
-            let profile = registration.profile.clone();
-            let system = self.systems.get(profile.system)?.clone();
-            return match self.desks.get(profile.system) {
-                Some(desk) => desk.validate(profile).await,
-                None => system.validate(&profile),
-            };
+            self.checkers.validate(registration.profile.clone()).await?;
         }
         Ok(())
     }
@@ -137,7 +170,7 @@ impl Node {
         let note_arrival = || held.iter().for_each(|(docket, time)| _ = docket.receive(*time));
         let bytes = bytes.await?;
         if let Request::Submit(signed) = &request
-            && !self.tries.take(signed.request.batch)
+            && !self.room.tries.take(signed.request.batch)
         {
             return Err(ApiError::busy("this batch has just been vetted several times"));
         }
@@ -151,7 +184,7 @@ impl Node {
         }
         note_arrival();
 
-        if self.give_way_to_original(&request).await
+        if self.queues.give_way_to_original(&request).await
             && let Some(receipt) = self.screen(&request).await?
         {
             return Ok(receipt);
@@ -168,7 +201,7 @@ impl Node {
     ) -> Result<Receipt, ApiError> {
         let largest_minority = self.replica.membership.lock().enrolled().count() / 2;
         for spare in iter::once(0).chain(0..=largest_minority) {
-            match self.vet(case.clone(), spare, room.clone()).await? {
+            match self.queues.vet(case.clone(), spare, room.clone()).await? {
                 Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)) => {
                 }
                 Ruling::Applied(outcome) => return self.conclude(&case.request, outcome).await,
@@ -177,7 +210,7 @@ impl Node {
             }
         }
         // Most likely the others know something that this node has yet to apply.
-        self.barrier().await?;
+        self.log.barrier().await?;
         let unvouched = || ApiError::unavailable("no majority would vouch for the bytes");
         self.screen(&case.request).await?.ok_or_else(unvouched)
     }
@@ -200,7 +233,7 @@ impl Node {
     /// Room is given to bytes that have come. Promises of bytes could take all of it for nothing.
     fn make_room(&self, size: usize) -> Result<OwnedSemaphorePermit, ApiError> {
         let size = u32::try_from(size).unwrap_or(u32::MAX);
-        let room = self.upload_room.clone().try_acquire_many_owned(size);
+        let room = self.room.uploads.clone().try_acquire_many_owned(size);
         room.map_err(|_| ApiError::busy("this coordinator has too many uploads in hand"))
     }
 }
@@ -221,8 +254,4 @@ async fn receive(
         }
     }
     Ok(data.freeze())
-}
-
-fn misdirected(call: &str) -> ApiError {
-    Malformed::new(format!("{call} does not take this kind of action")).into()
 }

@@ -1,25 +1,52 @@
 //! The replicated log as a node uses it: records go in, and the market's answers come out.
+//!
+//! Consensus orders the records. On every node, [`recovery`] then finds who signed each, and the
+//! [`applier`] gives their commands to the replica. The format is [`coppice_protocol::log`].
 
+mod applier;
+mod identity;
 mod recovery;
 
-use coppice_consensus::{Haste, Unavailable};
-use coppice_market::{Receipt, Refusal};
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_consensus::{self as consensus, Fatal, Haste, Status, Unavailable};
+use coppice_market::Market;
 use coppice_protocol::ApiError;
 use coppice_protocol::log::Record;
+use tokio::sync::watch;
+use tokio::time::timeout;
 
-pub(crate) use self::recovery::{Recovered, Recovery};
-use crate::Node;
+pub(crate) use self::applier::Applier;
+pub(crate) use self::identity::Identity;
+use crate::peers::Peers;
+use crate::replica::{Outcome, Replica};
 
-/// What the market made of one command.
-pub(crate) type Outcome = Result<Receipt, Refusal>;
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Gives a record's proposer one outcome for each command in it.
-pub(crate) type Log = coppice_consensus::Replica<Vec<Outcome>>;
+pub(crate) struct Log {
+    /// Gives a record's proposer one outcome for each command in it.
+    pub(crate) consensus: consensus::Replica<Vec<Outcome>>,
+    replica: Arc<Replica>,
+}
 
-impl Node {
+impl Log {
+    pub(crate) async fn start(
+        config: consensus::Config,
+        disk: consensus::Disk,
+        peers: Arc<Peers>,
+        applier: Applier,
+    ) -> Result<Log, Fatal> {
+        let replica = applier.replica.clone();
+        Ok(Log {
+            consensus: consensus::Replica::start(config, disk, peers, applier).await?,
+            replica,
+        })
+    }
+
     /// Commits a record, and says what this node's own market made of it.
-    pub async fn commit(&self, record: &Record) -> Result<Vec<Outcome>, ApiError> {
-        self.log.propose(record.encode()).await.map_err(explain)
+    pub(crate) async fn commit(&self, record: &Record) -> Result<Vec<Outcome>, ApiError> {
+        self.consensus.propose(record.encode()).await.map_err(explain)
     }
 
     /// Commits a record that holds one command.
@@ -28,14 +55,32 @@ impl Node {
         record: &Record,
         haste: Haste,
     ) -> Result<Outcome, ApiError> {
-        let outcome = self.log.propose_with(haste, record.encode()).await.map_err(explain)?.pop();
+        let outcome =
+            self.consensus.propose_with(haste, record.encode()).await.map_err(explain)?.pop();
         outcome
             .ok_or_else(|| ApiError::unavailable("the request was damaged on its way to the log"))
     }
 
     /// Waits until this node has applied all that any node had applied when it was called.
     pub(crate) async fn barrier(&self) -> Result<(), ApiError> {
-        self.log.read_barrier().await.map_err(explain)
+        self.consensus.read_barrier().await.map_err(explain)
+    }
+
+    /// Looks at a market that reflects every write acknowledged so far, by any coordinator.
+    pub(crate) async fn consult<T>(&self, look: impl FnOnce(&Market) -> T) -> Result<T, ApiError> {
+        self.replica.serve(self.barrier()).await?;
+        Ok(self.replica.look(look).await)
+    }
+
+    pub(crate) fn status(&self) -> watch::Receiver<Status> {
+        self.consensus.status()
+    }
+
+    /// Sends clients elsewhere and hands over the lead, so that stopping disturbs nobody.
+    pub(crate) async fn leave(&self) {
+        self.replica.withdraw();
+        // If this fails, the others hold an election.
+        let _ = timeout(HAND_OVER_PATIENCE, self.consensus.hand_over()).await;
     }
 }
 

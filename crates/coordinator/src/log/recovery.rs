@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_consensus::{Committed, LogIndex, Lookout};
-use coppice_market::Command;
 use coppice_protocol::Opener;
 use coppice_protocol::log::Record;
 use futures::FutureExt;
@@ -17,6 +16,7 @@ use futures::future::{BoxFuture, maybe_done};
 use parking_lot::Mutex;
 
 use crate::machine::Workers;
+use crate::replica::Recovered;
 
 /// Up to this much of the log is recovered in place, which takes under a millisecond. Raft hands
 /// over a short backlog an entry at a time, and on a busy machine a trip to the workers for each
@@ -25,27 +25,21 @@ const LIGHT_BYTES: usize = 4 << 10;
 /// The most entries that are recovered before they are known to be committed.
 const MOST_AHEAD: usize = 32;
 
-/// A record, and the commands in it if it is not garbage.
-pub(crate) struct Recovered {
-    pub(crate) encoded: Bytes,
-    pub(crate) commands: Option<Vec<Command>>,
-}
-
 type Recovering = BoxFuture<'static, Vec<Recovered>>;
 
-pub(crate) struct Recovery {
+pub(super) struct Recovery {
     opener: Arc<Opener>,
     workers: Workers,
     ahead: Mutex<BTreeMap<LogIndex, (Vec<Bytes>, Recovering)>>,
 }
 
 impl Recovery {
-    pub(crate) fn new(opener: Arc<Opener>, workers: Workers) -> Recovery {
+    pub(super) fn new(opener: Arc<Opener>, workers: Workers) -> Recovery {
         Recovery { opener, workers, ahead: Mutex::default() }
     }
 
     /// The records of each of `entries`. All are set going at once, unless there is little to do.
-    pub(crate) fn of(&self, entries: &[Committed]) -> Vec<Recovering> {
+    pub(super) fn of(&self, entries: &[Committed]) -> Vec<Recovering> {
         let is_light = is_light(entries.iter().flat_map(|entry| &entry.commands));
         let recover = |Committed { index, commands: records, .. }: &Committed| {
             match self.take(*index) {

@@ -1,13 +1,13 @@
 //! The programs that check a node's proofs, and the threads that wait for them.
 
 use std::collections::BTreeMap;
+use std::io;
 
-use coppice_backend::{Programs, Purpose};
+use coppice_backend::Programs;
 use coppice_proof::{SystemName, Systems};
 use coppice_protocol::GenesisFile;
 
 use super::Workers;
-use crate::NodeError;
 
 /// Each backend has threads of its own, so that one that hangs holds up no other system's checks.
 /// The default is to run no program at all.
@@ -18,16 +18,15 @@ pub struct Backends {
 }
 
 impl Backends {
-    /// Starts `programs` in the background, and gives each `threads` checks at once.
-    pub fn start(
-        genesis: &GenesisFile,
+    /// Gives each of the `programs` behind these `systems` so many `threads`, one for each check.
+    pub(crate) fn new(
+        systems: Systems,
         programs: &Programs,
         threads: usize,
-    ) -> Result<Backends, NodeError> {
-        let systems = Some(genesis.start_systems(programs, Purpose::Check)?);
+    ) -> io::Result<Backends> {
         let pool = |&name| Ok((name, Workers::pool("backend", threads)?));
-        let workers = programs.keys().map(pool).collect::<Result<_, _>>();
-        Ok(Backends { systems, workers: workers.map_err(NodeError::Threads)? })
+        let workers = programs.keys().map(pool).collect::<io::Result<_>>()?;
+        Ok(Backends { systems: Some(systems), workers })
     }
 
     pub(crate) fn systems(&self, genesis: &GenesisFile) -> Systems {

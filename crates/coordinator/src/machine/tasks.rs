@@ -4,6 +4,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+#[derive(Clone)]
 pub(crate) struct Tasks {
     heavy: Handle,
     urgent: Handle,

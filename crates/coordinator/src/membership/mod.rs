@@ -8,7 +8,10 @@
 //! | learning | sends the log to the newcomers | fetches all the data, and says so |
 //! | joint | makes the proposed members the voters | sees that, fetches the rest, and says so |
 //! | a new era | drops those who left, who then stop ([`retirement`]) | |
+//!
+//! A node that has slept through a change finds its way back by [`hearsay`].
 
+mod hearsay;
 mod readiness;
 mod retirement;
 mod steer;
@@ -17,32 +20,41 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::Membership;
-use coppice_proof::Address;
+use coppice_protocol::GenesisFile;
 use tokio::time::sleep;
 
-use crate::Node;
+use crate::log::{Identity, Log};
+use crate::machine::Tasks;
+use crate::peers::Peers;
+use crate::replica::Replica;
+use crate::storage::Storage;
 
 /// How often each task looks at the market.
 const GLANCE: Duration = Duration::from_millis(200);
 
-impl Node {
-    pub(crate) fn tend_membership(self: &Arc<Self>) {
-        self.tasks.spawn(self.clone().brief_peers());
-        self.tasks.spawn(self.clone().steer());
-        self.tasks.spawn(self.clone().report_readiness());
-    }
+/// Does this node's part in every change of members.
+pub(crate) struct Steward {
+    pub(crate) genesis: Arc<GenesisFile>,
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
+}
 
-    /// Every other member, and every newcomer.
-    pub(crate) fn colleagues(&self) -> Vec<Address> {
-        let membership = self.replica.membership.lock();
-        let enrolled = membership.enrolled().map(|member| member.address);
-        enrolled.filter(|member| *member != self.address()).collect()
+impl Steward {
+    pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks) {
+        tasks.spawn(self.peers.clone().follow_log(self.log.status()));
+        tasks.spawn(self.clone().ask_for_rosters());
+        tasks.spawn(self.clone().brief_peers());
+        tasks.spawn(self.clone().steer());
+        tasks.spawn(self.clone().report_readiness());
     }
 
     async fn brief_peers(self: Arc<Self>) {
         let mut known: Option<Membership> = None;
         loop {
-            let membership = self.local_membership();
+            let membership = self.replica.membership();
             self.peers.note(&membership);
             let progress = |it: &Membership| (it.latest().serial, it.stage());
             if known.is_some_and(|known| progress(&known) != progress(&membership)) {

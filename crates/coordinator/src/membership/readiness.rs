@@ -4,23 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Proposal, Readiness, Stage};
-use coppice_protocol::log::{Record, Sealed};
+use coppice_protocol::log::Record;
 use tokio::time::sleep;
 
-use super::GLANCE;
-use crate::Node;
+use super::{GLANCE, Steward};
 use crate::peers::contacts;
 
 /// The market soon forgets that a node was ready, so it is told again and again.
 const REPEAT: Duration = Duration::from_millis(500);
 
-impl Node {
+impl Steward {
     pub(super) async fn report_readiness(self: Arc<Self>) {
         loop {
             sleep(GLANCE).await;
             if let Some(readiness) = self.get_ready().await {
-                let record = Record::Ready(Sealed::new(&self.key, self.network, readiness));
-                let _ = self.commit(&record).await;
+                let record = Record::Ready(self.identity.seal(readiness));
+                let _ = self.log.commit(&record).await;
                 sleep(REPEAT).await;
             }
         }
@@ -30,7 +29,7 @@ impl Node {
         let (serial, stage, blobs) = {
             let market = self.replica.market();
             let (stage, proposal) = (market.membership().stage()?, market.membership().latest());
-            if !proposal.includes(self.address())
+            if !proposal.includes(self.replica.own)
                 || (stage == Stage::Joint && !self.votes_as(proposal))
             {
                 return None;
@@ -39,7 +38,7 @@ impl Node {
         };
         self.storage.gather_all(&blobs).await.then(|| {
             let time = self.replica.market().now();
-            Readiness { coordinator: self.address(), serial, stage, time }
+            Readiness { coordinator: self.replica.own, serial, stage, time }
         })
     }
 

@@ -13,11 +13,9 @@ use coppice_proof::Address;
 use coppice_protocol::codec;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::GLANCE;
-use crate::Node;
-use crate::machine::Lane;
+use super::{GLANCE, Steward};
 use crate::peers::{Topic, node_id};
 
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,9 +30,9 @@ pub(super) struct Standing {
     is_dismissed: bool,
 }
 
-impl Node {
+impl Steward {
     pub(crate) fn answer_standing(&self, asker: Address) -> Bytes {
-        let (membership, status) = (self.local_membership(), self.log.status().borrow().clone());
+        let (membership, status) = (self.replica.membership(), self.log.status().borrow().clone());
         let is_dismissed =
             membership.is_retired(asker) && status.is_settled && !status.includes(node_id(asker));
         codec::encode(&Standing { membership, is_dismissed })
@@ -46,18 +44,17 @@ impl Node {
     }
 
     async fn ask_standing_of(&self, peer: Address) -> Option<Standing> {
-        let call = self.peers.call(peer, Lane::Control, self.peers.message(Topic::Standing, &()));
-        codec::decode(&timeout(ASKING_INTERVAL, call).await.ok()?.ok()?)
+        self.peers.ask(peer, self.peers.message(Topic::Standing, &()), ASKING_INTERVAL).await
     }
 
     /// Waits until this node has been removed, and may stop.
     pub(crate) async fn removed(&self) {
         loop {
             sleep(GLANCE).await;
-            if self.replica.market().membership().is_retired(self.address()) {
-                self.leave().await;
+            if self.replica.market().membership().is_retired(self.replica.own) {
+                self.log.leave().await;
             }
-            if !self.is_in_service() {
+            if !self.replica.is_in_service() {
                 if self.is_dismissed().await {
                     return sleep(FAREWELL).await;
                 }
@@ -70,8 +67,8 @@ impl Node {
         let heard =
             join_all(self.peers.acquaintances().into_iter().map(|it| self.ask_standing_of(it)));
         let heard = heard.await.into_iter().flatten().map(|standing| standing.membership);
-        let removals = heard.chain([self.local_membership()]).filter(|membership| {
-            membership.is_retired(self.address())
+        let removals = heard.chain([self.replica.membership()]).filter(|membership| {
+            membership.is_retired(self.replica.own)
                 && self.genesis.check_membership(membership).is_ok()
         });
         // One of them may be a change that was agreed and then given up, so each gets a hearing.

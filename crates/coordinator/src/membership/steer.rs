@@ -10,15 +10,14 @@ use coppice_proof::Address;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::GLANCE;
-use crate::Node;
+use super::{GLANCE, Steward};
 use crate::peers::{self, node_id};
 
 /// A cold start waits for every learner, so a newcomer that is silent for this long stops being one
 /// until it is heard again.
 const NEWCOMER_PATIENCE: Duration = Duration::from_secs(10);
 
-impl Node {
+impl Steward {
     pub(super) async fn steer(self: Arc<Self>) {
         let (mut status, mut heard) = (self.log.status(), BTreeMap::new());
         loop {
@@ -37,7 +36,7 @@ impl Node {
 
     /// Notes when each newcomer last answered.
     async fn call_newcomers(&self, heard: &mut BTreeMap<NodeId, Instant>) {
-        let membership = self.local_membership();
+        let membership = self.replica.membership();
         let newcomers =
             membership.enrolled().filter(|it| !membership.present().includes(it.address));
         let calls = newcomers.map(async |it| self.ask_standing(it).await.map(|_| it.address));
@@ -49,13 +48,13 @@ impl Node {
     async fn take_a_step(&self, heard: &BTreeMap<NodeId, Instant>) {
         let next = || {
             let status = self.log.status().borrow().clone();
-            next_step(&self.local_membership(), &status, |id| heard.contains_key(&id))
+            next_step(&self.replica.membership(), &status, |id| heard.contains_key(&id))
         };
         // A new leader's market may be behind, and would lead consensus backwards.
         if next().is_some()
-            && self.barrier().await.is_ok()
+            && self.log.barrier().await.is_ok()
             && let Some((voters, learners)) = next()
-            && let Err(reason) = self.log.change_members(voters, learners).await
+            && let Err(reason) = self.log.consensus.change_members(voters, learners).await
         {
             tracing::debug!(%reason, "the change of voters is not complete");
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,12 +17,16 @@ use coppice_consensus::{self as consensus, Members, NodeId};
 use coppice_market::{Member, Membership};
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFile, NetworkId, codec};
+use futures::future::join_all;
 use parking_lot::RwLock;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use self::roster::Roster;
+pub(crate) use self::roster::read_contact;
 use crate::machine::{Lane, Network, Unreachable};
-use crate::{Node, NodeError, storage};
+use crate::storage;
 
 const VERSION: u8 = 1;
 
@@ -54,11 +59,6 @@ pub(crate) struct Peers {
 /// What consensus calls a coordinator.
 pub(crate) fn node_id(address: Address) -> NodeId {
     NodeId(Member::number(address))
-}
-
-pub(crate) fn check_founder(genesis: &GenesisFile, address: Address) -> Result<(), NodeError> {
-    let is_founder = genesis.coordinators.iter().any(|member| member.address == address);
-    is_founder.then_some(()).ok_or(NodeError::NotCoordinator(address))
 }
 
 /// `members`, as consensus knows them.
@@ -140,7 +140,8 @@ impl Peers {
         codec::encode_after(self.network.0.as_bytes(), &(VERSION, topic))
     }
 
-    fn unwrap(&self, message: &Bytes) -> Option<(Topic, Bytes)> {
+    /// The inverse of [`Peers::message`], unless it is from another network or version.
+    pub(crate) fn open(&self, message: &Bytes) -> Option<(Topic, Bytes)> {
         let rest = message.strip_prefix(self.network.0.as_bytes())?;
         let (&version, rest) = rest.split_first()?;
         if version != VERSION {
@@ -168,6 +169,28 @@ impl Peers {
         message: Bytes,
     ) -> Result<Bytes, Unreachable> {
         self.links.call(peer, lane, message).await
+    }
+
+    /// A peer's answer to a short `question`, if it gives one that can be read within `patience`.
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        peer: Address,
+        question: Bytes,
+        patience: Duration,
+    ) -> Option<T> {
+        let call = self.call(peer, Lane::Control, question);
+        codec::decode(&timeout(patience, call).await.ok()?.ok()?)
+    }
+
+    /// Asks all of `peers` at once, and gives the answers of those that have one.
+    pub(crate) async fn ask_each<T: DeserializeOwned>(
+        &self,
+        peers: impl IntoIterator<Item = Address>,
+        question: Bytes,
+        patience: Duration,
+    ) -> Vec<(Address, T)> {
+        let ask = async |peer| Some((peer, self.ask(peer, question.clone(), patience).await?));
+        join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 }
 
@@ -201,29 +224,5 @@ impl storage::Peers for Peers {
             .call(peer, Lane::Bulk, self.message_of_bytes(Topic::Storage, &request))
             .await
             .ok()
-    }
-}
-
-impl Node {
-    /// Answers what `sender` sent through its [`Network`], in or out of service. Membership is
-    /// checked for each message, because a connection can outlast it.
-    pub async fn answer_peer(&self, sender: Address, message: Bytes) -> Result<Bytes, Unreachable> {
-        let outsider = || Unreachable(format!("it does not know {sender} as a coordinator"));
-        let stranger = || Unreachable("it belongs to another network or version".into());
-        let (topic, body) = self.peers.unwrap(&message).ok_or_else(stranger)?;
-        drop(message);
-        let answer = match topic {
-            _ if !self.peers.may_connect(sender) => return Err(outsider()),
-            Topic::Roster => Some(self.answer_roster()),
-            Topic::Standing => Some(self.answer_standing(sender)),
-            Topic::RollCall => Some(self.answer_roll_call()),
-            _ if self.peers.id_of(sender).is_none() => return Err(outsider()),
-            Topic::Consensus => Some(self.log.handle(node_id(sender), body).await),
-            Topic::Vet => self.answer_parcel(body).await,
-            Topic::Hearing => self.answer_hearing(&body),
-            Topic::Digest => self.answer_digest(&body),
-            Topic::Storage => Some(self.storage.answer_peer(body).await),
-        };
-        answer.ok_or_else(|| Unreachable("it is behind, or could not read the message".into()))
     }
 }

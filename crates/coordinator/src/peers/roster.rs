@@ -1,30 +1,19 @@
 //! Who may speak to this node as a coordinator.
 //!
-//! That is the membership in its own log, or its first contacts while it has none. A node that is behind
-//! may not know the member who now leads, and only that leader can bring it up to date. So while it
-//! hears no leader it asks the members that it does know for their rosters, and admits whom they
-//! name until its own is current again. Those whom it knows to have been removed are neither asked
-//! nor admitted, since a stolen key is a common reason for a removal.
+//! That is the membership in its own log, or its first contacts while it has none. A node that
+//! is behind also believes hearsay, until its own roster is current again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_consensus::{Members, NodeId};
+use coppice_consensus::{Members, NodeId, Status};
 use coppice_market::Membership;
 use coppice_proof::Address;
 use coppice_protocol::codec;
-use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
 
-use super::{Topic, node_id};
-use crate::Node;
-use crate::machine::Lane;
-
-const ASKING_INTERVAL: Duration = Duration::from_secs(1);
-/// The most that one peer can add to a roster.
-const MAX_MEMBERS: usize = 64;
+use super::{Peers, node_id};
 
 /// A member's contact, as consensus carries it: `address@host:port`. It holds the address because a
 /// node must know a member's certificate before its market has heard of that member.
@@ -33,7 +22,7 @@ pub(crate) fn contact(address: Address, place: &str) -> String {
 }
 
 /// The inverse of [`contact`].
-pub(super) fn read_contact(contact: &str) -> Option<(Address, &str)> {
+pub(crate) fn read_contact(contact: &str) -> Option<(Address, &str)> {
     let (address, place) = contact.split_once('@')?;
     Some((address.parse().ok()?, place))
 }
@@ -78,16 +67,15 @@ impl Roster {
     }
 }
 
-impl Node {
+impl Peers {
     /// Keeps the roster in step with the log.
-    pub(crate) async fn follow_membership(self: Arc<Self>) {
-        let mut status = self.log.status();
+    pub(crate) async fn follow_log(self: Arc<Self>, mut status: watch::Receiver<Status>) {
         loop {
             let latest = status.borrow_and_update().clone();
             let members: Members = latest.voters.into_iter().chain(latest.learners).collect();
             if !members.is_empty() {
-                members.values().for_each(|contact| _ = self.peers.locate(contact));
-                let mut roster = self.peers.roster.write();
+                members.values().for_each(|contact| _ = self.locate(contact));
+                let mut roster = self.roster.write();
                 let hearsay = std::mem::take(&mut roster.hearsay);
                 roster.update(members, hearsay);
             }
@@ -97,54 +85,19 @@ impl Node {
         }
     }
 
-    /// Borrows the others' rosters for as long as this node is out of service.
-    pub(crate) async fn ask_for_rosters(self: Arc<Self>) {
-        loop {
-            self.until_in_service_is(false).await;
-            let ask = async {
-                loop {
-                    sleep(ASKING_INTERVAL).await;
-                    self.believe(self.gather_rosters().await);
-                }
-            };
-            tokio::select! {
-                biased;
-                () = self.until_in_service_is(true) => self.believe(Members::new()),
-                () = ask => {}
-            }
-        }
+    pub(crate) fn is_in_own_roster(&self, peer: Address) -> bool {
+        self.roster.read().own.contains_key(&node_id(peer))
     }
 
-    fn believe(&self, hearsay: Members) {
-        let mut roster = self.peers.roster.write();
+    /// Admits those whom `hearsay` names, in place of any earlier hearsay.
+    pub(crate) fn believe(&self, hearsay: Members) {
+        let mut roster = self.roster.write();
         let own = std::mem::take(&mut roster.own);
         roster.update(own, hearsay);
     }
 
-    async fn gather_rosters(&self) -> Members {
-        let question = self.peers.message(Topic::Roster, &());
-        let ask = async |peer| {
-            let call = self.peers.call(peer, Lane::Control, question.clone());
-            let answer = timeout(ASKING_INTERVAL, call).await.ok()?.ok()?;
-            codec::decode::<Members>(&answer).filter(|members| members.len() <= MAX_MEMBERS)
-        };
-        let is_sound = |(id, contact): &(NodeId, String)| {
-            read_contact(contact).is_some_and(|(it, _)| node_id(it) == *id && !self.is_removed(it))
-        };
-        let peers = self.peers.acquaintances().into_iter().filter(|it| !self.is_removed(*it));
-        join_all(peers.map(ask)).await.into_iter().flatten().flatten().filter(is_sound).collect()
-    }
-
-    /// Whether consensus has dropped `peer` for good. After a restart the market may not know of
-    /// that yet, but every log begins with the founders.
-    fn is_removed(&self, peer: Address) -> bool {
-        let was_member = self.replica.membership.lock().is_retired(peer)
-            || super::check_founder(&self.genesis, peer).is_ok();
-        was_member && !self.peers.roster.read().own.contains_key(&node_id(peer))
-    }
-
-    pub(super) fn answer_roster(&self) -> Bytes {
-        codec::encode(&self.peers.roster.read().own)
+    pub(crate) fn answer_roster(&self) -> Bytes {
+        codec::encode(&self.roster.read().own)
     }
 }
 

@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::Arc;
 
+use coppice_backend::{Programs, Purpose};
 use coppice_market::BootId;
 use coppice_proof::Address;
 use coppice_protocol::tls::Certificate;
@@ -25,7 +26,7 @@ use self::peers::Dialler;
 use self::probes::Probes;
 use self::threads::Threads;
 use crate::machine::{Backends, SystemClock, Workers};
-use crate::peers::check_founder;
+use crate::node::check_founder;
 use crate::{Config, Machine, Node, NodeError, Settings};
 
 /// When a coordinator dies, thousands of its provers knock at once.
@@ -111,8 +112,15 @@ async fn machine(
         quick_workers: pool("quick", MAX_QUICK_THREADS)?,
         check_workers: Workers::yielding_pool("check", cores().clamp(2, MAX_CHECK_THREADS))
             .map_err(NodeError::Threads)?,
-        backends: Backends::start(genesis, &config.backends, cores().clamp(4, MAX_CHECK_THREADS))?,
+        backends: backends(genesis, &config.backends)?,
     })
+}
+
+/// Starts `programs` in the background.
+fn backends(genesis: &GenesisFile, programs: &Programs) -> Result<Backends, NodeError> {
+    let systems = genesis.start_systems(programs, Purpose::Check)?;
+    Backends::new(systems, programs, cores().clamp(4, MAX_CHECK_THREADS))
+        .map_err(NodeError::Threads)
 }
 
 fn cores() -> usize {

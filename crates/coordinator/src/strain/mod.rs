@@ -24,7 +24,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::governor::Governor;
 use self::tempo::Tempo;
-use crate::Node;
 
 /// The delay to settle at. Clients start to send copies elsewhere at half a second.
 const TARGET: Duration = Duration::from_millis(300);
@@ -120,28 +119,23 @@ impl Strain {
         }
         (delay, limit)
     }
-}
 
-impl Node {
-    /// Counts the wait for a turn on `threads` among this node's delays, from now on.
-    pub fn mind_queue(self: &Arc<Self>, threads: Handle) {
-        let node = self.clone();
+    /// Counts the wait for a turn on `threads` among the delays, for as long as it runs.
+    pub(crate) async fn mind_queue(self: Arc<Self>, threads: Handle) {
         let gauge = {
-            let gauges = &mut self.strain.gauges.lock().threads;
+            let gauges = &mut self.gauges.lock().threads;
             gauges.push(Waits::default());
             gauges.len() - 1
         };
-        self.tasks.spawn_urgent(async move {
-            loop {
-                let (queued, mut turn) = (Instant::now(), pin!(threads.spawn(async {})));
-                // A turn that does not come at all must show as well.
-                while timeout(SAMPLING_INTERVAL, &mut turn).await.is_err() {
-                    node.strain.gauges.lock().threads[gauge].note(queued.elapsed());
-                }
-                node.strain.gauges.lock().threads[gauge].note(queued.elapsed());
-                sleep(SAMPLING_INTERVAL).await;
+        loop {
+            let (queued, mut turn) = (Instant::now(), pin!(threads.spawn(async {})));
+            // A turn that does not come at all must show as well.
+            while timeout(SAMPLING_INTERVAL, &mut turn).await.is_err() {
+                self.gauges.lock().threads[gauge].note(queued.elapsed());
             }
-        });
+            self.gauges.lock().threads[gauge].note(queued.elapsed());
+            sleep(SAMPLING_INTERVAL).await;
+        }
     }
 }
 

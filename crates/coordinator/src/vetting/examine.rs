@@ -5,31 +5,29 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    BatchFinding, BatchTask, LeaseTime, Market, Preview, ProofFinding, Refusal, Timestamp,
+    BatchFinding, BatchTask, LeaseTime, Market, Preview, ProofFinding, Refusal, Span, Timestamp,
 };
 use coppice_proof::{CheckError, Systems, Task, Transactions};
-use coppice_protocol::log::{Attestation, Finding, MAX_GROUP, Request, Sealed, Terms};
+use coppice_protocol::log::{Attestation, Finding, MAX_GROUP, Request, Terms};
 use coppice_protocol::{Opener, SignedRequest, codec};
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::holdings::Docket;
-use super::{Case, Checker, Opinion, Parcel, Report};
-use crate::Node;
-use crate::storage::Content;
+use super::checker::Checker;
+use super::{Case, Checkers, Parcel, Report};
+use crate::log::Identity;
+use crate::machine::Workers;
+use crate::replica::{Docket, Opinion, Replica};
+use crate::storage::{Content, Storage};
 
 /// How long a coordinator that is behind holds a group while it catches up.
 const CATCH_UP: Duration = Duration::from_secs(2);
-/// The longest that a copy waits for the original's check, and then for its commit. The original's
-/// gateway may have died.
-const COPY_PATIENCE: Duration = Duration::from_secs(10);
-const COMMIT_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a group waits for a backend's check of one case. One that hangs must not hold up the
 /// rest, and one that is only slow is done when its sender tries again.
 const COMPANY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What this node's market makes of one case.
-enum Standing {
+enum Appraisal {
     /// It is worth checking, and has been here since then.
     Open(Terms, Arc<Docket>, LeaseTime),
     /// The log may have accepted it already, on the word of quicker coordinators.
@@ -37,13 +35,24 @@ enum Standing {
     Unwanted,
 }
 
-impl Standing {
+impl Appraisal {
     fn terms(&self) -> Option<&Terms> {
-        if let Standing::Open(terms, ..) = self { Some(terms) } else { None }
+        if let Appraisal::Open(terms, ..) = self { Some(terms) } else { None }
     }
 }
 
-impl Node {
+/// Checks and stores groups, whichever coordinator formed them.
+pub(crate) struct Examiner {
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) opener: Arc<Opener>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) checkers: Arc<Checkers>,
+    pub(crate) quick_workers: Workers,
+    pub(crate) verdict_lifetime: Span,
+}
+
+impl Examiner {
     /// Examines a group that another coordinator sent.
     pub(crate) async fn answer_parcel(&self, encoded: Bytes) -> Option<Bytes> {
         let Parcel::<&[u8]> { applied, cases, on_duty } = codec::decode(&encoded)?;
@@ -60,7 +69,7 @@ impl Node {
             self.quick_workers.map(cases, move |(sealed, bytes)| open(sealed, bytes, &opener));
         let cases: Vec<_> = cases.await.into_iter().collect::<Option<_>>()?;
         timeout(CATCH_UP, self.replica.reached(applied)).await.ok()?;
-        Some(codec::encode(&self.examine(&cases, on_duty.contains(&self.address())).await?))
+        Some(codec::encode(&self.examine(&cases, on_duty.contains(&self.replica.own)).await?))
     }
 
     /// A case with its bytes, which are looked for on this node's disk if they did not come along.
@@ -81,14 +90,15 @@ impl Node {
     /// Checks and stores what the market wants of `cases`, and signs for it.
     pub(super) async fn examine(&self, cases: &[Arc<Case>], is_on_duty: bool) -> Option<Report> {
         // A verdict counts only once the market knows of this boot.
-        timeout(CATCH_UP, self.until_in_service_is(true)).await.ok()?;
-        let (standings, now) = self.replica.look(|market| self.appraise(cases, market)).await;
-        let desk = standings.iter().find_map(|standing| self.desks.dealing_with(standing.terms()?));
-        let stands_by = !is_on_duty && desk.map_or(&self.checker, |it| &it.checker).is_pressed();
-        let patience = (desk.is_some() && cases.len() > 1).then_some(COMPANY_PATIENCE);
-        let examined = cases.iter().zip(standings);
-        let examined = examined.map(|(case, standing)| {
-            within(patience, self.examine_one(case, standing, now, stands_by))
+        timeout(CATCH_UP, self.replica.until_in_service_is(true)).await.ok()?;
+        let (appraisals, now) = self.replica.look(|market| self.appraise(cases, market)).await;
+        let backend =
+            appraisals.iter().find_map(|appraisal| self.checkers.backend_for(appraisal.terms()?));
+        let stands_by = !is_on_duty && backend.unwrap_or(&self.checkers.built_in).is_pressed();
+        let patience = (backend.is_some() && cases.len() > 1).then_some(COMPANY_PATIENCE);
+        let examined = cases.iter().zip(appraisals);
+        let examined = examined.map(|(case, appraisal)| {
+            within(patience, self.examine_one(case, appraisal, now, stands_by))
         });
 
         let (mut opinions, mut subjects) = (Vec::new(), Vec::new());
@@ -98,65 +108,54 @@ impl Node {
             }
             opinions.push(examined.map_or(Opinion::Abstain, |(opinion, _)| opinion));
         }
-        let expires_at = now + self.genesis.rules.verdict_lifetime;
-        let attestation =
-            Attestation { coordinator: self.address(), boot: self.boot, expires_at, subjects };
-        Some(Report { opinions, attestation: Sealed::new(&self.key, self.network, attestation) })
-    }
-
-    /// Waits a while if `request` is a copy of one whose check is queued here, and says if it was.
-    ///
-    /// Clients resend when checks are slow. Sending every copy to every coordinator would slow them
-    /// further, and the original will most likely be in the log by the time that it could be vetted.
-    pub(crate) async fn give_way_to_original(&self, request: &Request) -> bool {
-        let docket = self.replica.holdings.lock().docket(request);
-        let Some(docket) = docket.filter(|docket| docket.turn.try_lock().is_err()) else {
-            return false;
+        let expires_at = now + self.verdict_lifetime;
+        let attestation = Attestation {
+            coordinator: self.replica.own,
+            boot: self.identity.boot,
+            expires_at,
+            subjects,
         };
-        if timeout(COPY_PATIENCE, async { drop(docket.turn.lock().await) }).await.is_ok() {
-            sleep(COMMIT_PATIENCE).await;
-        }
-        true
+        Some(Report { opinions, attestation: self.identity.seal(attestation) })
     }
 
-    /// Each case's standing, and the market's time as it stood so.
-    fn appraise(&self, cases: &[Arc<Case>], market: &Market) -> (Vec<Standing>, Timestamp) {
+    /// Each case's appraisal, and the market's time as it stood so.
+    fn appraise(&self, cases: &[Arc<Case>], market: &Market) -> (Vec<Appraisal>, Timestamp) {
         let mut holdings = self.replica.holdings.lock();
-        let standing = |case: &Arc<Case>| match case.request.preview(market) {
-            Ok(Preview::Vet(terms)) => {
-                holdings.admit(case, market).map_or(Standing::Unwanted, |docket| {
+        let appraisal = |case: &Arc<Case>| match case.request.preview(market) {
+            Ok(Preview::Vet(terms)) => holdings
+                .admit(&case.request, case.content.blob(), market)
+                .map_or(Appraisal::Unwanted, |docket| {
                     let received_at = docket.receive(market.lease_time());
-                    Standing::Open(terms, docket, received_at)
-                })
-            }
-            Ok(Preview::Answered(_)) | Err(Refusal::Forgotten) => Standing::Settled,
-            Err(_) => Standing::Unwanted,
+                    Appraisal::Open(terms, docket, received_at)
+                }),
+            Ok(Preview::Answered(_)) | Err(Refusal::Forgotten) => Appraisal::Settled,
+            Err(_) => Appraisal::Unwanted,
         };
-        (cases.iter().map(standing).collect(), market.now())
+        (cases.iter().map(appraisal).collect(), market.now())
     }
 
     async fn examine_one(
         &self,
         case: &Case,
-        standing: Standing,
+        appraisal: Appraisal,
         appraised_at: Timestamp,
         stands_by: bool,
     ) -> Option<(Opinion, LeaseTime)> {
         // A sweep that goes by any later time has seen the holding, or the market's own need.
         let store = || self.storage.put(case.content.clone(), appraised_at);
-        match standing {
-            Standing::Open(terms, docket, received_at) => {
+        match appraisal {
+            Appraisal::Open(terms, docket, received_at) => {
                 let bytes = case.content.bytes().clone();
                 let check = self.check_once(terms, bytes, docket, stands_by);
                 let (opinion, stored) = futures::join!(check, store());
                 stored.ok().and(opinion).map(|opinion| (opinion, received_at))
             }
-            Standing::Settled => {
+            Appraisal::Settled => {
                 // It is too late for a verdict, but keeping the bytes saves fetching them again.
                 self.storage.recall(&case.request).await.ok()?;
                 store().await.ok().and(None)
             }
-            Standing::Unwanted => None,
+            Appraisal::Unwanted => None,
         }
     }
 
@@ -173,16 +172,16 @@ impl Node {
         if let Some(opinion) = docket.opinion() {
             return Some(opinion);
         }
-        let desk = self.desks.dealing_with(&terms).inspect(|_| docket.refer_to_backend());
-        let checker = desk.map_or(&self.checker, |desk| &desk.checker);
+        let backend = self.checkers.backend_for(&terms).inspect(|_| docket.refer_to_backend());
+        let checker = backend.unwrap_or(&self.checkers.built_in);
         if stands_by && matches!(terms, Terms::Proof(_)) && checker.stand_by(&docket.accepted).await
         {
             return None;
         }
         // A backend may hang, however quick it has been.
         let is_trivial =
-            desk.is_none() && matches!(terms, Terms::Proof(_)) && checker.has_trivial_checks();
-        let (systems, meter) = (self.systems.clone(), checker.clone());
+            backend.is_none() && matches!(terms, Terms::Proof(_)) && checker.has_trivial_checks();
+        let (systems, meter) = (self.checkers.systems.clone(), checker.clone());
         let in_turn = move || {
             let _turn = turn;
             if docket.accepted.is_cancelled() {

@@ -7,26 +7,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::ApiError;
-use coppice_protocol::log::{Finding, MAX_GROUP, Record, Request};
+use coppice_protocol::log::{Finding, Record};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::courier::{self, Courier, Couriers, Message};
-use super::rota::{self, Part, Rota};
-use super::tally::{Consensus, Tally};
-use super::{Case, Parcel, Report};
-use crate::Node;
-use crate::log::Outcome;
-use crate::machine::Lane;
-use crate::peers::Topic;
+use super::duty_rota::{self, Part, Rota};
+use super::tally::{Agreement, Tally};
+use super::{Case, Examiner, Parcel, Report};
+use crate::log::Log;
+use crate::machine::{Lane, Tasks};
+use crate::peers::{Peers, Topic};
+use crate::replica::{Outcome, Replica};
 
-const QUEUE: usize = 8_192;
 /// A group stops growing at this size.
 const GROUP_BYTES: u64 = 2 << 20;
 /// To send fewer bytes than this again costs less than the risk of a second round trip.
 const WORTH_NAMING_BYTES: u64 = 8 << 10;
-/// A batch's finding lists its every leaf, so only a few fit in one record.
-const MAX_BATCHES: usize = 8;
 /// The next group sets out once a majority has reported on the last, or after this long. Whatever
 /// arrives meanwhile shares its signatures and syncs, so groups grow with the load.
 const SPACING: Duration = Duration::from_millis(25);
@@ -42,53 +39,28 @@ pub(crate) enum Ruling {
     NoMajority,
 }
 
-struct Waiting {
-    case: Arc<Case>,
+/// A case that waits for its ruling.
+pub(super) struct Waiting {
+    pub(super) case: Arc<Case>,
     /// How many matching opinions to wait for, beyond a majority.
-    spare: usize,
-    ruling: oneshot::Sender<Result<Ruling, ApiError>>,
+    pub(super) spare: usize,
+    pub(super) ruling: oneshot::Sender<Result<Ruling, ApiError>>,
     /// The case's share of the gateway's memory, which outlives a client that gives up.
-    _room: Arc<OwnedSemaphorePermit>,
+    pub(super) _room: Arc<OwnedSemaphorePermit>,
 }
 
-/// Where cases wait for a group. Batches have their own, so that no proof waits for one.
-pub(crate) struct Queues {
-    batches: mpsc::Sender<Waiting>,
-    proofs: mpsc::Sender<Waiting>,
+/// Forms groups, and sees each through to the log.
+pub(crate) struct Gatherer {
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) examiner: Arc<Examiner>,
+    pub(crate) tasks: Tasks,
 }
 
-impl Queues {
-    /// The queues, and what starts the tasks that empty them.
-    pub(crate) fn new() -> (Queues, impl FnOnce(&Arc<Node>)) {
-        let (batches, waiting_batches) = mpsc::channel(QUEUE);
-        let (proofs, waiting_proofs) = mpsc::channel(QUEUE);
-        let start = |node: &Arc<Node>| {
-            node.tasks.spawn(node.clone().form_groups(waiting_batches, Lane::Bulk, MAX_BATCHES));
-            node.tasks.spawn(node.clone().form_groups(waiting_proofs, Lane::Proofs, MAX_GROUP));
-        };
-        (Queues { batches, proofs }, start)
-    }
-}
-
-impl Node {
-    /// Has the coordinators vet `case`, and commits what they found once a majority and `spare`
-    /// more agree.
-    pub(crate) async fn vet(
-        &self,
-        case: Arc<Case>,
-        spare: usize,
-        room: Arc<OwnedSemaphorePermit>,
-    ) -> Result<Ruling, ApiError> {
-        let is_batch = matches!(case.request, Request::Submit(_));
-        let queues = self.queues_for(&case.request).await;
-        let queue = if is_batch { &queues.batches } else { &queues.proofs };
-        let (ruling, ruled) = oneshot::channel();
-        let waiting = Waiting { case, spare, ruling, _room: room };
-        queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;
-        ruled.await.unwrap_or(Ok(Ruling::NoMajority))
-    }
-
-    async fn form_groups(
+impl Gatherer {
+    /// Empties a `queue` for ever, in groups of at `most` so many that go out in this `lane`.
+    pub(super) async fn form_groups(
         self: Arc<Self>,
         mut queue: mpsc::Receiver<Waiting>,
         lane: Lane,
@@ -107,7 +79,7 @@ impl Node {
                 group.push(next);
             }
             let parts = rota.assign(&self.replica.membership.lock().quorum());
-            let reports = self.send_out(&group, couriers.to(&self.colleagues()), parts);
+            let reports = self.send_out(&group, couriers.to(&self.replica.colleagues()), parts);
             let (quorate, has_quorum) = oneshot::channel();
             self.tasks.spawn(self.clone().gather(group, reports, quorate));
             let _ = timeout(SPACING, has_quorum).await;
@@ -123,22 +95,22 @@ impl Node {
     ) -> mpsc::Receiver<(Address, Report)> {
         let (sender, reports) = mpsc::channel(couriers.len() + 1);
         let cases: Arc<[_]> = group.iter().map(|waiting| waiting.case.clone()).collect();
-        let on_duty: Arc<[_]> = rota::on_duty(&parts).into();
+        let on_duty: Arc<[_]> = duty_rota::on_duty(&parts).into();
         let message = Message {
             brief: self.abridge(&cases, &on_duty, 0),
             full: self.pack(&cases, &on_duty, cases.iter().map(|case| Some(case.content.bytes()))),
         };
         for courier in couriers {
             let (peer, message, listener) = (courier.peer(), message.clone(), sender.clone());
-            let (node, cases, on_duty) = (self.clone(), cases.clone(), on_duty.clone());
-            let abridge = move || node.abridge(&cases, &on_duty, 1);
+            let (gatherer, cases, on_duty) = (self.clone(), cases.clone(), on_duty.clone());
+            let abridge = move || gatherer.abridge(&cases, &on_duty, 1);
             let report = async move { courier.deliver(message, abridge, listener.closed()).await };
             self.tasks.spawn(pass_on(peer, report, parts.remove(&peer), sender.clone()));
         }
-        let (node, part) = (self.clone(), parts.remove(&self.address()));
+        let (gatherer, part) = (self.clone(), parts.remove(&self.replica.own));
         let is_on_duty = part.as_ref().is_some_and(Part::is_duty);
-        let report = async move { node.examine(&cases, is_on_duty).await };
-        self.tasks.spawn(pass_on(self.address(), report, part, sender));
+        let report = async move { gatherer.examiner.examine(&cases, is_on_duty).await };
+        self.tasks.spawn(pass_on(self.replica.own, report, part, sender));
         reports
     }
 
@@ -194,10 +166,10 @@ impl Node {
     fn settle(self: &Arc<Self>, cases: Vec<(usize, Waiting)>, tally: &Tally) {
         let mut agreed = Vec::new();
         for (place, waiting) in cases {
-            match tally.consensus(place) {
-                Consensus::Found(finding) => agreed.push((waiting, finding)),
-                Consensus::Unprovable(reason) => waiting.answer(Ok(Ruling::Unprovable(reason))),
-                Consensus::Undecided => waiting.answer(Ok(Ruling::NoMajority)),
+            match tally.agreement(place) {
+                Agreement::Found(finding) => agreed.push((waiting, finding)),
+                Agreement::Unprovable(reason) => waiting.answer(Ok(Ruling::Unprovable(reason))),
+                Agreement::Undecided => waiting.answer(Ok(Ruling::NoMajority)),
             }
         }
         if !agreed.is_empty() {
@@ -211,7 +183,7 @@ impl Node {
     }
 
     async fn commit_group(self: Arc<Self>, record: Record, group: Vec<Waiting>) {
-        match self.commit(&record).await {
+        match self.log.commit(&record).await {
             Ok(outcomes) => {
                 for (waiting, outcome) in group.into_iter().zip(outcomes) {
                     waiting.answer(Ok(Ruling::Applied(outcome)));

@@ -1,16 +1,16 @@
 //! How a batch or a proof earns its place in the log, without its bytes ever going there.
 //!
-//! 1. The gateway that has the bytes puts them in a *group* with whatever else is waiting, and
-//!    sends the group straight to every coordinator ([`gather`], [`courier`]).
+//! 1. The gateway that has the bytes puts them in a *group* with whatever else is in its [`queues`],
+//!    and sends the group straight to every coordinator ([`gather`], [`courier`]).
 //! 2. Each one catches up to where the gateway was, and asks its own market whether the request
-//!    could succeed. Only then does it charge the account ([`holdings`]), check the bytes and sync
+//!    could succeed. Only then does it charge the account for a holding, check the bytes and sync
 //!    them to disk. One signature covers all its verdicts on the group ([`examine`]).
 //! 3. As soon as a majority agree on a request ([`tally`]), the request, the finding and their
 //!    attestations go into the log. Nobody waits for the rest.
 //!
 //! Everyone stores every proof, but a majority's checks are enough. So the gateway names one
-//! ([`rota`]). The others, if they are busy with costly checks, stand by: they check only what the
-//! log has not accepted a moment later ([`checker`] says how long that is).
+//! ([`duty_rota`]). The others, if they are busy with costly checks, stand by: they check only what
+//! the log has not accepted a moment later ([`checker`] says how long that is).
 //!
 //! Clients resend when answers are slow, which is when there is least to spare. So a resent request
 //! goes out by name, and its bytes follow only to a coordinator that turns out to lack them.
@@ -19,25 +19,24 @@
 //! Its readings tell the market how much it can check ([`checker`]), and which slashes must wait.
 
 mod checker;
+mod checkers;
 mod courier;
-mod desk;
+mod duty_rota;
 mod examine;
 mod gather;
-mod holdings;
-mod rota;
+mod queues;
 mod tally;
-mod tries;
 
 use coppice_proof::Address;
 use coppice_protocol::SignedRequest;
-use coppice_protocol::log::{Attestation, Finding, Request, Sealed};
+use coppice_protocol::log::{Attestation, Request, Sealed};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::checker::Checker;
-pub(crate) use self::desk::Desks;
-pub(crate) use self::gather::{Queues, Ruling};
-pub(crate) use self::holdings::{Docket, Holdings};
-pub(crate) use self::tries::Tries;
+pub(crate) use self::checkers::Checkers;
+pub(crate) use self::examine::Examiner;
+pub(crate) use self::gather::{Gatherer, Ruling};
+pub(crate) use self::queues::Queues;
+use crate::replica::Opinion;
 use crate::storage::Content;
 
 /// A properly signed request, with the bytes that it names.
@@ -64,13 +63,4 @@ struct Report {
     /// One for each case, in order.
     opinions: Vec<Opinion>,
     attestation: Sealed<Attestation>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Opinion {
-    /// The bytes are on disk, and the attestation says so.
-    Found(Finding),
-    /// The proof system turns this batch down, for this reason. That leaves no trace in the log.
-    Unprovable(String),
-    Abstain,
 }

@@ -6,7 +6,8 @@ use coppice_market::Quorum;
 use coppice_proof::Address;
 use coppice_protocol::log::{Attestation, Finding, Sealed};
 
-use super::{Opinion, Report};
+use super::Report;
+use crate::replica::Opinion;
 
 /// The reports so far. They are taken at their word: the market checks the signatures later, and
 /// if it finds too few the gateway asks again, for more.
@@ -17,7 +18,7 @@ pub(super) struct Tally {
 
 /// What a majority says of one case.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Consensus {
+pub(super) enum Agreement {
     Found(Finding),
     Unprovable(String),
     Undecided,
@@ -44,11 +45,11 @@ impl Tally {
             || self.opinions(case).any(|opinion| self.is_held(case, opinion, spare))
     }
 
-    pub(super) fn consensus(&self, case: usize) -> Consensus {
+    pub(super) fn agreement(&self, case: usize) -> Agreement {
         match self.opinions(case).find(|opinion| self.is_held(case, opinion, 0)) {
-            Some(Opinion::Found(finding)) => Consensus::Found(finding.clone()),
-            Some(Opinion::Unprovable(reason)) => Consensus::Unprovable(reason.clone()),
-            Some(Opinion::Abstain) | None => Consensus::Undecided,
+            Some(Opinion::Found(finding)) => Agreement::Found(finding.clone()),
+            Some(Opinion::Unprovable(reason)) => Agreement::Unprovable(reason.clone()),
+            Some(Opinion::Abstain) | None => Agreement::Undecided,
         }
     }
 
@@ -98,11 +99,11 @@ mod tests {
         tally.add(oak, report(vec![good.clone(), Opinion::Abstain]));
         tally.add(ash, report(vec![bad]));
         tally.add(learner, report(vec![good.clone(), Opinion::Abstain]));
-        assert_eq!(tally.consensus(0), Consensus::Undecided);
+        assert_eq!(tally.agreement(0), Agreement::Undecided);
         assert!(!tally.is_settled(1, 0), "a short report is not an abstention");
 
         tally.add(elm, report(vec![good, Opinion::Abstain]));
-        assert_eq!(tally.consensus(0), Consensus::Found(finding(true)));
+        assert_eq!(tally.agreement(0), Agreement::Found(finding(true)));
         assert!(tally.is_settled(0, 0) && !tally.is_settled(0, 1));
         assert!(tally.is_settled(1, 1));
     }

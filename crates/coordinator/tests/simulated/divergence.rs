@@ -40,7 +40,7 @@ impl Tamper for Deaf {
 /// Why `victim` stops. It must be the only one that does.
 async fn last_words(stage: &Stage, victim: usize) -> String {
     let failure = timeout(Duration::from_secs(15), stage.nodes[victim].failed()).await.unwrap();
-    assert!(stage.nodes[victim].market().await.is_err());
+    assert!(stage.nodes[victim].reads.market().await.is_err());
     sleep(Duration::from_secs(15)).await;
     for (number, node) in stage.nodes.iter().enumerate() {
         assert_eq!(node.status().ready, number != victim);
@@ -55,7 +55,7 @@ async fn mishear(action: impl Into<Action>) -> String {
     let request = stage.sign(&stage.hire("prover", 1).await, action);
     let victim = stage.follower();
     stage.tamper(victim, Arc::new(Rot(Lane::Log, request.payload.clone())));
-    stage.nodes[stage.leader()].send(request).await.unwrap();
+    stage.nodes[stage.leader()].writes.send(request).await.unwrap();
     last_words(&stage, victim).await
 }
 
@@ -78,7 +78,7 @@ async fn catch_up_by_snapshot(damaged: Address) -> (Stage, usize) {
     let (victim, leader) = (stage.follower(), &stage.nodes[stage.leader()]);
     stage.tamper(victim, Arc::new(Deaf));
     let instruction = Instruction::Authorize(Some(HOT_KEY));
-    leader.send(stage.sign(&stage.operator, Order { nonce: 2, instruction })).await.unwrap();
+    leader.writes.send(stage.sign(&stage.operator, Order { nonce: 2, instruction })).await.unwrap();
     sleep(Duration::from_secs(600)).await;
     stage.tamper(victim, Arc::new(Rot(Lane::Bulk, damaged.as_bytes().to_vec().into())));
     (stage, victim)

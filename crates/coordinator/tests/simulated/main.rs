@@ -41,8 +41,8 @@ async fn a_node_that_is_cut_off_answers_no_read_even_of_a_final_batch() {
     let (prover, leases) = stage.lease_leaves("prover").await;
     stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
     let node = &stage.nodes[0];
-    assert!(node.batch(first_batch()).await.unwrap().record.finality.is_some());
+    assert!(node.reads.batch(first_batch()).await.unwrap().record.finality.is_some());
 
     stage.behave(0, Manner::CutOff);
-    assert!(node.batch(first_batch()).await.is_err());
+    assert!(node.reads.batch(first_batch()).await.is_err());
 }

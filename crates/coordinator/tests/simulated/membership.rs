@@ -32,15 +32,15 @@ impl Stage {
     async fn agree(&self, members: &[usize]) {
         let node = &self.nodes[0];
         let proposal =
-            node.local_membership().propose(members.iter().copied().map(member).collect());
-        let consent = Consent { proposal, signed_at: node.market().await.unwrap().time };
+            node.reads.local_membership().propose(members.iter().copied().map(member).collect());
+        let consent = Consent { proposal, signed_at: node.reads.market().await.unwrap().time };
         for founder in [0, 1] {
-            node.send(self.sign(&key(founder), consent.clone())).await.unwrap();
+            node.writes.send(self.sign(&key(founder), consent.clone())).await.unwrap();
         }
     }
 
     fn has_changed(&self) -> bool {
-        self.nodes.iter().any(|node| node.local_membership().eras.len() > 1)
+        self.nodes.iter().any(|node| node.reads.local_membership().eras.len() > 1)
     }
 
     fn has_synced(&self, node: usize, blob: Blob) -> bool {
@@ -72,7 +72,8 @@ async fn replace_the_leader(cut_after: Duration, victims: fn(usize) -> Vec<usize
             stage.cut_power(&std::mem::take(&mut victims)).await;
         }
         rebooting &= !stage.nodes[gateway].status().ready;
-        let is_learning = || stage.nodes[gateway].local_membership().stage() == Some(Learning);
+        let is_learning =
+            || stage.nodes[gateway].reads.local_membership().stage() == Some(Learning);
         let was_learning = is_learning();
         stage.behave(slow, Manner::MissesProofs);
         stage.behave(NEWCOMER, if was_learning { Manner::MissesProofs } else { Manner::Sound });
@@ -100,7 +101,8 @@ async fn replace_the_leader(cut_after: Duration, victims: fn(usize) -> Vec<usize
     assert!(reason.to_string().contains("has been removed"));
     stage.behave(leader, Manner::CutOff);
     stage.cut_power(&members).await;
-    eventually("the newcomer to serve", async || stage.nodes[NEWCOMER].market().await.ok()).await;
+    eventually("the newcomer to serve", async || stage.nodes[NEWCOMER].reads.market().await.ok())
+        .await;
 }
 
 /// Each run has a runtime of its own, so that its nodes end with it.
@@ -132,7 +134,7 @@ fn a_change_survives_everybody_losing_power() {
 async fn a_node_that_was_cut_off_follows_a_leader_that_it_never_heard_of() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
     stage.behave(2, Manner::CutOff);
-    eventually("two to carry on", async || stage.nodes[0].market().await.ok()).await;
+    eventually("two to carry on", async || stage.nodes[0].reads.market().await.ok()).await;
     stage.start(3).await;
     stage.start(4).await;
     stage.agree(&[0, 2, 3, 4]).await;
@@ -144,7 +146,8 @@ async fn a_node_that_was_cut_off_follows_a_leader_that_it_never_heard_of() {
     }
 
     stage.behave(2, Manner::Sound);
-    let membership = eventually("it to serve", async || stage.nodes[2].membership().await.ok());
+    let membership =
+        eventually("it to serve", async || stage.nodes[2].reads.membership().await.ok());
     assert_eq!(membership.await.eras.len(), 2);
 }
 
@@ -154,7 +157,7 @@ async fn a_leader_that_is_asked_to_stop_hands_over_without_an_election_timeout()
     let (leader, started) = (stage.elected().await, Instant::now());
     stage.nodes[leader].leave().await;
     stage.nodes[leader].stop().await;
-    stage.nodes[(leader + 1) % 3].market().await.unwrap();
+    stage.nodes[(leader + 1) % 3].reads.market().await.unwrap();
     assert!(started.elapsed() < Duration::from_millis(200), "{:?}", started.elapsed());
 }
 

@@ -106,7 +106,7 @@ async fn a_node_that_straggles_sends_its_readers_elsewhere_before_it_leaves_serv
     let (straggler, query) =
         (stage.follower(), WatchQuery { rollup: first_batch().rollup, cursor: 0 });
     let is_sent_away = async |node: usize| {
-        let mut reader = stage.nodes[node].watch_rollup(query).await.unwrap();
+        let mut reader = stage.nodes[node].reads.watch_rollup(query).await.unwrap();
         stage.behave(straggler, Manner::Straggling);
         let read = async { while reader.next_page(|| async {}).await.is_ok() {} };
         timeout(Duration::from_secs(4), read).await.is_ok()

@@ -21,14 +21,17 @@ async fn connect(stage: &Stage, node: usize, prover: &Key, leases: Vec<LeaseId>)
         sleep(interval).await;
         heartbeat
     });
-    let notices = node.work(stage.sign(prover, Hello::default()), heartbeats).await.unwrap();
+    let notices = node.work.open(stage.sign(prover, Hello::default()), heartbeats).await.unwrap();
     tokio::spawn(notices.for_each(async |notices| drop(notices.unwrap())))
 }
 
 /// Whether an idle prover is offered the job of `lease` within a while.
 async fn is_raced(stage: &Stage, rescuer: &Key, lease: LeaseId) -> bool {
-    let updates =
-        stage.nodes[0].work(stage.sign(rescuer, Hello::default()), stream::empty()).await.unwrap();
+    let updates = stage.nodes[0]
+        .work
+        .open(stage.sign(rescuer, Hello::default()), stream::empty())
+        .await
+        .unwrap();
     let notices = updates.flat_map(|notices| stream::iter(notices.unwrap()));
     let offered = notices.any(async |notice| match notice {
         Notice::Welcome(welcome) => !welcome.prover.unwrap().assignments.is_empty(),

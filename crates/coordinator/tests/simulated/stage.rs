@@ -184,7 +184,7 @@ impl Stage {
     }
 
     async fn send(&self, key: &Key, action: impl Into<Action>) {
-        self.nodes[0].send(self.sign(key, action)).await.unwrap();
+        self.nodes[0].writes.send(self.sign(key, action)).await.unwrap();
     }
 
     async fn open_account(&self, key: &Key, instruction: Instruction) {
@@ -211,12 +211,15 @@ impl Stage {
         data: Bytes,
     ) -> Result<Receipt, ApiError> {
         let submission = Submission { batch, data: Blob::of(&data), sealed_at: Noon.now() };
-        self.nodes[0].submit_batch(self.sign(key, submission), stream::iter([Ok(data)])).await
+        self.nodes[0]
+            .writes
+            .submit_batch(self.sign(key, submission), stream::iter([Ok(data)]))
+            .await
     }
 
     /// Submits the first batch, and has a new prover claim its every leaf.
     pub(crate) async fn lease_leaves(&self, name: &str) -> (Key, Vec<Assignment>) {
-        let rollup = self.nodes[0].rollup(first_batch().rollup).await.unwrap();
+        let rollup = self.nodes[0].reads.rollup(first_batch().rollup).await.unwrap();
         let prover = self.hire(name, rollup.registration.profile.depth.leaves().into()).await;
         self.submit(&self.operator, transactions().bytes().clone()).await.unwrap();
         let offers = self.assignments(&prover).await;
@@ -226,7 +229,7 @@ impl Stage {
     }
 
     pub(crate) async fn assignments(&self, prover: &Key) -> Vec<Assignment> {
-        self.nodes[0].prover(prover.address()).await.unwrap().assignments
+        self.nodes[0].reads.prover(prover.address()).await.unwrap().assignments
     }
 
     pub(crate) async fn deliver(
@@ -237,7 +240,7 @@ impl Stage {
         proof: Bytes,
     ) -> Result<Receipt, ApiError> {
         let request = self.sign(prover, Delivery { lease, terms: None, proof: Blob::of(&proof) });
-        self.nodes[node].deliver(ProofUpload { request, proof }).await
+        self.nodes[node].writes.deliver(ProofUpload { request, proof }).await
     }
 
     /// The bytes of blobs on each node's disk.

@@ -94,7 +94,7 @@ async fn those_who_stand_by_step_in_and_what_they_vouch_for_survives() {
         rush.strike(Duration::from_secs(5), [rest[1], rest[2]], Manner::Frozen).await;
         for index in 0..LEAVES as u16 / 2 {
             let merge = JobId { batch: first_batch(), position: Position { level: 1, index } };
-            rush.stage.nodes[failing[0]].inputs(merge).await.unwrap();
+            rush.stage.nodes[failing[0]].reads.inputs(merge).await.unwrap();
         }
     }
 }

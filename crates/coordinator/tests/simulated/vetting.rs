@@ -105,11 +105,11 @@ async fn a_proof_that_was_only_named_before_expiry_is_late() {
     let request = stage.sign(&prover, Claim::from(&leases[0]).deliver(Blob::of(&proof)));
     for node in &stage.nodes {
         let promise = ProofUpload { request: request.clone(), proof: Bytes::new() };
-        assert!(node.deliver(promise).await.unwrap_err().is(ErrorCode::DigestMismatch));
+        assert!(node.writes.deliver(promise).await.unwrap_err().is(ErrorCode::DigestMismatch));
     }
 
     sleep((leases[0].time_allowed + Span::seconds(8)).into()).await;
-    let late = stage.nodes[0].deliver(ProofUpload { request, proof }).await;
+    let late = stage.nodes[0].writes.deliver(ProofUpload { request, proof }).await;
     assert!(late.unwrap_err().is(RefusalCode::LeaseExpired));
 }
 
@@ -123,7 +123,7 @@ async fn a_forgery_is_slashed_once_and_every_node_has_the_evidence() {
     assert!(matches!(first, Ok(Receipt::Delivered(LeaseOutcome::Forged { .. }))));
     assert_eq!(stage.deliver(2, &prover, lease, forgery.clone()).await, first);
     for node in &stage.nodes {
-        assert_eq!(node.slash(lease).await.unwrap().proof, Some(forgery.clone()));
+        assert_eq!(node.reads.slash(lease).await.unwrap().proof, Some(forgery.clone()));
     }
 }
 
@@ -233,7 +233,7 @@ async fn a_slash_waits_for_a_punctual_proof_but_not_for_one_that_is_abandoned() 
     [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
     assert!(has_won(&deliver(0).await));
     sleep(rules.verdict_lifetime.into()).await;
-    assert!(stage.nodes[0].slash(leases[1].lease).await.is_ok());
+    assert!(stage.nodes[0].reads.slash(leases[1].lease).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]

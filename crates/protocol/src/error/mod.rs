@@ -51,6 +51,12 @@ impl ApiError {
         Self::new(ErrorCode::Busy, format!("{reason}; wait a moment and send it again"))
     }
 
+    /// A request was sent to a call that does not take its kind.
+    pub fn misdirected() -> Self {
+        let message = "this call takes another kind of action; see `Action` in request.proto";
+        Self::new(ErrorCode::Malformed, message)
+    }
+
     /// There is no `thing`, such as "batch kestrel/7".
     pub fn not_found(thing: impl fmt::Display) -> Self {
         Self::new(ErrorCode::NotFound, format!("there is no {thing}; check the name and network"))

@@ -4,7 +4,7 @@ use coppice_market::{
     Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Market, Order, Preview,
     Refusal, Signed, Submission, Verdict, Vetted,
 };
-use coppice_proof::{Address, Digest, Task};
+use coppice_proof::{Address, Digest, SystemName, Task};
 
 use super::Finding;
 use crate::{Action, ApiError, Malformed, Opener, SignedRequest};
@@ -29,6 +29,17 @@ pub enum Terms {
     Batch(BatchTask),
     /// It is a delivery.
     Proof(Box<Task>),
+}
+
+impl Terms {
+    /// The proof system that checks the bytes.
+    pub fn system(&self) -> Option<SystemName> {
+        match self {
+            Terms::NoBytes => None,
+            Terms::Batch(task) => Some(task.profile.system),
+            Terms::Proof(task) => Some(task.profile.system),
+        }
+    }
 }
 
 /// Evaluates `$body` on the `Signed` inside any kind of request.

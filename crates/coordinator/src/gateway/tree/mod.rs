@@ -17,8 +17,8 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use self::critical_path::critical_path;
+use super::Reads;
 use super::reads::rollup_of;
-use crate::Node;
 use crate::storage::missing_from_history;
 
 const ATTEMPTS_PER_PAGE: usize = 100;
@@ -55,29 +55,30 @@ impl News {
 
 /// A reader's place in a tree.
 pub(crate) struct TreeWatch {
-    node: Arc<Node>,
+    reads: Arc<Reads>,
     batch: BatchId,
     depth: Depth,
     jobs: Vec<Told>,
     has_more: bool,
 }
 
-impl Node {
+impl Reads {
     /// A batch's every offer and lease so far, and then as they change, until the last has ended.
     pub(crate) async fn watch_tree(
         self: &Arc<Self>,
         batch: BatchId,
     ) -> Result<TreeWatch, ApiError> {
-        let rollup = self.consult(|market| rollup_of(market, batch)).await??;
+        let rollup = self.log.consult(|market| rollup_of(market, batch)).await??;
         let depth = rollup.registration.profile.depth;
         let jobs = vec![Told::default(); depth.jobs()];
-        Ok(TreeWatch { node: self.clone(), batch, depth, jobs, has_more: true })
+        Ok(TreeWatch { reads: self.clone(), batch, depth, jobs, has_more: true })
     }
 
     /// A page of one job's offers and leases.
     pub async fn attempts(&self, query: AttemptsQuery) -> Result<AttemptPage, ApiError> {
         let AttemptsQuery { job, from } = query;
         let (rollup, attempts, lease_time) = self
+            .log
             .consult(|market| {
                 (rollup_of(market, job.batch), market.attempts(job), market.lease_time())
             })
@@ -161,27 +162,29 @@ impl TreeWatch {
     }
 
     pub(crate) async fn next_update(&mut self) -> Result<TreeUpdate, ApiError> {
-        let (node, batch) = (self.node.clone(), self.batch);
-        node.serve(async {
-            let (status, tree, time, lease_time) = {
-                let market = node.replica.market();
-                (market.batch(batch), market.tree(batch), market.now(), market.lease_time())
-            };
-            let status = match status {
-                Some(status) => status,
-                None => node.accepted_batch(batch, self.depth).await?,
-            };
-            let News { open, ended, more } = self.catch_up(tree.as_deref()).await?;
-            let critical_path =
-                if more { Vec::new() } else { critical_path(self.depth, &self.jobs) };
-            self.has_more = more;
-            Ok(TreeUpdate { status, time, lease_time, open, ended, more, critical_path })
-        })
-        .await
+        let (reads, batch) = (self.reads.clone(), self.batch);
+        reads
+            .replica
+            .serve(async {
+                let (status, tree, time, lease_time) = {
+                    let market = reads.replica.market();
+                    (market.batch(batch), market.tree(batch), market.now(), market.lease_time())
+                };
+                let status = match status {
+                    Some(status) => status,
+                    None => reads.accepted_batch(batch, self.depth).await?,
+                };
+                let News { open, ended, more } = self.catch_up(tree.as_deref()).await?;
+                let critical_path =
+                    if more { Vec::new() } else { critical_path(self.depth, &self.jobs) };
+                self.has_more = more;
+                Ok(TreeUpdate { status, time, lease_time, open, ended, more, critical_path })
+            })
+            .await
     }
 
     async fn catch_up(&mut self, tree: Option<&[Attempts]>) -> Result<News, ApiError> {
-        let TreeWatch { node, batch, depth, jobs, .. } = self;
+        let TreeWatch { reads, batch, depth, jobs, .. } = self;
         let (mut all, mut jobs) =
             (News::default(), depth.positions().zip(jobs).enumerate().peekable());
         while jobs.peek().is_some() {
@@ -190,7 +193,7 @@ impl TreeWatch {
             }
             let mut group = Vec::new();
             for (slot, (position, told)) in jobs.by_ref().take(JOBS_AT_ONCE) {
-                group.push(node.tell(batch.job(position), tree.map(|tree| &tree[slot]), told));
+                group.push(reads.tell(batch.job(position), tree.map(|tree| &tree[slot]), told));
             }
             for news in try_join_all(group).await? {
                 all.open.extend(news.open);

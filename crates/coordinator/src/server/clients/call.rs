@@ -72,7 +72,7 @@ async fn route(
     let (limit, intake) = match head.uri.path().rsplit('/').next() {
         Some("Check" | "Watch") => {
             let request = Request::from_parts(head, Intake::timed(body, visitor));
-            return Ok(health::answer(service.node.clone(), request).await);
+            return Ok(health::answer(service.node.core.replica.clone(), request).await);
         }
         Some("ServerReflectionInfo") => {
             let request = Request::from_parts(head, Intake::endless(body, visitor));
@@ -104,7 +104,7 @@ async fn route(
 async fn screen_delivery(service: &Service, mut intake: Intake) -> Result<Intake, ApiError> {
     let start = intake.peek(SMALL_MESSAGE_BYTES).await?;
     let Some((field, sealed)) = first_field(start) else { return Ok(intake) };
-    match service.node.screen_delivery(&sealed).await? {
+    match service.node.writes.screen_delivery(&sealed).await? {
         Some(account) => service.visitor.promote(account),
         None => {
             let mut message = BytesMut::zeroed(1);

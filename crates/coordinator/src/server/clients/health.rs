@@ -14,18 +14,19 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 use tower::ServiceExt;
 
 use super::intake::{Intake, SMALL_MESSAGE_BYTES};
-use crate::Node;
+use crate::replica::Replica;
 
 pub(super) async fn answer(
-    node: Arc<Node>,
+    replica: Arc<Replica>,
     request: hyper::Request<Intake>,
 ) -> hyper::Response<Body> {
-    let server = HealthServer::new(Readiness(node)).max_decoding_message_size(SMALL_MESSAGE_BYTES);
+    let server =
+        HealthServer::new(Readiness(replica)).max_decoding_message_size(SMALL_MESSAGE_BYTES);
     let Ok(response) = server.oneshot(request).await;
     response
 }
 
-struct Readiness(Arc<Node>);
+struct Readiness(Arc<Replica>);
 
 #[async_trait]
 impl Health for Readiness {
@@ -50,9 +51,9 @@ impl Health for Readiness {
             return Ok(Response::new(stream::iter([Ok(unknown)]).chain(stream::pending()).boxed()));
         }
         let now = self.0.is_in_service();
-        let changes = stream::unfold((self.0.clone(), !now), |(node, next)| async move {
-            node.until_in_service_is(next).await;
-            Some((next, (node, !next)))
+        let changes = stream::unfold((self.0.clone(), !now), |(replica, next)| async move {
+            replica.until_in_service_is(next).await;
+            Some((next, (replica, !next)))
         });
         Ok(Response::new(stream::iter([now]).chain(changes).map(report).map(Ok).boxed()))
     }

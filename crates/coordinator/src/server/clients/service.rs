@@ -1,4 +1,4 @@
-//! The public gRPC service: [`Node`]'s methods, with their messages converted at the door.
+//! The public gRPC service: a [`Node`]'s gateway, with their messages converted at the door.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +33,7 @@ impl Service {
     /// Makes a stranger a regular, if the market is waiting for its `request`.
     pub(super) fn recognize(&self, request: &SignedRequest) {
         if self.visitor.class() == Class::Stranger
-            && let Some(account) = self.node.worker_behind(request)
+            && let Some(account) = self.node.writes.worker_behind(request)
         {
             self.visitor.promote(account);
         }
@@ -42,7 +42,7 @@ impl Service {
     /// Does what `Send` does.
     pub(super) async fn apply(&self, request: SignedRequest) -> Result<Receipt, ApiError> {
         self.recognize(&request);
-        let receipt = self.node.send(request).await?;
+        let receipt = self.node.writes.send(request).await?;
         if receipt == Receipt::Applied {
             self.visitor.charge(LOG_COST).await;
         }
@@ -97,11 +97,11 @@ impl Coordinator for Service {
     }
 
     async fn get_cluster(&self, _: Request<()>) -> Answer<proto::Cluster> {
-        give(self.node.cluster().await)
+        give(self.node.roll_call.cluster().await)
     }
 
     async fn get_market(&self, _: Request<()>) -> Answer<proto::MarketStatus> {
-        give(self.node.market().await?)
+        give(self.node.reads.market().await?)
     }
 
     async fn get_membership(
@@ -109,7 +109,11 @@ impl Coordinator for Service {
         query: Request<proto::MembershipQuery>,
     ) -> Answer<proto::Membership> {
         let is_local: bool = take(query)?;
-        give(if is_local { self.node.local_membership() } else { self.node.membership().await? })
+        give(if is_local {
+            self.node.reads.local_membership()
+        } else {
+            self.node.reads.membership().await?
+        })
     }
 
     async fn send(&self, request: Request<proto::SignedRequest>) -> Answer<proto::Receipt> {
@@ -117,12 +121,12 @@ impl Coordinator for Service {
     }
 
     async fn get_account(&self, query: Request<proto::AccountQuery>) -> Answer<proto::Account> {
-        give(self.node.account(take(query)?).await?)
+        give(self.node.reads.account(take(query)?).await?)
     }
 
     async fn get_ledger(&self, query: Request<proto::LedgerQuery>) -> Answer<proto::LedgerPage> {
         let query = take(query)?;
-        let page = self.visitor.long_read(self.node.ledger(query)).await?;
+        let page = self.visitor.long_read(self.node.reads.ledger(query)).await?;
         self.visitor.charge(page.entries.len() as u64 * entry_cost(&query)).await;
         give(page)
     }
@@ -132,20 +136,22 @@ impl Coordinator for Service {
         query: Request<proto::LedgerQuery>,
     ) -> Answer<Self::FollowLedgerStream> {
         let query = take(query)?;
-        let follower = self.node.follow_ledger(query).await?;
+        let follower = self.node.reads.follow_ledger(query).await?;
         give_each(follow(self.visitor.clone(), follower, entry_cost(&query)))
     }
 
     async fn list_entries(&self, query: Request<proto::RecentQuery>) -> Answer<proto::EntryPage> {
         give(
-            list(&self.visitor, self.node.recent_entries(take(query)?), |page| page.entries.len())
-                .await?,
+            list(&self.visitor, self.node.reads.recent_entries(take(query)?), |page| {
+                page.entries.len()
+            })
+            .await?,
         )
     }
 
     async fn list_slashes(&self, query: Request<proto::RecentQuery>) -> Answer<proto::SlashPage> {
         give(
-            list(&self.visitor, self.node.recent_slashes(take(query)?), |page| {
+            list(&self.visitor, self.node.reads.recent_slashes(take(query)?), |page| {
                 2 * page.slashes.len()
             })
             .await?,
@@ -153,15 +159,15 @@ impl Coordinator for Service {
     }
 
     async fn get_slash(&self, lease: Request<proto::LeaseId>) -> Answer<proto::SlashReport> {
-        give(self.visitor.long_read(self.node.slash(take(lease)?)).await?)
+        give(self.visitor.long_read(self.node.reads.slash(take(lease)?)).await?)
     }
 
     async fn get_rollup(&self, query: Request<proto::RollupQuery>) -> Answer<proto::Rollup> {
-        give(self.node.rollup(take(query)?).await?)
+        give(self.node.reads.rollup(take(query)?).await?)
     }
 
     async fn list_rollups(&self, query: Request<proto::RollupsQuery>) -> Answer<proto::RollupPage> {
-        give(self.visitor.long_read(self.node.rollups(take(query)?)).await?)
+        give(self.visitor.long_read(self.node.reads.rollups(take(query)?)).await?)
     }
 
     async fn submit_batch(
@@ -185,21 +191,21 @@ impl Coordinator for Service {
             BatchPiece::Request(_) => Err(disorder().into()),
         });
         let chunks = chunks.inspect_ok(|chunk| size += chunk.len() as u64);
-        let receipt = self.node.submit_batch(request, chunks).await?;
+        let receipt = self.node.writes.submit_batch(request, chunks).await?;
         self.visitor.credit(size);
         give(receipt)
     }
 
     async fn get_batch(&self, batch: Request<proto::BatchId>) -> Answer<proto::BatchStatus> {
-        give(self.node.batch(take(batch)?).await?)
+        give(self.node.reads.batch(take(batch)?).await?)
     }
 
     async fn list_batches(&self, query: Request<proto::BatchesQuery>) -> Answer<proto::BatchPage> {
-        give(list(&self.visitor, self.node.recent_batches(take(query)?), Vec::len).await?)
+        give(list(&self.visitor, self.node.reads.recent_batches(take(query)?), Vec::len).await?)
     }
 
     async fn watch_tree(&self, batch: Request<proto::BatchId>) -> Answer<Self::WatchTreeStream> {
-        let watch = self.node.watch_tree(take(batch)?).await?;
+        let watch = self.node.reads.watch_tree(take(batch)?).await?;
         // Paid first, or a reader could hang up on each tree just before the bill.
         self.visitor.charge(watch.size() as u64 * LOOKUP_COST).await;
         let updates =
@@ -219,34 +225,37 @@ impl Coordinator for Service {
         &self,
         query: Request<proto::AttemptsQuery>,
     ) -> Answer<proto::AttemptPage> {
-        give(list(&self.visitor, self.node.attempts(take(query)?), |page| page.ended.len()).await?)
+        give(
+            list(&self.visitor, self.node.reads.attempts(take(query)?), |page| page.ended.len())
+                .await?,
+        )
     }
 
     async fn watch_rollup(
         &self,
         query: Request<proto::WatchQuery>,
     ) -> Answer<Self::WatchRollupStream> {
-        let follower = self.node.watch_rollup(take(query)?).await?;
+        let follower = self.node.reads.watch_rollup(take(query)?).await?;
         give_each(follow(self.visitor.clone(), follower, LOOKUP_COST))
     }
 
     async fn get_final_proof(&self, batch: Request<proto::BatchId>) -> Answer<proto::FinalProof> {
-        give(self.visitor.long_read(self.node.final_proof(take(batch)?)).await?)
+        give(self.visitor.long_read(self.node.reads.final_proof(take(batch)?)).await?)
     }
 
     async fn get_prover(&self, query: Request<proto::AccountQuery>) -> Answer<proto::Prover> {
-        give(self.visitor.long_read(self.node.prover(take(query)?)).await?)
+        give(self.visitor.long_read(self.node.reads.prover(take(query)?)).await?)
     }
 
     async fn get_prover_report(
         &self,
         query: Request<proto::AccountQuery>,
     ) -> Answer<proto::ProverReport> {
-        give(self.visitor.long_read(self.node.prover_report(take(query)?)).await?)
+        give(self.visitor.long_read(self.node.reads.prover_report(take(query)?)).await?)
     }
 
     async fn list_provers(&self, query: Request<proto::ProversQuery>) -> Answer<proto::ProverPage> {
-        give(self.visitor.long_read(self.node.provers(take(query)?)).await?)
+        give(self.visitor.long_read(self.node.reads.provers(take(query)?)).await?)
     }
 
     async fn work(
@@ -261,10 +270,10 @@ impl Coordinator for Service {
     }
 
     async fn get_inputs(&self, job: Request<proto::JobId>) -> Answer<proto::JobInputs> {
-        give(self.visitor.long_read(self.node.inputs(take(job)?)).await?)
+        give(self.visitor.long_read(self.node.reads.inputs(take(job)?)).await?)
     }
 
     async fn deliver(&self, upload: Request<proto::ProofUpload>) -> Answer<proto::Receipt> {
-        give(self.node.deliver(take(upload)?).await?)
+        give(self.node.writes.deliver(take(upload)?).await?)
     }
 }

@@ -20,8 +20,9 @@ use tokio::task::JoinSet;
 use super::call::CALL_MEMORY;
 use super::service::Service;
 use crate::Feed;
+use crate::gateway::MAX_ERRANDS;
+use crate::replica::Letter;
 use crate::server::door::CALL;
-use crate::work::{Letter, MAX_ERRANDS};
 
 /// What an offer pays for in advance: its claim, its inputs and its delivery. So a prover that works
 /// is never slowed, however much it does.
@@ -47,7 +48,7 @@ pub(super) async fn attend(
     reports: Feed<WorkReport>,
 ) -> Result<Feed<WorkUpdate>, ApiError> {
     let (heartbeats, heard) = mpsc::channel(1);
-    let notices = service.node.letters(hello.clone(), heard).await?;
+    let notices = service.node.work.letters(hello.clone(), heard).await?;
     service.recognize(&hello);
     let visitor = service.visitor.clone();
     let paid_for = reports.and_then(move |report| {
@@ -97,7 +98,8 @@ impl WorkStream {
                     let (Service { node, visitor }, job) = (&self.service, offer.lease.job);
                     visitor.promote(offer.prover());
                     visitor.credit(OFFER_CREDIT);
-                    let inputs = inputs.and_then(|inputs| node.inputs_at_hand(*inputs, &mut room));
+                    let inputs =
+                        inputs.and_then(|inputs| node.reads.inputs_at_hand(*inputs, &mut room));
                     update.enclosures.extend(inputs.map(|inputs| Enclosure { job, inputs }));
                 }
                 Notice::Ended(record) => update.replies.extend(self.answer_from(record)),
@@ -127,7 +129,7 @@ impl WorkStream {
         if proof_bytes > MAX_ERRAND_PROOF_BYTES {
             return Err(Malformed::new("this proof is too long for an errand; use Deliver"));
         }
-        let delivery = match (&call, Request::open(request, &self.service.node.opener)) {
+        let delivery = match (&call, Request::open(request, &self.service.node.core.opener)) {
             (Call::Deliver(_), Ok(Request::Deliver(delivery))) => Some(Box::new(delivery)),
             _ => None,
         };
@@ -149,7 +151,7 @@ async fn run(service: &Service, call: Call) -> Result<Receipt, ApiError> {
         Call::Send(request) => Box::pin(service.apply(request)).await,
         Call::Deliver(upload) => {
             service.recognize(&upload.request);
-            Box::pin(service.node.deliver(upload)).await
+            Box::pin(service.node.writes.deliver(upload)).await
         }
     }
 }

@@ -43,7 +43,7 @@ pub(in crate::server) async fn serve(
     own: Certificate,
     heavy: &Handle,
 ) -> Infallible {
-    let peers = node.peers.clone();
+    let peers = node.core.peers.clone();
     let verifier = Verifier::new(move |holder| peers.may_connect(holder));
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
     let tls = TlsAcceptor::from(Arc::new(tls));
@@ -99,7 +99,7 @@ async fn answer(
     visitor: Arc<Visitor>,
     call: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, hyper::http::Error> {
-    let most = if node.peers.id_of(sender).is_some() {
+    let most = if node.core.peers.id_of(sender).is_some() {
         MAX_MESSAGE_BYTES
     } else {
         visitor.charge(QUESTION_COST).await;

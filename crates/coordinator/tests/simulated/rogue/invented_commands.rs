@@ -19,7 +19,7 @@ impl InventedCommands {
     /// Under its own name, and then under the victim's.
     async fn rob(&self, victim: Address) {
         let Seat { node, key, .. } = &*self.0;
-        let nonce = node.account(victim).await.unwrap().next_nonce;
+        let nonce = node.reads.account(victim).await.unwrap().next_nonce;
         let instruction = Instruction::Transfer { to: key.address(), amount: Amount(1) };
         let theft = SignedRequest::new(key, self.0.network(), victim, Order { nonce, instruction });
         self.0.propose(Record::Request(theft.clone())).await;
@@ -29,7 +29,7 @@ impl InventedCommands {
     /// Makes up the numbers with its own verdict twice, others' names, and a stranger's key.
     async fn rule_alone(&self, request: SignedRequest) -> Option<()> {
         let (seat, delivery) = (&self.0, request.open::<Delivery>(self.0.network()).ok()?);
-        let lease = seat.node.prover(delivery.account).await.ok()?.assignments.pop()?;
+        let lease = seat.node.reads.prover(delivery.account).await.ok()?.assignments.pop()?;
         let is_bad = delivery.request.proof.size < 100;
         let valid = is_bad.then_some(ProofId(Digest::ZERO));
         let finding = ProofFinding { task: lease.task.digest(), valid };

@@ -62,7 +62,7 @@ pub(super) async fn trial<R: Rogue + 'static>() {
 impl<R: Rogue> Court<R> {
     async fn sit(&self) {
         let (stage, node) = (&self.stage, &self.stage.nodes[self.sound]);
-        let (began, opening) = (Instant::now(), node.market().await.unwrap());
+        let (began, opening) = (Instant::now(), node.reads.market().await.unwrap());
         let forger = stage.hire("forger", 1).await;
         let payment = Instruction::Transfer { to: forger.address(), amount: Amount(5) };
         self.send(&stage.operator, Order { nonce: 2, instruction: payment }).await;
@@ -81,7 +81,7 @@ impl<R: Rogue> Court<R> {
 
         // Long enough for the digests of whole states to have been compared.
         sleep(Duration::from_secs(6)).await;
-        let closing = node.market().await.unwrap();
+        let closing = node.reads.market().await.unwrap();
         for passed in [closing.time - opening.time, closing.lease_time - opening.lease_time] {
             assert!(began.elapsed().abs_diff(passed.into()) < HEDGE, "{passed} have passed");
         }
@@ -97,7 +97,7 @@ impl<R: Rogue> Court<R> {
     }
 
     async fn send(&self, key: &Key, action: impl Into<Action>) -> Receipt {
-        self.seat.node.send(self.sign(key, action)).await.unwrap()
+        self.seat.node.writes.send(self.sign(key, action)).await.unwrap()
     }
 
     /// Says how the lease ended, unless another prover had won by then.
@@ -111,7 +111,7 @@ impl<R: Rogue> Court<R> {
             sleep(HEDGE).await;
             &self.stage.nodes[self.sound]
         };
-        match node.deliver(ProofUpload { request, proof }).await {
+        match node.writes.deliver(ProofUpload { request, proof }).await {
             Ok(Receipt::Delivered(outcome)) => Some(outcome),
             Err(error) if error.is(RefusalCode::LeaseEnded) => None,
             other => panic!("{other:?}"),
@@ -122,7 +122,7 @@ impl<R: Rogue> Court<R> {
     async fn prove_until_final(&self, name: &str) -> usize {
         let (prover, node) = (self.stage.hire(name, 1).await, &self.stage.nodes[self.sound]);
         let mut leases = 0;
-        while node.batch(first_batch()).await.unwrap().record.finality.is_none() {
+        while node.reads.batch(first_batch()).await.unwrap().record.finality.is_none() {
             for offer in self.stage.assignments(&prover).await {
                 self.work(&prover, &offer, proof_for(&offer)).await;
                 leases += 1;
@@ -134,8 +134,9 @@ impl<R: Rogue> Court<R> {
 
     async fn check_proof(&self) {
         let (node, batch) = (&self.stage.nodes[self.sound], first_batch());
-        let profile = node.rollup(batch.rollup).await.unwrap().registration.profile;
-        let (systems, proof) = (node.genesis().systems(), node.final_proof(batch).await.unwrap());
+        let profile = node.reads.rollup(batch.rollup).await.unwrap().registration.profile;
+        let (systems, proof) =
+            (node.genesis().systems(), node.reads.final_proof(batch).await.unwrap());
         let system = systems.get(profile.system).unwrap();
         system.check_final(&profile, batch, State(Digest::ZERO), &transactions(), &proof).unwrap();
     }
@@ -143,7 +144,7 @@ impl<R: Rogue> Court<R> {
     /// Money has moved as the clients ordered and earned, and in no other way.
     async fn check_ledger(&self, from: u64, forged: LeaseId) {
         let query = LedgerQuery { from, ..LedgerQuery::default() };
-        let entries = self.stage.nodes[self.sound].ledger(query).await.unwrap().entries;
+        let entries = self.stage.nodes[self.sound].reads.ledger(query).await.unwrap().entries;
         let (mut jobs, mut others) = (BTreeSet::new(), Vec::new());
         for entry in entries {
             assert_ne!(entry.to.account(), Some(self.seat.key.address()));

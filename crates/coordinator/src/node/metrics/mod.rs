@@ -3,20 +3,18 @@
 //! Every replica counts the same events, so take the `max` over coordinators, never the `sum`. No
 //! metric is labelled by prover, and only so many by rollup, since anyone may register those.
 
-mod activity;
 mod deadlines;
 
 use coppice_consensus::Gate;
 use coppice_market::{Headroom, Market, Span};
 use coppice_telemetry::{Monitored, Scrape};
 
-pub(crate) use self::activity::Activity;
-use crate::Node;
+use super::Node;
 
 impl Monitored for Node {
     fn readiness(&self) -> Result<(), String> {
-        match &self.log.status().borrow().gate {
-            _ if self.is_in_service() => Ok(()),
+        match &self.core.log.status().borrow().gate {
+            _ if self.core.replica.is_in_service() => Ok(()),
             Gate::Open => Err("out of touch with the majority, or stopping".into()),
             closed => Err(closed.to_string()),
         }
@@ -24,11 +22,11 @@ impl Monitored for Node {
 
     fn measure(&self, scrape: &mut Scrape) {
         self.measure_condition(scrape);
-        self.checker.measure(&self.genesis.rules, scrape);
-        self.replica.activity.measure(scrape);
+        self.core.checkers.built_in.measure(&self.genesis().rules, scrape);
+        self.core.replica.activity.measure(scrape);
         // A market that is out of date would raise alarms about batches that are long final.
-        if self.is_in_service() {
-            let market = self.replica.market();
+        if self.core.replica.is_in_service() {
+            let market = self.core.replica.market();
             measure_headroom(&market, scrape);
             deadlines::measure(&market, scrape);
         }
@@ -46,7 +44,7 @@ impl Node {
             "It lacks a copy of something",
             status.repairing.is_some(),
         );
-        let delay = self.strain.delay().as_secs_f64();
+        let delay = self.core.strain.delay().as_secs_f64();
         scrape.gauge("coppice_queue_delay_seconds", "Above 0.3 it asks for fewer offers", delay);
         let out = status.backends.iter().filter(|backend| backend.outage.is_some()).count();
         scrape.gauge("coppice_backends_out", "Proof systems on which it abstains", out as f64);

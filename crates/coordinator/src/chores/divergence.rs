@@ -1,10 +1,8 @@
 //! Replicas compare digests as they go, and one that differs from a majority stops.
 //!
-//! Each keeps a [`Trail`], and twice a second asks the others what theirs say at the same places.
-//! The comparison stays out of the log, which a replica that has gone wrong may be misreading.
+//! Each keeps a trail of digests, and twice a second asks the others what theirs say at the same
+//! places. The comparison stays out of the log, which a replica that has gone wrong may be misreading.
 //! It takes a majority to stop a node, so a liar can stop nobody.
-
-mod trail;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -15,13 +13,11 @@ use bytes::Bytes;
 use coppice_proof::{Address, Digest};
 use coppice_protocol::codec;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use self::trail::Mark;
-pub(crate) use self::trail::Trail;
-use crate::Node;
-use crate::machine::Lane;
-use crate::peers::Topic;
+use crate::machine::Workers;
+use crate::peers::{Peers, Topic};
+use crate::replica::{Mark, Replica};
 
 const ROUND: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -42,9 +38,16 @@ impl fmt::Display for Divergence {
     }
 }
 
-impl Node {
+/// Holds this node's digests against the others'.
+pub(crate) struct Comparer {
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) quick_workers: Workers,
+}
+
+impl Comparer {
     /// Compares digests until a majority differs.
-    pub(crate) async fn watch_for_divergence(self: Arc<Self>) {
+    pub(crate) async fn run(self) -> Divergence {
         let mut reported = BTreeSet::new();
         loop {
             self.digest_checkpoint().await;
@@ -54,7 +57,7 @@ impl Node {
             for divergence in join_all(marks.into_iter().map(|it| self.compare(it))).await {
                 let quorum = self.replica.market().membership().quorum();
                 if quorum.is_met(|member| divergence.dissenters.contains_key(&member)) {
-                    return self.halt(divergence);
+                    return divergence;
                 }
                 for peer in divergence.dissenters.into_keys() {
                     if reported.insert(peer) {
@@ -75,19 +78,15 @@ impl Node {
 
     async fn compare(&self, (mark, own): (Mark, Digest)) -> Divergence {
         let question = self.peers.message(Topic::Digest, &mark);
-        let dissent = async |peer| {
-            let call = self.peers.call(peer, Lane::Control, question.clone());
-            let answer = timeout(PATIENCE, call).await.ok()?.ok()?;
-            let theirs = codec::decode::<Option<Digest>>(&answer)??;
-            (theirs != own).then_some((peer, theirs))
-        };
-        let answers = join_all(self.colleagues().into_iter().map(dissent)).await;
-        Divergence { mark, own, dissenters: answers.into_iter().flatten().collect() }
+        let answers = self.peers.ask_each(self.replica.colleagues(), question, PATIENCE).await;
+        let dissent =
+            |(peer, theirs): (_, Option<_>)| Some((peer, theirs.filter(|it| *it != own)?));
+        Divergence { mark, own, dissenters: answers.into_iter().filter_map(dissent).collect() }
     }
+}
 
-    /// Tells a peer this node's digest at the place that it asks about, if it has one.
-    pub(crate) fn answer_digest(&self, question: &[u8]) -> Option<Bytes> {
-        let digest = self.replica.trail.lock().at(codec::decode(question)?);
-        Some(codec::encode(&digest))
-    }
+/// Tells a peer this node's digest at the place that it asks about, if it has one.
+pub(crate) fn answer_digest(replica: &Replica, question: &[u8]) -> Option<Bytes> {
+    let digest = replica.trail.lock().at(codec::decode(question)?);
+    Some(codec::encode(&digest))
 }

@@ -1,30 +1,30 @@
-//! How the other coordinators are doing, by their own account.
+//! How the coordinators are doing, by their own account.
 //!
-//! They are asked only when a reader wants to know, and at most twice a second however many do.
+//! The others are asked only when a reader wants to know, and at most twice a second however many do.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_consensus::Gate;
+use coppice_consensus::{Gate, Status};
 use coppice_market::Member;
-use coppice_protocol::{Cluster, MemberStatus, NodeStatus, codec};
+use coppice_protocol::{Cluster, MemberStatus, NetworkId, NodeStatus, codec};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::Node;
+use crate::log::Log;
 use crate::machine::Lane;
-use crate::peers::Topic;
+use crate::peers::{Peers, Topic};
+use crate::replica::Replica;
+use crate::storage::Storage;
+use crate::vetting::Checkers;
 
 const FRESH_FOR: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// An honest answer is a few hundred bytes. A longer one would be passed on to every reader.
 const MOST_ANSWER_BYTES: usize = 4 << 10;
-
-/// The last roll call, and when it ended.
-#[derive(Default)]
-pub(crate) struct RollCall(Mutex<Option<(Instant, Cluster)>>);
 
 #[derive(Serialize, Deserialize)]
 struct Answer {
@@ -32,10 +32,39 @@ struct Answer {
     catching_up: Option<String>,
 }
 
-impl Node {
+/// Says how this coordinator is doing, and asks the others.
+pub(crate) struct RollCall {
+    pub(crate) network: NetworkId,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) checkers: Arc<Checkers>,
+    /// The last one, and when it ended.
+    pub(crate) last: Mutex<Option<(Instant, Cluster)>>,
+}
+
+impl RollCall {
+    /// This coordinator's view of itself, which needs no majority.
+    pub(crate) fn status(&self) -> NodeStatus {
+        let Status { leader, term, .. } = *self.log.status().borrow();
+        let health = self.storage.health();
+        NodeStatus {
+            network: self.network,
+            coordinator: self.replica.own,
+            ready: self.replica.is_in_service(),
+            leader: leader.and_then(|leader| self.peers.address(leader)),
+            term,
+            applied: self.log.consensus.applied().0,
+            version: env!("CARGO_PKG_VERSION").into(),
+            repairing: (!health.is_whole()).then(|| health.to_string()),
+            backends: self.checkers.statuses(),
+        }
+    }
+
     /// Every member's condition, which needs no majority.
-    pub async fn cluster(&self) -> Cluster {
-        let mut last = self.roll_call.0.lock().await;
+    pub(crate) async fn cluster(&self) -> Cluster {
+        let mut last = self.last.lock().await;
         if let Some((_, cluster)) = last.as_ref().filter(|(at, _)| at.elapsed() < FRESH_FOR) {
             return cluster.clone();
         }
@@ -63,11 +92,11 @@ impl Node {
             }
         };
         let members = members.into_iter().zip(answers).map(describe).collect();
-        Cluster { members, seen_by: self.address() }
+        Cluster { members, seen_by: self.replica.own }
     }
 
     async fn ask_after(&self, member: &Member) -> Option<Answer> {
-        if member.address == self.address() {
+        if member.address == self.replica.own {
             return Some(self.own_answer());
         }
         let question = self.peers.message(Topic::RollCall, &());
@@ -76,7 +105,7 @@ impl Node {
         (answer.len() <= MOST_ANSWER_BYTES).then(|| codec::decode(&answer))?
     }
 
-    pub(crate) fn answer_roll_call(&self) -> Bytes {
+    pub(crate) fn answer(&self) -> Bytes {
         codec::encode(&self.own_answer())
     }
 

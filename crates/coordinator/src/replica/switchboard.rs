@@ -54,7 +54,7 @@ impl Switchboard {
         Switchboard { backlog, lines: BTreeMap::new(), watched: BTreeMap::new() }
     }
 
-    pub(super) fn connect(
+    pub(crate) fn connect(
         &mut self,
         hello: &Signed<Hello>,
         has_stake: bool,
@@ -84,7 +84,7 @@ impl Switchboard {
     }
 
     /// Forgets those of a prover's lines that have closed.
-    pub(super) fn tidy(&mut self, prover: Address) {
+    pub(crate) fn tidy(&mut self, prover: Address) {
         self.retain_lines(prover, |line| !line.letters.is_closed());
     }
 
@@ -135,7 +135,7 @@ impl Switchboard {
         self.watched.insert(lease, Watched { prover, heard_at: Instant::now() });
     }
 
-    pub(super) fn hear(&mut self, prover: Address, leases: &[LeaseId]) {
+    pub(crate) fn hear(&mut self, prover: Address, leases: &[LeaseId]) {
         let now = Instant::now();
         // The log waits while this runs, so a heartbeat cannot be allowed to go on and on.
         for lease in leases.iter().take(self.backlog) {
@@ -146,14 +146,14 @@ impl Switchboard {
     }
 
     /// Gives up on at most `most` leases that have not been heard of for `patience`.
-    pub(super) fn take_silent(&mut self, patience: Duration, most: usize) -> Vec<LeaseId> {
+    pub(crate) fn take_silent(&mut self, patience: Duration, most: usize) -> Vec<LeaseId> {
         let now = Instant::now();
         let silent = self.watched.extract_if(.., |_, watched| now - watched.heard_at > patience);
         silent.take(most).map(|(lease, _)| lease).collect()
     }
 
     /// Whether this node would notice if `lease` went silent, and it has not so far.
-    pub(super) fn is_hearing(&self, lease: &LeaseId, patience: Duration) -> bool {
+    pub(crate) fn is_hearing(&self, lease: &LeaseId, patience: Duration) -> bool {
         self.watched.get(lease).is_some_and(|watched| watched.heard_at.elapsed() <= patience)
     }
 }

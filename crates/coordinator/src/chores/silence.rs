@@ -10,23 +10,35 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::{Hint, LeaseId};
 use coppice_protocol::codec;
-use coppice_protocol::log::{Record, Sealed};
-use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use coppice_protocol::log::Record;
+use tokio::time::sleep;
 
-use crate::Node;
-use crate::machine::Lane;
-use crate::peers::Topic;
+use crate::log::{Identity, Log};
+use crate::machine::Tasks;
+use crate::peers::{Peers, Topic};
+use crate::replica::Replica;
+use crate::strain::Strain;
 
 const MISSED_HEARTBEATS: u32 = 3;
 /// What a busy machine may add to a heartbeat's journey, however fast the market's time runs.
 const SLACK: Duration = Duration::from_millis(100);
 const MAX_LEASES_PER_HINT: usize = 2_048;
 
-impl Node {
-    pub(crate) async fn listen_for_silence(self: Arc<Self>) {
+/// Listens for leases that have gone silent.
+pub(crate) struct Listener {
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) strain: Arc<Strain>,
+    pub(crate) tasks: Tasks,
+    pub(crate) heartbeat_interval: Duration,
+}
+
+impl Listener {
+    pub(crate) async fn run(self: Arc<Self>) {
         loop {
-            sleep(self.heartbeat_interval() / 2).await;
+            sleep(self.heartbeat_interval / 2).await;
             let patience = self.silence_patience();
             let silent = self.replica.switchboard.lock().take_silent(patience, MAX_LEASES_PER_HINT);
             if !silent.is_empty() {
@@ -37,18 +49,15 @@ impl Node {
 
     async fn hint(self: Arc<Self>, mut leases: Vec<LeaseId>) {
         let question = self.peers.message(Topic::Hearing, &leases);
-        let ask = async |peer| -> Option<Vec<LeaseId>> {
-            let call = self.peers.call(peer, Lane::Control, question.clone());
-            let patience = self.heartbeat_interval() / 2 + SLACK;
-            codec::decode(&timeout(patience, call).await.ok()?.ok()?)
-        };
-        let answers = join_all(self.colleagues().into_iter().map(ask)).await;
-        let heard: BTreeSet<LeaseId> = answers.into_iter().flatten().flatten().collect();
+        let (colleagues, patience) =
+            (self.replica.colleagues(), self.heartbeat_interval / 2 + SLACK);
+        let answers = self.peers.ask_each::<Vec<LeaseId>>(colleagues, question, patience).await;
+        let heard: BTreeSet<_> = answers.into_iter().flat_map(|(_, heard)| heard).collect();
         leases.retain(|lease| !heard.contains(lease));
         if !leases.is_empty() {
-            let hint = Hint { coordinator: self.address(), leases };
+            let hint = Hint { coordinator: self.replica.own, leases };
             // A hint that is lost leaves its leases to be raced when they fall due.
-            let _ = self.commit(&Record::Hint(Sealed::new(&self.key, self.network, hint))).await;
+            let _ = self.log.commit(&Record::Hint(self.identity.seal(hint))).await;
         }
     }
 
@@ -61,12 +70,8 @@ impl Node {
         Some(codec::encode(&leases))
     }
 
-    fn heartbeat_interval(&self) -> Duration {
-        self.genesis.rules.heartbeat_interval.into()
-    }
-
     fn silence_patience(&self) -> Duration {
-        let interval = self.heartbeat_interval() * self.strain.slowdown_in_force();
+        let interval = self.heartbeat_interval * self.strain.slowdown_in_force();
         interval * MISSED_HEARTBEATS + SLACK + self.strain.delay()
     }
 }

@@ -13,18 +13,18 @@ use coppice_protocol::{MAX_PAGE, WatchQuery};
 const EVENTS_KEPT: usize = 4_096;
 
 #[derive(Default)]
-pub(crate) struct Bulletin {
+pub(crate) struct RecentEvents {
     /// The cursor of each rollup's next event. That of any other rollup is 0.
     ends: BTreeMap<RollupName, u64>,
     events: BTreeMap<(RollupName, u64), RollupEvent>,
     oldest_first: VecDeque<(RollupName, u64)>,
 }
 
-impl Bulletin {
+impl RecentEvents {
     /// An empty one, for what will happen after `market`.
-    pub(crate) fn after(market: &Market) -> Bulletin {
+    pub(crate) fn after(market: &Market) -> RecentEvents {
         let ends = market.rollups().map(|rollup| (rollup.registration.name, rollup.next_cursor));
-        Bulletin { ends: ends.collect(), ..Bulletin::default() }
+        RecentEvents { ends: ends.collect(), ..RecentEvents::default() }
     }
 
     pub(crate) fn post(&mut self, event: &RollupEvent) {
@@ -81,23 +81,27 @@ mod tests {
         RollupEvent { cursor, time, change: BatchChange::Late, batch }
     }
 
-    fn cursors(bulletin: &Bulletin, rollup: &str, cursor: u64) -> Option<Vec<u64>> {
-        let page = bulletin.page(WatchQuery { rollup: rollup.parse().unwrap(), cursor })?;
+    fn cursors(recent_events: &RecentEvents, rollup: &str, cursor: u64) -> Option<Vec<u64>> {
+        let page = recent_events.page(WatchQuery { rollup: rollup.parse().unwrap(), cursor })?;
         Some(page.iter().map(|event| event.cursor).collect())
     }
 
     #[test]
     fn a_reader_gets_all_that_follows_its_cursor_or_is_sent_to_history() {
-        let mut bulletin = Bulletin::default();
-        (5..8).for_each(|cursor| bulletin.post(&mark("heron", cursor)));
-        bulletin.post(&mark("tern", 0));
-        assert_eq!(cursors(&bulletin, "heron", 4), None);
-        assert_eq!(cursors(&bulletin, "heron", 6), Some(vec![6, 7]));
-        assert_eq!(cursors(&bulletin, "heron", 8), Some(vec![]));
-        assert_eq!(cursors(&bulletin, "wren", 0), Some(vec![]));
+        let mut recent_events = RecentEvents::default();
+        (5..8).for_each(|cursor| recent_events.post(&mark("heron", cursor)));
+        recent_events.post(&mark("tern", 0));
+        assert_eq!(cursors(&recent_events, "heron", 4), None);
+        assert_eq!(cursors(&recent_events, "heron", 6), Some(vec![6, 7]));
+        assert_eq!(cursors(&recent_events, "heron", 8), Some(vec![]));
+        assert_eq!(cursors(&recent_events, "wren", 0), Some(vec![]));
 
-        (1..EVENTS_KEPT as u64).for_each(|cursor| bulletin.post(&mark("tern", cursor)));
-        assert_eq!(cursors(&bulletin, "heron", 7), None, "forgotten is not the same as nothing");
-        assert_eq!(cursors(&bulletin, "tern", 0).unwrap().len(), MAX_PAGE);
+        (1..EVENTS_KEPT as u64).for_each(|cursor| recent_events.post(&mark("tern", cursor)));
+        assert_eq!(
+            cursors(&recent_events, "heron", 7),
+            None,
+            "forgotten is not the same as nothing"
+        );
+        assert_eq!(cursors(&recent_events, "tern", 0).unwrap().len(), MAX_PAGE);
     }
 }

@@ -7,16 +7,13 @@
 //! count any more: the verdicts have expired, or the log has accepted the request.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use coppice_market::{Abstention, Assignment, Blob, LeaseId, LeaseTime, Market, Rules, Timestamp};
 use coppice_proof::{Address, Digest};
-use coppice_protocol::log::{Finding, Request};
-use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
+use coppice_protocol::log::Request;
 
-use super::{Case, Opinion};
+use super::Docket;
 
 /// What the smallest blob is charged, which bounds the number of holdings as well as their size.
 const LEAST_CHARGE: u64 = 16 << 10;
@@ -43,59 +40,6 @@ struct Holding {
     /// The lease and its expiry, if this is a proof whose bytes were here before then.
     punctual_for: Option<(LeaseId, LeaseTime)>,
     docket: Arc<Docket>,
-}
-
-/// What this node remembers of a request that may be sent to it again.
-#[derive(Debug, Default)]
-pub(crate) struct Docket {
-    /// When it first came with its bytes, which may decide whether its lease is slashed.
-    received_at: OnceLock<LeaseTime>,
-    /// Clients resend when answers are slow. If that cost another check, a network that was short
-    /// of CPU would spend it all on repeats.
-    opinion: Mutex<Option<Opinion>>,
-    /// Held while its check is queued or running. A resend that queued for itself would wait out
-    /// the whole backlog again, only to find the work done.
-    pub(super) turn: Arc<tokio::sync::Mutex<()>>,
-    /// Fires when the log has accepted the request, which makes its check needless.
-    pub(super) accepted: CancellationToken,
-    /// Whether its check is a backend's, and whether a check has ever come to no opinion.
-    is_referred: AtomicBool,
-    has_failed: AtomicBool,
-}
-
-impl Docket {
-    /// Notes that the bytes were here at `time`, and says when they first were.
-    pub(crate) fn receive(&self, time: LeaseTime) -> LeaseTime {
-        *self.received_at.get_or_init(|| time)
-    }
-
-    /// The opinion, if it has been formed. This never blocks.
-    pub(super) fn opinion(&self) -> Option<Opinion> {
-        self.opinion.try_lock()?.clone()
-    }
-
-    fn is_forgery(&self) -> bool {
-        matches!(self.opinion(), Some(Opinion::Found(Finding::Proof(found))) if found.valid.is_none())
-    }
-
-    /// Runs `check`, unless an earlier one came to an opinion.
-    pub(super) fn form_opinion(&self, check: impl FnOnce() -> Option<Opinion>) -> Option<Opinion> {
-        let mut opinion = self.opinion.lock();
-        *opinion = opinion.take().or_else(check);
-        self.has_failed.fetch_or(opinion.is_none(), Ordering::Relaxed);
-        opinion.clone()
-    }
-
-    pub(super) fn refer_to_backend(&self) {
-        self.is_referred.store(true, Ordering::Relaxed);
-    }
-
-    /// Whether a backend has failed at it, or is still at it when `time_is_up`.
-    fn is_unchecked(&self, time_is_up: bool) -> bool {
-        self.is_referred.load(Ordering::Relaxed)
-            && (time_is_up || self.has_failed.load(Ordering::Relaxed))
-            && self.opinion().is_none()
-    }
 }
 
 impl Holding {
@@ -127,13 +71,13 @@ impl Holdings {
     }
 
     /// What is remembered of a request that is still held.
-    pub(super) fn docket(&self, request: &Request) -> Option<Arc<Docket>> {
+    pub(crate) fn docket(&self, request: &Request) -> Option<Arc<Docket>> {
         Some(self.find(request)?.docket.clone())
     }
 
     /// Whether the others most likely have the bytes of a request that this gateway took in. Either
     /// more `groups` than that have brought them here, or the log has accepted it.
-    pub(super) fn has_spread(&self, request: &Request, groups: u32) -> bool {
+    pub(crate) fn has_spread(&self, request: &Request, groups: u32) -> bool {
         self.find(request).is_none_or(|held| held.groups > groups)
     }
 
@@ -141,14 +85,19 @@ impl Holdings {
         self.accounts.get(&request.account())?.holdings.get(&request.digest())
     }
 
-    /// Holds a case whose bytes have arrived and match their name.
-    pub(super) fn admit(&mut self, case: &Case, market: &Market) -> Option<Arc<Docket>> {
-        let docket = self.hold(&case.request, case.content.blob(), market)?;
-        let account = self.accounts.get_mut(&case.request.account())?;
-        let holding = account.holdings.get_mut(&case.request.digest())?;
-        holding.arrived = Some(case.content.blob().digest);
+    /// Holds a request whose bytes have arrived, and are the `blob` that it names.
+    pub(crate) fn admit(
+        &mut self,
+        request: &Request,
+        blob: Blob,
+        market: &Market,
+    ) -> Option<Arc<Docket>> {
+        let docket = self.hold(request, blob, market)?;
+        let account = self.accounts.get_mut(&request.account())?;
+        let holding = account.holdings.get_mut(&request.digest())?;
+        holding.arrived = Some(blob.digest);
         holding.groups = holding.groups.saturating_add(1);
-        if let Request::Deliver(signed) = &case.request
+        if let Request::Deliver(signed) = request
             && let Some(Assignment { lease, expires_at: Some(expiry), .. }) =
                 market.assignment(signed.request.lease)
         {
@@ -174,7 +123,7 @@ impl Holdings {
     }
 
     /// The punctual proofs that a backend has not been able to check.
-    pub(super) fn unchecked(&self, now: LeaseTime) -> impl Iterator<Item = Abstention> {
+    pub(crate) fn unchecked(&self, now: LeaseTime) -> impl Iterator<Item = Abstention> {
         self.all().filter_map(move |holding| {
             let ((lease, expiry), proof) = holding.punctual_for.zip(holding.arrived)?;
             holding.docket.is_unchecked(expiry <= now).then_some(Abstention { lease, proof })
@@ -233,16 +182,6 @@ mod tests {
         account
             .add(Digest::of(name.as_bytes()), holding, holdings.limit)
             .map(|docket| docket.receive(LeaseTime(time)))
-    }
-
-    #[test]
-    fn a_resend_is_checked_again_only_if_the_checker_could_not_tell() {
-        let docket = Docket::default();
-        let opinion = Some(Opinion::Unprovable("truncated".into()));
-        assert_eq!(docket.form_opinion(|| None), None);
-        assert_eq!(docket.form_opinion(|| opinion.clone()), opinion);
-        assert_eq!(docket.form_opinion(|| panic!("checked twice")), opinion);
-        assert_eq!(docket.opinion(), opinion);
     }
 
     #[test]

@@ -8,13 +8,13 @@ use coppice_proof::Address;
 use coppice_protocol::log::Request;
 use coppice_protocol::{Action, ApiError, SignedRequest};
 
-use crate::Node;
+use super::Writes;
 
-impl Node {
+impl Writes {
     /// The account behind a staked prover's hello, or behind a claim, a delivery or a batch that
     /// the market is waiting for.
     pub(crate) fn worker_behind(&self, sealed: &SignedRequest) -> Option<Address> {
-        let signed = sealed.open::<Action>(self.network).ok()?;
+        let signed = sealed.open::<Action>(self.opener.network()).ok()?;
         let (account, market) = (signed.account, self.replica.market());
         let is_working = match signed.request {
             Action::Order(_) | Action::Announce(_) | Action::Consent(_) => false,
@@ -37,6 +37,6 @@ impl Node {
     ) -> Result<Option<Address>, ApiError> {
         let request = Request::open(sealed, &self.opener)?;
         let Request::Deliver(_) = request else { return Ok(None) };
-        Ok(self.serve(self.screen(&request)).await?.is_none().then(|| request.account()))
+        Ok(self.replica.serve(self.screen(&request)).await?.is_none().then(|| request.account()))
     }
 }

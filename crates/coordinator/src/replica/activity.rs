@@ -6,8 +6,6 @@ use std::time::Duration;
 use coppice_market::{BatchChange, Event, LeaseOutcome, RollupEvent};
 use coppice_telemetry::{Counter, Histogram, Scrape};
 
-use super::seconds;
-
 const BATCH_SECONDS: [f64; 14] =
     [5., 10., 20., 30., 40., 45., 50., 60., 90., 120., 180., 300., 600., 1800.];
 const LOG_SECONDS: [f64; 11] = [0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 2., 5.];
@@ -91,13 +89,14 @@ impl Activity {
             BatchChange::Admitted => admitted.inc(),
             BatchChange::Late => late.inc(),
             BatchChange::Final => {
-                self.seal_to_final.observe(seconds(event.time - event.batch.sealed_at));
+                let took = Duration::from(event.time - event.batch.sealed_at);
+                self.seal_to_final.observe(took.as_secs_f64());
                 finalized.inc()
             }
         };
     }
 
-    pub(super) fn measure(&self, scrape: &mut Scrape) {
+    pub(crate) fn measure(&self, scrape: &mut Scrape) {
         let batches = CHANGES.into_iter().zip(self.batches.iter().map(Counter::get));
         let leases = OUTCOMES.into_iter().zip(self.leases.iter().map(Counter::get));
         scrape.counters("coppice_batches", "Batches, by what happened to them", "change", batches);

@@ -18,7 +18,7 @@ const CHECKPOINTS_KEPT: usize = 16;
 
 /// A place in the trail, by the index of a log entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Mark {
+pub(crate) enum Mark {
     Events(u64),
     State(u64),
 }
@@ -68,22 +68,22 @@ impl Trail {
         }
     }
 
-    pub(super) fn take_checkpoint(&mut self) -> Option<(u64, Market)> {
+    pub(crate) fn take_checkpoint(&mut self) -> Option<(u64, Market)> {
         self.checkpoint.take()
     }
 
-    pub(super) fn note_state(&mut self, index: u64, digest: Digest) {
+    pub(crate) fn note_state(&mut self, index: u64, digest: Digest) {
         keep(&mut self.states, CHECKPOINTS_KEPT, index, digest);
     }
 
     /// The newest digest of each kind.
-    pub(super) fn latest(&self) -> Vec<(Mark, Digest)> {
+    pub(crate) fn latest(&self) -> Vec<(Mark, Digest)> {
         let events = self.events.last_key_value().map(|(&at, &digest)| (Mark::Events(at), digest));
         let state = self.states.last_key_value().map(|(&at, &digest)| (Mark::State(at), digest));
         events.into_iter().chain(state).collect()
     }
 
-    pub(super) fn at(&self, mark: Mark) -> Option<Digest> {
+    pub(crate) fn at(&self, mark: Mark) -> Option<Digest> {
         match mark {
             Mark::Events(index) => self.events.get(&index).copied(),
             Mark::State(index) => self.states.get(&index).copied(),

@@ -10,10 +10,13 @@ use std::time::Duration;
 
 use coppice_consensus::Haste;
 use coppice_market::{Reading, Span, Timestamp, Workload};
-use coppice_protocol::log::{Record, Sealed};
+use coppice_protocol::log::Record;
 use tokio::time::{self, Instant, MissedTickBehavior};
 
-use crate::Node;
+use crate::log::{Identity, Log};
+use crate::replica::Replica;
+use crate::strain::Strain;
+use crate::vetting::Checkers;
 
 /// How long a reading may stay uncommitted before clients are sent elsewhere. An election and the
 /// backlog behind it fit with room to spare, or the loss of a leader would hang up on every prover.
@@ -62,33 +65,43 @@ impl Patience {
     }
 }
 
-impl Node {
+/// Signs the readings, each of which also says how much work this node can take on.
+pub(crate) struct Timekeeper {
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) checkers: Arc<Checkers>,
+    pub(crate) strain: Arc<Strain>,
+    pub(crate) reading_interval: Span,
+}
+
+impl Timekeeper {
     /// Commits readings for ever, given what the wall clock says now.
-    pub(crate) async fn keep_time(self: Arc<Self>, wall_time: Timestamp) {
+    pub(crate) async fn run(self, wall_time: Timestamp) {
         let (mut clock, mut patience) = (Clock::starting_at(wall_time), Patience::default());
-        let mut ticks = time::interval(self.genesis.rules.reading_interval.into());
+        let mut ticks = time::interval(self.reading_interval.into());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
             let started = Instant::now();
             let mut committed = pin!(self.commit_reading(&mut clock));
             if time::timeout(patience.limit(), &mut committed).await.is_err() {
-                self.set_in_service(false);
+                self.replica.set_in_service(false);
                 committed.await;
             }
             patience.learn(started.elapsed());
             self.replica.activity.note_commit(started.elapsed());
             self.strain.note_commit(started.elapsed());
             let has_time = self.replica.market().now() > Timestamp::default();
-            self.set_in_service(has_time);
+            self.replica.set_in_service(has_time);
         }
     }
 
     async fn commit_reading(&self, clock: &mut Clock) {
         loop {
             let reading = self.read(clock);
-            let record = Record::Reading(Sealed::new(&self.key, self.network, reading));
-            if let Ok(Ok(_)) = self.commit_one(&record, Haste::Urgent).await {
+            let record = Record::Reading(self.identity.seal(reading));
+            if let Ok(Ok(_)) = self.log.commit_one(&record, Haste::Urgent).await {
                 return;
             }
             time::sleep(RETRY_PAUSE).await;
@@ -96,16 +109,26 @@ impl Node {
     }
 
     fn read(&self, clock: &mut Clock) -> Reading {
-        let (coordinator, market) = (self.address(), self.replica.market());
+        let (coordinator, market) = (self.replica.own, self.replica.market());
         let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
         let provers = self.replica.switchboard.lock().provers();
         let (delay, bearable) = self.strain.assess(&market, provers);
         let workload = Workload {
             cleared_until: self.replica.holdings.lock().cleared_until(&market, coordinator),
-            checks_per_second: self.checker.checks_per_second(market.rules()).min(bearable),
+            checks_per_second: self
+                .checkers
+                .built_in
+                .checks_per_second(market.rules())
+                .min(bearable),
             delay: delay.into(),
         };
-        Reading { coordinator, boot: self.boot, serial, time: clock.read(market.now()), workload }
+        Reading {
+            coordinator,
+            boot: self.identity.boot,
+            serial,
+            time: clock.read(market.now()),
+            workload,
+        }
     }
 }
 

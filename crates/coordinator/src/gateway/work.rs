@@ -1,24 +1,21 @@
 //! The prover's work stream: notices go down it, and heartbeats come up.
 
-mod silence;
-mod switchboard;
-
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_proof::Address;
 use coppice_protocol::{
-    ApiError, Heartbeat, Hello, MAX_PAGE, Notice, PULSE, SignedRequest, Welcome,
+    ApiError, Heartbeat, Hello, MAX_PAGE, NetworkId, Notice, PULSE, SignedRequest, Welcome,
 };
 use futures::stream::{self, BoxStream, Fuse};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-pub(crate) use self::switchboard::{Letter, Switchboard};
-use crate::Node;
-use crate::gateway::Feed;
+use crate::log::Log;
+use crate::replica::{Letter, Replica};
+use crate::strain::Strain;
 
 /// How long a stream with no news stays silent. Thousands are idle at once, so not much less than
 /// is promised.
@@ -27,9 +24,13 @@ const QUIET: Duration = PULSE.saturating_sub(Duration::from_millis(200));
 /// How many errands one stream may have unanswered. A prover with more makes calls of their own.
 pub(crate) const MAX_ERRANDS: u32 = 64;
 
+/// A response stream. It speaks at least once a [`PULSE`], if only to say that there is no news, and
+/// ends with an error when this node loses touch with the majority.
+pub type Feed<T> = BoxStream<'static, Result<T, ApiError>>;
+
 /// One open work stream.
 struct Line {
-    node: Arc<Node>,
+    work: Work,
     prover: Address,
     notices: mpsc::Receiver<Letter>,
     heartbeats: Fuse<BoxStream<'static, Heartbeat>>,
@@ -37,10 +38,19 @@ struct Line {
     slowdown: u32,
 }
 
-impl Node {
+/// Opens provers' work streams.
+#[derive(Clone)]
+pub struct Work {
+    pub(crate) network: NetworkId,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) strain: Arc<Strain>,
+}
+
+impl Work {
     /// Opens the work stream of the account that signed `hello`.
-    pub async fn work(
-        self: &Arc<Self>,
+    pub async fn open(
+        &self,
         hello: SignedRequest,
         heartbeats: impl Stream<Item = Heartbeat> + Send + 'static,
     ) -> Result<Feed<Vec<Notice>>, ApiError> {
@@ -50,14 +60,14 @@ impl Node {
 
     /// The same, for a stream that encloses inputs.
     pub(crate) async fn letters(
-        self: &Arc<Self>,
+        &self,
         hello: SignedRequest,
         heartbeats: impl Stream<Item = Heartbeat> + Send + 'static,
     ) -> Result<Feed<Vec<Letter>>, ApiError> {
         let hello = hello.open::<Hello>(self.network)?;
         let prover = hello.account;
         // Nothing is applied between the welcome and the first notice, so none is missed.
-        let connected = self.consult(|market| {
+        let connected = self.log.consult(|market| {
             market.may_work(prover, hello.signer)?;
             let has_stake = market.account(prover).stake >= market.rules().working_stake();
             let welcome = Welcome {
@@ -70,7 +80,7 @@ impl Node {
         });
         let notices = connected.await??;
         let heartbeats = heartbeats.boxed().fuse();
-        let line = Line { node: self.clone(), prover, notices, heartbeats, slowdown: 1 };
+        let line = Line { work: self.clone(), prover, notices, heartbeats, slowdown: 1 };
         let updates = stream::try_unfold(line, |mut line| async move {
             line.next_update().await.map(|notices| Some((notices, line)))
         });
@@ -81,7 +91,7 @@ impl Node {
 impl Line {
     async fn next_update(&mut self) -> Result<Vec<Letter>, ApiError> {
         let mut notices = self.next_notices().await?;
-        let slowdown = self.node.strain.slowdown();
+        let slowdown = self.work.strain.slowdown();
         if slowdown != mem::replace(&mut self.slowdown, slowdown) {
             notices.push(Notice::Slowdown(slowdown).into());
         }
@@ -98,9 +108,9 @@ impl Line {
                     let dropped = || ApiError::unavailable("this coordinator dropped the stream");
                     return (count > 0).then_some(notices).ok_or_else(dropped);
                 }
-                () = &mut quiet => return self.node.serve(async { Ok(notices) }).await,
+                () = &mut quiet => return self.work.replica.serve(async { Ok(notices) }).await,
                 Some(heartbeat) = self.heartbeats.next() => {
-                    self.node.replica.switchboard.lock().hear(self.prover, &heartbeat.leases);
+                    self.work.replica.switchboard.lock().hear(self.prover, &heartbeat.leases);
                 }
             }
         }
@@ -110,6 +120,6 @@ impl Line {
 impl Drop for Line {
     fn drop(&mut self) {
         self.notices.close();
-        self.node.replica.switchboard.lock().tidy(self.prover);
+        self.work.replica.switchboard.lock().tidy(self.prover);
     }
 }

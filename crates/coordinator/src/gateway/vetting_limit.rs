@@ -17,11 +17,11 @@ const INTERVAL: Duration = Duration::from_secs(1);
 
 /// For each rollup, the latest batch that was tried, and when it will have all its tries again.
 #[derive(Default)]
-pub(crate) struct Tries(Mutex<BTreeMap<RollupName, (Sequence, Instant)>>);
+pub(super) struct VettingLimit(Mutex<BTreeMap<RollupName, (Sequence, Instant)>>);
 
-impl Tries {
+impl VettingLimit {
     /// Takes one of the tries of a `batch` that the market has a place for, if any is left.
-    pub(crate) fn take(&self, batch: BatchId) -> bool {
+    pub(super) fn take(&self, batch: BatchId) -> bool {
         let (mut rollups, now) = (self.0.lock(), Instant::now());
         let (sequence, rested_at) = rollups.entry(batch.rollup).or_insert((batch.sequence, now));
         if batch.sequence > *sequence {

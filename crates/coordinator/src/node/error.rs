@@ -7,9 +7,10 @@ use coppice_consensus::Fatal;
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
 
+use crate::chores::Divergence;
+use crate::config::TlsFiles;
 use crate::layout::LAYOUT;
 use crate::machine::disk::DiskFailure;
-use crate::{Divergence, TlsFiles};
 
 /// The end of a node. Each message says what to do.
 #[derive(Debug, thiserror::Error)]

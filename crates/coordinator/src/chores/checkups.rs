@@ -1,0 +1,57 @@
+//! Tells the market how much each backend can check, and which punctual proofs it could not.
+//!
+//! So a backend that is slow, hung or down costs no prover its bond.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::Checkup;
+use coppice_protocol::log::Record;
+use tokio::time::{Instant, sleep};
+
+use crate::log::{Identity, Log};
+use crate::replica::Replica;
+use crate::vetting::Checkers;
+
+/// How often the backends are looked at, and how often the market is told if there is no news.
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+const ROUTINE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_ABSTENTIONS_PER_CHECKUP: usize = 1_024;
+
+/// Reports on this node's backends.
+pub(crate) struct Checkups {
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) checkers: Arc<Checkers>,
+}
+
+impl Checkups {
+    pub(crate) async fn run(self) {
+        let (mut told_at, mut were_out) = (Instant::now(), Vec::new());
+        loop {
+            sleep(LOOK_INTERVAL).await;
+            self.replica.until_in_service_is(true).await;
+            let checkup = self.checkup();
+            let are_out: Vec<_> = checkup.rates.iter().map(|&(_, rate)| rate == 0).collect();
+            let has_news = are_out != were_out || !checkup.abstentions.is_empty();
+            if has_news || told_at.elapsed() >= ROUTINE_INTERVAL {
+                (told_at, were_out) = (Instant::now(), are_out);
+                let record = Record::Checkup(self.identity.seal(checkup));
+                // Whatever the market has not heard is in the next one too.
+                let _ = self.log.commit(&record).await;
+            }
+        }
+    }
+
+    fn checkup(&self) -> Checkup {
+        let (coordinator, market) = (self.replica.own, self.replica.market());
+        let rates = self.checkers.rates(market.rules());
+        let holdings = self.replica.holdings.lock();
+        let unheard = holdings
+            .unchecked(market.lease_time())
+            .filter(|abstention| market.heeds_abstention(coordinator, abstention.lease));
+        let abstentions = unheard.take(MAX_ABSTENTIONS_PER_CHECKUP).collect();
+        Checkup { coordinator, signed_at: market.now(), rates, abstentions }
+    }
+}

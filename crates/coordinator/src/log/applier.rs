@@ -1,0 +1,180 @@
+//! The replica, as consensus sees it: something that applies entries, and makes and takes snapshots.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_consensus::{BoxError, Committed, LogIndex, Lookout, StateMachine};
+use coppice_market::{Market, VERSION};
+use coppice_proof::Address;
+use coppice_protocol::{Opener, codec};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use super::recovery::Recovery;
+use crate::layout::LAYOUT;
+use crate::machine::Workers;
+use crate::replica::{Outcome, Replica};
+use crate::storage::Storage;
+
+/// Peers send each other snapshots, so each says its layout itself.
+const SNAPSHOT_FORMAT: &[u8] = &LAYOUT.to_be_bytes();
+
+/// Feeds the log to a [`Replica`].
+pub(crate) struct Applier {
+    pub(super) replica: Arc<Replica>,
+    storage: Arc<Storage>,
+    recovery: Arc<Recovery>,
+    workers: Workers,
+    /// The first entry that the last snapshot does not stand for.
+    uncaptured: u64,
+}
+
+impl Applier {
+    /// The `workers` recover signers, and encode and decode snapshots.
+    pub(crate) fn new(
+        replica: Arc<Replica>,
+        storage: Arc<Storage>,
+        opener: Arc<Opener>,
+        workers: Workers,
+    ) -> Applier {
+        let recovery = Arc::new(Recovery::new(opener, workers.clone()));
+        Applier { replica, storage, recovery, workers, uncaptured: 0 }
+    }
+}
+
+/// Under rules that it does not know, a node would skip good records as garbage, and diverge.
+fn check_version(market: &Market) -> Result<(), String> {
+    match market.membership().latest().version {
+        ..=VERSION => Ok(()),
+        later => Err(format!(
+            "the coordinators have moved to version {later} of the rules, and this program knows \
+             only version {VERSION}; upgrade it"
+        )),
+    }
+}
+
+#[async_trait]
+impl StateMachine for Applier {
+    type Response = Vec<Outcome>;
+
+    fn lookout(&self) -> Option<Arc<dyn Lookout>> {
+        Some(self.recovery.clone())
+    }
+
+    async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<Vec<Outcome>>, BoxError> {
+        self.storage.room().await?;
+        // Later entries are recovered while earlier ones are applied.
+        let mut outcomes = Vec::new();
+        for (Committed { index, origin, .. }, records) in
+            entries.iter().zip(self.recovery.of(&entries))
+        {
+            let records = records.await;
+            if records.iter().any(|record| record.commands.is_none()) {
+                tracing::warn!(%index, %origin, "skipped a record that is garbage");
+            }
+            check_version(&self.replica.market())?;
+            outcomes.extend(self.replica.apply(index.0, records, &self.storage));
+            self.replica.note_lag();
+        }
+        Ok(outcomes)
+    }
+
+    fn capture(&mut self) -> BoxFuture<'static, Result<Bytes, BoxError>> {
+        let running = self.replica.trail.lock().running();
+        let state = (self.replica.applied(), running, self.replica.market().clone());
+        let (storage, workers) = (self.storage.clone(), self.workers.clone());
+        let end = self.replica.applied() + 1;
+        let chapters = std::mem::replace(&mut self.uncaptured, end)..end;
+        let (replica, own) = (self.replica.clone(), self.replica.own);
+        let is_quorum = move |peers: &BTreeSet<Address>, has_own| {
+            let quorum = replica.market().membership().quorum();
+            quorum.is_met(|member| if member == own { has_own } else { peers.contains(&member) })
+        };
+        let snapshot = async move {
+            storage.await_copies(chapters, is_quorum).await?;
+            Ok(workers.run(move || codec::encode_after(SNAPSHOT_FORMAT, &state)).await)
+        };
+        snapshot.boxed()
+    }
+
+    /// The snapshot's own index may be that of an entry which Raft kept to itself. No node's history
+    /// need reach that far, so the state carries the index of the last entry that the market saw.
+    async fn install(&mut self, _: LogIndex, state: Bytes) -> Result<(), BoxError> {
+        let state = self.workers.run(move || codec::decode_after(SNAPSHOT_FORMAT, &state)).await;
+        let (index, running, market) =
+            state.ok_or("the snapshot is from another version; run that version")?;
+        check_version(&market)?;
+        tracing::info!(index, "took up a snapshot");
+        self.uncaptured = index + 1;
+        self.replica.replace(index, running, market, &self.storage);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::time::Duration;
+
+    use coppice_consensus::NodeId;
+    use coppice_market::Span;
+    use coppice_protocol::{GenesisFile, Member};
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::machine::Disk;
+    use crate::storage::{Peers, Settings};
+
+    struct Alone;
+
+    #[async_trait]
+    impl Peers for Alone {
+        fn others(&self) -> Vec<Address> {
+            Vec::new()
+        }
+
+        async fn ask(&self, _: Address, _: Bytes) -> Option<Bytes> {
+            None
+        }
+    }
+
+    /// The first of `size` nodes, which cannot reach the others.
+    async fn applier(size: u8, folder: &Path) -> Applier {
+        let member = |number| Member {
+            address: Address::from([number; 20]),
+            rpc_url: format!("http://node-{number}:1"),
+            peer: format!("node-{number}:2"),
+        };
+        let genesis = GenesisFile::new("lone", (0..size).map(member).collect());
+        let (systems, workers) = (genesis.systems(), Workers::inline());
+        let settings = Settings { systems, retention: Span::ZERO };
+        let disk = Disk::open(folder).unwrap();
+        let opened = Storage::open(disk, settings, Arc::new(Alone), workers.clone()).await;
+        let (storage, upkeep) = opened.unwrap();
+        tokio::spawn(upkeep.run(|| None));
+        let replica = Arc::new(Replica::new(member(0).address, &genesis.market(), &storage));
+        Applier::new(replica, storage, Arc::new(Opener::new(genesis.id())), workers)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_snapshot_stands_for_history_that_only_its_author_has() {
+        let folder = tempfile::tempdir().unwrap();
+        let snapshot = applier(3, folder.path()).await.capture();
+        assert!(timeout(Duration::from_secs(10), snapshot).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_snapshot_taken_just_after_an_election_leaves_no_gap_in_history() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut applier = applier(1, folder.path()).await;
+        let entry = Committed { index: LogIndex(1), origin: NodeId(0), commands: Vec::new() };
+        applier.apply(vec![entry]).await.unwrap();
+        let snapshot = applier.capture().await.unwrap();
+        let new_leader_s_blank_entry = LogIndex(2);
+        applier.install(new_leader_s_blank_entry, snapshot).await.unwrap();
+
+        assert_eq!(applier.storage.order(applier.replica.own, 0).await, Ok(None));
+    }
+}

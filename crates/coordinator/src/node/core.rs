@@ -1,0 +1,84 @@
+//! The lower half of a node, on which all its other parts stand.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_consensus as consensus;
+use coppice_protocol::{GenesisFile, Key, Opener};
+
+use super::NodeError;
+use crate::log::{Applier, Identity, Log};
+use crate::machine::{Machine, Tasks, Workers};
+use crate::peers::Peers;
+use crate::replica::Replica;
+use crate::storage::{self, Storage, Upkeep};
+use crate::strain::Strain;
+use crate::vetting::Checkers;
+
+/// What each coordinator may choose for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// See [`crate::Config::retention`].
+    pub retention: Duration,
+    /// See [`crate::Config::snapshot_after_bytes`].
+    pub snapshot_after_bytes: u64,
+    /// See [`crate::Config::trust_disk`].
+    pub trust_disk: bool,
+}
+
+/// What the parts share. None is given the whole of it: see [`super::parts`].
+#[derive(Clone)]
+pub(crate) struct Core {
+    pub(crate) genesis: Arc<GenesisFile>,
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) opener: Arc<Opener>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) checkers: Arc<Checkers>,
+    pub(crate) strain: Arc<Strain>,
+    pub(crate) quick_workers: Workers,
+    pub(crate) tasks: Tasks,
+}
+
+impl Core {
+    /// Opens the disk and starts the log. Storage writes nothing until its upkeep is run.
+    pub(super) async fn open(
+        genesis: GenesisFile,
+        key: Key,
+        settings: Settings,
+        machine: Machine,
+    ) -> Result<(Core, Upkeep), NodeError> {
+        let Settings { retention, snapshot_after_bytes, trust_disk } = settings;
+        let Machine { boot, disk, log_disk, log_workers, check_workers, backends, .. } = machine;
+        let (own, network, systems) = (key.address(), genesis.id(), backends.systems(&genesis));
+        let peers = Arc::new(Peers::new(&genesis, own, machine.network));
+
+        let settings = storage::Settings { systems: systems.clone(), retention: retention.into() };
+        let (storage, upkeep) =
+            Storage::open(disk, settings, peers.clone(), check_workers.clone()).await?;
+        let replica = Arc::new(Replica::new(own, &genesis.market(), &storage));
+
+        let opener = Arc::new(Opener::new(network));
+        let applier = Applier::new(replica.clone(), storage.clone(), opener.clone(), log_workers);
+        let config = consensus::Config::new(peers.id, peers.first_contacts.clone(), boot.0);
+        let config = consensus::Config { trust_disk, snapshot_after_bytes, ..config };
+        let log = Arc::new(Log::start(config, log_disk, peers.clone(), applier).await?);
+
+        let core = Core {
+            genesis: Arc::new(genesis),
+            identity: Arc::new(Identity::new(key, network, boot)),
+            opener,
+            peers,
+            storage,
+            replica,
+            log,
+            checkers: Arc::new(Checkers::new(systems, check_workers, &backends)),
+            strain: Arc::default(),
+            quick_workers: machine.quick_workers,
+            tasks: Tasks::new(machine.heavy_runtime),
+        };
+        Ok((core, upkeep))
+    }
+}

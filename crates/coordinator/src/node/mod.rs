@@ -1,0 +1,192 @@
+//! Puts a coordinator's parts together, starts them and stops them.
+
+mod core;
+mod error;
+mod metrics;
+mod parts;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use coppice_consensus::{self as consensus, LogIndex};
+use coppice_market::{Market, Timestamp};
+use coppice_proof::Address;
+use coppice_protocol::log::Record;
+use coppice_protocol::{ApiError, GenesisFile, Key, NodeStatus};
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex, SetOnce, mpsc};
+
+use self::core::Core;
+pub use self::core::Settings;
+pub use self::error::NodeError;
+use crate::chores::{self, Divergence, Listener};
+use crate::gateway::{Reads, RollCall, Work, Writes};
+use crate::machine::disk::DiskFailure;
+use crate::machine::{Machine, Unreachable};
+use crate::membership::Steward;
+use crate::peers::{Topic, contacts, node_id};
+use crate::replica::Outcome;
+use crate::vetting::{Examiner, Queues};
+
+/// One running coordinator. Its tasks keep it alive until [`Node::stop`].
+pub struct Node {
+    /// What clients may ask.
+    pub reads: Arc<Reads>,
+    /// What clients may send.
+    pub writes: Writes,
+    /// Where provers hear of their work.
+    pub work: Work,
+    pub(crate) roll_call: RollCall,
+    pub(crate) core: Core,
+    examiner: Arc<Examiner>,
+    listener: Arc<Listener>,
+    steward: Arc<Steward>,
+    divergence: SetOnce<Divergence>,
+    disk_failure: Mutex<mpsc::Receiver<DiskFailure>>,
+}
+
+pub(crate) fn check_founder(genesis: &GenesisFile, address: Address) -> Result<(), NodeError> {
+    let is_founder = genesis.coordinators.iter().any(|member| member.address == address);
+    is_founder.then_some(()).ok_or(NodeError::NotCoordinator(address))
+}
+
+impl Node {
+    /// Makes an empty disk that of the founder with this `address`. A new network starts when all
+    /// its founders have done so and are running.
+    pub async fn found(
+        genesis: &GenesisFile,
+        address: Address,
+        log_disk: consensus::Disk,
+    ) -> Result<(), NodeError> {
+        check_founder(genesis, address)?;
+        Ok(log_disk.found(&contacts(&genesis.coordinators)).await?)
+    }
+
+    /// Picks up from whatever the machine's disk holds, without waiting for any peer. Pass their
+    /// messages to [`Node::answer_peer`] from then on.
+    pub async fn start(
+        genesis: GenesisFile,
+        key: Key,
+        settings: Settings,
+        machine: Machine,
+    ) -> Result<Arc<Node>, NodeError> {
+        let wall_clock = machine.wall_clock.clone();
+        let (core, upkeep) = Core::open(genesis, key, settings, machine).await?;
+        let examiner = Arc::new(core.examiner());
+        let queues = Queues::start(core.gatherer(examiner.clone()), core.checkers.backends());
+        let (failed, disk_failure) = mpsc::channel(1);
+        let keeping = chores::keep_storage(upkeep, core.replica.clone());
+        core.tasks.spawn(async move { _ = failed.try_send(keeping.await) });
+        let node = Arc::new(Node {
+            reads: Arc::new(core.reads()),
+            writes: core.writes(queues),
+            work: core.work(),
+            roll_call: core.roll_call(),
+            examiner,
+            listener: Arc::new(core.listener()),
+            steward: Arc::new(core.steward()),
+            core,
+            divergence: SetOnce::new(),
+            disk_failure: Mutex::new(disk_failure),
+        });
+        node.start_chores(wall_clock.now());
+        Ok(node)
+    }
+
+    fn start_chores(self: &Arc<Self>, wall_time: Timestamp) {
+        let Core { genesis, replica, checkers, tasks, .. } = &self.core;
+        tasks.spawn_urgent(self.core.timekeeper().run(wall_time));
+        tasks.spawn(self.listener.clone().run());
+        tasks.spawn(chores::expire_holdings(replica.clone(), genesis.rules.verdict_lifetime));
+        tasks.spawn(self.clone().halt_on_divergence());
+        if checkers.backends().next().is_some() {
+            tasks.spawn(self.core.checkups().run());
+        }
+        self.steward.start(tasks);
+    }
+
+    async fn halt_on_divergence(self: Arc<Self>) {
+        let divergence = self.core.comparer().run().await;
+        self.core.replica.withdraw();
+        self.divergence.set(divergence).expect("a node diverges only once");
+    }
+
+    /// Counts the wait for a turn on `threads` among this node's delays, from now on.
+    pub fn mind_queue(&self, threads: Handle) {
+        self.core.tasks.spawn_urgent(self.core.strain.clone().mind_queue(threads));
+    }
+
+    /// Answers what `sender` sent through its [`crate::machine::Network`], in or out of service.
+    /// Membership is checked for each message, because a connection can outlast it.
+    pub async fn answer_peer(&self, sender: Address, message: Bytes) -> Result<Bytes, Unreachable> {
+        let Core { peers, log, replica, storage, .. } = &self.core;
+        let outsider = || Unreachable(format!("it does not know {sender} as a coordinator"));
+        let stranger = || Unreachable("it belongs to another network or version".into());
+        let (topic, body) = peers.open(&message).ok_or_else(stranger)?;
+        drop(message);
+        let answer = match topic {
+            _ if !peers.may_connect(sender) => return Err(outsider()),
+            Topic::Roster => Some(peers.answer_roster()),
+            Topic::Standing => Some(self.steward.answer_standing(sender)),
+            Topic::RollCall => Some(self.roll_call.answer()),
+            _ if peers.id_of(sender).is_none() => return Err(outsider()),
+            Topic::Consensus => Some(log.consensus.handle(node_id(sender), body).await),
+            Topic::Vet => self.examiner.answer_parcel(body).await,
+            Topic::Hearing => self.listener.answer_hearing(&body),
+            Topic::Digest => chores::answer_digest(replica, &body),
+            Topic::Storage => Some(storage.answer_peer(body).await),
+        };
+        answer.ok_or_else(|| Unreachable("it is behind, or could not read the message".into()))
+    }
+
+    /// The network's genesis file.
+    pub fn genesis(&self) -> &GenesisFile {
+        &self.core.genesis
+    }
+
+    /// The address of this coordinator's key.
+    pub fn address(&self) -> Address {
+        self.core.replica.own
+    }
+
+    /// This coordinator's view of itself, which needs no majority.
+    pub fn status(&self) -> NodeStatus {
+        self.roll_call.status()
+    }
+
+    /// Looks at this node's market, however far behind it is, and the last entry that it has seen.
+    pub fn inspect<T>(&self, look: impl FnOnce(&Market, LogIndex) -> T) -> T {
+        let market = self.core.replica.market();
+        look(&market, LogIndex(self.core.replica.applied()))
+    }
+
+    /// Commits any record at all, as a coordinator that lies could, and says what the market made of it.
+    pub async fn commit(&self, record: &Record) -> Result<Vec<Outcome>, ApiError> {
+        self.core.log.commit(record).await
+    }
+
+    /// Waits until the node cannot go on, and says why.
+    pub async fn failed(&self) -> NodeError {
+        let mut disk_failure = self.disk_failure.lock().await;
+        // A failed disk stops the log as well, and is the better explanation.
+        tokio::select! {
+            biased;
+            Some(failure) = disk_failure.recv() => failure.into(),
+            divergence = self.divergence.wait() => NodeError::Diverged(divergence.clone()),
+            fatal = self.core.log.consensus.failed() => fatal.into(),
+            () = self.steward.removed() => NodeError::Removed(self.address()),
+        }
+    }
+
+    /// Sends clients elsewhere and hands over the lead, so that stopping disturbs nobody.
+    pub async fn leave(&self) {
+        self.core.log.leave().await;
+    }
+
+    /// Stops at once. All that was acknowledged is on disk already.
+    pub async fn stop(&self) {
+        self.core.replica.withdraw();
+        self.core.log.consensus.shutdown().await;
+        self.core.tasks.stop().await;
+    }
+}

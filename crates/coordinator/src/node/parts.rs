@@ -1,0 +1,73 @@
+//! Gives each part of a node just what it needs. This is the whole of who may touch what.
+
+use std::sync::Arc;
+
+use tokio::sync::Mutex;
+
+use super::core::Core;
+use crate::chores::{Checkups, Comparer, Listener, Timekeeper};
+use crate::gateway::{Reads, RollCall, Room, Work, Writes};
+use crate::membership::Steward;
+use crate::vetting::{Examiner, Gatherer, Queues};
+
+impl Core {
+    pub(super) fn reads(&self) -> Reads {
+        let Core { log, replica, storage, .. } = self.clone();
+        Reads { log, replica, storage }
+    }
+
+    pub(super) fn writes(&self, queues: Queues) -> Writes {
+        let Core { opener, log, replica, storage, checkers, quick_workers, .. } = self.clone();
+        let room = Room::default();
+        Writes { opener, log, replica, storage, checkers, queues, quick_workers, room }
+    }
+
+    pub(super) fn work(&self) -> Work {
+        let Core { log, replica, strain, .. } = self.clone();
+        Work { network: self.opener.network(), log, replica, strain }
+    }
+
+    pub(super) fn roll_call(&self) -> RollCall {
+        let Core { peers, log, replica, storage, checkers, .. } = self.clone();
+        let (network, last) = (self.opener.network(), Mutex::default());
+        RollCall { network, peers, log, replica, storage, checkers, last }
+    }
+
+    pub(super) fn examiner(&self) -> Examiner {
+        let Core { identity, opener, replica, storage, checkers, quick_workers, .. } = self.clone();
+        let verdict_lifetime = self.genesis.rules.verdict_lifetime;
+        Examiner { identity, opener, replica, storage, checkers, quick_workers, verdict_lifetime }
+    }
+
+    pub(super) fn gatherer(&self, examiner: Arc<Examiner>) -> Gatherer {
+        let Core { peers, log, replica, tasks, .. } = self.clone();
+        Gatherer { peers, log, replica, examiner, tasks }
+    }
+
+    pub(super) fn steward(&self) -> Steward {
+        let Core { genesis, identity, peers, log, replica, storage, .. } = self.clone();
+        Steward { genesis, identity, peers, log, replica, storage }
+    }
+
+    pub(super) fn timekeeper(&self) -> Timekeeper {
+        let Core { identity, log, replica, checkers, strain, .. } = self.clone();
+        let reading_interval = self.genesis.rules.reading_interval;
+        Timekeeper { identity, log, replica, checkers, strain, reading_interval }
+    }
+
+    pub(super) fn listener(&self) -> Listener {
+        let Core { identity, peers, log, replica, strain, tasks, .. } = self.clone();
+        let heartbeat_interval = self.genesis.rules.heartbeat_interval.into();
+        Listener { identity, peers, log, replica, strain, tasks, heartbeat_interval }
+    }
+
+    pub(super) fn comparer(&self) -> Comparer {
+        let Core { peers, replica, quick_workers, .. } = self.clone();
+        Comparer { peers, replica, quick_workers }
+    }
+
+    pub(super) fn checkups(&self) -> Checkups {
+        let Core { identity, log, replica, checkers, .. } = self.clone();
+        Checkups { identity, log, replica, checkers }
+    }
+}

@@ -1,0 +1,96 @@
+//! The only two ways in which a replica changes: by an entry of the log, and by a snapshot.
+
+use bytes::Bytes;
+use coppice_market::{Command, Event, Market, Receipt, Refusal};
+use coppice_proof::Digest;
+use parking_lot::RwLockWriteGuard;
+
+use super::{RecentEvents, Replica, Trail};
+use crate::storage::{Chapter, Storage};
+
+/// A record, and the commands in it if it is not garbage.
+pub(crate) struct Recovered {
+    pub(crate) encoded: Bytes,
+    pub(crate) commands: Option<Vec<Command>>,
+}
+
+/// What the market made of one command.
+pub(crate) type Outcome = Result<Receipt, Refusal>;
+
+impl Replica {
+    /// Applies one entry. To a reader it happens all at once, history and notices included.
+    pub(crate) fn apply(
+        &self,
+        index: u64,
+        records: Vec<Recovered>,
+        storage: &Storage,
+    ) -> Vec<Vec<Outcome>> {
+        let mut market = self.market.write();
+        let before = market.now();
+        let (mut chapter, mut events) = (Chapter::default(), Vec::new());
+        let mut outcomes = Vec::with_capacity(records.len());
+        for Recovered { encoded, commands } in records {
+            let first = events.len();
+            let decide = |command| self.decide(&mut market, command, &mut events);
+            outcomes.push(commands.into_iter().flatten().map(decide).collect());
+            events[first..].iter().for_each(|event| chapter.note(event, &encoded));
+        }
+        storage.record(index, market.now(), chapter);
+        self.publish(index, &market, &events);
+        // Readers need not wait for the rest. But no stream may be welcomed to this market before
+        // the others have been told of it, or it would be told twice.
+        let mut switchboard = self.switchboard.lock();
+        let market = RwLockWriteGuard::downgrade(market);
+        self.readable.notify_waiters();
+        events.iter().for_each(|event| switchboard.tell(event, &market));
+        drop(switchboard);
+        self.trail.lock().extend(index, before, &market, &events);
+        self.activity.note(&events);
+        outcomes
+    }
+
+    fn decide(&self, market: &mut Market, command: Command, events: &mut Vec<Event>) -> Outcome {
+        let upload = match &command {
+            Command::Submit(vetted) => Some((vetted.signed.account, vetted.signed.digest)),
+            Command::Deliver(vetted) => Some((vetted.signed.account, vetted.signed.digest)),
+            _ => None,
+        };
+        let receipt = market.apply(command, events)?;
+        if let Some((account, request)) = upload {
+            self.holdings.lock().release(account, request);
+        }
+        Ok(receipt)
+    }
+
+    fn publish(&self, index: u64, market: &Market, events: &[Event]) {
+        let mut membership = self.membership.lock();
+        if *membership != *market.membership() {
+            membership.clone_from(market.membership());
+        }
+        let serial = market.supply().next_serial;
+        self.next_serial.send_if_modified(|next| std::mem::replace(next, serial) != serial);
+        for event in events {
+            if let Event::Rollup(event) = event {
+                self.recent_events.lock().post(event);
+                self.rollup_news.send_replace(index);
+            }
+        }
+        self.applied.send_replace(index);
+    }
+
+    /// Takes on a market that has seen entries which this node never will.
+    pub(crate) fn replace(&self, index: u64, running: Digest, later: Market, storage: &Storage) {
+        let mut market = self.market.write();
+        storage.skip_to(index, later.now());
+        *market = later;
+        *self.trail.lock() = Trail::resume(index, running);
+        *self.recent_events.lock() = RecentEvents::after(&market);
+        self.switchboard.lock().hang_up();
+        self.membership.lock().clone_from(market.membership());
+        self.next_serial.send_replace(market.supply().next_serial);
+        self.rollup_news.send_replace(index);
+        self.applied.send_replace(index);
+        drop(market);
+        self.readable.notify_waiters();
+    }
+}

@@ -1,0 +1,88 @@
+//! One request's check on this node, which is done once however often the request is sent.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use coppice_market::LeaseTime;
+use coppice_protocol::log::Finding;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+
+/// What one coordinator makes of a request's bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Opinion {
+    /// The bytes are on disk, and the attestation says so.
+    Found(Finding),
+    /// The proof system turns this batch down, for this reason. That leaves no trace in the log.
+    Unprovable(String),
+    Abstain,
+}
+
+/// What this node remembers of a request that may be sent to it again.
+#[derive(Debug, Default)]
+pub(crate) struct Docket {
+    /// When it first came with its bytes, which may decide whether its lease is slashed.
+    received_at: OnceLock<LeaseTime>,
+    /// Clients resend when answers are slow. If that cost another check, a network that was short
+    /// of CPU would spend it all on repeats.
+    opinion: Mutex<Option<Opinion>>,
+    /// Held while its check is queued or running. A resend that queued for itself would wait out
+    /// the whole backlog again, only to find the work done.
+    pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
+    /// Fires when the log has accepted the request, which makes its check needless.
+    pub(crate) accepted: CancellationToken,
+    /// Whether its check is a backend's, and whether a check has ever come to no opinion.
+    is_referred: AtomicBool,
+    has_failed: AtomicBool,
+}
+
+impl Docket {
+    /// Notes that the bytes were here at `time`, and says when they first were.
+    pub(crate) fn receive(&self, time: LeaseTime) -> LeaseTime {
+        *self.received_at.get_or_init(|| time)
+    }
+
+    /// The opinion, if it has been formed. This never blocks.
+    pub(crate) fn opinion(&self) -> Option<Opinion> {
+        self.opinion.try_lock()?.clone()
+    }
+
+    pub(super) fn is_forgery(&self) -> bool {
+        matches!(self.opinion(), Some(Opinion::Found(Finding::Proof(found))) if found.valid.is_none())
+    }
+
+    /// Runs `check`, unless an earlier one came to an opinion.
+    pub(crate) fn form_opinion(&self, check: impl FnOnce() -> Option<Opinion>) -> Option<Opinion> {
+        let mut opinion = self.opinion.lock();
+        *opinion = opinion.take().or_else(check);
+        self.has_failed.fetch_or(opinion.is_none(), Ordering::Relaxed);
+        opinion.clone()
+    }
+
+    pub(crate) fn refer_to_backend(&self) {
+        self.is_referred.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether a backend has failed at it, or is still at it when `time_is_up`.
+    pub(super) fn is_unchecked(&self, time_is_up: bool) -> bool {
+        self.is_referred.load(Ordering::Relaxed)
+            && (time_is_up || self.has_failed.load(Ordering::Relaxed))
+            && self.opinion().is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resend_is_checked_again_only_if_the_checker_could_not_tell() {
+        let docket = Docket::default();
+        let opinion = Some(Opinion::Unprovable("truncated".into()));
+        assert_eq!(docket.form_opinion(|| None), None);
+        assert_eq!(docket.form_opinion(|| opinion.clone()), opinion);
+        assert_eq!(docket.form_opinion(|| panic!("checked twice")), opinion);
+        assert_eq!(docket.opinion(), opinion);
+    }
+}

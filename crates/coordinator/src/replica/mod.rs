@@ -1,0 +1,131 @@
+//! This node's copy of the market, and all that must move in step with it.
+//!
+//! To [`apply`] an entry changes the market and each of these, which a reader sees all at once:
+//!
+//! | | what it follows |
+//! |---|---|
+//! | [`switchboard`] | the provers that are connected here, who are told of their offers |
+//! | [`recent_events`] | what rollups' readers have yet to hear |
+//! | [`holdings`] | the bytes that this node has vouched for, until the log takes them on |
+//! | [`trail`] | digests, to be compared with the other replicas' |
+//! | [`activity`] | counts, for Prometheus |
+//!
+//! [`service`] says whether the copy is current enough to serve clients from.
+
+mod activity;
+mod apply;
+mod docket;
+mod holdings;
+mod recent_events;
+mod service;
+mod switchboard;
+mod trail;
+
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use coppice_market::{Genesis, Market, Membership};
+use coppice_proof::Address;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tokio::sync::{Notify, watch};
+
+use self::activity::Activity;
+pub(crate) use self::apply::{Outcome, Recovered};
+pub(crate) use self::docket::{Docket, Opinion};
+use self::holdings::Holdings;
+use self::recent_events::RecentEvents;
+pub(crate) use self::switchboard::Letter;
+use self::switchboard::Switchboard;
+pub(crate) use self::trail::Mark;
+use self::trail::Trail;
+use crate::storage::{Chapter, Storage};
+
+/// Lock the market before anything else.
+pub(crate) struct Replica {
+    /// The coordinator whose copy this is.
+    pub(crate) own: Address,
+    market: RwLock<Market>,
+    /// Rung whenever the market can be read again.
+    readable: Notify,
+    /// The market's, for those who want nothing else of it.
+    pub(crate) membership: Mutex<Membership>,
+    pub(crate) switchboard: Mutex<Switchboard>,
+    pub(crate) holdings: Mutex<Holdings>,
+    pub(crate) trail: Mutex<Trail>,
+    pub(crate) recent_events: Mutex<RecentEvents>,
+    pub(crate) activity: Activity,
+    in_service: watch::Sender<bool>,
+    has_withdrawn: AtomicBool,
+    is_straggling: AtomicBool,
+    /// The index of the last entry that the market has seen.
+    applied: watch::Sender<u64>,
+    /// The serial that the next ledger entry will carry.
+    pub(crate) next_serial: watch::Sender<u64>,
+    /// Changes whenever some rollup may have a new event, or this node begins to straggle.
+    pub(crate) rollup_news: watch::Sender<u64>,
+}
+
+impl Replica {
+    pub(crate) fn new(own: Address, genesis: &Genesis, storage: &Storage) -> Replica {
+        let mut events = Vec::new();
+        let market = Market::new(genesis, &mut events);
+        let mut chapter = Chapter::default();
+        events.iter().for_each(|event| chapter.note(event, &Bytes::new()));
+        storage.record(0, market.now(), chapter);
+        Replica {
+            own,
+            switchboard: Mutex::new(Switchboard::new(&genesis.rules)),
+            holdings: Mutex::new(Holdings::new(&genesis.rules)),
+            trail: Mutex::default(),
+            recent_events: Mutex::new(RecentEvents::after(&market)),
+            activity: Activity::new(),
+            in_service: watch::Sender::new(false),
+            has_withdrawn: AtomicBool::new(false),
+            is_straggling: AtomicBool::new(false),
+            applied: watch::Sender::new(0),
+            next_serial: watch::Sender::new(market.supply().next_serial),
+            rollup_news: watch::Sender::new(0),
+            readable: Notify::new(),
+            membership: Mutex::new(market.membership().clone()),
+            market: RwLock::new(market),
+        }
+    }
+
+    /// The market as of some moment in the past. Nothing is applied while this is held.
+    pub(crate) fn market(&self) -> RwLockReadGuard<'_, Market> {
+        self.market.read()
+    }
+
+    /// Looks at the market, and leaves the thread to other tasks while an entry is being applied.
+    /// Under load that is half of the time, and threads that wait it out neither read nor answer.
+    pub(crate) async fn look<T>(&self, look: impl FnOnce(&Market) -> T) -> T {
+        loop {
+            let readable = self.readable.notified();
+            if let Some(market) = self.market.try_read() {
+                return look(&market);
+            }
+            readable.await;
+        }
+    }
+
+    /// The market's membership, which takes no wait for the market.
+    pub(crate) fn membership(&self) -> Membership {
+        self.membership.lock().clone()
+    }
+
+    /// Every other member, and every newcomer.
+    pub(crate) fn colleagues(&self) -> Vec<Address> {
+        let membership = self.membership.lock();
+        let enrolled = membership.enrolled().map(|member| member.address);
+        enrolled.filter(|member| *member != self.own).collect()
+    }
+
+    pub(crate) fn applied(&self) -> u64 {
+        *self.applied.borrow()
+    }
+
+    /// Waits until the market has seen the entry at `index`.
+    pub(crate) async fn reached(&self, index: u64) {
+        let _ = self.applied.subscribe().wait_for(|applied| *applied >= index).await;
+    }
+}

@@ -1,0 +1,102 @@
+//! The way into vetting: where a case waits for its group.
+//!
+//! Batches have a queue of their own, so that no proof waits for one. Each backend has both again,
+//! so that one which hangs holds up no other system's cases.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::Preview;
+use coppice_proof::SystemName;
+use coppice_protocol::ApiError;
+use coppice_protocol::log::{MAX_GROUP, Request};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::gather::Waiting;
+use super::{Case, Gatherer, Ruling};
+use crate::machine::Lane;
+use crate::replica::Replica;
+
+const QUEUE: usize = 8_192;
+/// A batch's finding lists its every leaf, so only a few fit in one record.
+const MAX_BATCHES: usize = 8;
+/// The longest that a copy waits for the original's check, and then for its commit. The original's
+/// gateway may have died.
+const COPY_PATIENCE: Duration = Duration::from_secs(10);
+const COMMIT_PATIENCE: Duration = Duration::from_millis(500);
+
+pub(crate) struct Queues {
+    replica: Arc<Replica>,
+    built_in: Pair,
+    backends: BTreeMap<SystemName, Pair>,
+}
+
+struct Pair {
+    batches: mpsc::Sender<Waiting>,
+    proofs: mpsc::Sender<Waiting>,
+}
+
+impl Queues {
+    /// Sets the `gatherer` to empty each queue.
+    pub(crate) fn start(gatherer: Gatherer, backends: impl Iterator<Item = SystemName>) -> Queues {
+        let gatherer = Arc::new(gatherer);
+        let queue = |lane, most| {
+            let (queue, waiting) = mpsc::channel(QUEUE);
+            gatherer.tasks.spawn(gatherer.clone().form_groups(waiting, lane, most));
+            queue
+        };
+        let pair = || Pair {
+            batches: queue(Lane::Bulk, MAX_BATCHES),
+            proofs: queue(Lane::Proofs, MAX_GROUP),
+        };
+        Queues {
+            replica: gatherer.replica.clone(),
+            built_in: pair(),
+            backends: backends.map(|system| (system, pair())).collect(),
+        }
+    }
+
+    /// Has the coordinators vet `case`, and commits what they found once a majority and `spare`
+    /// more agree.
+    pub(crate) async fn vet(
+        &self,
+        case: Arc<Case>,
+        spare: usize,
+        room: Arc<OwnedSemaphorePermit>,
+    ) -> Result<Ruling, ApiError> {
+        let Pair { batches, proofs } = self.pair_for(&case.request).await;
+        let queue = if matches!(case.request, Request::Submit(_)) { batches } else { proofs };
+        let (ruling, ruled) = oneshot::channel();
+        let waiting = Waiting { case, spare, ruling, _room: room };
+        queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;
+        ruled.await.unwrap_or(Ok(Ruling::NoMajority))
+    }
+
+    /// Waits a while if `request` is a copy of one whose check is queued here, and says if it was.
+    ///
+    /// Clients resend when checks are slow. Sending every copy to every coordinator would slow them
+    /// further, and the original will most likely be in the log by the time that it could be vetted.
+    pub(crate) async fn give_way_to_original(&self, request: &Request) -> bool {
+        let docket = self.replica.holdings.lock().docket(request);
+        let Some(docket) = docket.filter(|docket| docket.turn.try_lock().is_err()) else {
+            return false;
+        };
+        if timeout(COPY_PATIENCE, async { drop(docket.turn.lock().await) }).await.is_ok() {
+            sleep(COMMIT_PATIENCE).await;
+        }
+        true
+    }
+
+    async fn pair_for(&self, request: &Request) -> &Pair {
+        if !self.backends.is_empty()
+            && let Ok(Preview::Vet(terms)) =
+                self.replica.look(|market| request.preview(market)).await
+            && let Some(pair) = terms.system().and_then(|system| self.backends.get(&system))
+        {
+            return pair;
+        }
+        &self.built_in
+    }
+}
