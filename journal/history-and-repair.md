@@ -36,7 +36,7 @@ wiped one after another, 30 s apart, well after pruning had begun. They were who
 
 ## Bugs found
 
-Their tests are in `crates/coordinator/tests/storage`, except for the second, which is in `replica.rs`.
+Their tests are in `crates/coordinator/tests/storage`, except for the second, which is in `log/applier.rs`.
 
 - **A final proof could be lost for good.** The row that says "this node holds it" is written after the
   proof's sync, and is not synced itself. Reads also went through that row. So an idle cluster that

@@ -57,7 +57,7 @@ for each client is the next thing to try. (The guess was right: see [the cure](c
    1.3 s. Three cluster tests failed that way at a load average of 500. No lease under `race` is now
    allowed less than `lease_allowance`.
 
-The tests are in `crates/coordinator/tests/simulated/overload.rs`, `clock.rs`, the client's
+The tests are in `crates/coordinator/tests/simulated/overload.rs`, `chores/clock.rs`, the client's
 `transport/tests/` and the market's `leases.rs`.
 
 ## Options not taken

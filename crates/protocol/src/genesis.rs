@@ -119,6 +119,11 @@ impl GenesisFile {
         self.market().validate().map_err(invalid)
     }
 
+    /// Whether the network began with this coordinator, which may since have left.
+    pub fn is_founder(&self, address: Address) -> bool {
+        self.coordinators.iter().any(|founder| founder.address == address)
+    }
+
     /// The network's id. It hashes the values, so comments and layout do not change it.
     pub fn id(&self) -> NetworkId {
         NetworkId(Digest::of_value("genesis", self))

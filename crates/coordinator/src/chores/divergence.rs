@@ -1,8 +1,8 @@
 //! Replicas compare digests as they go, and one that differs from a majority stops.
 //!
 //! Each keeps a trail of digests, and twice a second asks the others what theirs say at the same
-//! places. The comparison stays out of the log, which a replica that has gone wrong may be misreading.
-//! It takes a majority to stop a node, so a liar can stop nobody.
+//! places. The comparison stays out of the log, which a replica that has gone wrong may be
+//! misreading. It takes a majority to stop a node, so a liar can stop nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -1,6 +1,7 @@
 //! How the coordinators are doing, by their own account.
 //!
-//! The others are asked only when a reader wants to know, and at most twice a second however many do.
+//! The others are asked only when a reader wants to know, and at most twice a second however many
+//! do.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -52,8 +52,8 @@ impl Steward {
     /// Whether consensus has dropped `peer` for good. After a restart the market may not know of
     /// that yet, but every log begins with the founders.
     fn is_removed(&self, peer: Address) -> bool {
-        let was_member = self.replica.membership.lock().is_retired(peer)
-            || self.genesis.coordinators.iter().any(|founder| founder.address == peer);
+        let was_member =
+            self.replica.membership.lock().is_retired(peer) || self.genesis.is_founder(peer);
         was_member && !self.peers.is_in_own_roster(peer)
     }
 }

@@ -46,8 +46,7 @@ pub struct Node {
 }
 
 pub(crate) fn check_founder(genesis: &GenesisFile, address: Address) -> Result<(), NodeError> {
-    let is_founder = genesis.coordinators.iter().any(|member| member.address == address);
-    is_founder.then_some(()).ok_or(NodeError::NotCoordinator(address))
+    genesis.is_founder(address).then_some(()).ok_or(NodeError::NotCoordinator(address))
 }
 
 impl Node {
@@ -160,7 +159,7 @@ impl Node {
         look(&market, LogIndex(self.core.replica.applied()))
     }
 
-    /// Commits any record at all, as a coordinator that lies could, and says what the market made of it.
+    /// Commits any record at all, as a lying coordinator could, and says what came of it.
     pub async fn commit(&self, record: &Record) -> Result<Vec<Outcome>, ApiError> {
         self.core.log.commit(record).await
     }

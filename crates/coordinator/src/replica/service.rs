@@ -1,7 +1,7 @@
 //! Whether a replica is current enough to serve clients from.
 //!
-//! It is *in service* while this node's readings of the clock keep coming back through the log, which
-//! shows that it has caught up and that a majority can hear it.
+//! It is *in service* while this node's readings of the clock keep coming back through the log,
+//! which shows that it has caught up and that a majority can hear it.
 
 use std::mem;
 use std::sync::atomic::Ordering;

@@ -1,10 +1,14 @@
 //! A [`Node`] on a real machine: files, sockets and threads.
+//!
+//! A connection comes in by the [`door`], on the port for [`clients`] or that for [`peers`]. A
+//! client's call then goes to the gRPC [`service`], by way of the [`web`] if it is plain HTTP.
 
 mod clients;
 mod data_dir;
 mod door;
 mod peers;
 mod probes;
+mod service;
 mod threads;
 mod trim_memory;
 mod web;

@@ -1,7 +1,7 @@
 //! How a batch or a proof earns its place in the log, without its bytes ever going there.
 //!
-//! 1. The gateway that has the bytes puts them in a *group* with whatever else is in its [`queues`],
-//!    and sends the group straight to every coordinator ([`gather`], [`courier`]).
+//! 1. The gateway that has the bytes puts them in a *group* with whatever else is in its
+//!    [`queues`], and sends the group straight to every coordinator ([`gather`], [`courier`]).
 //! 2. Each one catches up to where the gateway was, and asks its own market whether the request
 //!    could succeed. Only then does it charge the account for a holding, check the bytes and sync
 //!    them to disk. One signature covers all its verdicts on the group ([`examine`]).

@@ -18,12 +18,10 @@ use tower::ServiceExt;
 use super::framing::PREFIX_BYTES;
 use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 use super::outflow::Outflow;
-use super::service::Service;
 use super::{health, reflection};
-use crate::server::door::{CALL, Class};
+use crate::server::door::{CALL, CALL_MEMORY, Class};
+use crate::server::service::Service;
 
-/// About what a call in progress keeps in memory, apart from its messages.
-pub(super) const CALL_MEMORY: u64 = 12 << 10;
 /// The most that a heartbeat needs to name a lease.
 const LEASE_BYTES: usize = 64;
 /// Protobuf's key for `ProofUpload.request`.

@@ -1,4 +1,4 @@
-//! The public port: TLS, then HTTP, then each `call` to the gRPC `service` or to the [`web`].
+//! The public port: TLS, then HTTP, then each `call` to the gRPC [`Service`] or to the [`web`].
 
 mod call;
 mod certificates;
@@ -6,10 +6,7 @@ mod framing;
 mod health;
 mod intake;
 mod outflow;
-mod read_costs;
 mod reflection;
-mod service;
-mod work;
 
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
@@ -26,8 +23,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
 pub(super) use self::certificates::acceptor;
-pub(super) use self::service::Service;
 use super::door::{self, Metered, Visitor};
+use super::service::Service;
 use super::web;
 use crate::{Limits, Node};
 
@@ -53,7 +50,7 @@ pub(super) async fn serve(
     limits: Limits,
     probes: Router,
 ) -> Infallible {
-    let web = web::router(node.clone()).merge(probes);
+    let web = web::router().merge(probes);
     door::keep(door::arrivals(listener), limits, |visitor, socket| {
         attend(Service { node: node.clone(), visitor }, web.clone(), tls.clone(), socket)
     })
@@ -66,7 +63,7 @@ pub async fn serve_connections(
     connections: impl Stream<Item = impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
 ) -> Infallible {
     let arrivals = connections.map(|connection| (connection, Ipv4Addr::LOCALHOST.into()));
-    let web = web::router(node.clone());
+    let web = web::router();
     let attend = |visitor: Arc<Visitor>, connection| {
         let connection = Metered::new(connection, visitor.clone());
         converse(http(), connection, Service { node: node.clone(), visitor }, web.clone())

@@ -11,6 +11,8 @@ use super::bucket::{Bucket, Rate};
 
 /// What a call costs: about as much CPU as moving this many bytes.
 pub(in crate::server) const CALL: u64 = 16 << 10;
+/// About what a call in progress keeps in memory, apart from its messages.
+pub(in crate::server) const CALL_MEMORY: u64 = 12 << 10;
 
 /// A stranger's own purse is enough to join the market, and after that to follow a rollup.
 const STRANGER: Rate = Rate { per_second: 2 * CALL, burst: 24 * CALL };

@@ -37,7 +37,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::bucket::{Bucket, Rate};
 use self::charges::Purses;
-pub(super) use self::charges::{CALL, Class};
+pub(super) use self::charges::{CALL, CALL_MEMORY, Class};
 use self::lobby::Lobby;
 pub(super) use self::metered::Metered;
 pub(super) use self::visitor::{Debt, Hold, Visitor};

@@ -3,8 +3,6 @@
 //! They are static, and read the same JSON as any other client. So they can be served whatever state
 //! the node is in, and nothing that a user chose ever passes through here.
 
-use std::sync::Arc;
-
 use axum::Router;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, ETAG, IF_NONE_MATCH, REFERRER_POLICY,
@@ -16,8 +14,6 @@ use axum::routing::get;
 use include_dir::{Dir, File, include_dir};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Node;
-
 static FILES: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/../../explorer");
 
 /// Nothing inline and nothing from elsewhere. With no trusted types, no script can parse markup.
@@ -25,7 +21,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
 
-pub(super) fn routes() -> Router<Arc<Node>> {
+pub(super) fn routes() -> Router {
     let (mut routes, mut folders) = (Router::new(), vec![&FILES]);
     while let Some(folder) = folders.pop() {
         folders.extend(folder.dirs());

@@ -1,11 +1,9 @@
 //! An [`ApiError`] as HTTP carries it.
 
-use axum::http::header::RETRY_AFTER;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER};
 use axum::response::{IntoResponse, Response};
 use coppice_protocol::ApiError;
 use serde_json::{Value, json};
-
-use super::api::json_line;
 
 pub(super) struct Failure(pub(super) ApiError);
 
@@ -27,4 +25,9 @@ impl IntoResponse for Failure {
         let wait = self.0.retryable.then_some([(RETRY_AFTER, "1")]);
         (self.0.code.http(), wait, json_line(self.to_json().to_string())).into_response()
     }
+}
+
+/// It ends its line, or a shell's prompt would follow straight on from `curl`.
+pub(super) fn json_line(json: String) -> Response {
+    ([(CONTENT_TYPE, "application/json")], json + "\n").into_response()
 }

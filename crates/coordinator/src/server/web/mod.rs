@@ -8,21 +8,14 @@ mod api;
 mod explorer;
 mod failure;
 
-use std::sync::Arc;
-
 use axum::Router;
 use axum::http::Uri;
 use coppice_protocol::{ApiError, ErrorCode};
 
 use self::failure::Failure;
-use crate::Node;
 
-pub(super) fn router(node: Arc<Node>) -> Router {
-    Router::new()
-        .merge(api::routes())
-        .merge(explorer::routes())
-        .fallback(nothing_here)
-        .with_state(node)
+pub(super) fn router() -> Router {
+    Router::new().merge(api::routes()).merge(explorer::routes()).fallback(nothing_here)
 }
 
 async fn nothing_here(uri: Uri) -> Failure {

@@ -15,7 +15,7 @@ use tonic::codec::{Codec, DecodeBuf, Decoder};
 use tonic::{Request, Status, Streaming};
 use tonic_prost::ProstEncoder;
 
-use crate::server::clients::Service;
+use crate::server::service::Service;
 use crate::server::web::Failure;
 
 /// An answer of more bytes than this takes milliseconds to spell.

@@ -8,10 +8,9 @@ mod call;
 mod events;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
+use axum::http::header::X_CONTENT_TYPE_OPTIONS;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_DISPOSITION};
-use axum::http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -23,8 +22,7 @@ use prost_reflect::MethodDescriptor;
 use self::Form::{Events, Messages, Object, ProofFile};
 use self::call::Call;
 use self::events::Cursor;
-use super::Failure;
-use crate::Node;
+use super::failure::{Failure, json_line};
 
 /// The path, the method and the form of each read. A name in braces is a field of the method's
 /// request, and any other field may be given in the query string.
@@ -65,7 +63,7 @@ enum Form {
     ProofFile,
 }
 
-pub(super) fn routes() -> Router<Arc<Node>> {
+pub(super) fn routes() -> Router {
     let index: BTreeMap<_, _> = READS.iter().map(|(path, method, _)| (*path, *method)).collect();
     let mut routes = Router::new().route("/v1", get(Json(index)));
     for &(path, name, form) in READS {
@@ -87,11 +85,6 @@ async fn answer(method: MethodDescriptor, form: Form, call: Call) -> Result<Resp
             ([(CONTENT_DISPOSITION, disposition)], proof).into_response()
         }
     })
-}
-
-/// It ends its line, or a shell's prompt would follow straight on from `curl`.
-pub(super) fn json_line(json: String) -> Response {
-    ([(CONTENT_TYPE, "application/json")], json + "\n").into_response()
 }
 
 /// Everything here is public, so any page may read it. A cache would make a read stale.

@@ -17,12 +17,11 @@ use futures::stream::{self, Fuse};
 use futures::{StreamExt, TryStreamExt};
 use tokio::task::JoinSet;
 
-use super::call::CALL_MEMORY;
-use super::service::Service;
+use super::Service;
 use crate::Feed;
 use crate::gateway::MAX_ERRANDS;
 use crate::replica::Letter;
-use crate::server::door::CALL;
+use crate::server::door::{CALL, CALL_MEMORY};
 
 /// What an offer pays for in advance: its claim, its inputs and its delivery. So a prover that works
 /// is never slowed, however much it does.

@@ -1,54 +1,20 @@
-//! The public gRPC service: a [`Node`]'s gateway, with their messages converted at the door.
+//! Every method of the schema, with its messages converted on their way in and out.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use coppice_market::Receipt;
 use coppice_protocol::proto::coordinator_server::Coordinator;
-use coppice_protocol::{ApiError, BatchPiece, Malformed, SignedRequest, Wire, WorkReport, proto};
+use coppice_protocol::{ApiError, BatchPiece, Malformed, Wire, WorkReport, proto};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::read_costs::{LOOKUP_COST, entry_cost, follow, list, see_through};
-use super::work;
-use crate::server::door::{CALL, Class, Visitor};
-use crate::{Feed, Node};
+use super::{Service, work};
+use crate::Feed;
 
 /// How long a stream may take to say who it is from.
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
-
-/// What an order or an announcement costs on top of its call, for the work of every coordinator.
-const LOG_COST: u64 = 4 * CALL;
-
-/// The service, as one connection has it.
-#[derive(Clone)]
-pub(in crate::server) struct Service {
-    pub(super) node: Arc<Node>,
-    pub(in crate::server) visitor: Arc<Visitor>,
-}
-
-impl Service {
-    /// Makes a stranger a regular, if the market is waiting for its `request`.
-    pub(super) fn recognize(&self, request: &SignedRequest) {
-        if self.visitor.class() == Class::Stranger
-            && let Some(account) = self.node.writes.worker_behind(request)
-        {
-            self.visitor.promote(account);
-        }
-    }
-
-    /// Does what `Send` does.
-    pub(super) async fn apply(&self, request: SignedRequest) -> Result<Receipt, ApiError> {
-        self.recognize(&request);
-        let receipt = self.node.writes.send(request).await?;
-        if receipt == Receipt::Applied {
-            self.visitor.charge(LOG_COST).await;
-        }
-        Ok(receipt)
-    }
-}
 
 type Answer<W> = Result<Response<W>, Status>;
 type Answers<W> = BoxStream<'static, Result<W, Status>>;
