@@ -2,7 +2,7 @@
 //!
 //! A *backend* reads calls on its standard input and writes replies on its standard output, as
 //! `proto/coppice/backend/v1/backend.proto` lays down. It can be written in any language. In Rust,
-//! [`serve`] makes one of any [`ProofSystem`](coppice_proof::ProofSystem).
+//! [`serve()`] makes one of any [`ProofSystem`](coppice_proof::ProofSystem).
 //!
 //! [`Backend`] goes the other way, and makes a proof system of a [`Program`]:
 //!

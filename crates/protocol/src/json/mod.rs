@@ -1,6 +1,6 @@
 //! The schema's messages as text, worked out from the schema itself.
 //!
-//! [`Spelt`] writes any message as JSON, and [`fill`] makes one from the words of a URL. Neither
+//! [`Spelt`] writes any message as JSON, and [`fill()`] makes one from the words of a URL. Neither
 //! knows one message from another, so JSON cannot fall behind `proto/`.
 
 mod fill;
