@@ -4,6 +4,10 @@
 //! only build the next backlog. There are two parts. The *capacity* moves slowly: it is what went
 //! out just before the queues grew, and it creeps up while they are short. The limit is the capacity
 //! scaled down by the present delay, which acts at once and leaves nothing behind.
+//!
+//! The capacity has a floor. A node that cannot bear even that would swing, since it would be asked
+//! for twice its fill whenever no proofs were coming. So at the floor a delay that is *growing*
+//! counts twice. One that stands still, as it does when offers are not its cause, counts only once.
 
 use std::time::Duration;
 
@@ -23,6 +27,8 @@ const FASTEST_GROWTH: f64 = 0.2;
 /// Just after offers have filled the queues, short ones only mean that the proofs have yet to come.
 /// So the fastest growth starts from nothing, and takes this many seconds to return.
 const CAUTION: f64 = 45.0;
+/// Over about how many seconds a longer delay becomes the usual one. It is a proving time.
+const HABITUATION: f64 = 10.0;
 /// A longer step means that the log stood still, which says nothing about capacity.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 
@@ -34,11 +40,20 @@ pub(super) struct Governor {
     capacity: f64,
     /// The share of the fastest growth that it dares.
     boldness: f64,
+    /// In seconds, while the queues are long. It follows the delay down at once, and up slowly.
+    usual_delay: Option<f64>,
 }
 
 impl Default for Governor {
     fn default() -> Governor {
-        Governor { last: None, rate: 0.0, peak_rate: 0.0, capacity: f64::INFINITY, boldness: 1.0 }
+        Governor {
+            last: None,
+            rate: 0.0,
+            peak_rate: 0.0,
+            capacity: f64::INFINITY,
+            boldness: 1.0,
+            usual_delay: None,
+        }
     }
 }
 
@@ -63,7 +78,17 @@ impl Governor {
             let fastest = FASTEST_GROWTH * self.boldness;
             self.capacity *= 1.0 + (GROWTH * (room - 1.0)).min(fastest) * step;
         }
-        (self.capacity * room.min(1.0)).max(1.0) as u32
+        let steadiness = self.steadiness(delay, step);
+        let damping = if self.capacity > LEAST_CAPACITY { 1.0 } else { steadiness };
+        (self.capacity * room.min(1.0) * damping).max(1.0) as u32
+    }
+
+    /// The share of a long `delay` that is not new.
+    fn steadiness(&mut self, delay: Duration, step: f64) -> f64 {
+        let present = delay.as_secs_f64();
+        let follow = |usual: f64| (usual + (present - usual) * step / HABITUATION).min(present);
+        self.usual_delay = (delay > TARGET).then(|| self.usual_delay.map_or(present, follow));
+        self.usual_delay.map_or(1.0, |usual| usual / present)
     }
 }
 
@@ -105,18 +130,37 @@ mod tests {
         }
     }
 
-    #[test]
-    fn an_overloaded_node_stays_busy_with_short_queues_and_follows_its_capacity() {
+    /// Gives a node each capacity in turn, and judges it once it has had so many seconds to settle.
+    fn follows(capacities: impl IntoIterator<Item = (f64, u32)>) {
         let (governor, proving) = (Governor::default(), [0.0; 100].into());
         let mut model = Model { governor, now: Instant::now(), offers: 0.0, proving, backlog: 0.0 };
-        let gentle = [1_000.0, 300.0, 50.0, 3_000.0, 300.0, 3_000.0].map(|units| (units, 90));
-        // After this fall, the proofs that are already under way take 300 s by themselves.
-        for (units, settling) in gentle.into_iter().chain([(50.0, 300 + 90)]) {
+        for (units, settling) in capacities {
             model.run(settling, units);
             let (used, longest) = model.run(120, units);
             // Below the least capacity, only the delay itself holds offers back.
-            let bearable = TARGET.mul_f64(if units < LEAST_CAPACITY { 10.0 } else { 1.5 });
+            let bearable = TARGET.mul_f64(if units < LEAST_CAPACITY { 5.0 } else { 1.5 });
             assert!(used > 0.94 && longest < bearable, "{units}: {used} used, {longest:?}");
+        }
+    }
+
+    #[test]
+    fn an_overloaded_node_stays_busy_with_short_queues_and_follows_its_capacity() {
+        let gentle = [1_000.0, 300.0, 50.0, 3_000.0, 300.0, 3_000.0].map(|units| (units, 90));
+        // After this fall, the proofs that are already under way take 300 s by themselves.
+        follows(gentle.into_iter().chain([(50.0, 300 + 90)]));
+    }
+
+    /// Those proofs take 105 s. No governor could settle in 90: see `journal/collapse.md`.
+    #[test]
+    fn queues_are_short_again_as_soon_as_the_proofs_from_before_a_steep_fall_are_done() {
+        follows([(1_000.0, 90), (50.0, 105 + 5), (3_000.0, 90), (300.0, 90)]);
+    }
+
+    #[test]
+    fn a_delay_that_fewer_offers_do_not_cure_still_lets_some_out() {
+        let (mut governor, start) = (Governor::default(), Instant::now());
+        for tick in 0..600 {
+            assert_eq!(governor.limit(TARGET * 2, 0, start + TICK * tick), 64);
         }
     }
 }
