@@ -25,6 +25,9 @@ const FILE_BYTES: usize = 8 << 20;
 /// hour to fill it with bytes, and until then would keep its last busy spell.
 const FILE_RECORDS: usize = 1 << 10;
 const CACHE_BYTES: usize = 16 << 20;
+/// Just long enough to take in the writes that queued during the last sync. With no time at all,
+/// raft-log syncs each by itself, so a slow disk falls ever further behind and then blocks Raft.
+const GATHERING: Duration = Duration::from_micros(50);
 const MOST_FILES_FREED: usize = 16;
 const FREEING_PAUSE: Duration = Duration::from_millis(100);
 
@@ -40,8 +43,7 @@ impl WriteAheadLog {
         config.wal.chunk_max_size = Some(FILE_BYTES);
         config.wal.chunk_max_records = Some(FILE_RECORDS);
         config.wal.read_buffer_size = Some(FILE_BYTES);
-        // Commands are batched before they get here; waiting for more would only add latency.
-        config.wal.flush_batch_wait = Some(Duration::ZERO);
+        config.wal.flush_batch_wait = Some(GATHERING);
         let config = Arc::new(config);
         let log = match RaftLog::open(config.clone()) {
             Err(error)
@@ -169,5 +171,29 @@ impl<T: DeserializeOwned> Decode for Field<T> {
         let mut bytes = vec![0; length];
         reader.read_exact(&mut bytes)?;
         postcard::from_bytes(&bytes).map(Self).map_err(damaged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn writes_that_queue_behind_a_slow_sync_share_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = WriteAheadLog::open(folder.path()).unwrap();
+        let (release, held) = mpsc::channel::<()>();
+        log.sync(Box::new(move |_| _ = held.recv())).unwrap();
+        let (done, outcomes) = mpsc::channel();
+        for done in vec![done; 500] {
+            log.sync(Box::new(move |outcome| done.send(outcome).unwrap())).unwrap();
+        }
+        drop(release);
+
+        assert_eq!(outcomes.iter().filter(Result::is_ok).count(), 500);
+        let syncs = log.log.stat().flush_metrics.sync_batch_count;
+        assert!(syncs < 250, "{syncs} syncs");
     }
 }
