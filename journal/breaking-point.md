@@ -120,13 +120,50 @@ When entries come back to back, each look waits for one, and stops its thread me
 
 More cores would not have helped. Most of those looks now leave the thread free.
 
+## Where the memory goes
+
+A small drill shows the same growth: three coordinators and 3,000 provers of six slots on 8 cores of a busy
+machine, asked for 250 jobs a second and then for about 3,000, of which they did 1,100. An allocator that
+sampled every 256 kB, and was not kept, gave the live bytes by call stack. The mean of the three nodes, in MiB:
+
+| | 20 open batches | overloaded, 360 | 50 s later, 450 |
+|---|---|---|---|
+| connections, streams and calls | 125 | 196 | 164 |
+| open work: the market, and the index of blobs | 10 | 55 | 57 |
+| the log's cache, memtables and the blob cache, all bounded | 15 | 53 | 55 |
+| other live data | 30 | 39 | 38 |
+| **resident but not live**, 32 of it code | 107 | 362 | 380 |
+| resident | 287 | 705 | 695 |
+
+**So three fifths of the growth is the allocator's, and a ninth is open work.** Nothing leaked: memory stayed level for the
+two minutes that we watched it. Bursts of calls come and go, and each leaves pages that a few longer-lived blocks
+keep. A forced collection gave back only 52 MiB. I had guessed at one big buffer, or at the market's copy for a
+snapshot, and the largest item was 35 MiB of buffers for the streams' messages.
+
+Two more drills gave each of five nodes another setting. Resident less live, over 40 s of overload:
+
+| | MiB |
+|---|---|
+| as it is, in each drill (both were the leader) | 273, 265 |
+| mimalloc purges after 0.1 s, not 4 | 214 |
+| it keeps no full pages, and collects ten times as often | 231 |
+| a thread that frees a block may take over its page | 315 |
+| none may, and it keeps no full pages | 241 |
+| every thread collects each 5 s, under load too | 230 |
+| 4 disk threads to a runtime, not 16 | 210 |
+| the last two together | 207 |
+| 2 disk threads, collecting, quick purges and no full pages | 176 |
+
+None was kept. The best saves a sixth of the peak, and each risks latency or a slow disk's throughput at a scale
+where we could not measure it again. Allow a node two and a half times the memory that it takes at its usual load.
+
 ## What is still wrong
 
 - **Marks have little slack.** One run passed by 0.8 s, and the draft by 0.04. A client thread's queue
   is still not bounded, and a straggler's reader may try another straggler.
 - **Overload takes more memory: 2,360 MiB**, against 1,626 in the second run, and 1,914 in the run
-  with timers. Four nodes carried the fleet for minutes, but they did so with the timers too. I did not
-  find the cause.
+  with timers. Four nodes carried the fleet for minutes, but they did so with the timers too. A small
+  run shows [where it goes](#where-the-memory-goes), but not why those runs differ.
 - From a second child's delivery to the offer, p99 is 11.3 s again, where the second run had 2.1.
 - Rollups share the coordinators equally, so the busiest are late or refused until the backlog has gone.
 - The drill's auditor falls behind under this load, and its closing took three minutes.

@@ -71,6 +71,33 @@ Neither broke a promise afterwards. Nor did the rig with a frozen leader, a kill
 third of the fleet cut off, twice. In `coppice sim`, six shipped scenarios gave the same figures on ten
 seeds, and `storm` the same stretch and extra work within 0.3 of a point either way.
 
+## Below the least capacity
+
+The governor never takes its capacity for less than 128 offers a second, since queues may be long for
+reasons that fewer offers would not cure. In its model a node that can bear only 50 then swung, up to
+2.0 s of delay against a bound of 1.5. We doubled the bound, which was wrong. The cause is that half
+of an offer's cost comes 10 s later: while no proofs are coming, it takes 100 offers a second to fill
+that node, and when their proofs come it can bear none.
+
+| in the model | worst delay at 50 a second | offers in a minute, at an incurable delay of 1 s |
+|---|---|---|
+| before | 2.04 s | 2,280 |
+| a floor of 64 | 1.05 | 1,140 |
+| at the floor, scale by the square of the delay | 1.37 | 660 |
+| **at the floor, count twice only the part of the delay that is new** | 1.38 | 2,280, if it comes at once |
+
+Above the floor nothing has changed. The model's bound holds at 50 a second, and is no law: at 40 the
+delay reaches 1.54 s where it was 2.24, and at 20 it reaches 2.3 where it was 3.0.
+
+**One part of the first test cannot be met.** It let the capacity fall from 1,000 to 50, and wanted the
+delay under 1.5 s after 90 s. A governor that keeps the node over 90% busy, as the test also wanted, has
+on average made over 9,000 offers in the last 10 s. Their proofs are 4,500 units of work that it cannot
+take back, and the node does 4,500 in 90 s. Asking for one offer a second meanwhile, the least that keeps
+it informed, adds 85 units, or 1.7 s. At the 94% that the test wants now, it is 4 s with no offers at all.
+So a governor passes only if the fall finds it in a trough. Our first did, with 6,367 offers, and only
+against 3 s: with the fall put off by 0 to 59 s it failed 34 times in 60. That fall is tested again,
+and judged from 5 s after those proofs could be done, which is 110 s.
+
 ## Options not taken
 
 - **Pace by the delay of claims**, which the market has already. It includes distance and the

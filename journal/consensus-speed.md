@@ -37,6 +37,25 @@ threads and no sockets. One run, on 32 cores with a load average near 300.
 
 No run saw an election, even on that machine.
 
+## A slow disk stalled Raft
+
+[The outside check](outside-check.md) saw Raft's thread stand for 11 s on a slow disk. We had told raft-log
+to wait no time for more writes before a sync, meaning that it should take only those already queued. But it
+looks at the clock first, so it took none, and **every append had a sync of its own**. A leader commits on its
+followers' disks and does not wait for its own, so its queue grew to the limit of 1,024, where Raft's thread blocks.
+
+It now gathers for 50 µs, and `writes_that_queue_behind_a_slow_sync_share_the_next` tests it. In a drill of five
+nodes and 100 jobs a second, a preloaded library added 400 ms to one node's syncs for a minute. One run each, on
+a busy machine:
+
+| the slow node | before | now |
+|---|---|---|
+| the leader | deposed after 11 s, and applied nothing until its disk was quick again | stayed leader, and kept up |
+| a follower | its own writes waited 2.7 s longer than usual, and it left service once | 0.4 s longer |
+
+We first suspected the sync of the directory for each new file, which is on Raft's thread. That remains: it costs
+one sync in 1,024 records, and a disk that takes a second for it can still cost a leader its place.
+
 ## Failover
 
 The longest gap in acknowledgements, half by killing and half by freezing

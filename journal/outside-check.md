@@ -107,7 +107,8 @@ example backend, and tripped over the genesis file's new comments.
   other open leases' bonds, and a discount of one unit is a new way to doctor the record.
 - A disk held to 20 operations a second stalls its node's Raft thread, for 11 s at worst, and the node
   then logs `to-Raft tx send error` up to 17 times. A leader so struck is replaced. The market's clock
-  never stood for more than 1.7 s, and no answer was wrong. It is left as it is.
+  never stood for more than 1.7 s, and no answer was wrong. The cause was
+  [a sync for every write](consensus-speed.md#a-slow-disk-stalled-raft), since mended.
 - The example backend takes no settings, which no page said. Nor did any say how soon `/readyz` turns,
   or that standing by can last 10 s.
 - One doctored record was missed once, because the doctor picked a forgery where it meant a valid proof.
@@ -151,7 +152,7 @@ or the simulation since `a0a5d6a`. No scenario or limit that existed then has ch
 | change | finding |
 |---|---|
 | A restarted node lets go of uncommitted bytes once it is in service, not after a verdict's life | **Weaker.** The rule is sound, but rests on the log having voided the old verdicts by then, and nothing tested that. A node that swept while out of service passed all 83 storage and whole-node tests. `a_restarted_node_keeps_what_it_vouched_for_until_the_log_has_voided_its_verdicts` fails on it. (A first version cut the node off, and missed the planted bug: its market's time stood still) |
-| The governor's model, loosened twice before it was committed | **Loose.** It allowed delays of 1.5 s where the model gives 0.42, and left out steep falls. Now 0.45 s, 94% busy and a fall from 3,000 a second to 50. Below the least capacity the bound stays at 3 s: 1.5 s was tried, and that fall gives 2.0. The time to settle is not judged, and in it a tenfold fall queues 30 s of work |
+| The governor's model, loosened twice before it was committed | **Weaker, and it hid a swing.** Its bound of 1.5 s was doubled below the least capacity, where the governor gave 2.0, and a fall from 1,000 a second to 50 was taken out. Since then [the governor is mended](collapse.md#below-the-least-capacity) and gives 1.4, so that bound is back. So is the fall, but with 110 s to settle and not 90, which is shown there to be too few for any governor. Elsewhere it now wants 0.45 s and 94% busy, and a fall from 3,000 to 50 too. While it settles, a tenfold fall still queues 30 s of work |
 | The checker's reported rate, and the backlog test's floor, lowered from 2,000 to 1,750 ms | As strict. The floor is the first one, 1,400, times the headroom, which went from 1.4 to 1.25. The unit test gained a point on the slope |
 | A slow network gets copies `[3, 1, 1, …]`, not `[3, 2, 2, …]` | Stricter, and still exact |
 | The lying gateway | Stricter: every lie is told both in calls and in errands |
