@@ -57,7 +57,7 @@ proofs were. It now asks for both at once. Other reads of what nobody has can st
 
 One unit, passed along 100,000 fresh keys, opened 100,000 accounts. A least balance would not stop it,
 since the money moves on. A fee on transfers to new addresses would, but it changes what every
-balance adds up to, and should be decided together with a price for bytes.
+balance adds up to, and should be decided together with a price for bytes. [Both came later](burnt-fees.md).
 
 ## What held
 
