@@ -226,7 +226,7 @@ impl Writes {
         let Ok(Preview::Vet(_)) = request.preview(market) else { return Ok(None) };
         let at_its_limit =
             || ApiError::busy("too much that this account sent is still uncommitted");
-        let docket = self.replica.holdings.lock().hold(request, blob, market);
+        let docket = self.replica.holdings.lock().take_in(request, blob, market);
         Ok(Some((docket.ok_or_else(at_its_limit)?, market.lease_time())))
     }
 

@@ -17,6 +17,10 @@ use super::Docket;
 
 /// What the smallest blob is charged, which bounds the number of holdings as well as their size.
 const LEAST_CHARGE: u64 = 16 << 10;
+/// How many different deliveries of one lease a gateway takes in. Each costs a check, and a prover can
+/// make any number out of one proof, though it has need of only one. Those that other gateways pass
+/// on are not counted, or a prover could choose which nodes get its proof.
+const MAX_DELIVERIES_PER_LEASE: usize = 4;
 
 pub(crate) struct Holdings {
     limit: u64,
@@ -28,6 +32,8 @@ struct Account {
     charged: u64,
     /// By the digest of the request, so that a proof's time of arrival belongs to one lease.
     holdings: BTreeMap<Digest, Holding>,
+    /// The deliveries among them that this gateway took in, and some that were held until lately.
+    deliveries: BTreeMap<LeaseId, Vec<Digest>>,
 }
 
 struct Holding {
@@ -56,14 +62,23 @@ impl Holdings {
         Holdings { limit, accounts: BTreeMap::new() }
     }
 
-    /// Charges a request's `blob` to its account for a verdict's lifetime, unless the account is at
-    /// its limit.
-    pub(crate) fn hold(
+    /// Holds a request that has come to this gateway, unless its account or its lease is at its limit.
+    pub(crate) fn take_in(
         &mut self,
         request: &Request,
         blob: Blob,
         market: &Market,
     ) -> Option<Arc<Docket>> {
+        if let Request::Deliver(signed) = request {
+            let account = self.accounts.entry(signed.account).or_default();
+            account.note_delivery(signed.request.lease, signed.digest)?;
+        }
+        self.hold(request, blob, market)
+    }
+
+    /// Charges a request's `blob` to its account for a verdict's lifetime, unless the account is at
+    /// its limit.
+    fn hold(&mut self, request: &Request, blob: Blob, market: &Market) -> Option<Arc<Docket>> {
         let expires_at = market.now() + market.rules().verdict_lifetime;
         let holding = Holding::new(blob.size.max(LEAST_CHARGE), expires_at);
         let account = self.accounts.entry(request.account()).or_default();
@@ -153,6 +168,8 @@ impl Holdings {
     pub(crate) fn expire(&mut self, now: Timestamp) {
         self.accounts.retain(|_, account| {
             account.holdings.retain(|_, held| held.expires_at >= now);
+            let is_held = |request: &Digest| account.holdings.contains_key(request);
+            account.deliveries.retain(|_, requests| requests.iter().any(is_held));
             account.charged = account.holdings.values().map(|held| held.charge).sum();
             account.charged > 0
         });
@@ -160,6 +177,12 @@ impl Holdings {
 }
 
 impl Account {
+    fn note_delivery(&mut self, lease: LeaseId, request: Digest) -> Option<()> {
+        let others = self.deliveries.entry(lease).or_default();
+        others.retain(|other| *other != request && self.holdings.contains_key(other));
+        (others.len() < MAX_DELIVERIES_PER_LEASE).then(|| others.push(request))
+    }
+
     fn add(&mut self, request: Digest, holding: Holding, limit: u64) -> Option<Arc<Docket>> {
         if let Some(earlier) = self.holdings.get_mut(&request) {
             earlier.expires_at = holding.expires_at;

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod divergence;
+mod guises;
 mod membership;
 mod network;
 mod overload;
