@@ -114,8 +114,10 @@ async fn an_oversized_proof() -> Result<()> {
     let lease = scene.offer().await?.lease;
     scene.prover.claim(lease).await?;
 
-    // The market turns down the first, and the second does not even fit in a message.
-    for size in [MAX_PROOF_BYTES as usize + 1, 2 * scene.cluster.genesis().max_request_bytes()] {
+    // The first is far more than this rollup's proofs take, and as a forgery would be kept for good.
+    // The second is more than any rollup's, and the third does not even fit in a message.
+    let largest_request = scene.cluster.genesis().max_request_bytes();
+    for size in [20_000, MAX_PROOF_BYTES as usize + 1, 2 * largest_request] {
         scene.refuses(TooLarge, scene.prover.deliver(lease, vec![0; size].into())).await;
     }
     scene.win_jobs(3).await

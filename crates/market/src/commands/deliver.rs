@@ -1,11 +1,20 @@
 //! A prover delivers a proof, and a majority of coordinators says whether it is valid.
 
-use coppice_proof::Task;
+use coppice_proof::{Profile, StandInSettings, Task};
 
 use crate::lease::Phase;
 use crate::{
     Claim, Delivery, LeaseOutcome, Market, Preview, ProofFinding, Receipt, Refusal, Signed, Vetted,
 };
+
+/// How much longer than it should be a proof may come, and still be judged.
+const SURPLUS_BYTES: u64 = 16 << 10;
+
+/// A forgery is kept for good as evidence, and may cost no more than its bond once the rest of the
+/// stake is gone. So it must not be far longer than what its rollup paid for, where that is known.
+fn longest_proof(profile: &Profile) -> u64 {
+    StandInSettings::of(profile).map_or(u64::MAX, |it| u64::from(it.proof_bytes) + SURPLUS_BYTES)
+}
 
 impl Market {
     /// What this delivery's proof must be checked against. It comes from the market's own state,
@@ -21,8 +30,9 @@ impl Market {
         if lease.phase.term().is_none() {
             return Err(Refusal::NotClaimed(id));
         }
-        if proof.size > self.rules.max_proof_bytes {
-            return Err(Refusal::TooLarge { size: proof.size, limit: self.rules.max_proof_bytes });
+        let limit = longest_proof(&batch.profile).min(self.rules.max_proof_bytes);
+        if proof.size > limit {
+            return Err(Refusal::TooLarge { size: proof.size, limit });
         }
         Ok((batch.task(id.job.position, lease.prover), lease.phase))
     }
