@@ -30,7 +30,7 @@ lists what is still open.
 7. **A rollup could ask for proofs too large to deliver,** and so have its provers slashed, on a network
    that had lowered `max_proof_bytes` alone. `a_rollup_whose_proofs_would_be_too_large_to_deliver`
 8. **Free keys could fill a node's 100,000 work streams** against staked provers, who are now always
-   let in. This one was only read, and has no test.
+   let in. This one was only read, and the [second attack](#the-second-attack) found the fix incomplete.
 
 `cargo bench -p coppice-coordinator --bench flood -- Rewind`, or `Unpaid`. One run of 4 s each, with
 nodes and attackers in one process, on a busy machine (load 90 to 190):
@@ -52,6 +52,7 @@ Seed 38 of the simulation, on the tree of that moment, left a wiped node repairi
 asked for a forgery's blob, which everybody had pruned, and would have waited 39 s for a dead peer's
 answer before it asked for the archived copy: patience grows with the bytes on their way, and 13 final
 proofs were. It now asks for both at once. Other reads of what nobody has can still wait as long.
+`a_frozen_peer_does_not_keep_a_wiped_node_from_a_forgery_whose_blob_is_pruned` takes 5.1 s without that.
 
 ## Shown, and left
 
@@ -80,3 +81,82 @@ These were read for, and not run unless a test is named.
   scrape. The library escapes them. `a_rollup_s_name_cannot_break_the_metrics` keeps it so.
 - The flood of unended messages twice seemed to be cut off already. It was the attacker's own HTTP/2
   library giving up, over too many small frames.
+
+## The second attack
+
+Another stranger to the code ran what the first had only read: signatures, the stand-in, the money and
+the peer port. Again nothing minted money, forged a proof or paid twice. But two things listed above as
+holding did not: the peer port, and a delivery sent early without its bytes.
+
+### What gave way, the worst first
+
+1. **A removed founder could get back into Raft, and bring others.** A node out of service asks around for
+   rosters, and asked every founder for ever. It then let whomever they named speak in consensus, where
+   nobody is expected to lie. Those whom it knows to be removed are now neither asked nor admitted.
+   `a_founder_that_was_removed_gets_nobody_back_into_consensus`
+2. **A removed member could exhaust a node's memory.** It may connect to ask where it stands, and its
+   messages, of up to 264 MiB and 1,024 at once, were read before they were refused. It now gets 1 KiB, and
+   pays for each question. `a_member_that_was_removed_is_refused_a_long_message_before_it_is_read`
+3. **One proof could be checked thousands of times.** An unknown field makes a delivery a new request, and
+   each was checked. Beside 500 such copies, at 40 ms a check, another proof waited 11.4 s of simulated time.
+   A gateway now takes in four for a lease, and it waits 0.8 s.
+   `one_proof_in_many_guises_does_not_keep_the_checkers_from_others`
+4. **Forgeries were the cheapest storage.** A prover with one minimum stake held 768 leases of its own tiny
+   jobs. The first forgery cost 846,600 and each other 200, and each could be 4 MiB that is kept for good. A
+   batch burns 40,000 for as much. A stand-in proof may now be only 16 KiB too long. `an_oversized_proof`
+5. **A delivery with the wrong bytes set its time of arrival.** Its prover brought the proof 8 s after expiry,
+   kept its bond and was paid. `a_proof_that_was_only_named_before_expiry_is_late`
+6. **Free keys still kept out a new prover,** which opens its stream before it announces itself. Stake now
+   suffices. `free_keys_cannot_keep_out_a_prover_with_stake_that_has_yet_to_announce_itself`
+
+The second, against two nodes in the attacker's own process. One run each, of a debug build on a busy
+machine (load 120):
+
+| | before | after |
+|---|--:|--:|
+| growth in memory, from ten messages of 200 MiB left unended | 2,003 MiB | 15 MiB |
+| short questions answered in 4 s, with 4,000 asked at once | 109,873 | 3,060 |
+| a client's read meanwhile, p50 (5 ms without them) | 267 ms | 6 ms |
+
+### Three that were known
+
+**A revoked hot key's streams** now end with the order that revokes it.
+`revoking_a_hot_key_ends_its_streams_and_no_others`
+
+**A replayed `Hello`** displaced its prover's stream. An expiry would lock out a prover with a wrong clock.
+Naming the coordinator needs an address that the client does not always know. Keeping the oldest streams
+would let a replayer hold every place. So a hello has a serial, which is never refused and only decides which
+of an account's streams gives way: at worst a wrong clock leaves things as they were.
+`replays_of_earlier_hellos_displace_only_each_other`, `a_prover_whose_clock_was_set_back_is_let_in`
+
+**Look-alike names.** Allowing only ASCII would refuse `größe` and still let `kestreI` pass for `kestrel`.
+So any script is allowed, and a name is taken if its skeleton under UTS 39 is. The price is that `modem` and
+`modern` cannot both exist. `a_name_that_looks_like_a_registered_one_is_taken`
+
+### What was run, and held
+
+- **Signatures.** Nine malformed, mirrored or misdirected ones on a live cluster; a second `account` field;
+  an order signed again in another encoding. One proof in twelve encodings at three nodes at once was paid
+  once. These are in `crates/coordinator/tests/api/trickery.rs`.
+- **The stand-in.** Full effort under another prover's name, on a false end state, before the children or with
+  them swapped, was slashed. So was an empty proof, and its evidence could be read.
+- **`coppice batch verify`** turned down all of 326 doctored proofs and inputs: seals swapped, doubled, zeroed,
+  renamed or grafted from the next batch, flipped bits, subtrees, less work, and transactions added or regrouped.
+- **Stake.** Withdrawing all of it between a lapse and a late claim gets no lease.
+  `a_late_claim_needs_the_stake_that_was_withdrawn_meanwhile`
+- **The fees.** An account too poor for one fee gave 18 of the 100 orders that it tried, and then no more.
+  Transfers to oneself pay, and amounts near 2^64 are refused. Only lapses are still free: a prover alone with
+  its own batch left 236 records in ten minutes.
+
+### Shown, and left
+
+A prover that fills its account's room for uploads with different requests at each node can have each hold
+its valid proof, and no majority vouch for it. With that room made small, it was paid after 150 s for a
+lease of 24 s, and another lease's slash had waited as long. The cure is to ask whether a majority holds
+*this lease's* proof, where readings now carry one time for all leases.
+
+### Wrong guesses
+
+- Limiting a lease's deliveries at every node, and not only at its gateway, made that very attack cheap.
+  `guises_that_fill_the_gateways_do_not_keep_a_proof_from_a_majority`
+- Ceasing to wait for a delivery that has kept another out stopped it for one lease, and would not for two.

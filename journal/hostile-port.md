@@ -76,4 +76,4 @@ whether those proofs had left their starved provers in time. (Moving them hid
   grow without bound.
 - An attacker that shares an address with honest newcomers competes with them for handshakes.
 - A `Hello` does not expire. A coordinator that has seen one can use it to displace that prover's
-  streams elsewhere, which costs the prover a reconnection each time.
+  streams elsewhere, which costs the prover a reconnection each time. It has since got [a serial](attack.md#the-second-attack).
