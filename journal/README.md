@@ -39,6 +39,7 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
 - [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`
 - [The coordinator's shell: one pulse, one lock, four lanes](coordinator-shell.md) · `03b53eb`
+- [A coordinator is layers of small parts, and no longer one `Node`](coordinator-layers.md) · `6814c67`
 - [Vetting: groups that size themselves, and whom to wait for](vetting.md) · `03b53eb`
 - [Blobs go in append-only segments, and nothing on disk records a deletion](blob-store.md) · `a29c981`
 - [History is one chapter for each log entry](history-and-repair.md) · `a29c981`

@@ -17,6 +17,7 @@ mod archive;
 mod blobs;
 mod corroborate;
 mod history;
+mod keepsake;
 mod key_locks;
 mod peers;
 mod repair;
@@ -32,9 +33,10 @@ use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use self::history::missing_from_history;
 use self::{
-    archive::{Keepsake, Pin},
+    archive::Pin,
     blobs::{Blobs, WHOLE},
     history::History,
+    keepsake::Keepsake,
     key_locks::KeyLocks,
     peers::Neighbours,
     repair::{DOWNLOAD_BUDGET, MENDING_BUDGET, Progress},

@@ -17,7 +17,7 @@ use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
-use super::{Storage, archive::Keepsake, blobs::WHOLE, history::Search};
+use super::{Storage, blobs::WHOLE, history::Search, keepsake::Keepsake};
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);

@@ -18,21 +18,14 @@ use coppice_market::{Blob, Timestamp};
 use coppice_proof::{BatchId, Digest};
 use coppice_protocol::codec::decode;
 use futures::{StreamExt, future::ready, stream};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Stopped, Storage, Unavailable, history::Key, peers::Request};
+use super::{Stopped, Storage, Unavailable, history::Key, keepsake::Keepsake, peers::Request};
 
 const ROUND: Duration = Duration::from_millis(250);
 const KEEPSAKES_PER_POLL: usize = 256;
 const POLL_PATIENCE: Duration = Duration::from_secs(2);
 const OBTAINED_AT_ONCE: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Keepsake {
-    FinalProof(BatchId),
-    Forgery(Blob),
-}
 
 /// The blobs of a keepsake that is not yet safe.
 pub(super) struct Pin {

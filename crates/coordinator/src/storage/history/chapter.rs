@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::{Key, Topic};
 use crate::machine::disk::Change;
-use crate::storage::archive::Keepsake;
+use crate::storage::keepsake::Keepsake;
 
 /// The lasting part of the events that one log entry caused. It is the same on every replica.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

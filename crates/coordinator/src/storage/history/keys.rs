@@ -7,7 +7,7 @@ use coppice_proof::{Address, BatchId, RollupName};
 use coppice_protocol::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::storage::archive::Keepsake;
+use crate::storage::keepsake::Keepsake;
 
 /// What a reader can ask about. The first three and the last are series, numbered by serial or
 /// cursor. Each of the others is in one chapter, at position 0.

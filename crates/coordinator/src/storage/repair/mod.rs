@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 
 pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
 pub use self::health::Health;
-use super::{Storage, archive::Keepsake};
+use super::{Storage, keepsake::Keepsake};
 use crate::machine::disk::DiskFailure;
 
 /// What the market needs, read from one and the same state.
