@@ -24,7 +24,7 @@ const HOSTILE_NAMES: [&str; 9] = [
     "..",
     "%2F%zz?a=b&c#d",
     "__proto__",
-    "\u{202e}lertsek",
+    "\u{200f}\u{5d1}\u{5d6} 1 kestrel",
     "{sequence} $& `id` +",
     "WWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWW",
 ];
