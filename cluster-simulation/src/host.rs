@@ -204,7 +204,7 @@ impl Host {
         let introductions = self.introductions.clone();
         let boot = BootId(self.draws.random());
         Process::start(now, boot.0, async move {
-            let wall_clock = Arc::new(Dial { said: time, at: Instant::now() });
+            let wall_clock = Arc::new(MachineClock { said: time, at: Instant::now() });
             if has_to_found {
                 Node::found(&plot.genesis, key.address(), log.open()).await?;
             }
@@ -266,13 +266,13 @@ fn is_for_want_of_room(error: &NodeError) -> bool {
     is_so
 }
 
-/// The face of a machine's clock, which was set as the machine started.
-struct Dial {
+/// A wall clock, which was set as the machine started.
+struct MachineClock {
     said: Timestamp,
     at: Instant,
 }
 
-impl WallClock for Dial {
+impl WallClock for MachineClock {
     fn now(&self) -> Timestamp {
         self.said + Span::from(self.at.elapsed())
     }

@@ -14,11 +14,11 @@ mod checks;
 mod clients;
 mod faults;
 mod host;
+mod log_watch;
 mod network;
 mod plot;
 mod process;
 mod system_clock;
-mod witness;
 mod world;
 
 use std::cell::RefCell;
@@ -34,8 +34,8 @@ use coppice_proof::Digest;
 use crate::checks::{Inspector, Recovery, broke};
 use crate::clients::Clients;
 use crate::faults::{Faults, Record};
+pub use crate::log_watch::Paths;
 use crate::plot::{CHAOS, Plot, TIMELINE};
-pub use crate::witness::Paths;
 use crate::world::World;
 
 /// What came of one seed.
@@ -62,13 +62,13 @@ pub fn simulate(seed: u64, trace: bool) -> Outcome {
 
 fn run_watched(seed: u64, trace: bool) -> Outcome {
     system_clock::set(Duration::ZERO);
-    witness::begin(trace);
+    log_watch::begin(trace);
     let run = AssertUnwindSafe(|| run(Plot::draw(Seed(seed)), trace));
     let mut outcome = catch_unwind(run).unwrap_or_default();
-    if let Some(evidence) = witness::panic() {
+    if let Some(evidence) = log_watch::panic() {
         outcome.violations = vec![Violation { promise: "no_panic", evidence }];
     }
-    Outcome { paths: witness::end(), ..outcome }
+    Outcome { paths: log_watch::end(), ..outcome }
 }
 
 fn run(plot: Plot, trace: bool) -> Outcome {
@@ -98,7 +98,7 @@ fn run(plot: Plot, trace: bool) -> Outcome {
 fn play(world: &World, clients: &mut Clients, record: &RefCell<Record>) -> Result<(), Violation> {
     let (mut faults, mut inspector) = (Faults::draw(world, record), Inspector::default());
     let (mut recovery, mut clients_have_finished) = (None, false);
-    while witness::panic().is_none() {
+    while log_watch::panic().is_none() {
         let now = world.now();
         system_clock::set(now);
         let is_healed = faults.run() && now >= CHAOS;
@@ -137,5 +137,5 @@ fn note(Observation { at, fact }: &Observation, trace: bool) {
         Fact::Probed { .. } => "payment made".into(),
         _ => return,
     };
-    witness::count(format!("market: {}", path.to_lowercase()));
+    log_watch::count(format!("market: {}", path.to_lowercase()));
 }

@@ -13,10 +13,10 @@ use coppice_market::Quorum;
 
 use crate::clients::administrator::Change;
 use crate::host::{Disks, Duty, Host};
+use crate::log_watch;
 use crate::network::{Network, Place, SITES};
 use crate::plot::{Plot, member};
 use crate::process::Process;
-use crate::witness;
 
 pub(crate) struct World {
     pub(crate) plot: Arc<Plot>,
@@ -54,7 +54,7 @@ impl World {
         let (now, tick) = (self.now(), self.plot.tick);
         self.network.run(now, tick);
         for mut host in self.hosts() {
-            witness::turn_to(now, Some(host.number));
+            log_watch::turn_to(now, Some(host.number));
             let is_to_stay =
                 self.members.borrow().last().is_some_and(|it| it.contains(&host.number));
             match host.run(now) {
@@ -62,7 +62,7 @@ impl World {
                 exit => exit.with_context(|| format!("node {} stopped", host.number))?,
             }
         }
-        witness::turn_to(now, None);
+        log_watch::turn_to(now, None);
         self.run_administrator()?;
         self.now.set(now + tick);
         Ok(())

@@ -1,5 +1,6 @@
-//! `cargo xtask check`: everything that must hold before a commit, quickest first.
+//! `cargo xtask`: the project's own chores, a file for each, and how they call cargo.
 
+mod check;
 mod fuzz;
 mod layout;
 mod mutants;
@@ -26,27 +27,13 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test, some simula
        cargo xtask mutants [NAME...]
                            plants each bug in mutants/, and shows what catches it";
 
-/// How many seeds of the simulation every check runs.
-const SEEDS_PER_CHECK: u32 = 200;
-
-/// Programs that some tests drive if they are there, how to tell, and what those tests are about.
-const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
-    ("chromium", &["--version"], "the explorer"),
-    ("curl", &["--version"], "the documents' curl commands"),
-    ("promtool", &["--version"], "the alerts and the dashboard"),
-    ("python3", &["-c", "import ensurepip, tomllib"], "the examples (Python 3.11, with venv)"),
-];
-
 fn main() -> Result<()> {
     let root = root();
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
-        ["check"] => check(root),
+        ["check"] => check::everything(root),
         ["tidy"] => tidy::check(root),
-        ["plonky2"] => {
-            beside(|| plonky2::check_alone(root), || cargo(root, "build --package coppice"))?;
-            plonky2::check_plugged_in(root)
-        }
+        ["plonky2"] => check::real_proofs(root),
         ["layout"] => layout::record(root, false),
         ["layout", "--compatible"] => layout::record(root, true),
         ["simulate", ref options @ ..] => simulate(root, &options.join(" ")),
@@ -54,28 +41,6 @@ fn main() -> Result<()> {
         ["mutants", ref names @ ..] => mutants::hunt(root, names),
         _ => bail!("{USAGE}"),
     }
-}
-
-fn check(root: &Path) -> Result<()> {
-    tidy::check(root)?;
-    install_if_missing("fmt", "rustfmt")?;
-    install_if_missing("clippy", "clippy")?;
-    cargo(root, "fmt --all --check")?;
-    let clippy = "clippy --workspace --all-targets --locked -- --deny warnings";
-    beside(|| plonky2::check_alone(root), || cargo(root, clippy))?;
-    // Naming no target is what makes cargo run the documentation's examples too.
-    cargo(root, "test --workspace --locked --no-fail-fast")?;
-    let seeds = format!("--seeds {SEEDS_PER_CHECK}");
-    beside(|| plonky2::check_plugged_in(root), || simulate(root, &seeds))?;
-    eprintln!("==> every check passed");
-    for (program, probe, subject) in OPTIONAL_PROGRAMS {
-        // A variable of the same name, in capitals, may say where the program is.
-        let path = std::env::var_os(program.to_uppercase()).unwrap_or(program.into());
-        if !Command::new(path).args(*probe).output().is_ok_and(|probe| probe.status.success()) {
-            eprintln!("    but {subject} went untested, since {program} is not installed");
-        }
-    }
-    Ok(())
 }
 
 /// Does both at once, and waits for both.
@@ -94,16 +59,6 @@ fn simulate(root: &Path, options: &str) -> Result<()> {
         root,
         &format!("run --release --locked --package coppice-cluster-simulation -- {options}"),
     )
-}
-
-/// A minimal Rust installation comes without the formatter and the linter.
-fn install_if_missing(subcommand: &str, component: &str) -> Result<()> {
-    let probe = Command::new(env!("CARGO")).args([subcommand, "--version"]).output()?;
-    if probe.status.success() {
-        return Ok(());
-    }
-    run(Command::new("rustup").args(["component", "add", component]))
-        .with_context(|| format!("{component} is missing: install it, and run this again"))
 }
 
 fn cargo(root: &Path, arguments: &str) -> Result<()> {

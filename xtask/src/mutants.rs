@@ -11,7 +11,8 @@ use std::process::{Command, Output};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::{SEEDS_PER_CHECK, cargo_command, files, target_directory};
+use crate::check::SEEDS_PER_CHECK;
+use crate::{cargo_command, files, target_directory};
 
 /// One build serves the tests and the simulation, and is quick to redo.
 const PROFILE: &str = "--locked --workspace --config profile.dev.opt-level=1";

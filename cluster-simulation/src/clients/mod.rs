@@ -12,7 +12,7 @@ use coppice_client::{Client, Dial};
 use coppice_lab::drill::Auditor;
 use coppice_lab::history::{Fact, Observation};
 use coppice_lab::live::fleet::life_of;
-use coppice_lab::live::operator::Operation;
+use coppice_lab::live::operator::Operator;
 use coppice_lab::live::{Clock, Recorder};
 use coppice_proof::{BatchId, Digest, Sequence};
 use coppice_protocol::LedgerQuery;
@@ -90,10 +90,10 @@ impl Play {
     async fn trade(&self, readers: &[Client]) -> Result<()> {
         let Self { plot, recorder, .. } = self;
         let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
-            let operation =
-                Operation::open(&plot.stage, rollup, connect(plot, &self.network, number)).await?;
-            let (work, checked) = (operation.operate(recorder), watch::Sender::new(0));
-            operation.read_during(work, readers, &checked, recorder).await?;
+            let operator =
+                Operator::open(&plot.stage, rollup, connect(plot, &self.network, number)).await?;
+            let (work, checked) = (operator.operate(recorder), watch::Sender::new(0));
+            operator.read_during(work, readers, &checked, recorder).await?;
             let batch = move |number| BatchId { rollup: rollup.name, sequence: Sequence(number) };
             let batches = 0..*checked.borrow();
             anyhow::Ok(batches.map(batch))

@@ -1,7 +1,7 @@
 //! Attacks on the market's money and records, each measured against honest play.
 //!
 //! An attack adds an attacker to any scenario, and the simulator plays the result twice: once with
-//! the attacker behaving, and once with it following its [`scheme`] from a fifth of the way in.
+//! the attacker behaving, and once with it following its `scheme` from a fifth of the way in.
 //! The difference is what the attack costs and what it buys. Both runs also have a few honest
 //! newcomers at the minimum stake, who show whether the door stays open.
 //!

@@ -3,7 +3,7 @@
 //! The simulator and the drill play the same cast. Every actor draws from a stream of its own, so
 //! what one does never changes another's luck, whichever process it lives in.
 
-mod operator;
+mod outbox;
 mod prover;
 mod rollup;
 mod seed;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use operator::{Operator, Submission};
+pub use outbox::{Outbox, Submission};
 pub use prover::{Prover, Visit};
 pub use rollup::Rollup;
 pub use seed::{Draws, Seed};

@@ -25,14 +25,14 @@ fn a_staggered_group_spreads_its_bursts_until_it_stops() {
 
 #[test]
 fn a_refused_batch_takes_the_next_seal_under_the_same_number() {
-    let mut operator = Operator::new(&Cast::draw(&minimal("")).rollups[0]);
+    let mut outbox = Outbox::new(&Cast::draw(&minimal("")).rollups[0]);
     let at = |seconds| Submission { sequence: Sequence(0), sealed: Duration::from_secs(seconds) };
-    assert_eq!(operator.pending(), Some(at(0)));
-    assert_eq!(operator.pending(), Some(at(0)), "no answer changes nothing");
-    operator.refused();
-    assert_eq!(operator.pending(), Some(at(30)));
-    operator.accepted();
-    assert_eq!((operator.pending(), operator.batches_accepted()), (None, 1));
+    assert_eq!(outbox.pending(), Some(at(0)));
+    assert_eq!(outbox.pending(), Some(at(0)), "no answer changes nothing");
+    outbox.refused();
+    assert_eq!(outbox.pending(), Some(at(30)));
+    outbox.accepted();
+    assert_eq!((outbox.pending(), outbox.batches_accepted()), (None, 1));
 }
 
 #[test]

@@ -23,7 +23,7 @@ pub use news::{News, Pulse};
 
 use crate::live::cluster::{Cluster, DEFAULT_PORT, Node};
 use crate::live::fleet::Fleet;
-use crate::live::operator::Operation;
+use crate::live::operator::Operator;
 use crate::live::{Backends, Recorder, RunDirectory, Stage};
 
 /// Few enough processes for a laptop, and still several to lose one of.
@@ -99,7 +99,7 @@ impl DevNetwork {
     async fn serve(&self, program: &Path, tell: &impl Fn(News)) -> Result<Infallible> {
         self.cluster.start(program).await?;
         let client = self.cluster.client().patience(Duration::MAX).build()?;
-        let operations = Operation::open_all(&self.stage, |_| Ok(client.clone())).await?;
+        let operators = Operator::open_all(&self.stage, |_| Ok(client.clone())).await?;
 
         let (stage, genesis) = (&self.stage, self.genesis());
         let (fleet, recorder) =
@@ -111,7 +111,7 @@ impl DevNetwork {
         let keepers = nodes.map(|(number, node)| keep_alive(number, node, program, tell));
         tokio::select! {
             Err(error) = try_join_all(keepers) => Err(error),
-            Err(error) = operate(&operations, &client, &recorder, tell) => Err(error),
+            Err(error) = operate(&operators, &client, &recorder, tell) => Err(error),
             Err(error) = news::take_pulse(&client, tell) => Err(error),
             never = mind(&fleet, &recorder) => match never {},
         }
@@ -119,15 +119,15 @@ impl DevNetwork {
 }
 
 async fn operate(
-    operations: &[Operation],
+    operators: &[Operator],
     client: &Client,
     recorder: &Recorder,
     tell: &impl Fn(News),
 ) -> Result<()> {
-    let rollups = operations.iter().map(async |operation| {
+    let rollups = operators.iter().map(async |operator| {
         tokio::try_join!(
-            news::follow(operation, client, recorder.clock, tell),
-            operation.operate(recorder)
+            news::follow(operator, client, recorder.clock, tell),
+            operator.operate(recorder)
         )
     });
     try_join_all(rollups).await.map(drop)

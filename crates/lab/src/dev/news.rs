@@ -13,7 +13,7 @@ use serde::Serialize;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use crate::live::Clock;
-use crate::live::operator::Operation;
+use crate::live::operator::Operator;
 
 const PULSE_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -56,16 +56,16 @@ pub struct Pulse {
 
 /// Tells of a rollup's batches from now on.
 pub(super) async fn follow(
-    operation: &Operation,
+    operator: &Operator,
     client: &Client,
     clock: Clock,
     tell: &impl Fn(News),
 ) -> Result<()> {
-    let mut events = operation.watch();
+    let mut events = operator.watch();
     while let Some(event) = events.try_next().await? {
         if event.change == BatchChange::Final {
             let admission = event.batch.admission;
-            let checked = operation.check(client, event.sequence(), admission.start, clock).await;
+            let checked = operator.check(client, event.sequence(), admission.start, clock).await;
             checked.with_context(|| format!("the proof of {} fails its check", admission.batch))?;
         }
         tell(News::Batch(Box::new(event)));

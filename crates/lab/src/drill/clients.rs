@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Probe;
 use crate::live::network::Uplink;
-use crate::live::operator::Operation;
+use crate::live::operator::Operator;
 use crate::live::{Recorder, Stage};
 
 const SETUP_TIMEOUT: Duration = Duration::from_mins(2);
@@ -23,7 +23,7 @@ pub(super) struct Clients {
     /// A client for each node, which it prefers.
     pub(super) readers: Vec<Client>,
     pub(super) probe: Probe,
-    operations: Vec<Operation>,
+    operators: Vec<Operator>,
 }
 
 impl Clients {
@@ -38,18 +38,18 @@ impl Clients {
             let client = client.patience(Duration::MAX).seed(number as u64);
             Uplink::attach(uplink.as_ref(), client).build()
         };
-        let operations = timeout(SETUP_TIMEOUT, Operation::open_all(stage, client)).await;
-        let operations = operations.context("the rollups' registrations were never answered")??;
+        let operators = timeout(SETUP_TIMEOUT, Operator::open_all(stage, client)).await;
+        let operators = operators.context("the rollups' registrations were never answered")??;
         let readers = (0..urls.len()).map(client).collect::<Result<_, _>>()?;
         let probe = Probe::new(seed, client(0)?);
-        Ok(Self { uplink, readers, probe, operations })
+        Ok(Self { uplink, readers, probe, operators })
     }
 
     /// Plays the rollups until the scenario's `duration` is over and every proof has been checked.
     pub(super) async fn operate(&self, stage: &Stage, recorder: &Recorder) -> Result<()> {
-        try_join_all(self.operations.iter().map(async |operation| {
-            let (work, checked) = (operation.operate(recorder), watch::Sender::new(0));
-            operation.read_during(work, &self.readers, &checked, recorder).await
+        try_join_all(self.operators.iter().map(async |operator| {
+            let (work, checked) = (operator.operate(recorder), watch::Sender::new(0));
+            operator.read_during(work, &self.readers, &checked, recorder).await
         }))
         .await?;
         recorder.clock.sleep_until(stage.scenario.duration).await;

@@ -1,6 +1,6 @@
 //! Child processes that never outlive their parent.
 //!
-//! A [`Process`] is killed when it is dropped. That covers every orderly exit, but not a parent that
+//! A `Process` is killed when it is dropped. That covers every orderly exit, but not a parent that
 //! is itself killed, so each child also asks the kernel to kill it when its parent goes: see
 //! [`die_with_parent`]. The kernel's signal reaches even a child that a fault has frozen.
 

@@ -12,7 +12,7 @@ use coppice_proof::{Address, BatchId, Digest, Manifest, Sequence, StandInSetting
 use super::connections::{Client, Line};
 use super::coordinators::signed;
 use super::{Happening, TIMELINE, World, address, proofs};
-use crate::cast::{Operator, Rollup, Seed};
+use crate::cast::{Outbox, Rollup, Seed};
 use crate::history::{Fact, Submitted};
 
 /// A transaction's mean size, with its length in front.
@@ -25,7 +25,7 @@ pub(super) struct SimulatedRollup {
     pub(super) settings: StandInSettings,
     rollup: Rollup,
     registration: Registration,
-    operator: Operator,
+    outbox: Outbox,
     /// When the pending submission was first sent, if it has been.
     sent: Option<Duration>,
     /// The latest admission, as a gateway would find it in history.
@@ -45,7 +45,7 @@ impl SimulatedRollup {
             account: address(seed, "operator", number),
             settings: rollup.settings(),
             rollup: rollup.clone(),
-            operator: Operator::new(rollup),
+            outbox: Outbox::new(rollup),
             sent: None,
             admitted: None,
             unread: VecDeque::new(),
@@ -65,7 +65,7 @@ impl SimulatedRollup {
     }
 
     pub(super) fn is_drained(&mut self) -> bool {
-        self.operator.pending().is_none() && self.seen_final >= self.operator.batches_accepted()
+        self.outbox.pending().is_none() && self.seen_final >= self.outbox.batches_accepted()
     }
 
     pub(super) fn batch_bytes(&self) -> u64 {
@@ -87,7 +87,7 @@ impl SimulatedRollup {
     }
 
     fn pending(&mut self) -> (Duration, Submission) {
-        let pending = self.operator.pending().expect("only a sealed batch is sent");
+        let pending = self.outbox.pending().expect("only a sealed batch is sent");
         let batch = BatchId { rollup: self.rollup.name, sequence: pending.sequence };
         let (data, sealed_at) = (self.data(pending.sequence), TIMELINE.timestamp(pending.sealed));
         (pending.sealed, Submission { batch, data, sealed_at })
@@ -104,7 +104,7 @@ impl World<'_> {
     }
 
     fn await_seal(&mut self, rollup: usize) {
-        if let Some(pending) = self.rollups[rollup].operator.pending() {
+        if let Some(pending) = self.rollups[rollup].outbox.pending() {
             self.agenda.add(pending.sealed.max(self.now), Happening::Seals(rollup));
         }
     }
@@ -162,8 +162,8 @@ impl World<'_> {
         let (sealed, Submission { batch, data, .. }) = rollup.pending();
         let sent = rollup.sent.take().expect("only what was sent is answered");
         match answer {
-            Ok(_) => rollup.operator.accepted(),
-            Err(_) => rollup.operator.refused(),
+            Ok(_) => rollup.outbox.accepted(),
+            Err(_) => rollup.outbox.refused(),
         }
         let answer = answer.map_err(|refusal| <&str>::from(refusal.code()).to_owned());
         let submitted = Submitted { batch, sealed, sent, data: data.digest, answer };

@@ -27,7 +27,7 @@ use self::weight::weigh;
 use super::supervise;
 use crate::live::cluster::Cluster;
 use crate::live::fleet::Fleet;
-use crate::live::operator::Operation;
+use crate::live::operator::Operator;
 use crate::live::{Clock, Pace, Recorder, RunDirectory, Stage};
 use crate::scenario::{Overrides, Scenario};
 
@@ -100,14 +100,14 @@ async fn age(
     let cluster = Cluster::found(directory, genesis, size, None).await?;
     cluster.start(program).await?;
     let client = |number: usize| cluster.client().seed(number as u64).build();
-    let operations = Operation::open_all(stage, client).await?;
+    let operators = Operator::open_all(stage, client).await?;
 
-    let (rollups, mut each) = (operations.len() as u64, 0);
+    let (rollups, mut each) = (operators.len() as u64, 0);
     let mut reach = async |batches: u64| {
         let sequences = each..batches.div_ceil(rollups).max(each);
         let more = (sequences.end - each) * rollups;
         each = sequences.end;
-        let took = finalize(stage, &cluster, &operations, sequences, program, directory).await?;
+        let took = finalize(stage, &cluster, &operators, sequences, program, directory).await?;
         anyhow::Ok((each * rollups, more as f64 / took.as_secs_f64()))
     };
     for milestone in &options.milestones {
@@ -128,14 +128,14 @@ async fn age(
             stored_bytes_per_batch: stored_bytes / batches,
         });
     }
-    read_back(&cluster, &operations, each).await
+    read_back(&cluster, &operators, each).await
 }
 
 /// Has a fleet prove these `sequences` of every rollup, and says how long that took.
 async fn finalize(
     stage: &Stage,
     cluster: &Cluster,
-    operations: &[Operation],
+    operators: &[Operator],
     sequences: Range<u64>,
     program: &Path,
     directory: &Path,
@@ -146,7 +146,7 @@ async fn finalize(
     recorder.clock.sleep_until(Duration::ZERO).await;
 
     let (started, backlog) = (Instant::now(), stage.scenario.rollups[0].backlog_limit.into());
-    let feeds = operations.iter().map(|it| feed(it, sequences.clone(), backlog, &recorder));
+    let feeds = operators.iter().map(|it| feed(it, sequences.clone(), backlog, &recorder));
     tokio::select! {
         fed = try_join_all(feeds) => fed?,
         Err(error) = supervise(cluster, &fleet, &recorder, |_| Ok(())) => return Err(error),
@@ -158,18 +158,18 @@ async fn finalize(
 
 /// Submits `sequences`, `backlog` at a time, and waits until the last is final.
 async fn feed(
-    operation: &Operation,
+    operator: &Operator,
     sequences: Range<u64>,
     backlog: u64,
     recorder: &Recorder,
 ) -> Result<()> {
-    let mut events = operation.watch();
+    let mut events = operator.watch();
     let (mut submitted, mut finalized) = (sequences.start, sequences.start);
     while finalized < sequences.end {
         if submitted < sequences.end.min(finalized + backlog) {
             let sealed = recorder.clock.now();
             ensure!(
-                operation.submit(Sequence(submitted), sealed, recorder).await?,
+                operator.submit(Sequence(submitted), sealed, recorder).await?,
                 "a batch was refused"
             );
             submitted += 1;
@@ -183,15 +183,15 @@ async fn feed(
 }
 
 /// Checks every final proof offline and audits the whole ledger, at two nodes.
-async fn read_back(cluster: &Cluster, operations: &[Operation], each: u64) -> Result<ReadBack> {
+async fn read_back(cluster: &Cluster, operators: &[Operator], each: u64) -> Result<ReadBack> {
     let (urls, clock) = (cluster.urls(), Clock::starting_in(Duration::ZERO, 1));
     let mut entries_audited = 0;
     for url in [&urls[0], &urls[Returns::WIPED]] {
         let client = Client::builder([url]).network(cluster.genesis().id()).build()?;
-        let chains = operations.iter().map(async |operation| {
+        let chains = operators.iter().map(async |operator| {
             let mut state = State(Digest::ZERO);
             for sequence in (0..each).map(Sequence) {
-                let checked = operation.check(&client, sequence, state, clock).await;
+                let checked = operator.check(&client, sequence, state, clock).await;
                 state = checked.with_context(|| format!("{url} gave a bad proof"))?.end;
             }
             anyhow::Ok(())
@@ -201,5 +201,5 @@ async fn read_back(cluster: &Cluster, operations: &[Operation], each: u64) -> Re
         ensure!(audit.objections.is_empty(), "{url} fails its audit: {:?}", audit.objections);
         entries_audited = audit.supply.next_serial;
     }
-    Ok(ReadBack { proofs_checked: each * operations.len() as u64, entries_audited })
+    Ok(ReadBack { proofs_checked: each * operators.len() as u64, entries_audited })
 }

@@ -17,7 +17,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use crate::live::cluster::{Cluster, Node};
-use crate::live::operator::Operation;
+use crate::live::operator::Operator;
 use crate::live::{Clock, Pace, Recorder, RunDirectory, Stage, prover_key};
 use crate::report::Latency;
 use crate::scenario::{Overrides, Scenario};
@@ -100,9 +100,9 @@ async fn fill(stage: &Stage, clients: &[Client]) -> Result<()> {
 
     let recorder = Recorder::new(Clock::starting_in(Duration::ZERO, 1));
     for (rollup, client) in stage.cast.rollups.iter().zip(clients.iter().cycle()) {
-        let operation = Operation::open(stage, rollup, client.clone()).await?;
+        let operator = Operator::open(stage, rollup, client.clone()).await?;
         for sequence in (0..rollup.group.backlog_limit.into()).map(Sequence) {
-            let is_admitted = operation.submit(sequence, recorder.clock.now(), &recorder).await?;
+            let is_admitted = operator.submit(sequence, recorder.clock.now(), &recorder).await?;
             ensure!(is_admitted, "a batch was refused");
         }
     }

@@ -33,7 +33,7 @@ use tally::Tally;
 use super::supervise;
 use crate::live::cluster::Cluster;
 use crate::live::fleet::Fleet;
-use crate::live::operator::Operation;
+use crate::live::operator::Operator;
 use crate::live::{Pace, Recorder, RunDirectory, Stage};
 use crate::report::Latency;
 use crate::scenario::{Overrides, Scenario};
@@ -128,7 +128,7 @@ async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<(
     }
     cluster.start(program).await?;
     let client = |number: usize| cluster.client().seed(number as u64).build();
-    let operations = Operation::open_all(stage, client).await?;
+    let operators = Operator::open_all(stage, client).await?;
     let readers = (0..size).map(client).collect::<Result<Vec<_>, _>>()?;
 
     let genesis = cluster.genesis();
@@ -138,7 +138,7 @@ async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<(
     let measured = options.measured();
     let open_batches = stage.scenario.rollups[0].backlog_limit.into();
     let load =
-        operations.iter().map(|it| saturate(it, open_batches, measured.end, &readers, &recorder));
+        operators.iter().map(|it| saturate(it, open_batches, measured.end, &readers, &recorder));
     let load = timeout(measured.end + DRAIN_TIMEOUT, try_join_all(load));
     let load = async { load.await.context("the open batches never became final")? };
     let meter = Meter::new(&cluster, &fleet).await.read_during(measured.clone(), recorder.clock);
@@ -168,7 +168,7 @@ async fn measure(stage: &Stage, options: &Options, directory: &Path) -> Result<(
 
 /// Keeps `open_batches` of one rollup open until `end`, and then waits for the last proof.
 async fn saturate(
-    operation: &Operation,
+    operator: &Operator,
     open_batches: u64,
     end: Duration,
     readers: &[Client],
@@ -178,12 +178,12 @@ async fn saturate(
     let submit = async {
         let mut accepted = 0;
         while clock.now() < end {
-            let admitted = operation.submit(Sequence(accepted), clock.now(), recorder).await?;
+            let admitted = operator.submit(Sequence(accepted), clock.now(), recorder).await?;
             ensure!(admitted, "a batch was refused");
             accepted += 1;
             checked.subscribe().wait_for(|checked| accepted < checked + open_batches).await?;
         }
         Ok(accepted)
     };
-    operation.read_during(submit, readers, &checked, recorder).await
+    operator.read_during(submit, readers, &checked, recorder).await
 }

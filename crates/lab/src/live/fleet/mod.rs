@@ -1,7 +1,7 @@
 //! The cast's provers, as real daemons in child processes.
 //!
 //! The parent's `Fleet` hands each child a troupe of provers over a socket. The child, in
-//! [`host`], plays each one's [life](life) with the real daemon, to which an [actor](actor) adds the
+//! [`host`], plays each one's `life` with the real daemon, to which an `actor` adds the
 //! prover's pace and vices. Observations flow back over the same socket.
 
 mod actor;

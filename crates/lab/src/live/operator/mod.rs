@@ -13,12 +13,12 @@ use coppice_proof::{BatchId, ProofSystem, Sequence, State, Transactions};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
 
-use crate::cast::{Operator, Rollup};
+use crate::cast::{Outbox, Rollup};
 use crate::history::{Fact, Submitted};
 use crate::live::{Clock, Recorder, Stage};
 
 /// A registered rollup, and its operator's own records of it.
-pub struct Operation {
+pub struct Operator {
     rollup: Rollup,
     registration: Registration,
     system: Arc<dyn ProofSystem>,
@@ -38,7 +38,7 @@ pub(crate) struct Checked {
     pub(crate) took: Duration,
 }
 
-impl Operation {
+impl Operator {
     /// Registers `rollup`, unless an earlier run has.
     pub async fn open(stage: &Stage, rollup: &Rollup, client: Client) -> Result<Self> {
         let registration = stage.registration(rollup);
@@ -76,16 +76,16 @@ impl Operation {
 
     /// Seals and submits on the scenario's schedule, and returns how many batches were accepted.
     pub async fn operate(&self, recorder: &Recorder) -> Result<u64> {
-        let mut operator = Operator::new(&self.rollup);
-        while let Some(pending) = operator.pending() {
+        let mut outbox = Outbox::new(&self.rollup);
+        while let Some(pending) = outbox.pending() {
             let sequence = Sequence(self.first.0 + pending.sequence.0);
             if self.submit(sequence, pending.sealed, recorder).await? {
-                operator.accepted();
+                outbox.accepted();
             } else {
-                operator.refused();
+                outbox.refused();
             }
         }
-        Ok(operator.batches_accepted())
+        Ok(outbox.batches_accepted())
     }
 
     /// Submits a batch as it is `sealed`, and says whether it was accepted. The SDK sends it again

@@ -15,7 +15,7 @@ use futures::StreamExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::{Checked, Operation};
+use super::{Checked, Operator};
 use crate::history::Fact;
 use crate::live::Recorder;
 
@@ -26,7 +26,7 @@ const RESTLESS: u32 = 1;
 const LONGEST_STAY: Duration = Duration::from_secs(3);
 const MOST_EVENTS_PER_STAY: usize = 16;
 
-impl Operation {
+impl Operator {
     /// Runs `work`, which returns how many batches it had accepted, with both readers looking on,
     /// until that many proofs have been checked. `nodes` has a client that prefers each node, and
     /// `checked` counts the proofs.

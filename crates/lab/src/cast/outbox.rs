@@ -21,13 +21,13 @@ pub struct Submission {
 /// Without an answer nothing changes, so the same batch is sent again and its window keeps
 /// running. A refused batch takes the place of the next one sealed, under the same number and so
 /// with the same transactions.
-pub struct Operator {
+pub struct Outbox {
     sequence: Sequence,
     seals: Peekable<Box<dyn Iterator<Item = Duration> + Send>>,
 }
 
-impl Operator {
-    /// The operator of `rollup`, before its first seal.
+impl Outbox {
+    /// The outbox of `rollup`, before its first seal.
     pub fn new(rollup: &Rollup) -> Self {
         let seals: Box<dyn Iterator<Item = Duration> + Send> = Box::new(rollup.seals());
         Self { sequence: Sequence(0), seals: seals.peekable() }

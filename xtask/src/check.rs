@@ -1,0 +1,57 @@
+//! `cargo xtask check`: everything that must hold before a commit, quickest first.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+use crate::{beside, cargo, plonky2, run, simulate, tidy};
+
+/// How many seeds of the simulation every check runs.
+pub(crate) const SEEDS_PER_CHECK: u32 = 200;
+
+/// Programs that some tests drive if they are there, how to tell, and what those tests are about.
+const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
+    ("chromium", &["--version"], "the explorer"),
+    ("curl", &["--version"], "the documents' curl commands"),
+    ("promtool", &["--version"], "the alerts and the dashboard"),
+    ("python3", &["-c", "import ensurepip, tomllib"], "the examples (Python 3.11, with venv)"),
+];
+
+pub(crate) fn everything(root: &Path) -> Result<()> {
+    tidy::check(root)?;
+    install_if_missing("fmt", "rustfmt")?;
+    install_if_missing("clippy", "clippy")?;
+    cargo(root, "fmt --all --check")?;
+    let clippy = "clippy --workspace --all-targets --locked -- --deny warnings";
+    beside(|| plonky2::check_alone(root), || cargo(root, clippy))?;
+    // Naming no target is what makes cargo run the documentation's examples too.
+    cargo(root, "test --workspace --locked --no-fail-fast")?;
+    let seeds = format!("--seeds {SEEDS_PER_CHECK}");
+    beside(|| plonky2::check_plugged_in(root), || simulate(root, &seeds))?;
+    eprintln!("==> every check passed");
+    for (program, probe, subject) in OPTIONAL_PROGRAMS {
+        // A variable of the same name, in capitals, may say where the program is.
+        let path = std::env::var_os(program.to_uppercase()).unwrap_or(program.into());
+        if !Command::new(path).args(*probe).output().is_ok_and(|probe| probe.status.success()) {
+            eprintln!("    but {subject} went untested, since {program} is not installed");
+        }
+    }
+    Ok(())
+}
+
+/// The real proofs alone.
+pub(crate) fn real_proofs(root: &Path) -> Result<()> {
+    beside(|| plonky2::check_alone(root), || cargo(root, "build --package coppice"))?;
+    plonky2::check_plugged_in(root)
+}
+
+/// A minimal Rust installation comes without the formatter and the linter.
+fn install_if_missing(subcommand: &str, component: &str) -> Result<()> {
+    let probe = Command::new(env!("CARGO")).args([subcommand, "--version"]).output()?;
+    if probe.status.success() {
+        return Ok(());
+    }
+    run(Command::new("rustup").args(["component", "add", component]))
+        .with_context(|| format!("{component} is missing: install it, and run this again"))
+}
