@@ -21,6 +21,8 @@ export function setUpFrame() {
   };
 
   const box = part('search').elements.text;
+  // A phone has room for one word.
+  if (matchMedia('(min-width: 641px)').matches) box.placeholder = 'Search: address, rollup, tern/12';
   part('search').onsubmit = event => {
     event.preventDefault();
     if (box.value) location.hash = searchFor(box.value);

@@ -44,7 +44,7 @@ Every documented command worked as written, and no exit status contradicted `--h
 | With every coordinator down, the error quoted the last one's "try another coordinator" | It quotes only the reason |
 | `prover status` gave a pace (0.01 times the time) where the explorer gave a speed (83×) | A speed in both. `prover.toml` keeps the pace |
 | `sim` said that "[expect] holds" of a scenario that has none | It says only that no promise was broken |
-| The explorer's search box cut its hint short on a phone | A shorter hint |
+| The explorer's search box cut its hint short on a phone | One word there. Four were still too many at 360 px |
 | Small things: no newline after curl's JSON, "in 27 s" for a batch that was over, "several rollups" unnamed, `--html` silent, "choose another --out" where there is none, nothing on why a newcomer wins so much on `dev` | Mended |
 
 We considered letting `prover init --force` drop the pin. But the file may also name an owner who
