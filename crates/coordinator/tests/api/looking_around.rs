@@ -24,7 +24,7 @@ async fn watch_tree(
 }
 
 /// Forges the job in hand, and stakes again what that cost.
-async fn forge(scene: &mut Scene) -> Result<LeaseId> {
+async fn forge_and_restake(scene: &mut Scene) -> Result<LeaseId> {
     let lease = scene.offer().await?.lease;
     scene.prover.claim(lease).await?;
     let LeaseOutcome::Forged { slashed } = scene.prover.deliver(lease, "junk".into()).await? else {
@@ -48,7 +48,7 @@ async fn a_tree_reads_the_same_as_it_fills_in_and_from_history() -> Result<()> {
         [(offer.lease, OpenPhase::Offered)]
     );
 
-    let forged = forge(&mut scene).await?;
+    let forged = forge_and_restake(&mut scene).await?;
     scene.win_jobs(3).await?;
     let updates: Vec<_> = live.try_collect().await?;
     let mut told: Vec<_> = updates.iter().flat_map(|update| update.ended.clone()).collect();
@@ -115,7 +115,7 @@ async fn lists_run_backwards_a_page_at_a_time_and_leave_nothing_out() -> Result<
     let mut scene = Scene::start().await?;
     scene.operator.submit(&transactions("first")).await?;
     scene.operator.submit(&transactions("second")).await?;
-    let forged = [forge(&mut scene).await?, forge(&mut scene).await?];
+    let forged = [forge_and_restake(&mut scene).await?, forge_and_restake(&mut scene).await?];
     scene.win_jobs(6).await?;
     let (client, prover) = (&scene.client, scene.prover.account());
 

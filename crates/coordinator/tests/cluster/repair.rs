@@ -29,7 +29,7 @@ fn spoil(path: &Path) {
 }
 
 /// Takes one job as a new prover, and delivers rubbish for it.
-async fn forge(cluster: &Cluster) -> LeaseId {
+async fn forge_and_leave(cluster: &Cluster) -> LeaseId {
     let forger = cluster.signer().await;
     forger.order(Instruction::Stake(Amount(10_000_000))).await.unwrap();
     let mut work = forger.work();
@@ -96,7 +96,7 @@ async fn every_node_s_blobs_and_history_rot_in_turn() {
 async fn the_evidence_of_a_forgery_outlives_every_disk_that_first_held_it() {
     let mut cluster = forgetful_cluster().await;
     World::new(&cluster, 5).await.submit().await;
-    let lease = forge(&cluster).await;
+    let lease = forge_and_leave(&cluster).await;
 
     for node in 0..3 {
         cluster.wipe(node);

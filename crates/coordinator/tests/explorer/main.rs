@@ -55,7 +55,7 @@ async fn submit(owner: &Signer, name: &str, depth: u8) -> BatchId {
 }
 
 /// A new prover forges its first job, which costs it all its stake.
-async fn forge(cluster: &Cluster) -> (Signer, LeaseId) {
+async fn forge_and_go_broke(cluster: &Cluster) -> (Signer, LeaseId) {
     let (forger, genesis) = (cluster.signer().await, cluster.genesis());
     forger.order(Instruction::Stake(genesis.rules.minimum_stake)).await.unwrap();
     forger.announce(1, vec!["stand-in".parse().unwrap()]).await.unwrap();
@@ -89,7 +89,7 @@ async fn a_tree_fills_in_across_a_restart_and_leads_to_every_other_page() {
     browser.follows(".batch-rows a", "#0").await;
     browser.counts(".branch", 511).await;
     browser.sees(".countdown", "No prover is available").await;
-    let (forger, _) = forge(&cluster).await;
+    let (forger, _) = forge_and_go_broke(&cluster).await;
     browser.counts(".trouble.forged", 1).await;
 
     browser.evaluate("window.isSameVisit = true").await;
@@ -139,7 +139,7 @@ async fn any_name_is_shown_as_text_leads_to_its_own_pages_and_fits_a_phone() {
 
     for name in HOSTILE_NAMES {
         let batch = submit(&owner, name, 0).await;
-        let (_, lease) = forge(&cluster).await;
+        let (_, lease) = forge_and_go_broke(&cluster).await;
         assert_eq!(lease.job.batch, batch);
         browser.go(&first_coordinator(&cluster).explorer_of(batch)).await;
         browser.sees("h1", &format!("{name} #0")).await;
