@@ -58,3 +58,41 @@ collections.
 The Plonky2 backend's decoder now has a property test, which overwrites, shifts, floods and grafts
 real proofs. 20,000 cases were all rejected, and none made the library panic (`PROPTEST_CASES=20000
 cargo test --release decoder`, in `backends/plonky2`).
+
+## The source's layout: the lab, the command line and the tools
+
+`lab`, `cli`, `testbed`, the seeded simulation and `xtask` are 27,000 lines, and no file was over 300.
+No dependency was unused. The trouble was in finding one's way, and in a few things written often.
+
+| was | is |
+|---|---|
+| 27 modules side by side in the lab, with 102 imports between them | 14 folders with 40. `live/` has all that runs real processes, `history/` what clients saw, and `bench/` all three benchmarks |
+| `simulation/` beside `lab/sim/` | `cluster-simulation/`, for what it runs |
+| `Operation` was an operator, and `Operator` its queue; three `Latency`, two `Plot`, two `Progress` | `Operator` and `Outbox`; one of each |
+| percentiles worked out in four ways, one with a crate of its own | `Latency::of`. `coppice bench` is now exact, where it kept three digits |
+| two table writers that counted letters, and so misaligned a name in wide ones | `comfy-table` |
+| four copies each of starting a fleet and of opening the rollups | `Fleet::start`, `Operator::open_all` |
+| shared flags among the commands, and eleven ways to fail on a file | `options/`, `files.rs` |
+
+`coppice sim FILE --json` stayed the same to the byte on all 15 scenarios.
+
+**Tried, and left as it was.**
+
+- `coppice sim` starts itself again to get huge pages. Setting the allocator's option from `main` is
+  plainer, and gains nothing: it has presumably reserved its memory by then. `sim scenarios/scale.toml`,
+  side by side at a load of 120 to 220, took 54 s of CPU time with the restart, 69 s with the option and
+  67 s with neither. Two earlier pairs gave 60 against 78 s, and 59 against 77.
+- Three tests each have a forger, and they looked alike. Merging two broke the explorer's tests, which
+  need theirs to stay and be short of stake. They are now named for how they differ.
+
+**Every key, both ways.** 62 small scenarios, each varying a key or a few, were played by `sim` and by
+`drill --speedup 3`. None broke a promise. Three things were wrong, and each has a test:
+
+| fault | how it showed |
+|---|---|
+| `--speedup` did not divide the 200 ms before a retransmission, though the checker assumed so | with `loss = 0.1` the slower batch took 72 s in the drill and 24 s in the simulator; now 32 s |
+| a drill counted a prover whose `join` never came as never paid | 10 against the simulator's 0 |
+| a `stake` below 1 was refused as a bad file | such a prover now joins, and gets no work |
+
+Two differences remain. A drill waits out a fault that outlasts the last batch, and the simulator does
+not. And both refuse a batch of more than about 430,000 transactions, which is the market's 64 MiB.
