@@ -89,6 +89,18 @@ that node, and when their proofs come it can bear none.
 Above the floor nothing has changed. The model's bound holds at 50 a second, and is no law: at 40 the
 delay reaches 1.54 s where it was 2.24, and at 20 it reaches 2.3 where it was 3.0.
 
+On real processes, three pairs of drills each put both builds' ten coordinators on one core of a very busy
+machine, and asked for 300 jobs a second for 90 s. They did about 100, at the floor, and broke no promise.
+
+| | before (`d9f1697`) | now, with [shared syncs](consensus-speed.md#a-slow-disk-stalled-raft) too |
+|---|---|---|
+| jobs won in the first two minutes | 13,232, 13,487, 13,651 | 13,189, 13,894, 13,687 |
+| seal to final, median | 143, 137, 137 s | 136, 127, 135 s |
+| the queues' delay, p90 | 0.57, 0.58, 0.58 s | 0.47, 0.44, 0.46 s |
+| and worst | 1.4, 1.8, 1.5 s | 1.2, 1.3, **10.4** s |
+
+That last run had three spikes of a second or two, which we did not explain. All but one of the six had an election.
+
 **One part of the first test cannot be met.** It let the capacity fall from 1,000 to 50, and wanted the
 delay under 1.5 s after 90 s. A governor that keeps the node over 90% busy, as the test also wanted, has
 on average made over 9,000 offers in the last 10 s. Their proofs are 4,500 units of work that it cannot
