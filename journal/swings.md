@@ -41,7 +41,9 @@ With all four mended, 13 ms checks ran steadily until the kill. They then missed
 
 **"No peer could supply some blobs"** was a stale list. A node that had been away worked through its first
 survey to the end, by when 667 of those blobs belonged to final batches and had been pruned everywhere.
-Nothing was lost. It now skips what the latest survey no longer wants, and no run since has warned.
+Nothing was lost. It now skips what the latest survey no longer wants, and no run of this scenario has warned since.
+Runs with faults still do: 2 of 200 simulated seeds. In both the node had been cut off, or had lost packets, seconds before,
+and was whole within a second. The warning does not tell a peer that lacks a blob from one that could not be asked.
 
 ## A wrong guess, and how it was caught
 
