@@ -61,6 +61,11 @@ pub enum GenesisFileError {
 pub struct UnlistedBackend(pub SystemName);
 
 impl GenesisFile {
+    /// The highest `max_batch_bytes`. A job's inputs may be a whole batch, in one response.
+    pub const MOST_BATCH_BYTES: u64 = (MAX_RESPONSE_BYTES - OVERHEAD_BYTES) as u64;
+    /// The highest `max_proof_bytes`. A merge's inputs are two proofs, in one response.
+    pub const MOST_PROOF_BYTES: u64 = Self::MOST_BATCH_BYTES / 2;
+
     /// A network with the default rules, no money and no faucet.
     pub fn new(name: impl Into<String>, coordinators: Vec<Member>) -> Self {
         Self {
@@ -106,11 +111,9 @@ impl GenesisFile {
             return Err(invalid("the stand-in is built in; give that backend another name"));
         }
 
-        // A job's inputs are a whole batch at most, or two proofs.
-        let room = (MAX_RESPONSE_BYTES - OVERHEAD_BYTES) as u64;
         for (name, value, most) in [
-            ("max_batch_bytes", self.rules.max_batch_bytes, room),
-            ("max_proof_bytes", self.rules.max_proof_bytes, room / 2),
+            ("max_batch_bytes", self.rules.max_batch_bytes, Self::MOST_BATCH_BYTES),
+            ("max_proof_bytes", self.rules.max_proof_bytes, Self::MOST_PROOF_BYTES),
         ] {
             if value > most {
                 return Err(invalid(format!("lower `{name}` to at most {most}")));

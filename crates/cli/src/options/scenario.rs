@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use coppice_lab::scenario::{Overrides, Scenario};
+use coppice_lab::scenario::{Overrides, Scenario, ScenarioError};
 use coppice_market::{Policy, Rules};
 use coppice_proof::SystemName;
 
@@ -25,18 +25,23 @@ pub(crate) struct ScenarioOptions {
 }
 
 impl ScenarioOptions {
+    /// A scenario for the simulator.
     pub(crate) fn scenario(&self) -> Outcome<Scenario> {
-        self.scenario_with(&[])
+        self.load(|scenario| scenario.require_systems(&[]))
     }
 
-    /// A scenario that may use `backends` as well as the stand-in.
-    pub(crate) fn scenario_with(&self, backends: &[SystemName]) -> Outcome<Scenario> {
+    /// A scenario for real processes, which may use `backends` as well as the stand-in.
+    pub(crate) fn scenario_to_drill(&self, backends: &[SystemName]) -> Outcome<Scenario> {
+        self.load(|scenario| scenario.require_systems(backends).and(scenario.require_real_sizes()))
+    }
+
+    fn load(&self, check: impl Fn(&Scenario) -> Result<(), ScenarioError>) -> Outcome<Scenario> {
         Scenario::load(&self.file, Overrides { seed: self.seed, duration: self.duration })
-            .and_then(|scenario| scenario.require_systems(backends).map(|()| scenario))
+            .and_then(|scenario| check(&scenario).map(|()| scenario))
             .map_err(|error| Failure::bad_input("bad_scenario", error))
     }
 
-    /// The shipped defaults, whatever the scenario.
+    /// The shipped defaults. The lab raises only the size limits that a scenario would exceed.
     pub(crate) fn rules(&self) -> Rules {
         Rules { policy: self.policy, ..Rules::default() }
     }

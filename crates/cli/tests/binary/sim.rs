@@ -64,6 +64,18 @@ fn an_operator_learns_how_many_provers_its_window_needs() {
 }
 
 #[test]
+fn a_batch_too_large_for_any_network_is_simulated_but_not_drilled() {
+    let user = User::new();
+    user.write("scenario.toml", SCENARIO.replace("transactions = 1,", "transactions = 5000000,"));
+    assert_eq!(user.json(SIM)["finalized"], 2);
+    for drill in ["drill", "drill prepare --hosts a,b,c,d,e --shares 1 --out plan"] {
+        let line = format!("coppice {drill} scenario.toml");
+        let complaint = user.fails(&line, BAD_INPUT, "bad_scenario");
+        assert!(complaint.contains("`rollups[0].transactions` must be at most 1731418"));
+    }
+}
+
+#[test]
 fn a_bad_file_names_its_key() {
     let user = user_with("on_tim = 1");
     assert!(user.fails(SIM, BAD_INPUT, "bad_scenario").contains("`on_tim`"));

@@ -65,6 +65,15 @@ fn signal(process: &Path, signal: Signal) {
 }
 
 #[test]
+fn batches_proofs_and_backlogs_may_be_larger_than_the_default_limits() {
+    let (code, report, _) = Drill::start("bulky.toml", "").finish();
+
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!([&report["accepted"], &report["finalized"], &report["refused"]], [1, 1, 0]);
+    assert_eq!(code, Some(0));
+}
+
+#[test]
 fn every_kind_of_prover_and_rollup_takes_part_and_no_promise_breaks() {
     let (code, report, kept) =
         Drill::start("crowd.toml", "--speedup 4 --provers-per-process 8").finish();

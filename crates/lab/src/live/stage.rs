@@ -67,7 +67,7 @@ impl Stage {
     /// nothing more, so it can top that up only out of its rewards.
     pub fn genesis(&self, name: &str, rules: Rules) -> GenesisFile {
         let mut genesis = GenesisFile::new(name, Vec::new());
-        genesis.rules = rules.sped_up(self.pace.speedup);
+        genesis.rules = self.scenario.make_room(rules).sped_up(self.pace.speedup);
         genesis.stand_in = self.stand_in();
         genesis.backends = self.backends.pins();
         let (seed, minimum) = (self.cast.seed, genesis.rules.minimum_stake);

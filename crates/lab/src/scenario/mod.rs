@@ -7,6 +7,7 @@ pub(crate) mod cut;
 mod fault;
 mod groups;
 mod network;
+mod room;
 mod validate;
 
 use std::path::{Path, PathBuf};

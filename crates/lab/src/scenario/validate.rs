@@ -7,7 +7,9 @@ use std::time::Duration;
 use coppice_market::Rules;
 use coppice_market::look_of;
 use coppice_proof::{Depth, Digest, StandIn, SystemName};
+use coppice_protocol::GenesisFile;
 
+use super::room::MOST_TRANSACTIONS;
 use super::{Fault, FaultKind, ProverGroup, RollupGroup, Scenario, ScenarioError, Target};
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
@@ -67,8 +69,6 @@ impl Scenario {
         work.span("leaf", self.work.leaf)?;
         work.span("merge", self.work.merge)?;
         work.within("spread", self.work.spread, 0.0..=10.0)?;
-        let largest = Rules::default().max_proof_bytes as f64;
-        work.within("proof_bytes", self.work.proof_bytes, 0.0..=largest)?;
         work.moment("check", self.work.check)?;
 
         let network = Section::named("network");
@@ -111,6 +111,24 @@ impl Scenario {
         let mut provers = self.provers.iter().map(|group| group.system).enumerate();
         provers.try_for_each(|group| require("provers", group))
     }
+
+    /// Checks that some genesis file allows its batches and proofs. The simulator moves no bytes,
+    /// and so needs no such check.
+    pub fn require_real_sizes(&self) -> Result<(), ScenarioError> {
+        let at_most = |section: Section, key, value: u32, most: u64| {
+            let advice = format!(
+                "must be at most {most}, the most that a genesis file can allow; \
+                 `coppice sim` has no such limit"
+            );
+            section.require(u64::from(value) <= most, key, &advice)
+        };
+        let work = Section::named("work");
+        at_most(work, "proof_bytes", self.work.proof_bytes, GenesisFile::MOST_PROOF_BYTES)?;
+        self.rollups.iter().enumerate().try_for_each(|(index, group)| {
+            let section = Section::entry("rollups", index);
+            at_most(section, "transactions", group.transactions, MOST_TRANSACTIONS)
+        })
+    }
 }
 
 fn rollups(section: &Section, group: &RollupGroup, names: &mut BTreeSet<Digest>) -> Checked {
@@ -128,8 +146,7 @@ fn rollups(section: &Section, group: &RollupGroup, names: &mut BTreeSet<Digest>)
     section.require(group.transactions >= 1, "transactions", "must be at least 1")?;
     section.span("window", group.window)?;
     section.require(group.window <= LONGEST_WINDOW, "window", "must be at most 30 days")?;
-    let most = Rules::default().max_backlog_limit;
-    section.within("backlog_limit", group.backlog_limit, 1.0..=most.into())?;
+    section.require(group.backlog_limit >= 1, "backlog_limit", "must be at least 1")?;
     section.within("weight", group.weight, FACTOR)
 }
 

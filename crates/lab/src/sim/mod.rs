@@ -72,7 +72,8 @@ pub fn simulate(scenario: &Scenario, rules: &Rules) -> Report {
 
 /// The conditions under which [`simulate`] plays.
 pub(crate) fn conditions(scenario: &Scenario, rules: &Rules) -> Run {
-    Run { scenario: scenario.clone(), rules: rules.clone(), timeline: TIMELINE, burn: false }
+    let rules = scenario.make_room(rules.clone());
+    Run { scenario: scenario.clone(), rules, timeline: TIMELINE, burn: false }
 }
 
 /// Plays a run to its end, and hands over its history in order, a parcel at a time.

@@ -11,7 +11,7 @@ use crate::runtime::{block_on, this_program, unless_stopped};
 pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     let given = arguments.scenario.as_ref().expect("clap asks for a file or a subcommand");
     let (backends, pace) = (arguments.backends.for_the_lab()?, arguments.pace.pace());
-    let scenario = given.scenario_with(&backends.names())?;
+    let scenario = given.scenario_to_drill(&backends.names())?;
     let is_real = scenario.require_systems(&[]).is_err();
     if is_real && (pace.speedup != 1 || arguments.reporting.size_fleet) {
         let advice = "real proofs take their own time; leave out --speedup and --size-fleet";

@@ -38,7 +38,7 @@ pub(super) struct Arguments {
 
 pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     let Arguments { hosts, shares, out, .. } = arguments;
-    let scenario = arguments.scenario.scenario()?;
+    let scenario = arguments.scenario.scenario_to_drill(&[])?;
     let (directory, wanted, faults) = (out.display(), scenario.coordinators, scenario.faults.len());
     if hosts.len() != wanted {
         let advice = format!("the scenario has {wanted} coordinators; give --hosts one for each");

@@ -49,6 +49,18 @@ fn the_same_seed_gives_the_same_report_and_another_seed_another() {
 }
 
 #[test]
+fn batches_proofs_and_backlogs_may_be_larger_than_the_default_limits() {
+    for transactions in [500_000, 5_000_000] {
+        let mut scenario = scenario("");
+        scenario.work.proof_bytes = 5_000_000;
+        scenario.rollups[0].transactions = transactions;
+        scenario.rollups[0].backlog_limit = 20_000;
+        scenario.validate().unwrap();
+        assert_eq!(finishes(&scenario).service.refused, 0);
+    }
+}
+
+#[test]
 fn with_provers_to_spare_a_batch_takes_its_critical_path_and_a_few_round_trips() {
     let mut scenario = scenario("slots = 4");
     scenario.work.spread = 0.0;
