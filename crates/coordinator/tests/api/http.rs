@@ -26,6 +26,24 @@ async fn read(cluster: &Cluster, path: &str) -> (u16, Value) {
     (answer.status().as_u16(), serde_json::from_slice(answer.body()).expect("JSON"))
 }
 
+/// Asks again for as long as the node says to, which a busy machine can make it do.
+async fn read_patiently(cluster: &Cluster, path: &str) -> (u16, Value) {
+    let probe = async || match read(cluster, path).await {
+        (503, answer) => {
+            assert_unavailable(&answer);
+            None
+        }
+        settled => Some(settled),
+    };
+    eventually(&format!("an answer to {path}"), probe).await
+}
+
+#[track_caller]
+fn assert_unavailable(answer: &Value) {
+    let error = &answer["error"];
+    assert_eq!((&error["code"], &error["retryable"]), (&json!("unavailable"), &json!(true)));
+}
+
 /// A stream of server-sent events, and what has come of the next.
 struct Events(Incoming, Vec<u8>);
 
@@ -52,16 +70,53 @@ impl Events {
             self.1.extend(frame.into_data().unwrap_or_default());
         }
     }
+}
+
+/// A stream from one node, read as a browser would. A node that lags the others may end it with a
+/// `failure` at any time, and the reader then comes back with the last id that it saw.
+struct EventSource {
+    node: usize,
+    path: String,
+    events: Events,
+}
+
+impl EventSource {
+    async fn open(cluster: &Cluster, node: usize, path: &str, last: Option<u64>) -> EventSource {
+        let events = Events::open(cluster, node, path, last).await;
+        EventSource { node, path: path.into(), events }
+    }
 
     /// Notes each event's cursor, which is its `field`, until `end` have been `seen`.
-    async fn read_into(&mut self, seen: &mut Vec<u64>, field: &str, end: u64) -> Result<()> {
+    async fn read_into(
+        &mut self,
+        cluster: &Cluster,
+        seen: &mut Vec<u64>,
+        field: &str,
+        end: u64,
+    ) -> Result<()> {
         while (seen.len() as u64) < end {
-            let (first, data) = self.next().await?;
+            let probe = async || self.next_or_reopen(cluster, seen.last().copied()).await;
+            let (first, data) = eventually("an event that is not a failure", probe).await;
             let number = data[field].as_str().with_context(|| format!("no {field} in {data}"))?;
             assert_eq!(first, format!("id: {number}"));
             seen.push(number.parse()?);
         }
         Ok(())
+    }
+
+    async fn next_or_reopen(
+        &mut self,
+        cluster: &Cluster,
+        last: Option<u64>,
+    ) -> Option<(String, Value)> {
+        let (first, data) = self.events.next().await.expect("only a failure ends the stream");
+        if first != "event: failure" {
+            return Some((first, data));
+        }
+        assert_unavailable(&data);
+        assert!(self.events.next().await.is_err(), "nothing follows a failure");
+        self.events = Events::open(cluster, self.node, &self.path, last).await;
+        None
     }
 }
 
@@ -140,7 +195,7 @@ async fn an_error_has_its_stable_code_and_a_fitting_status() -> Result<()> {
         ("/v1/ledger?form=7", 400, "malformed"),
         ("/v1/weather", 404, "not_found"),
     ] {
-        let (actual, answer) = read(&scene.cluster, path).await;
+        let (actual, answer) = read_patiently(&scene.cluster, path).await;
         assert_eq!((actual, &answer["error"]["code"]), (status, &json!(code)), "{path}");
         assert_eq!(answer["error"]["retryable"], false);
     }
@@ -153,14 +208,14 @@ async fn events_resume_on_another_node_with_no_gap_and_no_repeat() -> Result<()>
     let (mut cursors, mut serials) = (Vec::new(), Vec::new());
     for node in 0..NODES {
         let (path, last) = ("/v1/rollups/kestrel/events?cursor=0", cursors.last().copied());
-        let mut events = Events::open(&scene.cluster, node, path, last).await;
+        let mut events = EventSource::open(&scene.cluster, node, path, last).await;
         let path = format!("/v1/ledger/events?from={}", serials.len());
-        let mut ledger = Events::open(&scene.cluster, node, &path, None).await;
+        let mut ledger = EventSource::open(&scene.cluster, node, &path, None).await;
 
         scene.operator.submit(&transactions(&format!("through {node}"))).await?;
-        events.read_into(&mut cursors, "cursor", 2 * node as u64 + 1).await?;
+        events.read_into(&scene.cluster, &mut cursors, "cursor", 2 * node as u64 + 1).await?;
         let written = scene.client.market().await?.supply.next_serial;
-        ledger.read_into(&mut serials, "serial", written).await?;
+        ledger.read_into(&scene.cluster, &mut serials, "serial", written).await?;
 
         scene.cluster.kill(node);
         scene.win_jobs(3).await?;
