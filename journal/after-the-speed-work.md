@@ -1,4 +1,4 @@
-# The brief, the peer, and two flaky tests that were real bugs
+# The brief, the peer, and three flaky tests
 
 [Benchmarks](../docs/benchmarks.md) has the figures and commands. This is what was decided on the way.
 
@@ -23,7 +23,7 @@ was right, but a node that was cut off gave it too, which [the outside check](ou
 It could have been listed as an exception. We restored the barrier (`5f2f420`), because our own timing
 read a closed batch, and so the shortcut improved the measurement more than it helped anybody waiting.
 
-## Two flaky tests
+## Two flaky tests that were real bugs
 
 - *A won lease was reported as gone.* After a failover, the new gateway's welcome could overtake the
   delivery's receipt. The daemon now leaves a lease that it is delivering to the receipt (`400c570`).
@@ -31,3 +31,32 @@ read a closed batch, and so the shortcut improved the measurement more than it h
   of 185 on 32 cores a spinner gets less. It now also looks for a thread that never rests.
 
 Neither test was changed.
+
+## And one that was wrong
+
+`events_resume_on_another_node_with_no_gap_and_no_repeat` once met an event with no cursor, at a load of
+200. With 24 copies at once under `taskset -c 30-31`, on a machine already at a load of 450, it failed 24
+times of 72, always on the `failure` that says "this coordinator is behind the others".
+
+We suspected a restarted node that calls itself ready too soon, but the test reads from each node before
+it kills it. A trace showed starved nodes whose last reading of the clock really was 0.7 to 4.6 s behind
+the majority's time. Such a node stays ready and sends only its readers away, [on purpose](breaking-point.md),
+and the API says that a reader comes back with its last id. The test assumed that it would never have to.
+
+Its reader now does as a browser does, on the same node, so that each node must still serve its share. A
+failure must be a retryable `unavailable` and must end the stream, and the checks for gaps and repeats are
+as they were. Run in the same way it passed 48 times of 48, and came back from a failure in 14 of them.
+Five of the 52 failures were from a node out of service, which the plain reads beside it assumed away
+too. They now ask again after a 503, and after nothing else.
+
+**Left alone.** Of 327 spells of straggling, 144 were over within 10 ms: after a stall that all nodes
+share, somebody's reading lands last. That can cost a reader one reconnection. A grace period would save
+it, but would also hold readers at a real straggler, where the marks of lateness have little slack.
+
+## A scenario that passed by doing nothing
+
+A scenario may have any count of `transactions`, but the default `max_batch_bytes` holds some 435,000.
+With 500,000, both `sim` and `drill` had every batch refused, and exited with 0. The lab now raises that
+limit, `max_proof_bytes` and `max_backlog_limit` as far as the scenario needs. Raising the defaults would
+have loosened every real network's bounds for the sake of a test. It allows 155 bytes a transaction, where
+the mean is 154: the worst case, 204, would have cut the largest batch that a drill can play by a quarter.

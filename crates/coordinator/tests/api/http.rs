@@ -10,7 +10,8 @@ use coppice_proof::{Sequence, Transactions};
 use coppice_protocol::tls::{self, SERVER_NAME, Verifier};
 use coppice_testbed::{Cluster, FUNDS, eventually};
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
+use hyper::Response;
+use hyper::body::{Bytes, Incoming};
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -20,22 +21,26 @@ use crate::scene::{NODES, START, Scene, kestrel, transactions};
 
 const LAST_REQUEST: &[u8] = b"GET /v1/node HTTP/1.1\r\nhost: oak\r\nconnection: close\r\n\r\n";
 
-async fn read(cluster: &Cluster, path: &str) -> (u16, Value) {
-    let answer = cluster.get(0, path).await;
-    assert_eq!(answer.headers()["content-type"], "application/json", "{path}");
-    (answer.status().as_u16(), serde_json::from_slice(answer.body()).expect("JSON"))
-}
-
-/// Asks again for as long as the node says to, which a busy machine can make it do.
-async fn read_patiently(cluster: &Cluster, path: &str) -> (u16, Value) {
-    let probe = async || match read(cluster, path).await {
-        (503, answer) => {
-            assert_unavailable(&answer);
-            None
+/// Asks again for as long as the node is unavailable, which a busy machine can make any node.
+async fn get_patiently(cluster: &Cluster, node: usize, path: &str) -> Response<Bytes> {
+    let probe = async || {
+        let answer = cluster.get(node, path).await;
+        if answer.status() != 503 {
+            return Some(answer);
         }
-        settled => Some(settled),
+        assert_unavailable(&parse(&answer).1);
+        None
     };
     eventually(&format!("an answer to {path}"), probe).await
+}
+
+async fn read(cluster: &Cluster, path: &str) -> (u16, Value) {
+    parse(&get_patiently(cluster, 0, path).await)
+}
+
+fn parse(answer: &Response<Bytes>) -> (u16, Value) {
+    assert_eq!(answer.headers()["content-type"], "application/json", "{answer:?}");
+    (answer.status().as_u16(), serde_json::from_slice(answer.body()).expect("JSON"))
 }
 
 #[track_caller]
@@ -162,7 +167,7 @@ async fn a_batch_can_be_followed_to_its_proof_in_json() -> Result<()> {
     let proof = scene.operator.verified_proof(Sequence(0), START, &data).await?;
     let batch = ok(&scene, "/v1/batches/kestrel/0").await;
     assert_eq!(batch["record"]["admission"]["end"], proof.end.to_string());
-    let download = scene.cluster.get(1, "/v1/batches/kestrel/0/proof").await;
+    let download = get_patiently(&scene.cluster, 1, "/v1/batches/kestrel/0/proof").await;
     assert_eq!(download.body(), &proof.bytes);
     let name = &download.headers()["content-disposition"];
     assert_eq!(name, r#"attachment; filename="kestrel-0.proof""#);
@@ -195,7 +200,7 @@ async fn an_error_has_its_stable_code_and_a_fitting_status() -> Result<()> {
         ("/v1/ledger?form=7", 400, "malformed"),
         ("/v1/weather", 404, "not_found"),
     ] {
-        let (actual, answer) = read_patiently(&scene.cluster, path).await;
+        let (actual, answer) = read(&scene.cluster, path).await;
         assert_eq!((actual, &answer["error"]["code"]), (status, &json!(code)), "{path}");
         assert_eq!(answer["error"]["retryable"], false);
     }
@@ -242,7 +247,7 @@ async fn a_node_without_a_majority_says_so_in_a_way_that_brings_browsers_back() 
         assert!(events.next().await.is_err());
     }
     for path in [path, "/v1/market"] {
-        let (status, answer) = read(&cluster, path).await;
+        let (status, answer) = parse(&cluster.get(0, path).await);
         assert_eq!((status, &answer["error"]["code"]), (503, &json!("unavailable")));
     }
     Ok(())
