@@ -79,11 +79,15 @@ impl Record {
 
     /// Learns from a valid proof. A job so small that its time is mostly the network's `overhead`
     /// says little about the prover, and counts for so little that a flood of them moves nothing.
+    ///
+    /// After the first, a proof counts as no slower than twice the pace. Otherwise holding proofs
+    /// back would put off the prover's due times, until holding them back was no longer a miss.
     pub(super) fn timed(&mut self, taken: Span, reference: Span, overhead: Span) {
         self.samples = (self.samples + 1).min(PACE_MEMORY);
         let proving = scale(CERTAIN, reference.0, (reference + overhead).0);
         let weight = proving * proving / CERTAIN;
         let sample = Pace::measured(taken - overhead, reference);
+        let sample = if self.samples > 1 { sample.min(self.pace.scaled(2, 1)) } else { sample };
         self.pace.approach(sample, weight, CERTAIN * self.samples);
     }
 
