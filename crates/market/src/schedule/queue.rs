@@ -2,11 +2,12 @@
 //!
 //! When provers are short, rollups take turns by the slot time that each has been served, whatever
 //! windows they declare. A rollup that was quiet rejoins level with the rest instead of cashing in
-//! its absence. Within a rollup the oldest batch and the lowest level go first. A rollup whose next
+//! its absence. Within a rollup the oldest batch and the highest level go first. A rollup whose next
 //! job is a leaf is passed over while there is no [`Room`] for it.
 //!
 //! Proof systems take turns in the same way, for the provers and the checking that they share.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_proof::{BatchId, JobId, Position, RollupName, Sequence, SystemName};
@@ -39,7 +40,7 @@ struct Lane {
 impl Lane {
     /// Its entry among the rollups that wait, if it has a job waiting.
     fn turn(&self, name: RollupName) -> Option<Turn> {
-        let &(_, level, _) = self.jobs.first()?;
+        let &(_, Reverse(level), _) = self.jobs.first()?;
         Some(((level == 0).then_some(self.leaf_length), self.served, name))
     }
 }
@@ -76,10 +77,10 @@ impl Turns {
 }
 
 /// A job's place within its rollup.
-type Place = (Sequence, u8, u16);
+type Place = (Sequence, Reverse<u8>, u16);
 
 fn place(job: JobId) -> Place {
-    (job.batch.sequence, job.position.level, job.position.index)
+    (job.batch.sequence, Reverse(job.position.level), job.position.index)
 }
 
 impl Queue {
@@ -148,7 +149,7 @@ impl Queue {
             rollups.first().copied().filter(|_| length.is_none_or(|it| room.admits(it, slots)))
         };
         let (_, rollup) = waiting.iter().filter_map(first).min()?;
-        let &(sequence, level, index) = self.lanes[&rollup].jobs.first()?;
+        let &(sequence, Reverse(level), index) = self.lanes[&rollup].jobs.first()?;
         Some(BatchId { rollup, sequence }.job(Position { level, index }))
     }
 
