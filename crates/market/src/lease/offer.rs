@@ -57,7 +57,7 @@ impl Market {
         let prover = self.lease_mut(id).prover;
         self.update_prover(prover, |prover| prover.paused_by = Some(id));
         self.enter_phase(id, Phase::Lapsed);
-        self.learn_from_lapse(id.job, prover);
+        self.learn_from_lapse(id);
         self.events.push(Event::Lapsed { lease: id, prover });
 
         let leases = &self.rollups.contest_mut(id.job).leases;

@@ -45,8 +45,8 @@ impl Market {
         delay
     }
 
-    pub(crate) fn learn_from_lapse(&mut self, job: JobId, prover: Address) {
-        self.update_record(job, prover, |record| record.missed(Miss::Lapsed));
+    pub(crate) fn learn_from_lapse(&mut self, id: LeaseId) {
+        self.learn_from_miss(id, Miss::Lapsed);
     }
 
     /// The miss counts at once. Waiting for expiry would let a hoarder collect jobs meanwhile.
@@ -57,13 +57,18 @@ impl Market {
         if is_new && !timing.is_warming_up() {
             timing.newcomers.approach(timing.usual.scaled(3, 1), 1, 32);
         }
-        self.update_record(id.job, prover, |record| record.missed(Miss::Overdue { level }));
+        self.learn_from_miss(id, Miss::Overdue { level });
     }
 
     /// Its proof could not be checked, although others' could.
     pub(crate) fn learn_from_strike(&mut self, id: LeaseId) {
-        let (prover, level) = (self.lease_mut(id).prover, id.job.position.level);
-        self.update_record(id.job, prover, |record| record.missed(Miss::Forged { level }));
+        self.learn_from_miss(id, Miss::Forged { level: id.job.position.level });
+    }
+
+    fn learn_from_miss(&mut self, id: LeaseId, miss: Miss) {
+        let now = self.clock.lease_time();
+        let &mut Lease { prover, offered_at, .. } = self.lease_mut(id);
+        self.update_record(id.job, prover, |record| record.missed(miss, offered_at, now));
     }
 
     /// It was the coordinators that kept the job waiting, which says nothing of its prover.
@@ -97,8 +102,7 @@ impl Market {
                 self.learn_from_proof(id.job, lease)
             }
             LeaseOutcome::Forged { .. } => {
-                let miss = Miss::Forged { level: id.job.position.level };
-                self.update_record(id.job, lease.prover, |record| record.missed(miss));
+                self.learn_from_miss(id, Miss::Forged { level: id.job.position.level });
                 self.timing_mut(id.job).lease_ended(true);
             }
             LeaseOutcome::Expired { .. } => self.timing_mut(id.job).lease_ended(true),

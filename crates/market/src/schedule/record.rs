@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::pace::Pace;
-use crate::Span;
 use crate::time::scale;
+use crate::{LeaseTime, Span};
 
 /// How many proofs a pace is averaged over.
 const PACE_MEMORY: u64 = 24;
@@ -14,6 +14,8 @@ const PACE_MEMORY: u64 = 24;
 const CERTAIN: u64 = 1_000;
 /// Doubt up to here costs nothing. It covers one miss, which happens to everyone.
 const FORGIVEN: u64 = 350;
+/// The most doubt that one outage brings: enough to go last, and too little to be shut out.
+const ONE_OUTAGE: u64 = 550;
 /// For how many proofs a prover's silence is ignored, once it has proved a false alarm.
 const HUSH: u8 = 32;
 
@@ -26,6 +28,8 @@ pub(crate) struct Record {
     doubt: u64,
     /// The level of its latest miss.
     missed_level: u8,
+    /// The leases that it held at this moment fail together, if they fail.
+    outage_at: LeaseTime,
     /// For how many more proofs its silence counts for nothing.
     hushed: u8,
 }
@@ -110,9 +114,15 @@ impl Record {
         self.doubt = self.doubt * kept / CERTAIN;
     }
 
-    pub(super) fn missed(&mut self, miss: Miss) {
+    pub(super) fn missed(&mut self, miss: Miss, offered_at: LeaseTime, now: LeaseTime) {
         let (weight, level) = miss.weight_and_level();
+        let before = self.doubt;
         self.doubt += (CERTAIN - self.doubt) * weight / CERTAIN;
+        if offered_at < self.outage_at && !matches!(miss, Miss::Forged { .. }) {
+            self.doubt = self.doubt.min(before.max(ONE_OUTAGE));
+        } else {
+            self.outage_at = now;
+        }
         self.missed_level = level;
     }
 
