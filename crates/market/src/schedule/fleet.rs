@@ -16,6 +16,8 @@ use crate::{LeaseTime, Rules, Span};
 const PROVERS_PER_RESERVE: u64 = 16;
 /// How long a prover with the reference score may be passed over before it is owed a trial.
 const PATIENCE: Span = Span::seconds(60);
+/// The same for one that is shut out by what may have been a single outage.
+const AFTER_AN_OUTAGE: Span = Span::seconds(10);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fleet {
@@ -140,12 +142,18 @@ impl Fleet {
 /// A newcomer is owed a leaf at once. Anyone else is owed one after a wait that grows with the
 /// square of its score, so that a record can always be mended and a bad one is seldom tried.
 fn listing(career: &Career, joined_at: LeaseTime, rules: &Rules, ticket: u64) -> Listing {
-    let score = career.record.score();
-    let (pace, patience) = (score.unwrap_or_default(), PATIENCE.scaled(1, rules.speedup.into()));
-    let wait = pace.over(pace.over(patience)).clamp(patience, patience.scaled(40, 1));
+    let Career { record, .. } = career;
+    let score = record.score();
+    let wait = if record.doubt.is_pardonable() && record.is_doubted() {
+        AFTER_AN_OUTAGE.scaled(1, rules.speedup.into())
+    } else {
+        let pace = score.unwrap_or_default();
+        let patience = PATIENCE.scaled(1, rules.speedup.into());
+        pace.over(pace.over(patience)).clamp(patience, patience.scaled(40, 1))
+    };
     let trial = match career.last_offer_at {
         None => Trial::First { joined_at },
         Some(at) => Trial::Later { owed_at: at + wait },
     };
-    Listing { score, ticket, trial, is_unpaid: !career.record.is_new() && !career.has_won }
+    Listing { score, ticket, trial, is_unpaid: !record.is_new() && !career.has_won }
 }

@@ -2,8 +2,8 @@
 
 use coppice_proof::{Address, JobId, Work};
 
+use super::doubt::Miss;
 use super::pace::Pace;
-use super::record::Miss;
 use super::{Record, Timing};
 use crate::lease::Lease;
 use crate::time::scale;
@@ -68,7 +68,7 @@ impl Market {
     fn learn_from_miss(&mut self, id: LeaseId, miss: Miss) {
         let now = self.clock.lease_time();
         let &mut Lease { prover, offered_at, .. } = self.lease_mut(id);
-        self.update_record(id.job, prover, |record| record.missed(miss, offered_at, now));
+        self.update_record(id.job, prover, |record| record.doubt.missed(miss, offered_at, now));
     }
 
     /// It was the coordinators that kept the job waiting, which says nothing of its prover.
@@ -76,7 +76,9 @@ impl Market {
         let (&mut Lease { prover, overdue, .. }, level) =
             (self.lease_mut(id), id.job.position.level);
         if overdue {
-            self.update_record(id.job, prover, |record| record.excuse(Miss::Overdue { level }));
+            self.update_record(id.job, prover, |record| {
+                record.doubt.excuse(Miss::Overdue { level })
+            });
         }
     }
 
@@ -121,9 +123,9 @@ impl Market {
             record.timed(taken, reference, overhead);
             record.delivered(lease.hinted_by.is_some());
             if !lease.overdue {
-                record.was_on_time(level);
+                record.doubt.was_on_time(level);
             } else if before.is_new() || !held_back {
-                record.excuse(Miss::Overdue { level });
+                record.doubt.excuse(Miss::Overdue { level });
             }
             pace = record.pace;
         });

@@ -8,7 +8,8 @@
 //!   exceptions for provers that have not been measured.
 //! - `queue` says which job goes first, `choose` which prover gets it, and `time_limits` for how
 //!   long. `room` keeps long jobs from taking every slot.
-//! - `learn` keeps each prover's `record` and each rollup's `timing`, on which all of that rests.
+//! - `learn` keeps each prover's `record`, with the `doubt` that its misses have earned, and each
+//!   rollup's `timing`. All of that rests on them.
 //! - `report` and `outlook` tell a prover what has been measured, and what follows from it.
 //!
 //! Nothing here is told how long a proof takes or how provers behave. It is all measured, so the
@@ -16,6 +17,7 @@
 
 mod budget;
 mod choose;
+mod doubt;
 mod estimate;
 mod fleet;
 mod learn;

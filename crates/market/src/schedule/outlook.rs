@@ -120,7 +120,7 @@ impl Market {
             let text = format!(
                 "Recent misses have lowered its reliability to {}%, so others go first. Each job \
                  that it delivers on time mends that. {}",
-                record.reliability() / 10,
+                record.doubt.reliability() / 10,
                 trial()
             );
             (Outlook::Distrusted, text)

@@ -4,18 +4,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::doubt::Doubt;
 use super::pace::Pace;
+use crate::Span;
 use crate::time::scale;
-use crate::{LeaseTime, Span};
 
 /// How many proofs a pace is averaged over.
 const PACE_MEMORY: u64 = 24;
-/// Doubt is counted in thousandths.
-const CERTAIN: u64 = 1_000;
-/// Doubt up to here costs nothing. It covers one miss, which happens to everyone.
-const FORGIVEN: u64 = 350;
-/// The most doubt that one outage brings: enough to go last, and too little to be shut out.
-const ONE_OUTAGE: u64 = 550;
 /// For how many proofs a prover's silence is ignored, once it has proved a false alarm.
 const HUSH: u8 = 32;
 
@@ -24,33 +19,9 @@ pub(crate) struct Record {
     pub(super) pace: Pace,
     /// How many proofs the pace rests on.
     pub(super) samples: u64,
-    /// Roughly, the chance that it lets its next job down.
-    doubt: u64,
-    /// The level of its latest miss.
-    missed_level: u8,
-    /// The leases that it held at this moment fail together, if they fail.
-    outage_at: LeaseTime,
+    pub(super) doubt: Doubt,
     /// For how many more proofs its silence counts for nothing.
     hushed: u8,
-}
-
-/// A way of letting a job down.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Miss {
-    Lapsed,
-    Overdue { level: u8 },
-    Forged { level: u8 },
-}
-
-impl Miss {
-    /// How much of the remaining trust it costs, in thousandths, and the level that it counts at.
-    fn weight_and_level(self) -> (u64, u8) {
-        match self {
-            Miss::Lapsed => (150, 0),
-            Miss::Overdue { level } => (200 + 20 * u64::from(level), level),
-            Miss::Forged { level } => (700, level),
-        }
-    }
 }
 
 impl Record {
@@ -61,24 +32,15 @@ impl Record {
 
     /// The pace at which giving it jobs yields proofs, with its misses priced in. Nothing if it has
     /// neither delivered nor missed.
-    ///
-    /// The price is steep, so that a habit of stalling soon outweighs any speed.
     pub(super) fn score(&self) -> Option<Pace> {
-        let doubt = self.doubt.min(950);
-        let penalty = 6 * doubt.saturating_sub(FORGIVEN) * doubt / (CERTAIN - doubt);
-        let unproven = if self.is_new() { 2 * CERTAIN } else { 0 };
-        let is_tried = !self.is_new() || doubt > 0;
-        is_tried.then(|| self.pace.scaled(CERTAIN + penalty + unproven, CERTAIN))
-    }
-
-    /// Roughly, the chance that it delivers its next job on time, in thousandths.
-    pub(super) fn reliability(&self) -> u64 {
-        CERTAIN - self.doubt
+        let unproven = if self.is_new() { 2_000 } else { 0 };
+        let is_tried = !self.is_new() || !self.doubt.is_none();
+        is_tried.then(|| self.pace.scaled(1_000 + self.doubt.penalty() + unproven, 1_000))
     }
 
     /// Whether its misses are counting against its score.
     pub(super) fn is_doubted(&self) -> bool {
-        self.doubt > FORGIVEN || (self.is_new() && self.doubt > 0)
+        !self.doubt.is_forgiven() || (self.is_new() && !self.doubt.is_none())
     }
 
     /// Learns from a valid proof. A job so small that its time is mostly the network's `overhead`
@@ -88,11 +50,11 @@ impl Record {
     /// back would put off the prover's due times, until holding them back was no longer a miss.
     pub(super) fn timed(&mut self, taken: Span, reference: Span, overhead: Span) {
         self.samples = (self.samples + 1).min(PACE_MEMORY);
-        let proving = scale(CERTAIN, reference.0, (reference + overhead).0);
-        let weight = proving * proving / CERTAIN;
+        let proving = scale(1_000, reference.0, (reference + overhead).0);
+        let weight = proving * proving / 1_000;
         let sample = Pace::measured(taken - overhead, reference);
         let sample = if self.samples > 1 { sample.min(self.pace.scaled(2, 1)) } else { sample };
-        self.pace.approach(sample, weight, CERTAIN * self.samples);
+        self.pace.approach(sample, weight, 1_000 * self.samples);
     }
 
     /// Notes a valid proof. One from a lease that had gone silent means that its job was raced for
@@ -106,29 +68,17 @@ impl Record {
     pub(crate) fn silence_counts(&self) -> bool {
         self.hushed == 0
     }
+}
 
-    /// A saboteur earns trust on many cheap jobs to spend it on a few dear ones, so cheap jobs do
-    /// little to buy back what a dear one lost.
-    pub(super) fn was_on_time(&mut self, level: u8) {
-        let kept = if level >= self.missed_level { 850 } else { 990 };
-        self.doubt = self.doubt * kept / CERTAIN;
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    pub(super) fn missed(&mut self, miss: Miss, offered_at: LeaseTime, now: LeaseTime) {
-        let (weight, level) = miss.weight_and_level();
-        let before = self.doubt;
-        self.doubt += (CERTAIN - self.doubt) * weight / CERTAIN;
-        if offered_at < self.outage_at && !matches!(miss, Miss::Forged { .. }) {
-            self.doubt = self.doubt.min(before.max(ONE_OUTAGE));
-        } else {
-            self.outage_at = now;
-        }
-        self.missed_level = level;
-    }
-
-    /// Takes back a miss that turned out to be a proof running a little long.
-    pub(super) fn excuse(&mut self, miss: Miss) {
-        let (weight, _) = miss.weight_and_level();
-        self.doubt = self.doubt.saturating_sub(weight) * CERTAIN / (CERTAIN - weight);
+    #[test]
+    fn a_proof_that_was_held_back_buys_little_time_for_the_next() {
+        let (mut record, job) = (Record::default(), Span::seconds(10));
+        (0..9).for_each(|_| record.timed(job, job, Span::ZERO));
+        record.timed(Span::seconds(100), job, Span::ZERO);
+        assert_eq!(record.pace.over(job), Span::seconds(11));
     }
 }

@@ -125,7 +125,7 @@ fn performance(prover: &Prover, demand: &Demand<'_>) -> Vec<Performance> {
             system,
             pace: (!record.is_new()).then(|| record.pace.thousandths()),
             usual_pace: demand.get(&system).map(|timing| timing.usual.thousandths()),
-            reliability: record.reliability(),
+            reliability: record.doubt.reliability(),
         }
     };
     prover.systems.iter().map(measure).collect()

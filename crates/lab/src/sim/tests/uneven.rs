@@ -59,3 +59,11 @@ fn a_new_fleet_that_is_slow_is_not_raced_against_itself() {
     let report = play(Policy::Race, &[rollups], "count = 3000, speed = [0.3, 0.6], drag = 0.03");
     assert!(report.extra_work < 0.3, "{report}");
 }
+
+#[test]
+fn big_machines_that_vanish_for_a_while_are_put_back_to_work() {
+    let rollups = "name = 'steady', count = 3, every = '30s', stagger = true, window = '100s'";
+    let machines = "count = 24, slots = 32, drag = 0.03, uptime = '2m', downtime = '15s'";
+    let report = play(Policy::Race, &[rollups], machines);
+    assert_eq!(report.on_time_worst, 1.0, "{report}");
+}
