@@ -37,8 +37,6 @@ const SECOND_LOOK: u64 = 25;
 const SAFETY: u64 = 120;
 /// The most that a deadline brings a target forward, which bounds what a short window can buy.
 const MAX_PULL: u64 = 80;
-/// How far the slowest path may be behind the deadline, and still catch up with luck.
-const REACH: u64 = 40;
 
 /// The most leases that repeated failure adds.
 const MAX_WIDENING: usize = 3;
@@ -46,13 +44,10 @@ const MAX_WIDENING: usize = 3;
 /// for the widest race and for two such that have failed. Beyond that, the job waits for an expiry.
 pub(super) const MAX_LIVE_LEASES: usize = 3 * (MAX_SAFE_COPIES + MAX_WIDENING);
 
-/// How far behind a batch is, and how far behind it is content to be. Both are told as the moment
-/// at which a leaf would have to start to finish with it, and both only ever move back.
+/// A batch's target, told as the moment at which a leaf would have to start to finish with it. It
+/// only ever moves back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Aim {
-    slowest_path: LeaseTime,
-    target: LeaseTime,
-}
+pub(crate) struct Aim(LeaseTime);
 
 impl Market {
     pub(super) fn race(&self, batch: &Batch, position: Position, contest: &Contest) -> Want {
@@ -100,8 +95,7 @@ impl Market {
             stands.before(share(TRAIL))
         };
         let aim = &mut self.rollups.batch_mut(job.batch).aim;
-        aim.slowest_path = aim.slowest_path.max(stands);
-        aim.target = aim.target.max(target);
+        aim.0 = aim.0.max(target);
     }
 
     /// The job's last call, with the target eased by `ease` thousandths of the critical path.
@@ -111,10 +105,11 @@ impl Market {
         let time_left = batch.record.admission.deadline - self.clock.now();
         let deadline = (self.clock.lease_time() + time_left).before(needed);
 
-        let mut target = batch.aim.target + share(ease);
-        // A deadline that can still be met outranks the budget. One that cannot is worth nothing.
-        if time_left > Span::ZERO && batch.aim.slowest_path <= deadline + share(REACH) {
-            let soonest = batch.aim.target.before(share(MAX_PULL));
+        let mut target = batch.aim.0 + share(ease);
+        // A deadline outranks the budget until it has passed. A batch that looks too late often is
+        // not, and the batches behind it are final no sooner than it is.
+        if time_left > Span::ZERO {
+            let soonest = batch.aim.0.before(share(MAX_PULL));
             target = target.min(deadline.before(share(SAFETY)).max(soonest));
         }
         target + self.sprint(batch, position.level)
