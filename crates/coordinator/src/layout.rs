@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 7; // fd4d22dfba274eec
+pub(crate) const LAYOUT: u32 = 8; // 9b4e80b138e73211
