@@ -78,7 +78,7 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md) · `4a4c517`
 - [Why five busy coordinators swung between saturation and a pause](swings.md) · `423a583`
 - [Twenty seconds without one node jammed the other four for good](standby-jam.md) · `d002a5d`
-- [The brief, the peer, and two flaky tests that were real bugs](after-the-speed-work.md) · `5f2f420`
+- [The brief, the peer, and three flaky tests](after-the-speed-work.md) · `5f2f420`
 
 ## Losers that can be checked out
 

@@ -47,7 +47,7 @@ Its reader now does as a browser does, on the same node, so that each node must 
 failure must be a retryable `unavailable` and must end the stream, and the checks for gaps and repeats are
 as they were. Run in the same way it passed 48 times of 48, and came back from a failure in 14 of them.
 Five of the 52 failures were from a node out of service, which the plain reads beside it assumed away
-too. They now ask again after a 503, and after nothing else.
+too. They now ask again after a 503, and after nothing else. The final test then passed 72 times of 72.
 
 **Left alone.** Of 327 spells of straggling, 144 were over within 10 ms: after a stall that all nodes
 share, somebody's reading lands last. That can cost a reader one reconnection. A grace period would save
@@ -60,3 +60,11 @@ With 500,000, both `sim` and `drill` had every batch refused, and exited with 0.
 limit, `max_proof_bytes` and `max_backlog_limit` as far as the scenario needs. Raising the defaults would
 have loosened every real network's bounds for the sake of a test. It allows 155 bytes a transaction, where
 the mean is 154: the worst case, 204, would have cut the largest batch that a drill can play by a quarter.
+
+Five nodes on a busy machine then finished batches of 500,000, 1,000,000 and 1,731,418 transactions, and
+proofs of 5, 16 and 32 MB, with no promise broken. **The largest proofs, of 128 MiB, failed their one drill**, at a
+load of over 100. Every batch was final, but a merge that took seconds to fetch was raced eight wide, and
+two honest provers were slashed. One had begun to send 8 s before expiry and was answered 16 s later,
+which the check reports under `fair_slashes`. Its bytes probably reached no majority in time, but we did
+not trace them. `lease_allowance` does not grow with a proof's size, so a network for such proofs must
+raise that too. The lab does not, and the check is as it was.
