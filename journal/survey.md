@@ -101,7 +101,7 @@ seeds each), and on eighteen variations in which eight fast farms of 50 slots dr
 |---|---|---|---|
 | as it was | 91.0% | 100% | 4.2% |
 | give doubted provers leaves while the queue is long | 97.2% | 97.2% | 5.3% |
-| cap the doubt from misses that fall together (`f9b8a0d`) | 97.9% | 96.5% | 5.3% |
+| cap the doubt from misses that fall together (`7b97251`) | 97.9% | 96.5% | 5.3% |
 | the cap, only for leases that had gone silent | 97.1% | 99.3% | 4.3% |
 | **count them in full, offer a trial soon, and count them once if it is on time** | 98.9% | 99.3% | 4.6% |
 
@@ -144,7 +144,7 @@ were 89.9% on time at 9.5% extra work, and 32 of the variations 98.3% at 5.3%. A
 
 | also | hard cases | variations | why not |
 |---|---|---|---|
-| the lowest level first, which finishes one tree soonest (`c45f406`) | 90.7%, 10.4% | 98.2%, 5.4% | a lone batch on 48 provers gains (2.97 to 2.56), but bursts lose, and waste five points more |
+| the lowest level first, which finishes one tree soonest (`0edd45e`) | 90.7%, 10.4% | 98.2%, 5.4% | a lone batch on 48 provers gains (2.97 to 2.56), but bursts lose, and waste five points more |
 | aiming 30% of a path before the deadline, not 12% | 90.7%, 9.7% | 95.8%, 6.6% | the twins crowd out first copies |
 | debt stretching due times a third as much | 91.1%, 10.0% | 97.7%, 5.4% | more work for no clear gain |
 | any merge passing up a slow prover | 88.5%, 9.7% | 97.9%, 5.4% | worse |
