@@ -172,3 +172,24 @@ and of leases that had just settled, and now does not. The one for a claim with 
 that the offer had ended, and now does. Both records of `d9f1697` pass the tightened checks, and catch 37
 doctored copies of 37. Twice a document moved to fit the behaviour: `lease.proto` had said that such a claim
 is refused, and the economics had not said that a forgery spares the bonds of the prover's other leases.
+
+## The last changes, read a second time
+
+A fourth reader compared the name and the body of every test at `ab73db6` with what they are now. None
+has gone, and no scenario or limit has changed. These were more than renames:
+
+| change | finding |
+|---|---|
+| Fees in `every_kind_of_request_applies_once`, `a_full_tree_is_proved_paid_for_and_forgotten` and the rogue's trial | As strict: balances are still exact to the unit, and the ledger's reasons are still listed in order. The probe's larger funds only pay its fees |
+| `too_little_money_or_stake`, `an_oversized_proof` | Stricter: each has one more refusal |
+| The ledger's model knows the order fee | **Weaker.** Its round amounts used to empty a balance exactly, and with a fee on top no transfer could. It now also draws the most that can be paid, and one unit more |
+| The explorer's right-to-left name | As strict. A name with an override can no longer reach a page, and the market's tests check that it is refused |
+| `--speedup` shortens retransmissions | Right: it is to divide every duration, and the checker assumed so. `crowd.toml` is eased, as a loss now stalls it for about 55 ms and not 205. Its assertions are the same, and it has no faults. The drill that has faults has no loss |
+| A reader of events comes back after a failure, and JSON reads ask again after a 503 | The original was wrong, since a node that lags may end a stream. The replacement was **weaker** than it had to be: it also excused a node that could not read its history. Now only slowness is excused |
+| The governor's bound of 1.5 s | The bound is back, and the capacities are the first test's, but **110 s to settle is kinder than 90**, where the delay is still 19.7 s. The argument holds that no busy governor can meet 90 at every moment of the fall, so the first test was wrong. But 110 fits one moment too. With the fall put off by 0 to 59 s, the proofs under way take 77 to 123 s, and 90 s is too few 42 times and 110 s 23 times. The queues are short again 2 to 7 s after those proofs, every time. Only the one moment is tested, and its allowance of 5 s would fail at 11 of the others |
+
+By reading, the same changes lose no data and give no wrong answer. The log still acknowledges a
+write only after its sync, and the split of `Node` kept every task, barrier and step of stopping. Two
+narrow cases remain in when a proof counts as received. A gateway with no room for an upload notes its
+arrival without hashing it, so wrong bytes count there. And a proof of 16 KiB or more is not noted if
+its call is cancelled while it waits to be hashed, so only the resend counts.

@@ -150,7 +150,7 @@ mod tests {
         follows(gentle.into_iter().chain([(50.0, 300 + 90)]));
     }
 
-    /// Those proofs take 105 s. No governor could settle in 90: see `journal/collapse.md`.
+    /// Those proofs take 105 s, for a fall at this moment: see `journal/collapse.md`.
     #[test]
     fn queues_are_short_again_as_soon_as_the_proofs_from_before_a_steep_fall_are_done() {
         follows([(1_000.0, 90), (50.0, 105 + 5), (3_000.0, 90), (300.0, 90)]);

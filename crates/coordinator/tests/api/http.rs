@@ -43,9 +43,14 @@ fn parse(answer: &Response<Bytes>) -> (u16, Value) {
     (answer.status().as_u16(), serde_json::from_slice(answer.body()).expect("JSON"))
 }
 
+/// Only slowness is excused. A node whose history cannot be read is `unavailable` too.
 #[track_caller]
 fn assert_unavailable(answer: &Value) {
+    const SLOWNESS: [&str; 4] =
+        ["behind the others", "not in touch with a majority", "reach a leader", "answer in time"];
     let error = &answer["error"];
+    let message = error["message"].as_str().unwrap_or_default();
+    assert!(SLOWNESS.iter().any(|excuse| message.contains(excuse)), "{error}");
     assert_eq!((&error["code"], &error["retryable"]), (&json!("unavailable"), &json!(true)));
 }
 

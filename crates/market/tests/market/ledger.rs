@@ -21,7 +21,11 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     let owner = || prop::sample::select(&OWNERS[..]);
     let amount = || {
         let round = (0..=4u64).prop_map(|quarters| FUNDS.0 / 4 * quarters);
-        prop_oneof![4 => round, 2 => 0..3u64, 1 => Just(u64::MAX), 1 => any::<u64>()]
+        // The most that can be paid out of a round sum along with its fee, and one more.
+        let fee = Rules::default().order_fee.0;
+        let net =
+            (round.clone(), 0..2u64).prop_map(move |(it, over)| it.saturating_sub(fee) + over);
+        prop_oneof![4 => round, 2 => net, 2 => 0..3u64, 1 => Just(u64::MAX), 1 => any::<u64>()]
             .prop_map(Amount)
     };
     let instruction = prop_oneof![
