@@ -104,19 +104,27 @@ impl Upkeep {
         let Some(target) = self.config.stake_target else { return Ok(Amount::ZERO) };
         let account = self.signer.client().account(self.signer.account()).await?;
         let shortfall = target.saturating_sub(account.stake);
-        let amount = shortfall.min(account.balance);
-        if amount == Amount::ZERO {
-            return Ok(shortfall);
-        }
-        match self.signer.order(Instruction::Stake(amount)).await {
-            Ok(()) => {
-                tracing::info!(%amount, "staked");
-                Ok(shortfall - amount)
+        let staked = match self.stake(shortfall.min(account.balance)).await? {
+            Some(staked) => Some(staked),
+            // The owner spent the balance meanwhile, or has given so many orders that this has a fee.
+            None => {
+                let fee = self.signer.client().genesis().await?.rules.order_fee;
+                self.stake(shortfall.min(account.balance.saturating_sub(fee))).await?
             }
-            // The owner spent the balance in the meantime, or gave so many orders that this has a fee.
-            Err(error) if error.is(RefusalCode::InsufficientFunds) => Ok(shortfall),
-            Err(error) => Err(error),
+        };
+        Ok(shortfall - staked.unwrap_or_default())
+    }
+
+    /// Gives back the `amount`, unless the balance did not cover it.
+    async fn stake(&self, amount: Amount) -> Result<Option<Amount>, Error> {
+        if amount > Amount::ZERO {
+            match self.signer.order(Instruction::Stake(amount)).await {
+                Ok(()) => tracing::info!(%amount, "staked"),
+                Err(error) if error.is(RefusalCode::InsufficientFunds) => return Ok(None),
+                Err(error) => return Err(error),
+            }
         }
+        Ok(Some(amount))
     }
 
     async fn view(&self) -> Result<Option<ProverView>, Error> {

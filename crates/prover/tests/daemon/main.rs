@@ -141,6 +141,20 @@ async fn slashed_stake_is_made_good_out_of_the_balance() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_prover_with_no_free_order_left_stakes_all_but_the_fee() -> Result<()> {
+    let mut stage = Stage::set(|_| {}).await?;
+    for _ in 0..16 {
+        stage.prover.order(Instruction::Stake(Amount(1))).await?;
+    }
+    let account = stage.client.account(stage.prover.account()).await?;
+    let everything = account.balance + account.stake;
+    let config = Config { stake_target: Some(everything), ..stage.config() };
+
+    stage.submit().await?;
+    stage.finish(&stage.start_as(stage.prover.clone(), config)).await
+}
+
+#[tokio::test]
 async fn a_hot_key_works_once_its_owner_has_staked_and_authorized_it() -> Result<()> {
     let mut stage = Stage::set(|_| {}).await?;
     let (key, unstaked) = (Key::random(), Config { slots: 1, stake_target: None });
