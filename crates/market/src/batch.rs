@@ -153,6 +153,17 @@ impl Batch {
         }
     }
 
+    /// About how many bytes a ready job's prover has to fetch and to deliver.
+    pub(crate) fn bytes_to_move(&self, position: Position) -> u64 {
+        let padded = u64::from(self.profile.padding().proof_bytes);
+        let Some(children) = position.children() else {
+            return self.manifest.input_range(position.index).len() as u64 + padded;
+        };
+        let [left, right] = children.map(|child| self.proof(child).map_or(0, |it| it.blob.size));
+        // A backend does not say how long its proofs are, but a merge's is much like a child's.
+        left + right + padded.max(left)
+    }
+
     pub(crate) fn inputs(&self, position: Position) -> Option<Inputs> {
         let child = |child| {
             let AcceptedProof { prover, id, blob } = self.proof(child).expect("the job is ready");

@@ -108,6 +108,12 @@ impl Market {
         self.rollups.find_batch(job.batch)?.inputs(job.position)
     }
 
+    /// About how many bytes the prover of an open job has to fetch and to deliver.
+    pub fn bytes_to_move(&self, job: JobId) -> Option<u64> {
+        let batch = self.rollups.find_batch(job.batch)?;
+        batch.is_ready(job.position).then(|| batch.bytes_to_move(job.position))
+    }
+
     /// Every blob that open work depends on.
     pub fn open_blobs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
         let batches = self.rollups.iter().flat_map(|rollup| rollup.batches.values());

@@ -15,16 +15,17 @@ const MAX_PROVERS: usize = 100_000;
 /// new stream does not displace the last one, and beyond these it displaces the earliest hello's.
 const MAX_LINES_PER_PROVER: usize = 4;
 
-/// A notice, and for an offer where its job's inputs are. So passing it on needs no look at the
-/// market, which by then is busy with the next entry.
+/// A notice, and for an offer where its job's inputs are and how many bytes it moves. So passing it
+/// on needs no look at the market, which by then is busy with the next entry.
 pub(crate) struct Letter {
     pub(crate) notice: Notice,
     pub(crate) inputs: Option<Box<Inputs>>,
+    pub(crate) bytes_to_move: u64,
 }
 
 impl From<Notice> for Letter {
     fn from(notice: Notice) -> Letter {
-        Letter { notice, inputs: None }
+        Letter { notice, inputs: None, bytes_to_move: 0 }
     }
 }
 
@@ -100,6 +101,7 @@ impl Switchboard {
             Event::Offered(offer) => self.notify(offer.prover(), || Letter {
                 notice: Notice::Offered(offer.clone()),
                 inputs: market.inputs(offer.lease.job).map(Box::new),
+                bytes_to_move: market.bytes_to_move(offer.lease.job).unwrap_or(0),
             }),
             Event::Lapsed { lease, prover } => {
                 self.notify(*prover, || Notice::Lapsed(*lease).into())

@@ -4,6 +4,10 @@ use coppice_proof::{Address, JobId};
 
 use crate::{Market, Policy, Span};
 
+/// A lease is a second longer for each so many bytes that its job moves. That is a quarter of the
+/// rate below which a client tries another coordinator, so there is time for it to do so.
+const BYTES_PER_SECOND: u64 = 1_000_000;
+
 /// The limits of one offer.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TimeLimits {
@@ -43,6 +47,7 @@ impl Market {
             Policy::Timeout => tight(13),
             Policy::Duplicate => tight(11),
         };
+        let allowed = allowed + Span::seconds(batch.bytes_to_move(job.position) / BYTES_PER_SECOND);
         // An offer that lapses with its claim on the way is made again, and does no better.
         let jam = self.claim_delay().max(self.queue_delay()).min(rules.lease_allowance);
         let to_claim = timing.overhead().scaled(2, 1).max(jam.scaled(4, 1));

@@ -1,6 +1,7 @@
 //! Offers and leases, and each way in which they end.
 
 use coppice_market::*;
+use coppice_proof::{BatchId, Depth, StandInSettings};
 
 use crate::world::*;
 
@@ -249,4 +250,20 @@ fn while_every_claim_is_slow_a_proof_that_was_stuck_on_its_way_is_not_slashed() 
     assert!(matches!(world.deliver(stuck), Ok(Receipt::Delivered(_))));
     world.wait(Span::seconds(60));
     assert!(matches!(world.outcome(stalled), Some(LeaseOutcome::Expired { .. })));
+}
+
+#[test]
+fn a_lease_is_a_second_longer_for_each_megabyte_that_its_job_moves() {
+    let [plain, padded] = [0, 30_000_000].map(|proof_bytes| {
+        let mut world = World::new(Policy::Race, 0);
+        let batch = BatchId { rollup: "tern".parse().unwrap(), ..kestrel(0) };
+        let settings = StandInSettings { proof_bytes, ..StandInSettings::new(LEAF, MERGE) };
+        let profile = settings.profile(Depth::new(1).unwrap());
+        let terms = Registration { profile, ..registration(batch.rollup, 1) };
+        world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+        world.join(ADA, 1);
+        world.submit(batch).unwrap();
+        world.take(ADA).time_allowed
+    });
+    assert_eq!(padded, plain + Span::seconds(30));
 }

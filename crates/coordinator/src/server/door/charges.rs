@@ -22,7 +22,11 @@ const PORT: Rate = Rate { per_second: 2 * SOURCE.per_second, burst: 2 * SOURCE.b
 
 /// A debt is paid off in pieces, so that others get their turn in between.
 const INSTALMENT: u64 = 16 * CALL;
-const MAX_CREDIT: u64 = 64 << 20;
+/// A prover of many slots is offered many jobs at once, so this many like credits can be saved up,
+/// within these bounds in bytes.
+const CREDITS_SAVED: u64 = 128;
+const LEAST_SAVED: u64 = 64 << 20;
+const MOST_SAVED: u64 = 2 << 30;
 
 /// Which side of the line a connection is on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +95,8 @@ impl Tab {
     }
 
     pub(super) fn credit(&mut self, amount: u64) {
-        self.paid = (self.paid + amount).min(self.charged + MAX_CREDIT);
+        let limit = self.charged + (CREDITS_SAVED * amount).clamp(LEAST_SAVED, MOST_SAVED);
+        self.paid = (self.paid + amount).min(limit).max(self.paid);
     }
 
     /// Pays what it can. Unless that covers `total`, it says when to ask again.
@@ -182,5 +187,17 @@ mod tests {
             tab.credit(32 * CALL);
             assert!(time_to_pay(&mut tab, 32, &source, &port).is_zero());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_long_jobs_are_paid_for_at_once_and_short_ones_are_not_hoarded() {
+        let (source, port) = (Purses::of_source(), Purses::of_port());
+        let (mut farm, mut hoarder) = (Tab::new(), Tab::new());
+        (0..128).for_each(|_| farm.credit(800 * CALL));
+        farm.credit(32 * CALL);
+        assert!(time_to_pay(&mut farm, 128 * 800, &source, &port).is_zero());
+
+        (0..10_000).for_each(|_| hoarder.credit(32 * CALL));
+        assert!(time_to_pay(&mut hoarder, 20_000, &source, &port) > Duration::from_secs(2));
     }
 }

@@ -23,8 +23,8 @@ use crate::gateway::MAX_ERRANDS;
 use crate::replica::Letter;
 use crate::server::door::{CALL, CALL_MEMORY};
 
-/// What an offer pays for in advance: its claim, its inputs and its delivery. So a prover that works
-/// is never slowed, however much it does.
+/// What an offer pays for in advance, on top of its job's bytes. A connection in debt is not read,
+/// so with any less a prover could lose its bond for doing just what it was asked.
 const OFFER_CREDIT: u64 = 32 * CALL;
 /// The most inputs in one update. On a thin link, more would hold up the news behind them.
 const ENCLOSED_BYTES: u64 = 32 << 10;
@@ -91,12 +91,12 @@ impl WorkStream {
 
     fn pass_on(&mut self, letters: Vec<Letter>) -> WorkUpdate {
         let (mut update, mut room) = (WorkUpdate::default(), ENCLOSED_BYTES);
-        for Letter { notice, inputs } in letters {
+        for Letter { notice, inputs, bytes_to_move } in letters {
             match &notice {
                 Notice::Offered(offer) => {
                     let (Service { node, visitor }, job) = (&self.service, offer.lease.job);
                     visitor.promote(offer.prover());
-                    visitor.credit(OFFER_CREDIT);
+                    visitor.credit(OFFER_CREDIT + bytes_to_move);
                     let inputs =
                         inputs.and_then(|inputs| node.reads.inputs_at_hand(*inputs, &mut room));
                     update.enclosures.extend(inputs.map(|inputs| Enclosure { job, inputs }));
