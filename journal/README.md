@@ -13,6 +13,7 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
 - [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
 - [A wrong slash: proofs that cannot get through at all](congestion.md) · `aa36e7a`
+- [A wrong slash: a job's bytes need time, and bandwidth](long-proofs.md) · `b6b5f5c`
 - [The collapse was a queue for handshakes](collapse.md) · `7963909`
 - [The market forgets settled work, and history answers for it](market-memory.md) · `bf91061`
 - [What a command costs the market](market-cost.md) · `f86bbd8`
@@ -93,3 +94,5 @@ about, and have nothing but what their entry says.
 | [Leaving proofs in the page cache until they are merged](big-proofs.md) | `55f5aa2` | the latest eight segments, `979c0f4` |
 | [Answering about a closed batch without a barrier](after-the-speed-work.md) | `7ca06ac` | the barrier, `5f2f420` |
 | [Refusing readers early at a straggler's barrier](breaking-point.md) | `aa78148` | nothing: it was untried at scale, `c950662` |
+| [Capping the doubt that one outage brings](survey.md) | `7b97251` | a pardon once the prover is on time again, `ebe6fb3` |
+| [The lowest level first within a batch](survey.md) | `0edd45e` | the highest first, `9e13bb8` |

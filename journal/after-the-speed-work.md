@@ -62,9 +62,5 @@ have loosened every real network's bounds for the sake of a test. It allows 155 
 the mean is 154: the worst case, 204, would have cut the largest batch that a drill can play by a quarter.
 
 Five nodes on a busy machine then finished batches of 500,000, 1,000,000 and 1,731,418 transactions, and
-proofs of 5, 16 and 32 MB, with no promise broken. **The largest proofs, of 128 MiB, failed their one drill**, at a
-load of over 100. Every batch was final, but a merge that took seconds to fetch was raced eight wide, and
-two honest provers were slashed. One had begun to send 8 s before expiry and was answered 16 s later,
-which the check reports under `fair_slashes`. Its bytes probably reached no majority in time, but we did
-not trace them. `lease_allowance` does not grow with a proof's size, so a network for such proofs must
-raise that too. The lab does not, and the check is as it was.
+proofs of 5, 16 and 32 MB, with no promise broken. The largest proofs, of 128 MiB, failed their drill, and that
+was [a fault of ours](long-proofs.md).

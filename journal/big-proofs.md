@@ -2,8 +2,8 @@
 
 ## Where it stands
 
-1. **`real-bytes.toml` met its `[expect]` in both runs as written since [its jam](standby-jam.md) was cured**,
-   with a stretch of 1.23 and 1.36 against 2 and under 8 GiB of blobs a node. Nodes of 8 cores have little
+1. **`real-bytes.toml` met its `[expect]` in all three runs as written since [its jam](standby-jam.md) was cured**,
+   with a stretch of 1.21 to 1.36 against 2 and under 8 GiB of blobs a node. Nodes of 8 cores have little
    to spare: with checks of 12 ms instead of 10, it missed with 2.31.
 2. **`coppice bench --proof-bytes 250000` reaches 42 to 65% of what the disk allows, not 70%.** A variant on
    another machine reached 27 to 39%.
@@ -42,6 +42,7 @@ which were 10 ms there. Here is every run, in order. A letter is one set of mach
 | as `dd21050` | D | 10 ms | 1.23 | 6.0–6.8 | 6.9, 7.0 |
 | `dd21050` | D | 10 ms | 1.36 | 6.2–6.8 | 7.4, 7.6 |
 | `d9f1697` | D | 12 ms | **2.31** | 6.6–7.2 | 10.0, 9.7 |
+| `b6b5f5c` | E | 10 ms, sized on one coordinator | 1.21 | 5.6–6.4 | 6.6, not read |
 
 [The swings](swings.md) tells what was wrong at first, and [the jam](standby-jam.md) what was wrong from `423a583` on.
 Runs could pass with that fault in them. In the two passes after its cure the longest wait for a check was 0.5 and 2.1 s,

@@ -193,3 +193,32 @@ write only after its sync, and the split of `Node` kept every task, barrier and 
 narrow cases remain in when a proof counts as received. A gateway with no room for an upload notes its
 arrival without hashing it, so wrong bytes count there. And a proof of 16 KiB or more is not noted if
 its call is cancelled while it waits to be hashed, so only the resend counts.
+
+## On the final code
+
+The checker grew a second part: fairness in a short fleet, `max_at_risk`, poison, every burnt fee, full and
+damaged disks, a flood while nodes fail, and replacing a live leader. It found **one crash**. A node whose log had
+a second file, and a hole in it, panicked at every start (`31530cf`). A power cut can leave such a hole, and 53
+real ones had not. Tearing real files at random then found two more tears that had a sound disk set aside.
+
+| build | where | faults | calls | batches | violations |
+|---|---|--:|--:|--:|---|
+| `7c96c2a` | one machine, two parts | 62 | 119,491 | 1,668 | 0 |
+| `7c96c2a` | five, with power cuts and disks of 20 IOPS | 18 | 90,718 | 1,229 | 0 |
+| `b6b5f5c` | five | 18 | 87,318 | 1,160 | 0 |
+| `b6b5f5c` | one machine, second part | 18 | 50,502 | 918 | 0 |
+| `b6b5f5c` | one machine, first part | 48 | 68,500 | 818 | 0, but nothing was sent to a full backlog, so it failed for lack of coverage |
+| `b6b5f5c` | the first part, with a rollup added that fills its backlog on purpose | 51 | 70,096 | 857 | 0 |
+
+That workload had met a full backlog only by luck. Another reader found it as strict as before, with nothing taken out.
+
+Three of its new checks failed at first and were replaced: a poisoner's lease may also be cancelled, a forgery
+also spares the bonds of unclaimed offers, and silent connections are timed outside the flooder. Once more a
+document moved to fit the behaviour, for those offers. A second reader found all three too weak and tightened
+them, and a third agreed.
+
+At 20 IOPS, acknowledgements paused for 1.1 s at most, but one slowed node gave none for 6.2 s.
+
+**Not checked from outside:** lying coordinators, scale, upgrades, `--trust-disk`, the port's exact allowances, when
+the grace is due, the caps on leases under `duplicate` and `timeout`, freeing blobs, and the brief's stragglers,
+sabotage and claim storms at full size. The lab's drills and the simulation are all that those have.

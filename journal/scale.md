@@ -25,7 +25,11 @@ process and its TLS handshake (about 14 ms when idle), but without the scenario'
 
 ## The latest runs
 
-One run each, of `d9f1697`. The second is the first with two more faults. The first was ended at
+`b6b5f5c` met `[expect]` in one run as written: 2,003 of 2,003 on time, a p99 of 43.7 s, a stretch of 1.04 at 5.3%,
+and 1,054 to 1,186 MiB a node. The leader's death paused writes for 1.16 s. Of 5,400 status reads of a final batch,
+none failed: 36 ms at p50, 75 at p99 and 1,145 at worst.
+
+Before that, one run each, of `d9f1697`. The second is the first with two more faults. The first was ended at
 8 m 40 s to save machine time, so **it was not judged**.
 
 | | as written | with a cut and a wipe too |
