@@ -44,3 +44,5 @@ differ. The simulation runs seeds 0 to 199 and stops at a failure. A blank was n
 - **It catches a missing gate only weakly**: at seed 35 on one commit and 137 on another, and both times
   through a debug assertion, which `cargo xtask simulate` compiles out. The gate's real guards are its
   model and `boot_gate.rs`.
+
+One whole `cargo xtask mutants` at `b6b5f5c` caught all fifteen, in under a quarter of an hour.
