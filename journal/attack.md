@@ -160,3 +160,5 @@ lease of 24 s, and another lease's slash had waited as long. The cure is to ask 
 - Limiting a lease's deliveries at every node, and not only at its gateway, made that very attack cheap.
   `guises_that_fill_the_gateways_do_not_keep_a_proof_from_a_majority`
 - Ceasing to wait for a delivery that has kept another out stopped it for one lease, and would not for two.
+- The test of many guises had its bound raised from 25 checks to 50 before it was committed, when its fix was
+  narrowed. The fix as it stands meets 25, in 32 runs of 32, so that bound is back.

@@ -34,7 +34,7 @@ async fn one_proof_in_many_guises_does_not_keep_the_checkers_from_others() {
     };
 
     let (_, waited) = tokio::join!(join_all(guises), next_in_line);
-    assert!(waited < 50 * CHECK, "{waited:?}");
+    assert!(waited < 25 * CHECK, "{waited:?}");
 }
 
 #[tokio::test(start_paused = true)]
