@@ -25,8 +25,13 @@ pub(super) struct Doubt {
     if_pardoned: u64,
     /// The leases that it held at this moment belong to one outage, until one is delivered on time.
     outage_at: LeaseTime,
-    /// The level of its latest miss.
+    /// The highest level that it has missed since it was last forgiven.
     missed_level: u8,
+    /// What the chance would be from its forgeries alone. It is never less, so no other miss, and
+    /// no excuse for one, shortens the penalty for a forgery.
+    from_forgeries: u64,
+    /// The highest level of those forgeries.
+    forged_level: u8,
 }
 
 /// A way of letting a job down.
@@ -81,21 +86,33 @@ impl Doubt {
         if !is_same_outage || self.if_pardoned > HABIT {
             (self.if_pardoned, self.outage_at) = (raised(self.if_pardoned), now);
         }
-        (self.chance, self.missed_level) = (raised(self.chance), level);
+        if let Miss::Forged { .. } = miss {
+            self.forged_level = level.max(self.forged_level);
+            self.from_forgeries = raised(self.from_forgeries);
+        }
+        self.missed_level = if self.is_forgiven() { level } else { level.max(self.missed_level) };
+        self.chance = raised(self.chance);
     }
 
     /// A saboteur earns trust on many cheap jobs to spend it on a few dear ones, so cheap jobs do
     /// little to buy back what a dear one lost.
     pub(super) fn was_on_time(&mut self, level: u8) {
-        let kept = if level >= self.missed_level { 850 } else { 990 };
-        self.if_pardoned = self.if_pardoned * kept / CERTAIN;
+        let kept = |missed_level| if level >= missed_level { 850 } else { 990 };
+        self.from_forgeries = self.from_forgeries * kept(self.forged_level) / CERTAIN;
+        if self.from_forgeries == 0 {
+            self.forged_level = 0;
+        }
+        self.if_pardoned =
+            (self.if_pardoned * kept(self.missed_level) / CERTAIN).max(self.from_forgeries);
         (self.chance, self.outage_at) = (self.if_pardoned, LeaseTime::default());
     }
 
     /// Takes back a miss that turned out to be a proof running a little long.
     pub(super) fn excuse(&mut self, miss: Miss) {
         let (weight, _) = miss.weight_and_level();
-        self.chance = self.chance.saturating_sub(weight) * CERTAIN / (CERTAIN - weight);
+        // The inverse of `missed` overshoots once the chance has saturated, or has been lowered.
+        let before = self.chance.saturating_sub(weight) * CERTAIN / (CERTAIN - weight);
+        self.chance = before.max(self.from_forgeries);
         self.if_pardoned = self.if_pardoned.min(self.chance);
     }
 }

@@ -11,6 +11,7 @@ mod ledger;
 mod membership;
 mod money;
 mod names;
+mod reputation;
 mod sabotage;
 mod storms;
 mod systems;
