@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 8; // 9b4e80b138e73211
+pub(crate) const LAYOUT: u32 = 9; // a0ec255bf913d7e5

@@ -6,7 +6,7 @@ use coppice_proof::{Address, BatchId, JobId, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::account::Account;
-use crate::backpressure::{Checkers, Congestion, Pacer};
+use crate::backpressure::{Checkers, Congestion, Pacer, Presence};
 use crate::clock::Clock;
 use crate::ledger::Ledger;
 use crate::rollup::Rollups;
@@ -32,6 +32,7 @@ pub struct Market {
     pub(crate) congestion: Congestion,
     pub(crate) pacer: Pacer,
     pub(crate) checkers: Checkers,
+    pub(crate) presence: Presence,
     /// When each job with open leases next needs a look.
     pub(crate) alarms: BTreeSet<(LeaseTime, JobId)>,
     /// The batches that are neither final nor late yet.
@@ -64,6 +65,7 @@ impl Market {
             congestion: Congestion::default(),
             pacer: Pacer::default(),
             checkers: Checkers::default(),
+            presence: Presence::default(),
             alarms: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             events: Vec::new(),

@@ -8,12 +8,9 @@ use std::collections::BTreeMap;
 use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
-use super::{book, can_book};
+use super::{Presence, book, can_book};
 use crate::clock::Clock;
-use crate::{LeaseTime, Span, Timestamp};
-
-/// A coordinator whose clock has not been read for this long checks nothing, whatever it last said.
-const ABSENCE: Span = Span::seconds(5);
+use crate::{LeaseTime, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Checkers(BTreeMap<SystemName, Panel>);
@@ -39,11 +36,10 @@ impl Checkers {
     }
 
     /// Works out what each majority can check.
-    pub(crate) fn take_stock(&mut self, clock: &Clock) {
+    pub(crate) fn take_stock(&mut self, clock: &Clock, presence: &Presence) {
         for Panel { reports, rate, .. } in self.0.values_mut() {
-            *rate = clock.quorum().reached(|member| {
-                let is_present = clock.coordinator(member).time + ABSENCE >= clock.now();
-                if is_present { reports.get(&member).map_or(u32::MAX, |it| it.1) } else { 0 }
+            *rate = presence.reached_by_majority(clock, 0, |member| {
+                reports.get(&member).map_or(u32::MAX, |it| it.1)
             });
         }
     }

@@ -6,13 +6,16 @@
 //! - `workload` paces all offers and slashes by the coordinators' queues.
 //! - `checkers` paces each proof system's offers by its own checkers.
 //! - `congestion` takes proofs past their expiry while everybody struggles to get through.
+//! - `presence` says whose reports count. An absent coordinator checks nothing and answers nobody.
 
 mod checkers;
 mod congestion;
+mod presence;
 mod workload;
 
 pub(crate) use self::checkers::Checkers;
 pub(crate) use self::congestion::Congestion;
+pub(crate) use self::presence::Presence;
 pub(crate) use self::workload::Pacer;
 pub use self::workload::Workload;
 use crate::LeaseTime;

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::{book, can_book};
 use crate::{LeaseTime, Market, Span, Term};
 
+/// The delay of an absent coordinator.
+const NO_ANSWER: Span = Span(u64::MAX);
+
 /// How one coordinator's vetting stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
@@ -60,12 +63,16 @@ impl Market {
     }
 
     pub(crate) fn note_workloads(&mut self) {
+        let Market { clock, presence, .. } = &*self;
+        let reported = |member| clock.coordinator(member).workload;
+        let delay = presence.reached_by_majority(clock, NO_ANSWER, |member| reported(member).delay);
         self.pacer.majority = Workload {
-            cleared_until: self.clock.reached_by_majority(|view| view.workload.cleared_until),
-            checks_per_second: self
-                .clock
-                .reached_by_majority(|view| view.workload.checks_per_second),
-            delay: self.clock.reached_by_majority(|view| view.workload.delay),
+            // This is about the past, so it stays true when its coordinator stops.
+            cleared_until: clock.reached_by_majority(|view| view.workload.cleared_until),
+            checks_per_second: presence
+                .reached_by_majority(clock, 0, |member| reported(member).checks_per_second),
+            // With a majority absent, as before the first readings, there is no new measurement.
+            delay: if delay == NO_ANSWER { self.pacer.majority.delay } else { delay },
         };
         self.congestion.allow_for(self.pacer.majority.delay, self.clock.lease_time(), &self.rules);
     }

@@ -13,7 +13,7 @@ impl Market {
         for (system, rate) in rates {
             self.checkers.report(system, coordinator, signed_at, rate);
         }
-        self.checkers.take_stock(&self.clock);
+        self.checkers.take_stock(&self.clock, &self.presence);
         abstentions.into_iter().for_each(|abstention| self.abstain(coordinator, abstention));
         Ok(Receipt::Applied)
     }

@@ -9,8 +9,9 @@ impl Market {
             return Err(Refusal::StaleReading { expected });
         }
         self.clock.advance(reading, self.rules.lease_clock_step);
+        self.presence.heard_from(reading.coordinator, self.clock.lease_time(), &self.rules);
         self.note_workloads();
-        self.checkers.take_stock(&self.clock);
+        self.checkers.take_stock(&self.clock, &self.presence);
         self.mark_late();
         self.ring_alarms();
         Ok(Receipt::Applied)

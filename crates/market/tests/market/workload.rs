@@ -71,6 +71,45 @@ fn work_goes_out_no_faster_than_a_majority_can_check_it() {
     assert_eq!(offers(2, 0), [256, 256]);
 }
 
+/// The first `dead` coordinators stop, idle and with a clock that is `ahead`. The next `busy` ones
+/// then report `workload` for a minute, and the rest stay idle.
+fn lose_coordinators(dead: usize, ahead: Span, busy: usize, workload: Workload) -> World {
+    let mut world = World::new(Policy::Timeout, 8);
+    let (dead, alive) = COORDINATORS.split_at(dead);
+    dead.iter().for_each(|&node| world.clock_reads(node, world.market.now() + ahead));
+    world.workloads.extend(alive[..busy].iter().map(|&node| (node, workload)));
+    for _ in 0..240 {
+        let time = world.market.now() + Span(250);
+        alive.iter().for_each(|&node| world.clock_reads(node, time));
+    }
+    world.join(ADA, 256);
+    world.submit(kestrel(0)).unwrap();
+    world
+}
+
+#[test]
+fn a_dead_coordinator_checks_nothing_whatever_it_last_reported() {
+    let jammed = Workload { checks_per_second: 0, ..Workload::default() };
+    for ahead in [Span::ZERO, Span::seconds(3_600)] {
+        let offers =
+            |dead, busy| lose_coordinators(dead, ahead, busy, jammed).assignments(ADA).len();
+        assert_eq!([offers(1, 2), offers(2, 1), offers(2, 2)], [0; 3], "no majority can check");
+        assert_eq!([offers(1, 1), offers(2, 0)], [256; 2], "a majority can check");
+    }
+}
+
+#[test]
+fn a_dead_coordinator_does_not_hide_the_queues_of_the_others() {
+    let slow = Workload { delay: Span::seconds(3), ..Workload::idle(LeaseTime(u64::MAX)) };
+    let time_allowed = |dead, busy| {
+        lose_coordinators(dead, Span::ZERO, busy, slow).assignments(ADA)[0].time_allowed
+    };
+    let (usual, extended) = (time_allowed(0, 0), time_allowed(0, 3));
+    assert!(usual < extended);
+    assert_eq!([time_allowed(1, 2), time_allowed(2, 1)], [extended; 2]);
+    assert_eq!([time_allowed(1, 1), time_allowed(2, 0)], [usual; 2]);
+}
+
 /// Whether a proof is taken half a minute past its expiry, if `strained` coordinators said just
 /// before then that requests wait for three seconds.
 fn is_late_proof_taken(strained: usize) -> bool {
