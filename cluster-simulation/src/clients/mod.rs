@@ -94,7 +94,7 @@ impl Play {
                 Operator::open(&plot.stage, rollup, connect(plot, &self.network, number)).await?;
             let (work, checked) = (operator.operate(recorder), watch::Sender::new(0));
             operator.read_during(work, readers, &checked, recorder).await?;
-            let batch = move |number| BatchId { rollup: rollup.name, sequence: Sequence(number) };
+            let batch = move |number| BatchId::new(rollup.name, Sequence(number));
             let batches = 0..*checked.borrow();
             anyhow::Ok(batches.map(batch))
         });

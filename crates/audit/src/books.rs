@@ -24,6 +24,14 @@ impl Burn {
     }
 }
 
+/// A refund that kept part of the fee in escrow for held leases.
+#[derive(Clone, Copy)]
+pub(crate) struct PartialRefund {
+    pub(crate) time: Timestamp,
+    /// The serial of its entry.
+    pub(crate) serial: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Books {
     /// The opening balances that have yet to be entered.
@@ -35,6 +43,8 @@ pub(crate) struct Books {
     /// Wider than an amount, so that no doctored entry can overflow them.
     pots: BTreeMap<Pot, i128>,
     payers: BTreeMap<BatchId, Address>,
+    /// Each first refund that left money in escrow, which only abandoning a batch may do.
+    partial_refunds: BTreeMap<BatchId, PartialRefund>,
     /// The attempt that won each job.
     winners: BTreeMap<JobId, u32>,
     burns: BTreeMap<LeaseId, Burn>,
@@ -115,7 +125,10 @@ impl Books {
                     self.payers.get(&batch) == Some(&payee),
                     "refunds someone who did not pay",
                 )?;
-                require(self.holds(from) == Amount::ZERO, "leaves money in escrow")
+                let refund = PartialRefund { time: entry.time, serial: entry.serial };
+                let is_whole = self.holds(from) == Amount::ZERO;
+                let is_allowed = is_whole || self.partial_refunds.insert(batch, refund).is_none();
+                require(is_allowed, "leaves money in escrow again")
             }
             (Reason::Reward(lease), Escrow(batch), Balance(_)) if lease.job.batch == batch => {
                 let earlier = self.winners.insert(lease.job, lease.attempt);
@@ -168,6 +181,10 @@ impl Books {
 
     pub(crate) fn rewards(&self) -> usize {
         self.winners.len()
+    }
+
+    pub(crate) fn partial_refunds(&self) -> BTreeMap<BatchId, PartialRefund> {
+        self.partial_refunds.clone()
     }
 
     pub(crate) fn burns(&self) -> BTreeMap<LeaseId, Burn> {

@@ -63,6 +63,7 @@ pub async fn audit_with(source: &impl Source, systems: &Systems) -> Result<Audit
     let books = Books::new(&genesis.market());
     let mut auditor = Auditor { source, books, found: Audit::default() };
     if auditor.catch_up(&mut BTreeMap::new()).await? && auditor.compare_accounts().await? {
+        auditor.check_partial_refunds().await?;
         // Asked for last, so that it covers the time of every slash.
         auditor.check_slashes(&genesis, systems, &source.membership().await?).await?;
     }
@@ -131,6 +132,23 @@ impl<S: Source> Auditor<'_, S> {
             self.found.accounts += accounts.len();
         }
         Ok(true)
+    }
+
+    /// Only an abandoned batch keeps part of its fee after a refund, and only from that moment.
+    async fn check_partial_refunds(&mut self) -> Result<(), Error> {
+        for (batch, refund) in self.books.partial_refunds() {
+            let abandonment = match self.source.batch(batch).await {
+                Err(error) if error.is(ErrorCode::NotFound) => None,
+                record => record?.abandonment,
+            };
+            if abandonment.map(|it| it.at) != Some(refund.time) {
+                let serial = refund.serial;
+                self.object(format!(
+                    "entry {serial} (refund) leaves money in escrow, and {batch} was not abandoned then"
+                ));
+            }
+        }
+        Ok(())
     }
 
     async fn check_slashes(

@@ -1,8 +1,8 @@
 //! Where an audit gets its answers.
 
 use coppice_client::{Client, Error};
-use coppice_market::{AccountView, Entry, LeaseId, Membership, Supply};
-use coppice_proof::Address;
+use coppice_market::{AccountView, BatchRecord, Entry, LeaseId, Membership, Supply};
+use coppice_proof::{Address, BatchId};
 use coppice_protocol::{GenesisFile, LedgerQuery, SlashReport};
 
 type Answer<T> = Result<T, Error>;
@@ -23,6 +23,9 @@ pub trait Source {
 
     /// An account's money.
     fn account(&self, address: Address) -> impl Future<Output = Answer<AccountView>>;
+
+    /// A batch that was accepted.
+    fn batch(&self, batch: BatchId) -> impl Future<Output = Answer<BatchRecord>>;
 
     /// Why a lease was slashed.
     fn slash(&self, lease: LeaseId) -> impl Future<Output = Answer<SlashReport>>;
@@ -47,6 +50,10 @@ impl Source for Client {
 
     async fn account(&self, address: Address) -> Answer<AccountView> {
         self.account(address).await
+    }
+
+    async fn batch(&self, batch: BatchId) -> Answer<BatchRecord> {
+        Ok(self.batch(batch).await?.record)
     }
 
     async fn slash(&self, lease: LeaseId) -> Answer<SlashReport> {

@@ -105,7 +105,7 @@ fn made_up_leaf(system: &impl ProofSystem) -> Option<call::Kind> {
     let profile = Profile { system: system.name(), depth, settings: Settings::default() };
     let transactions = Transactions::new(["rehearsal"]).ok()?;
     let manifest = system.describe(&profile, State(Digest::ZERO), &transactions).ok()?;
-    let batch = BatchId { rollup: "rehearsal".parse().ok()?, sequence: Sequence(0) };
+    let batch = BatchId::new("rehearsal".parse().ok()?, Sequence(0));
     let statement = manifest.leaf_statement(batch, 0);
     let task = Task { profile, statement, children: None, prover: Address::ZERO };
     let input = transactions.bytes().clone();

@@ -122,6 +122,7 @@ macro_rules! proof_system {
                     batch: Some(batch(profile, start, transactions)),
                     rollup: id.rollup.to_string(),
                     sequence: id.sequence.0,
+                    epoch: id.epoch.0,
                     proof: Bytes::copy_from_slice(proof),
                 });
                 let end = expect!(State, self.enquire(call)?);

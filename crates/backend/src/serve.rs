@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Profile, Proof, ProofSystem, ProveError, Sequence, State,
-    Transactions,
+    BatchId, Cancelled, CheckError, Epoch, Profile, Proof, ProofSystem, ProveError, Sequence,
+    State, Transactions,
 };
 use parking_lot::Mutex;
 
@@ -128,10 +128,13 @@ fn answer(
             let Proof { task, bytes } = proof.try_into()?;
             reply::Kind::ProofId(system.check(&task, &bytes)?.0.into())
         }
-        call::Kind::CheckFinal(wire::CheckFinal { batch, rollup, sequence, proof }) => {
+        call::Kind::CheckFinal(wire::CheckFinal { batch, rollup, sequence, epoch, proof }) => {
             let (profile, start, transactions) = open_batch(batch.unwrap_or_default())?;
-            let id =
-                BatchId { rollup: wire::name("rollup", &rollup)?, sequence: Sequence(sequence) };
+            let id = BatchId {
+                rollup: wire::name("rollup", &rollup)?,
+                sequence: Sequence(sequence),
+                epoch: Epoch(epoch),
+            };
             let end = system.check_final(&profile, id, start, &transactions, &proof)?;
             reply::Kind::State(end.0.into())
         }

@@ -26,6 +26,8 @@ pub(crate) enum Exit {
     Late = 4,
     /// No answer came, so the request may or may not have taken effect.
     Unreachable = 5,
+    /// The batch was abandoned by its operator.
+    Abandoned = 6,
 }
 
 /// An error with a stable code, and a message that ends with the next step.

@@ -4,9 +4,12 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use coppice_market::{
-    Admission, BatchRecord, Instruction, RefusalCode, Registration, RollupView, Span, Timestamp,
+    Abandon, AbandonReceipt, Admission, BatchRecord, Instruction, RefusalCode, Registration,
+    Rewind, RollupView, Span, Timestamp,
 };
-use coppice_proof::{BatchId, RollupName, Sequence, State, Systems, Transactions};
+use coppice_proof::{
+    BatchId, BatchQuery, Epoch, RollupName, Sequence, State, Systems, Transactions,
+};
 
 use crate::{Error, Signer};
 
@@ -15,7 +18,8 @@ use crate::{Error, Signer};
 pub struct Operator {
     signer: Signer,
     registration: Registration,
-    next_sequence: Sequence,
+    /// The name under which the next batch will be submitted.
+    next: BatchId,
 }
 
 /// A final proof that covers exactly the caller's transactions.
@@ -40,7 +44,7 @@ impl Operator {
             Err(error) if !error.is(RefusalCode::UnknownRollup) => Err(error),
             _ => {
                 signer.order(Instruction::Register(registration.clone())).await?;
-                Ok(Self { signer, registration, next_sequence: Sequence(0) })
+                Ok(Self { signer, registration, next: BatchId::new(name, Sequence(0)) })
             }
         }
     }
@@ -51,8 +55,8 @@ impl Operator {
         Ok(Self::of(signer, rollup))
     }
 
-    fn of(signer: Signer, RollupView { registration, next_sequence, .. }: RollupView) -> Self {
-        Self { signer, registration, next_sequence }
+    fn of(signer: Signer, rollup: RollupView) -> Self {
+        Self { signer, next: rollup.next_batch(), registration: rollup.registration }
     }
 
     /// The rollup's terms.
@@ -62,7 +66,12 @@ impl Operator {
 
     /// The number under which the next batch will be submitted.
     pub fn next_sequence(&self) -> Sequence {
-        self.next_sequence
+        self.next.sequence
+    }
+
+    /// How many times the rollup has abandoned batches. The next batch will name this.
+    pub fn epoch(&self) -> Epoch {
+        self.next.epoch
     }
 
     /// Seals `transactions` now, and submits them as the next batch.
@@ -71,14 +80,34 @@ impl Operator {
     /// the same transactions again. A full backlog is an error at once, with its
     /// [`Error::retry_after`]: the window is the caller's to spend.
     pub async fn submit(&mut self, transactions: &Transactions) -> Result<Admission, Error> {
+        self.submit_from(None, transactions).await
+    }
+
+    /// Does as [`Operator::submit`]. With a `rewind` the batch starts from that earlier final
+    /// state, as after a reorganisation that has undone final batches.
+    pub async fn submit_from(
+        &mut self,
+        rewind: Option<Rewind>,
+        transactions: &Transactions,
+    ) -> Result<Admission, Error> {
         let now = Timestamp(0) + Span::from(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let admission =
-            self.signer.submit(self.batch(self.next_sequence), transactions, now).await?;
-        self.next_sequence = self.next_sequence.next();
+        let admission = self.signer.submit_from(rewind, self.next, transactions, now).await?;
+        self.next.sequence = self.next.sequence.next();
         Ok(admission)
     }
 
-    /// Waits until a batch is final.
+    /// Gives up the batch numbered `from` and every batch after it. The next batch takes that number.
+    ///
+    /// It fails with [`RefusalCode::AlreadyFinal`] if that batch became final first, and then
+    /// abandons nothing. After [`Error::Unreachable`] it is safe to call it again.
+    pub async fn abandon(&mut self, from: Sequence) -> Result<AbandonReceipt, Error> {
+        let BatchId { rollup, epoch, .. } = self.next;
+        let receipt = self.signer.abandon(Abandon { rollup, from, epoch }).await?;
+        self.next = receipt.next;
+        Ok(receipt)
+    }
+
+    /// Waits until the batch with this number is final, and fails if it is abandoned meanwhile.
     pub async fn wait_final(&self, sequence: Sequence) -> Result<BatchRecord, Error> {
         self.signer.client().wait_final(self.batch(sequence)).await
     }
@@ -106,10 +135,12 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
-        let (client, batch) = (self.signer.client(), self.batch(sequence));
+        let (client, query) = (self.signer.client(), self.batch(sequence));
         let profile = &self.registration.profile;
         let fetch = async || {
-            let bytes = client.final_proof(batch).await?;
+            let bytes = client.final_proof(query).await?;
+            // Whichever epoch the network names, the proof must cover the caller's transactions.
+            let batch = query.or_epoch(client.batch(query).await?.record.admission.batch.epoch);
             let (systems, profile) = (systems.clone(), profile.clone());
             let transactions = transactions.clone();
             let check = tokio::task::spawn_blocking(move || {
@@ -131,7 +162,7 @@ impl Operator {
         }
     }
 
-    fn batch(&self, sequence: Sequence) -> BatchId {
-        BatchId { rollup: self.registration.name, sequence }
+    fn batch(&self, sequence: Sequence) -> BatchQuery {
+        BatchQuery::latest(self.registration.name, sequence)
     }
 }

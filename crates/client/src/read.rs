@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_market::{AccountView, BatchView, LeaseId, ProverReport, ProverView, RollupView};
-use coppice_proof::{Address, BatchId, JobId, RollupName};
+use coppice_proof::{Address, BatchQuery, JobId, RollupName};
 use coppice_protocol::{
     ApiError, ErrorCode, JobInputs, LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport,
     Wire,
@@ -76,8 +76,9 @@ impl Client {
         }
     }
 
-    /// An accepted batch's progress.
-    pub async fn batch(&self, batch: BatchId) -> Result<BatchView, Error> {
+    /// An accepted batch's progress. A [`coppice_proof::BatchId`] asks for exactly that batch.
+    pub async fn batch(&self, batch: impl Into<BatchQuery>) -> Result<BatchView, Error> {
+        let batch: BatchQuery = batch.into();
         let ask = |_, mut stub: Stub, _| async move {
             decode(stub.get_batch(tonic::Request::new(batch.to_wire())).await?.into_inner())
         };
@@ -85,7 +86,8 @@ impl Client {
     }
 
     /// A final batch's proof, unchecked. [`crate::Operator::verified_proof`] checks it too.
-    pub async fn final_proof(&self, batch: BatchId) -> Result<Bytes, Error> {
+    pub async fn final_proof(&self, batch: impl Into<BatchQuery>) -> Result<Bytes, Error> {
+        let batch: BatchQuery = batch.into();
         call!(self, get_final_proof, batch, DOWNLOAD_BYTES).await
     }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{
-    Admission, Announcement, Blob, Claim, Instruction, LeaseOutcome, LeaseTime, Order, Receipt,
-    RefusalCode, Submission, Timestamp,
+    Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, Instruction, LeaseOutcome,
+    LeaseTime, Order, Receipt, Refusal, RefusalCode, Rewind, Submission, Timestamp,
 };
 use coppice_proof::{Address, BatchId, SystemName, Transactions};
 use coppice_protocol::{
@@ -159,10 +159,40 @@ impl Signer {
         transactions: &Transactions,
         sealed_at: Timestamp,
     ) -> Result<Admission, Error> {
+        self.submit_from(None, batch, transactions, sealed_at).await
+    }
+
+    /// Does as [`Signer::submit`]. With a `rewind` the batch starts from that earlier final state.
+    pub async fn submit_from(
+        &self,
+        rewind: Option<Rewind>,
+        batch: BatchId,
+        transactions: &Transactions,
+        sealed_at: Timestamp,
+    ) -> Result<Admission, Error> {
         let data = transactions.bytes();
-        let request = self.sign(Submission { batch, data: Blob::of(data), sealed_at }).await?;
+        let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind };
+        let request = self.sign(submission).await?;
         match self.client.submit(&request, data.clone()).await? {
             Receipt::Admitted(admission) => Ok(admission),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Gives up a rollup's open batches from a number on. Repeating it gives the same receipt.
+    pub async fn abandon(&self, abandon: Abandon) -> Result<AbandonReceipt, Error> {
+        // A signature does not expire. A request that is refused for naming a batch that does not
+        // exist yet could be replayed once the batch does, so no such request is signed.
+        let rollup = self.client.rollup(abandon.rollup).await?;
+        if abandon.epoch > rollup.epoch {
+            return Err(ApiError::from(Refusal::WrongEpoch(abandon.rollup)).into());
+        }
+        if abandon.epoch == rollup.epoch && abandon.from >= rollup.next_sequence {
+            let refusal = Refusal::NothingToAbandon { next: rollup.next_sequence };
+            return Err(ApiError::from(refusal).into());
+        }
+        match self.send(abandon).await? {
+            Receipt::Abandoned(receipt) => Ok(receipt),
             other => Err(unexpected(other)),
         }
     }

@@ -4,7 +4,7 @@
 //! [`Error::Unreachable`] they go on trying, if they are polled again.
 
 use coppice_market::{BatchRecord, Entry, RollupEvent};
-use coppice_proof::{BatchId, RollupName};
+use coppice_proof::{BatchQuery, RollupName};
 use coppice_protocol::{ApiError, LedgerPage, LedgerQuery, WatchQuery, Wire, proto};
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tonic::Status;
@@ -29,19 +29,41 @@ impl Client {
         self.transport.follow(query)
     }
 
-    /// Waits until `batch` is final, even if it has yet to be submitted.
-    pub async fn wait_final(&self, batch: BatchId) -> Result<BatchRecord, Error> {
-        let rollup = self.rollup(batch.rollup).await?;
-        if batch.sequence < rollup.next_final {
-            return Ok(self.batch(batch).await?.record);
+    /// Waits until `batch` is final, even if it has yet to be submitted. It fails with
+    /// [`coppice_protocol::ErrorCode::Abandoned`] if the batch is abandoned instead.
+    ///
+    /// A query without an epoch means the batch that has the number now, or else the next to get it.
+    pub async fn wait_final(&self, batch: impl Into<BatchQuery>) -> Result<BatchRecord, Error> {
+        let query: BatchQuery = batch.into();
+        let rollup = self.rollup(query.rollup).await?;
+        let is_from_the_past =
+            query.sequence < rollup.next_final || query.epoch.is_some_and(|it| it < rollup.epoch);
+        if is_from_the_past && let Some(outcome) = outcome(self.batch(query).await?.record) {
+            return outcome;
         }
-        let mut events = self.watch_rollup(batch.rollup, rollup.next_cursor);
+        let mut events = self.watch_rollup(query.rollup, rollup.next_cursor);
         loop {
             let event = events.try_next().await?.expect("a stream ends only after an error");
-            if event.sequence() == batch.sequence && event.batch.finality.is_some() {
-                return Ok(event.batch);
+            let record = if query.matches(event.batch.admission.batch) {
+                event.batch
+            } else if event.sequence() == query.sequence && event.batch.finality.is_some() {
+                // A batch of another epoch has taken the number for good.
+                self.batch(query).await?.record
+            } else {
+                continue;
+            };
+            if let Some(outcome) = outcome(record) {
+                return outcome;
             }
         }
+    }
+}
+
+/// How waiting for a batch ends, unless the batch is still open.
+fn outcome(record: BatchRecord) -> Option<Result<BatchRecord, Error>> {
+    match record.abandonment {
+        Some(_) => Some(Err(ApiError::abandoned(record.admission.batch).into())),
+        None => record.finality.map(|_| Ok(record)),
     }
 }
 

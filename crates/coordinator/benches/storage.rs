@@ -92,8 +92,7 @@ async fn history(jobs_per_entry: u64) -> anyhow::Result<()> {
 
 /// What winning a job adds to history, with 600 provers taking turns.
 fn won(number: u64) -> [Event; 2] {
-    let batch =
-        BatchId { rollup: "kestrel".parse().expect("a name"), sequence: Sequence(number / 511) };
+    let batch = BatchId::new("kestrel".parse().expect("a name"), Sequence(number / 511));
     let position = Position::leaf((number % 511) as u16);
     let lease = LeaseId { job: JobId { batch, position }, attempt: 0 };
     let prover = Address::from(<[u8; 20]>::try_from(&*noise(number % 600, 20)).expect("20 bytes"));

@@ -49,7 +49,7 @@ fn time_reads(World { market, rollups, .. }: &World) -> [Duration; 3] {
         let started = Instant::now();
         for (number, &rollup) in (0..600_u64).zip(rollups.iter().cycle()) {
             let sequence = market.rollup(rollup).expect("it is registered").next_final;
-            read(Address(bytes_of(&number)), BatchId { rollup, sequence });
+            read(Address(bytes_of(&number)), BatchId::new(rollup, sequence));
         }
         started.elapsed() / 600
     };
@@ -146,9 +146,13 @@ impl World {
             leaf_work: Work(10_000),
             merge_work: Work(4_000),
         };
-        let batch = BatchId { rollup: name, sequence: rollup.next_sequence };
-        let submission =
-            Submission { batch, data: Blob::of(b"data"), sealed_at: self.market.now() };
+        let batch = BatchId::new(name, rollup.next_sequence);
+        let submission = Submission {
+            batch,
+            data: Blob::of(b"data"),
+            sealed_at: self.market.now(),
+            rewind: None,
+        };
         self.apply(Command::Submit(self.vetted(
             OPERATOR,
             submission,

@@ -19,6 +19,8 @@ pub(crate) struct Batch {
     /// The work of all its jobs.
     pub work: Work,
     pub aim: Aim,
+    /// When it was abandoned, on the clock on which its leases expire.
+    pub abandoned_at: Option<LeaseTime>,
     jobs: Vec<Job>,
 }
 
@@ -96,6 +98,7 @@ impl Batch {
             record,
             open_leases: 0,
             aim: Aim::default(),
+            abandoned_at: None,
             work,
             work_left: work,
             jobs: vec![Job::default(); profile.depth.jobs()],
@@ -134,6 +137,11 @@ impl Batch {
         let earlier = self.job_mut(position).proved.replace(Box::new((statement, proof)));
         assert!(earlier.is_none(), "a job is won once");
         self.work_left = Work(self.work_left.0.saturating_sub(self.manifest.work(position).0));
+    }
+
+    /// Whether the job is unproved, and its batch is still to become final.
+    pub(crate) fn needs_proof(&self, position: Position) -> bool {
+        self.abandoned_at.is_none() && self.proved(position).is_none()
     }
 
     /// Whether the job is in this tree and has its inputs.
@@ -183,7 +191,7 @@ impl Batch {
     /// Its data and accepted proofs, less those that nothing needs any more.
     pub(crate) fn needed_blobs(&self) -> impl Iterator<Item = Blob> {
         let jobs = || self.depth().positions().filter(|job| self.needs_inputs_of(*job));
-        let root = self.record.finality.is_none().then(|| self.depth().root());
+        let root = self.record.is_open().then(|| self.depth().root());
         let proofs = jobs().filter_map(Position::children).flatten().chain(root);
         let data = jobs().any(Position::is_leaf).then_some(self.record.data);
         proofs.filter_map(|job| Some(self.proof(job)?.blob)).chain(data)
@@ -191,7 +199,7 @@ impl Batch {
 
     /// One stalled lease can outlast finality by a minute, and must not keep the whole tree.
     fn needs_inputs_of(&self, job: Position) -> bool {
-        self.record.finality.is_none() || self.contest(job).is_some_and(|it| !it.leases.is_empty())
+        self.record.is_open() || self.contest(job).is_some_and(|it| !it.leases.is_empty())
     }
 
     fn statement(&self, position: Position) -> Option<Statement> {

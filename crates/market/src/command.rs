@@ -3,7 +3,9 @@
 //! Recovering a signer says who spoke. Whether they had the right to is decided by the market.
 
 use bytes::Bytes;
-use coppice_proof::{Address, BatchId, Digest, Profile, RollupName, State, SystemName};
+use coppice_proof::{
+    Address, BatchId, Digest, Epoch, Profile, RollupName, Sequence, State, SystemName,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -22,6 +24,8 @@ pub enum Command {
     Claim(Signed<Claim>),
     /// An operator submits a batch, which a majority has checked and stored.
     Submit(Vetted<Submission, BatchFinding>),
+    /// An operator gives up its open batches from a number on.
+    Abandon(Signed<Abandon>),
     /// A prover delivers a proof, which a majority has checked and stored.
     Deliver(Vetted<Delivery, ProofFinding>),
     /// A coordinator reads its clock.
@@ -141,15 +145,49 @@ impl From<LeaseId> for Claim {
     }
 }
 
-/// A sealed batch. Its identity is `batch` and `data`: a resend may carry another seal time.
+/// A sealed batch. Its identity is all but `sealed_at`: a resend may carry another seal time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Submission {
-    /// The rollup and sequence number.
+    /// The rollup, its next sequence number and its present epoch.
     pub batch: BatchId,
     /// The encoded transactions.
     pub data: Blob,
     /// When the window started, by the operator's clock.
     pub sealed_at: Timestamp,
+    /// Where it starts, unless that is where the batch before it ends.
+    pub rewind: Option<Rewind>,
+}
+
+/// An earlier final state of a rollup, from which a batch starts. The batches that came after that
+/// state stay final, and keep their numbers.
+///
+/// The market keeps no final batches, so each coordinator compares `state` with its history before
+/// it signs a verdict on the submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewind {
+    /// The final batch that ended in this state, or nothing for the state at registration.
+    pub after: Option<Sequence>,
+    /// The state.
+    pub state: State,
+}
+
+impl Submission {
+    /// Its `rewind`, unless that names the batch just before it, and so skips no batch.
+    pub(crate) fn effective_rewind(&self) -> Option<Rewind> {
+        let resumes_at = |rewind: &Rewind| rewind.after.map_or(Sequence(0), Sequence::next);
+        self.rewind.filter(|rewind| resumes_at(rewind) != self.batch.sequence)
+    }
+}
+
+/// An operator gives up a batch that is not final, and every batch after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Abandon {
+    /// Whose batches.
+    pub rollup: RollupName,
+    /// The number of the first, which the rollup's next batch takes again.
+    pub from: Sequence,
+    /// The rollup's present epoch. Abandoning ends it, so the request applies only once.
+    pub epoch: Epoch,
 }
 
 /// A finished proof.

@@ -14,7 +14,7 @@ impl Market {
     /// Panics unless every index agrees with the leases. It reads the whole state, so it is for
     /// fuzzers and tests.
     pub fn assert_consistent(&self) {
-        let batches = || self.rollups.iter().flat_map(|rollup| rollup.batches.values());
+        let batches = || self.rollups.batches();
         let mut held: BTreeMap<Address, Vec<_>> = BTreeMap::new();
         let (mut alarms, mut waiting) = (BTreeSet::new(), 0);
         let mut timely_leaves = Vec::new();
@@ -35,14 +35,15 @@ impl Market {
                     }
                 }
             }
+            assert!(batch.most_rewards_owed() <= self.ledger.amount(Pot::Escrow(batch.id())));
             assert_eq!(batch.open_leases as usize, open_leases);
-            assert!(batch.record.finality.is_none() || open_leases > 0, "it should have closed");
+            assert!(batch.record.is_open() || open_leases > 0, "it should have closed");
         }
         assert_eq!(self.alarms, alarms);
         self.ledger.assert_consistent();
         self.queue.assert_consistent(waiting, timely_leaves);
 
-        let pending = batches().map(|it| it.record).filter(|it| it.finality.is_none() && !it.late);
+        let pending = batches().map(|it| it.record).filter(|it| it.is_open() && !it.late);
         let deadlines = pending.map(|record| (record.admission.deadline, record.admission.batch));
         assert_eq!(self.deadlines, deadlines.collect());
 
@@ -55,7 +56,7 @@ impl Market {
     /// A job that needs a proof is waiting for a prover or for an alarm, and no other job waits.
     fn assert_not_forgotten(&self, batch: &Batch, job: JobId) {
         let has_alarm = batch.contest(job.position).is_some_and(|contest| contest.alarm.is_some());
-        if batch.is_ready(job.position) && batch.proof(job.position).is_none() {
+        if batch.is_ready(job.position) && batch.needs_proof(job.position) {
             assert!(self.queue.contains(job) || has_alarm, "{job} has been forgotten");
         } else {
             assert!(!self.queue.contains(job), "{job} needs no prover");

@@ -1,11 +1,11 @@
 //! What applying a command caused. Every replica sees the same events in the same order.
 
-use coppice_proof::{Address, BatchId, Profile, ProofId, Sequence};
+use coppice_proof::{Address, BatchId, Epoch, Profile, ProofId, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Assignment, BatchRecord, Blob, Entry, LeaseId, LeaseRecord, LeaseTime, OrderRecord,
-    Slash, Timestamp,
+    Amount, Assignment, BatchRecord, BatchView, Blob, Entry, LeaseId, LeaseRecord, LeaseTime,
+    OrderRecord, Slash, Timestamp,
 };
 
 /// Something that happened in the market.
@@ -15,12 +15,14 @@ pub enum Event {
     Entry(Entry),
     /// An order was applied.
     Order(OrderRecord),
-    /// A batch was admitted, marked late or finalized.
+    /// A batch was admitted, marked late, finalized or abandoned.
     Rollup(Box<RollupEvent>),
     /// A batch is final, and these are the proofs from which its final proof is assembled. It comes
     /// just before the [`RollupEvent`] that says so.
     Proved(Box<ProvedBatch>),
-    /// A final batch's last lease has ended, so the market needs none of its bytes any more.
+    /// How far an abandoned batch came, and all that it refunded. It comes just before `Closed`.
+    Unfinished(Box<BatchView>),
+    /// A final or abandoned batch's last lease has ended, so the market needs none of its bytes any more.
     Closed(BatchId),
     /// A job was offered to a prover.
     Offered(Box<Assignment>),
@@ -75,6 +77,21 @@ pub enum BatchChange {
     Late,
     /// It is proved, and so is every batch before it.
     Final,
+    /// Its operator gave it up. It will never be final, and its number is free again.
+    Abandoned,
+}
+
+/// When a batch was abandoned, and what that gave back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abandonment {
+    /// When.
+    pub at: Timestamp,
+    /// The epoch that the rollup entered then.
+    pub next_epoch: Epoch,
+    /// The part of the fee that has been refunded.
+    pub refund: Amount,
+    /// The part that was kept in escrow for held leases. It is zero once the last has ended.
+    pub reserved: Amount,
 }
 
 /// When a batch became final, and what that gave back.

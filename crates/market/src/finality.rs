@@ -15,6 +15,7 @@ impl Market {
             let Some(root) = batch.proof(batch.depth().root()) else { return };
             let batch = Arc::make_mut(batch);
             rollup.next_final = rollup.next_final.next();
+            rollup.final_state = batch.record.admission.end;
 
             let (id, operator) = (batch.id(), rollup.operator);
             let refund = self.ledger.amount(Pot::Escrow(id));
@@ -45,10 +46,15 @@ impl Market {
 
     pub(crate) fn close_if_settled(&mut self, id: BatchId) {
         let batch = self.rollups.batch(id);
-        if batch.record.finality.is_some() && batch.open_leases == 0 {
-            self.rollups.get_mut(id.rollup).batches.remove(&id.sequence);
-            self.events.push(Event::Closed(id));
+        if batch.record.is_open() || batch.open_leases > 0 {
+            return;
         }
+        if batch.abandoned_at.is_some() {
+            self.close_abandoned(id);
+        } else {
+            self.rollups.get_mut(id.rollup).batches.remove(&id.sequence);
+        }
+        self.events.push(Event::Closed(id));
     }
 
     pub(crate) fn tell_readers(&mut self, id: BatchId, change: BatchChange) {

@@ -18,7 +18,8 @@
 //! ```
 //!
 //! A leaf is wanted once its batch is admitted, and a merge once both children are proved. When
-//! the root is proved and every earlier batch of the rollup is final, the batch is final.
+//! the root is proved and every earlier batch of the rollup is final, the batch is final. Until
+//! then its operator may abandon it.
 //!
 //! # Where things are
 //!
@@ -69,7 +70,7 @@ pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use ledger::entry::{Entry, Pot, Reason};
 pub use market::Market;
 pub use membership::*;
-pub use receipt::{Admission, Receipt};
+pub use receipt::{AbandonReceipt, Admission, Receipt};
 pub use refusal::{Refusal, RefusalCode};
 pub use rollup::look_of;
 pub use rules::{Policy, Rules};

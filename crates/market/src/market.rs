@@ -35,7 +35,7 @@ pub struct Market {
     pub(crate) presence: Presence,
     /// When each job with open leases next needs a look.
     pub(crate) alarms: BTreeSet<(LeaseTime, JobId)>,
-    /// The batches that are neither final nor late yet.
+    /// The batches that are open, and not late yet.
     pub(crate) deadlines: BTreeSet<(Timestamp, BatchId)>,
     /// What the command being applied has caused so far. Empty between commands.
     #[serde(skip)]
@@ -84,6 +84,7 @@ impl Market {
             Command::Announce(announcement) => self.announce(announcement),
             Command::Claim(claim) => self.claim(claim),
             Command::Submit(submission) => self.submit(submission),
+            Command::Abandon(abandon) => self.abandon(abandon),
             Command::Deliver(delivery) => self.deliver(delivery),
             Command::Reading(reading) => self.reading(reading),
             Command::Hint(hint) => self.hint(hint),

@@ -1,6 +1,6 @@
 //! Questions that change nothing.
 
-use coppice_proof::{Address, BatchId, JobId, RollupName};
+use coppice_proof::{Address, BatchId, JobId, RollupName, Sequence};
 
 use crate::batch::Batch;
 use crate::lease::Phase;
@@ -91,14 +91,19 @@ impl Market {
 
     /// The deadline of a rollup's oldest batch that is not final, if it has one.
     pub fn next_deadline(&self, rollup: &RollupView) -> Option<Timestamp> {
-        let oldest = BatchId { rollup: rollup.registration.name, sequence: rollup.next_final };
+        let oldest = self.batch_id(rollup.registration.name, rollup.next_final)?;
         Some(self.rollups.find_batch(oldest)?.record.admission.deadline)
+    }
+
+    /// The open or final batch that has this number, until it is closed.
+    pub fn batch_id(&self, rollup: RollupName, sequence: Sequence) -> Option<BatchId> {
+        Some(self.rollups.find(rollup).ok()?.batches.get(&sequence)?.id())
     }
 
     /// A batch's progress. Once it has been closed, only history knows it.
     pub fn batch(&self, id: BatchId) -> Option<BatchView> {
         let batch = self.rollups.find_batch(id)?;
-        let time_left = batch.record.finality.is_none().then(|| self.time_to_final(id)).flatten();
+        let time_left = batch.record.is_open().then(|| self.time_to_final(id)).flatten();
         let estimate = time_left.map(|span| self.now() + span);
         Some(BatchView { record: batch.record, levels: progress(batch), estimate })
     }
@@ -116,7 +121,7 @@ impl Market {
 
     /// Every blob that open work depends on.
     pub fn open_blobs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
-        let batches = self.rollups.iter().flat_map(|rollup| rollup.batches.values());
+        let batches = self.rollups.batches();
         batches.flat_map(|batch| batch.needed_blobs().map(|blob| (batch.id(), blob)))
     }
 
@@ -146,6 +151,7 @@ fn rollup_view(rollup: &Rollup) -> RollupView {
         next_final: rollup.next_final,
         state: rollup.state,
         next_cursor: rollup.next_cursor,
+        epoch: rollup.epoch,
     }
 }
 

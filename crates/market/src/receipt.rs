@@ -3,7 +3,7 @@
 use coppice_proof::{BatchId, State};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, LeaseOutcome, LeaseTime, Timestamp};
+use crate::{Amount, LeaseOutcome, LeaseTime, Rewind, Timestamp};
 
 /// What an accepted command did. A repeat of the command gets the same receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,21 @@ pub enum Receipt {
     Admitted(Admission),
     /// The delivery ended its lease: won, discharged or forged.
     Delivered(LeaseOutcome),
+    /// The batches are abandoned, and will never be final.
+    Abandoned(AbandonReceipt),
+}
+
+/// What an [`Abandon`](crate::Abandon) did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbandonReceipt {
+    /// The number and epoch that the rollup's next batch must carry.
+    pub next: BatchId,
+    /// How many batches were abandoned.
+    pub count: u32,
+    /// What was refunded at once.
+    pub refund: Amount,
+    /// What stays in escrow for held leases. What they do not earn is refunded when they end.
+    pub reserved: Amount,
 }
 
 /// The terms on which a batch was accepted.
@@ -40,4 +55,6 @@ pub struct Admission {
     pub start: State,
     /// The rollup's state after it.
     pub end: State,
+    /// Set if it starts from an earlier final state, and not where the batch before it ends.
+    pub rewind: Option<Rewind>,
 }

@@ -54,6 +54,14 @@ pub enum Refusal {
     SequenceGap { expected: Sequence },
     #[error("batch {0} was accepted with other transactions; submit these under the next number")]
     BatchConflict(BatchId),
+    #[error("this names the wrong epoch of {0}; read the rollup's epoch and next number again")]
+    WrongEpoch(RollupName),
+    #[error("the batch is final; only those from number {next_final} on can still be abandoned")]
+    AlreadyFinal { next_final: Sequence },
+    #[error("no batch from that number on is open; the rollup's next batch is number {next}")]
+    NothingToAbandon { next: Sequence },
+    #[error("that is not a final state of {0}; name a final batch, and the state after it")]
+    BadRewind(RollupName),
     #[error("the batch is empty; submit at least one transaction")]
     EmptyBatch,
     #[error("{size} bytes is over the limit of {limit}; send something smaller")]

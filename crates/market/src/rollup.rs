@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use coppice_proof::{Address, BatchId, Digest, JobId, RollupName, Sequence, State, SystemName};
+use coppice_proof::{
+    Address, BatchId, Digest, Epoch, JobId, RollupName, Sequence, State, SystemName,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Contest};
@@ -16,19 +18,26 @@ pub(crate) struct Rollup {
     pub operator: Address,
     pub next_sequence: Sequence,
     pub next_final: Sequence,
-    /// The state after the latest accepted batch.
+    pub epoch: Epoch,
+    /// The state after the latest batch that is open or final.
     pub state: State,
+    /// The state after the latest final batch.
+    pub final_state: State,
     pub next_cursor: u64,
     pub timing: Timing,
-    /// Batches that are not final, and final ones on which a lease is still binding. Copies of
+    /// Batches that are open, and final ones on which a lease is still binding. Copies of
     /// the market share each until it changes, so that taking one hardly holds up the log.
     pub batches: BTreeMap<Sequence, Arc<Batch>>,
+    /// Abandoned batches on which a lease is still binding. They are not part of the backlog.
+    pub abandoned: BTreeMap<BatchId, Arc<Batch>>,
 }
 
 impl Rollup {
     pub(crate) fn new(registration: Registration, operator: Address) -> Rollup {
         Rollup {
             state: registration.start,
+            final_state: registration.start,
+            epoch: Epoch::FIRST,
             registration,
             operator,
             next_sequence: Sequence(0),
@@ -36,10 +45,21 @@ impl Rollup {
             next_cursor: 0,
             timing: Timing::default(),
             batches: BTreeMap::new(),
+            abandoned: BTreeMap::new(),
         }
     }
 
-    /// Batches accepted and not yet final.
+    pub(crate) fn find_batch(&self, id: BatchId) -> Option<&Batch> {
+        let batch = self.batches.get(&id.sequence).filter(|batch| batch.id().epoch == id.epoch);
+        batch.or_else(|| self.abandoned.get(&id)).map(Arc::as_ref)
+    }
+
+    /// Whether a batch with this name may have been accepted. If so, history can tell.
+    pub(crate) fn has_passed(&self, id: BatchId) -> bool {
+        (id.epoch, id.sequence) < (self.epoch, self.next_sequence)
+    }
+
+    /// How many batches are open.
     pub(crate) fn backlog(&self) -> u64 {
         self.next_sequence.0 - self.next_final.0
     }
@@ -75,12 +95,18 @@ impl Rollups {
         self.by_name.values()
     }
 
+    /// Every batch that has not been closed.
+    pub(crate) fn batches(&self) -> impl Iterator<Item = &Batch> {
+        let batches = self.iter().flat_map(|it| it.batches.values().chain(it.abandoned.values()));
+        batches.map(Arc::as_ref)
+    }
+
     pub(crate) fn find(&self, name: RollupName) -> Result<&Rollup, Refusal> {
         self.by_name.get(&name).ok_or(Refusal::UnknownRollup(name))
     }
 
     pub(crate) fn find_batch(&self, id: BatchId) -> Option<&Batch> {
-        self.by_name.get(&id.rollup)?.batches.get(&id.sequence).map(Arc::as_ref)
+        self.by_name.get(&id.rollup)?.find_batch(id)
     }
 
     pub(crate) fn get(&self, name: RollupName) -> &Rollup {
@@ -100,7 +126,9 @@ impl Rollups {
     }
 
     pub(crate) fn batch_mut(&mut self, id: BatchId) -> &mut Batch {
-        let batch = self.get_mut(id.rollup).batches.get_mut(&id.sequence);
+        let Rollup { batches, abandoned, .. } = self.get_mut(id.rollup);
+        let batch = batches.get_mut(&id.sequence).filter(|batch| batch.id().epoch == id.epoch);
+        let batch = batch.or_else(|| abandoned.get_mut(&id));
         Arc::make_mut(batch.expect("a batch stays until its last lease has ended"))
     }
 

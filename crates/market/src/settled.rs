@@ -4,12 +4,12 @@
 //! [`Refusal::Forgotten`], and the gateway finds the record and calls its `answer`.
 
 use bytes::Bytes;
-use coppice_proof::{Address, Digest, Task};
+use coppice_proof::{Address, BatchId, Digest, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Amount, Blob, Claim, Delivery, Finality, LeaseId, LeaseOutcome, LeaseTime, Order,
-    Receipt, Refusal, Signed, Submission, Term, Timestamp,
+    Abandon, AbandonReceipt, Abandonment, Admission, Amount, Blob, Claim, Delivery, Finality,
+    LeaseId, LeaseOutcome, LeaseTime, Order, Receipt, Refusal, Signed, Submission, Term, Timestamp,
 };
 
 /// An order that was applied.
@@ -49,16 +49,45 @@ pub struct BatchRecord {
     pub late: bool,
     /// Set once it is final.
     pub finality: Option<Finality>,
+    /// Set once it is abandoned. A batch is never both final and abandoned.
+    pub abandonment: Option<Abandonment>,
 }
 
 impl BatchRecord {
-    /// The answer to another submission under this number.
+    /// Whether it is neither final nor abandoned.
+    pub fn is_open(&self) -> bool {
+        self.finality.is_none() && self.abandonment.is_none()
+    }
+
+    /// The answer to another submission under this number and epoch.
     pub fn answer(&self, submission: &Submission) -> Result<Receipt, Refusal> {
-        if submission.data == self.data {
+        if (submission.data, submission.effective_rewind()) == (self.data, self.admission.rewind) {
             Ok(Receipt::Admitted(self.admission))
+        } else if self.abandonment.is_some() {
+            Err(Refusal::WrongEpoch(submission.batch.rollup))
         } else {
             Err(Refusal::BatchConflict(submission.batch))
         }
+    }
+}
+
+impl Abandon {
+    /// The answer to this request, given the `batches` that were abandoned at the end of its epoch,
+    /// in order and as they stood then.
+    pub fn answer(&self, batches: &[BatchRecord]) -> Result<Receipt, Refusal> {
+        let first = batches.first().map(|record| record.admission.batch);
+        let first = first.filter(|first| first.sequence == self.from);
+        let first = first.ok_or(Refusal::WrongEpoch(self.rollup))?;
+        let abandonments = || batches.iter().filter_map(|record| record.abandonment);
+        Ok(Receipt::Abandoned(AbandonReceipt {
+            next: BatchId {
+                epoch: abandonments().fold(self.epoch, |_, it| it.next_epoch),
+                ..first
+            },
+            count: batches.len() as u32,
+            refund: abandonments().map(|it| it.refund).sum(),
+            reserved: abandonments().map(|it| it.reserved).sum(),
+        }))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use coppice_proof::{Address, ProofId, Sequence, State, SystemName, Task};
+use coppice_proof::{Address, BatchId, Epoch, ProofId, Sequence, State, SystemName, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Assignment, BatchRecord, Blob, BootId, Registration, Timestamp, Workload};
@@ -86,10 +86,19 @@ pub struct RollupView {
     pub next_sequence: Sequence,
     /// Every batch before this one is final, and no other.
     pub next_final: Sequence,
-    /// The state after its latest accepted batch.
+    /// The state after its latest batch that is open or final.
     pub state: State,
     /// The cursor that its next event will carry.
     pub next_cursor: u64,
+    /// How many times its operator has abandoned batches. Its next batch must name this.
+    pub epoch: Epoch,
+}
+
+impl RollupView {
+    /// The name that its next batch must have.
+    pub fn next_batch(&self) -> BatchId {
+        BatchId { rollup: self.registration.name, sequence: self.next_sequence, epoch: self.epoch }
+    }
 }
 
 /// A batch's progress.
@@ -99,7 +108,7 @@ pub struct BatchView {
     pub record: BatchRecord,
     /// One entry for each level, from the leaves up.
     pub levels: Vec<LevelProgress>,
-    /// When it should be final. Nothing once it is, or while no prover is available.
+    /// When it should be final. Nothing unless it is open, or while no prover is available.
     pub estimate: Option<Timestamp>,
 }
 

@@ -21,7 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         calibrated.describe(&profile, start, &transactions)
     })?;
 
-    let batch = BatchId { rollup: "kestrel".parse()?, sequence: Sequence(0) };
+    let batch = BatchId::new("kestrel".parse()?, Sequence(0));
     let leaf = |settings: StandInSettings, index| Task {
         profile: settings.profile(Depth::FULL),
         statement: manifest.leaf_statement(batch, index),

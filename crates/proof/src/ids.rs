@@ -3,7 +3,7 @@
 use derive_more::{Add, AddAssign, Display, FromStr, Sum};
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, RollupName};
+use crate::{BatchId, Position};
 
 /// A batch's number within its rollup. The first is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Display, FromStr)]
@@ -18,37 +18,19 @@ impl Sequence {
     }
 }
 
-/// One batch of one rollup.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, Serialize, Deserialize)]
-#[display("{rollup}/{sequence}")]
-pub struct BatchId {
-    /// Whose batch it is.
-    pub rollup: RollupName,
-    /// Its number.
-    pub sequence: Sequence,
-}
+/// How many times a rollup's operator has abandoned batches. It fences requests, proofs and
+/// receipts, as a term does in Raft: what names an earlier epoch cannot touch a later batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Display, FromStr)]
+#[derive(Serialize, Deserialize)]
+pub struct Epoch(pub u32);
 
-impl BatchId {
-    /// The job at `position` in this batch's tree.
-    pub const fn job(self, position: Position) -> JobId {
-        JobId { batch: self, position }
-    }
-}
+impl Epoch {
+    /// The epoch of a rollup that has abandoned nothing.
+    pub const FIRST: Self = Self(0);
 
-/// Text that is not a [`BatchId`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a batch reads ROLLUP/NUMBER, such as kestrel/12")]
-pub struct InvalidBatchId;
-
-impl std::str::FromStr for BatchId {
-    type Err = InvalidBatchId;
-
-    fn from_str(text: &str) -> Result<Self, InvalidBatchId> {
-        let parse = || {
-            let (rollup, sequence) = text.split_once('/')?;
-            Some(Self { rollup: rollup.parse().ok()?, sequence: sequence.parse().ok()? })
-        };
-        parse().ok_or(InvalidBatchId)
+    /// Whether it is [`Epoch::FIRST`], which is left out wherever a batch is named.
+    pub fn is_first(&self) -> bool {
+        *self == Self::FIRST
     }
 }
 

@@ -9,6 +9,7 @@
 //!
 //! This crate has no I/O, clocks or floats, so every replica gets the same answer from it.
 
+mod batch_id;
 mod digest;
 mod ids;
 mod manifest;
@@ -21,8 +22,9 @@ mod text;
 mod transactions;
 mod tree;
 
+pub use batch_id::{BatchId, BatchQuery, InvalidBatchId};
 pub use digest::{Address, Digest, InvalidHex, ProofId, State};
-pub use ids::{BatchId, InvalidBatchId, JobId, Sequence, Work};
+pub use ids::{Epoch, JobId, Sequence, Work};
 pub use manifest::{Leaf, Manifest};
 pub use name::{InvalidName, RollupName, SystemName};
 pub use profile::{Padding, Profile, Settings, SettingsTooLong};

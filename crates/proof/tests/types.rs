@@ -34,7 +34,7 @@ fn decoding_refuses_what_the_constructors_refuse() {
 
 #[test]
 fn a_task_is_hexadecimal_in_json_and_raw_in_binary() {
-    let batch = BatchId { rollup: "kestrel".parse().unwrap(), sequence: Sequence(7) };
+    let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(7));
     let (job, state) = (batch.job(Position::leaf(3)), State(Digest::ZERO));
     let task = Task {
         profile: StandInSettings::new(Work(6000), Work(3000)).profile(Depth::FULL),

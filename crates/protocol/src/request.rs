@@ -1,7 +1,9 @@
 //! Signed requests: how a client seals an [`Action`], and how a coordinator opens it.
 
 use bytes::Bytes;
-use coppice_market::{Announcement, Claim, Consent, Delivery, Order, Refusal, Signed, Submission};
+use coppice_market::{
+    Abandon, Announcement, Claim, Consent, Delivery, Order, Refusal, Signed, Submission,
+};
 use coppice_proof::{Address, Digest};
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,8 @@ pub enum Action {
     Hello(Hello),
     /// A coordinator votes for a change of members.
     Consent(Consent),
+    /// An operator gives up its open batches from a number on.
+    Abandon(Abandon),
 }
 
 /// What is signed.

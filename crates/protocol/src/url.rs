@@ -68,9 +68,10 @@ impl RpcUrl {
     }
 
     /// The explorer's page for a batch.
-    pub fn explorer_of(&self, BatchId { rollup, sequence }: BatchId) -> String {
+    pub fn explorer_of(&self, BatchId { rollup, sequence, epoch }: BatchId) -> String {
         let rollup = utf8_percent_encode(rollup.as_str(), ESCAPED);
-        format!("{}#/batch/{rollup}/{sequence}", self.explorer())
+        let epoch = if epoch.is_first() { String::new() } else { format!("@{epoch}") };
+        format!("{}#/batch/{rollup}/{sequence}{epoch}", self.explorer())
     }
 
     /// Whether the host is this machine, so that nobody can be in between.

@@ -19,8 +19,7 @@ pub fn calibrate(
 ) -> Result<f64, ProveError> {
     let transactions = Transactions::new(["calibration"]).expect("one transaction is a batch");
     let manifest = system.describe(profile, State(Digest::ZERO), &transactions)?;
-    let batch =
-        BatchId { rollup: "calibration".parse().expect("it is a name"), sequence: Sequence(0) };
+    let batch = BatchId::new("calibration".parse().expect("it is a name"), Sequence(0));
     let input = &transactions.bytes()[manifest.input_range(0)];
 
     let time_one = |slot: u32| {

@@ -156,7 +156,7 @@ fn vectors() -> Result<Value> {
     let actions: [Action; 4] = [
         Order { nonce: 0, instruction: Instruction::Faucet }.into(),
         Order { nonce: 1, instruction: Instruction::Stake(Amount(u64::MAX)) }.into(),
-        Submission { batch: id, data: Blob::of(data.bytes()), sealed_at }.into(),
+        Submission { batch: id, data: Blob::of(data.bytes()), sealed_at, rewind: None }.into(),
         Claim::from(&offer).into(),
     ];
     let assignment = shown("Assignment", &encode::<proto::Assignment>(&offer));

@@ -30,7 +30,7 @@ pub(crate) struct Story {
 }
 
 pub(super) fn batch() -> BatchId {
-    BatchId { rollup: "kestrel".parse().expect("a valid name"), sequence: Sequence(0) }
+    BatchId::new("kestrel".parse().expect("a valid name"), Sequence(0))
 }
 
 /// A garbled peer may cost a client a retry, but no more.
@@ -92,7 +92,12 @@ impl Story {
 
         let transactions = Transactions::new(["alice pays bob", "bob pays carol"]);
         self.data = transactions.expect("a batch").bytes().clone();
-        let submission = Submission { batch: batch(), data: Blob::of(&self.data), sealed_at: NOON };
+        let submission = Submission {
+            batch: batch(),
+            data: Blob::of(&self.data),
+            sealed_at: NOON,
+            rewind: None,
+        };
         let request = self.sign(node, &operator, submission);
         let chunks = || stream::iter([Ok(self.data.clone())]);
         let receipt =

@@ -32,9 +32,12 @@ impl Books {
             assert_eq!([view.balance, view.stake, view.unbonding], pots);
         }
         for event in events {
-            if let Event::Proved(proved) = event {
-                assert_eq!(self.amount(Pot::Escrow(proved.batch)), Amount::ZERO);
-            }
+            let batch = match event {
+                Event::Proved(proved) => proved.batch,
+                Event::Closed(batch) => *batch,
+                _ => continue,
+            };
+            assert_eq!(self.amount(Pot::Escrow(batch)), Amount::ZERO);
         }
     }
 

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 use coppice_market::*;
-use coppice_proof::{Address, BatchId, Digest, Leaf, Manifest, ProofId, State, Work};
+use coppice_proof::{Address, Digest, Leaf, Manifest, ProofId, State, Work};
 
 use super::genesis::{ACCOUNTS, RESCUER, account, systems};
 use super::referee::Referee;
@@ -86,8 +86,7 @@ impl Clients {
         rollup: RollupView,
         [leaf_work, merge_work]: [Work; 2],
     ) -> Vetted<Submission, BatchFinding> {
-        let Registration { name, profile, .. } = rollup.registration;
-        let batch = BatchId { rollup: name, sequence: rollup.next_sequence };
+        let (batch, profile) = (rollup.next_batch(), rollup.registration.profile);
         let data = Blob::of(batch.to_string().as_bytes());
         let leaf = Leaf { transactions: data.digest, after: State(data.digest), input_end: 0 };
         let leaves = vec![leaf; profile.depth.leaves().into()];
@@ -99,7 +98,7 @@ impl Clients {
             leaf_work,
             merge_work,
         };
-        let submission = Submission { batch, data, sealed_at: self.market().now() };
+        let submission = Submission { batch, data, sealed_at: self.market().now(), rewind: None };
         Vetted {
             signed: signed(rollup.operator, submission),
             finding: BatchFinding { profile, manifest },
@@ -145,6 +144,12 @@ impl Clients {
         if times.chain([self.market().now()]).max() > Some(Timestamp(u64::MAX / 2)) {
             return;
         }
+        // The market rightly offers nothing while a majority says that its checkers are out.
+        for coordinator in self.coordinators() {
+            let (signed_at, rates) = (self.market().now(), systems().map(|it| (it, 1_000)).into());
+            let checkup = Checkup { coordinator, signed_at, rates, abstentions: Vec::new() };
+            self.referee.apply(Command::Checkup(checkup));
+        }
         self.join(RESCUER, self.market().account(RESCUER).balance, 4);
         let mut idle = 0;
         while self.market().headroom().open_batches > 0 {
@@ -154,6 +159,8 @@ impl Clients {
             idle = if assignments.is_empty() { idle + 1 } else { 0 };
             assert!(idle < IDLE_SECONDS, "a batch is open, a prover is idle, and nothing happens");
         }
-        assert_eq!(self.market().supply().escrowed, Amount::ZERO);
+        // An abandoned batch keeps in escrow what its leases can still earn.
+        let reserved = self.referee.stories.reserved();
+        assert!(self.market().supply().escrowed <= reserved, "money is left in escrow");
     }
 }

@@ -1,7 +1,9 @@
 //! What clients and coordinators may do next, honestly or not.
 
 use coppice_market::*;
-use coppice_proof::{Address, Depth, Digest, Position, Profile, Sequence, Settings, State, Work};
+use coppice_proof::{
+    Address, Depth, Digest, Epoch, Position, Profile, Sequence, Settings, State, Work,
+};
 
 use super::clients::{Clients, signed};
 use super::genesis::{ACCOUNTS, account, systems};
@@ -21,6 +23,7 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::register,
     Clients::submit,
     Clients::submit,
+    Clients::abandon,
     Clients::claim_one,
     Clients::claim_most,
     Clients::claim_most,
@@ -151,6 +154,12 @@ impl Clients {
         let mut vetted = self.submission(rollup, works);
         let (submission, manifest) = (&mut vetted.signed.request, &mut vetted.finding.manifest);
         match dice.below(32) {
+            21 | 22 => {
+                let after = (!dice.one_in(4)).then(|| Sequence(dice.below(4) as u64));
+                manifest.start = State(Digest::ZERO);
+                submission.rewind = Some(Rewind { after, state: manifest.start });
+            }
+            23 => submission.batch.epoch = Epoch(dice.edge() as u32),
             24 | 25 => submission.sealed_at = Timestamp(dice.edge()),
             26 => submission.batch.sequence = Sequence(dice.edge()),
             27 => submission.data.size = dice.edge(),
@@ -163,6 +172,23 @@ impl Clients {
         self.referee.apply(Command::Submit(tamper(vetted, dice)));
     }
 
+    /// Mostly from an open batch. Sometimes finality has come first, or the batch has yet to come.
+    fn abandon(&mut self, dice: &mut Dice) {
+        let Some(rollup) = dice.recall(&self.market().rollups().collect::<Vec<_>>()) else {
+            return;
+        };
+        let (oldest, next) = (rollup.next_final.0, rollup.next_sequence.0);
+        let from =
+            dice.pick(&[oldest, oldest + 1, next.saturating_sub(1), oldest.saturating_sub(1)]);
+        let abandon = Abandon {
+            rollup: rollup.registration.name,
+            from: Sequence(dice.or_edge(from, 16)),
+            epoch: Epoch(dice.or_edge(rollup.epoch.0.into(), 16) as u32),
+        };
+        let account = if dice.one_in(16) { anyone(dice) } else { rollup.operator };
+        self.referee.apply(Command::Abandon(impersonate(signed(account, abandon), dice)));
+    }
+
     /// An offer that was made at some time, or one that is nearly such.
     fn any_offer(&self, dice: &mut Dice) -> Option<Assignment> {
         let mut offer = dice.recall(&self.referee.stories.offers)?;
@@ -172,6 +198,7 @@ impl Clients {
                 offer.lease.job.position = Position { level: dice.byte().max(9), index: u16::MAX }
             }
             62 => offer.lease.job.batch.sequence = Sequence(u64::MAX),
+            58 => offer.lease.job.batch.epoch = Epoch(dice.below(3) as u32),
             59 => offer.bond = Amount::ZERO,
             63 => offer.task.prover = anyone(dice),
             _ => {}

@@ -113,10 +113,14 @@ impl Referee {
     }
 }
 
-/// Only an owner moves money, and only a majority of live verdicts lets bytes count.
+/// Only an owner moves money, only an operator abandons, and only a majority of live verdicts lets bytes count.
 fn check_authority(command: &Command, before: &Market, events: &[Event]) {
     let verdicts = match command {
         Command::Order(order) => return assert_eq!(order.signer, order.account),
+        Command::Abandon(Signed { account, signer, request, .. }) => {
+            assert_eq!(before.rollup(request.rollup).map(|it| it.operator), Some(*account));
+            return assert!(signer == account || before.account(*account).hot_key == Some(*signer));
+        }
         Command::Submit(vetted) if !events.is_empty() => &vetted.verdicts,
         Command::Deliver(vetted) => &vetted.verdicts,
         _ => return,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_market::*;
-use coppice_proof::{BatchId, JobId, RollupName, Sequence};
+use coppice_proof::{BatchId, Epoch, JobId, RollupName, Sequence};
 
 #[derive(Default)]
 pub(super) struct Stories {
@@ -16,12 +16,18 @@ pub(super) struct Stories {
     rollups: BTreeMap<RollupName, Stream>,
     /// The deadlines of batches that are neither final nor marked late.
     deadlines: BTreeMap<BatchId, Timestamp>,
+    /// When each abandoned batch was abandoned.
+    abandoned: BTreeMap<BatchId, LeaseTime>,
+    /// What abandoned batches kept in escrow, until they are closed.
+    reserved: BTreeMap<BatchId, Amount>,
 }
 
 #[derive(Default)]
 struct Stream {
     cursor: u64,
-    admitted: u64,
+    epoch: Epoch,
+    /// The batches that are open or final, by number.
+    chain: Vec<Admission>,
     finalized: u64,
 }
 
@@ -29,6 +35,17 @@ impl Stories {
     pub(super) fn follow(&mut self, command: &Command, events: &[Event], market: &Market) {
         if let Command::Checkup(checkup) = command {
             self.abstained_on.extend(checkup.abstentions.iter().map(|it| it.lease));
+        }
+        // An abandon withdraws a batch's offers before it tells the readers.
+        for event in events {
+            if let Event::Rollup(event) = event
+                && let Some(abandonment) = event.batch.abandonment
+            {
+                assert!(matches!(command, Command::Abandon(_)), "only a request abandons");
+                let batch = event.batch.admission.batch;
+                assert!(self.abandoned.insert(batch, market.lease_time()).is_none());
+                self.reserved.insert(batch, abandonment.reserved);
+            }
         }
         for event in events {
             match event {
@@ -41,19 +58,38 @@ impl Stories {
                 }
                 Event::Ended(record) => self.ended(record, command, market),
                 Event::Entry(entry) => self.moved(entry),
-                Event::Rollup(event) => self.told(event),
+                Event::Rollup(event) => self.told(event, command, market),
                 Event::Proved(proved) => {
                     let mut jobs = proved.profile.depth.positions().map(|at| proved.batch.job(at));
                     assert!(jobs.all(|job| self.paid.contains(&job)), "final before it was proved");
                 }
                 Event::Closed(batch) => {
                     assert!(self.open.keys().all(|lease| lease.job.batch != *batch));
+                    self.reserved.remove(batch);
                 }
                 _ => {}
             }
         }
+        if let Command::Abandon(signed) = command {
+            self.cut(signed.request);
+        }
         let is_in_time = |deadline: &Timestamp| *deadline >= market.now();
         assert!(self.deadlines.values().all(is_in_time), "a late batch was not marked");
+    }
+
+    /// The most that abandoned batches may have in escrow.
+    pub(super) fn reserved(&self) -> Amount {
+        self.reserved.values().copied().sum()
+    }
+
+    /// Exactly the batches from that number on were abandoned, and none of them was final.
+    fn cut(&mut self, Abandon { rollup, from, epoch }: Abandon) {
+        let stream = self.rollups.get_mut(&rollup).expect("it had a batch");
+        assert!(from.0 >= stream.finalized && epoch == stream.epoch);
+        let is_abandoned = |it: &Admission| self.abandoned.contains_key(&it.batch);
+        assert!(stream.chain.split_off(from.0 as usize).iter().all(is_abandoned));
+        assert!(!stream.chain.iter().any(is_abandoned));
+        stream.epoch.0 += 1;
     }
 
     /// No question may panic either.
@@ -68,6 +104,7 @@ impl Stories {
 
     fn offered(&mut self, offer: &Assignment) {
         assert!(!self.paid.contains(&offer.lease.job), "a job that was won is offered again");
+        assert!(!self.abandoned.contains_key(&offer.lease.job.batch), "its batch is abandoned");
         assert!(offer.bond > Amount::ZERO, "a lease puts nothing at risk");
         assert!(self.open.insert(offer.lease, offer.clone()).is_none());
         self.offers.push(offer.clone());
@@ -84,19 +121,31 @@ impl Stories {
             }
             _ => None,
         };
+        let abandoned_at = self.abandoned.get(&lease.lease.job.batch).copied();
         let is_deserved = match record.outcome {
             LeaseOutcome::Won { reward } => found_valid == Some(true) && reward == lease.reward,
             LeaseOutcome::Discharged => found_valid == Some(true),
             LeaseOutcome::Forged { slashed } => found_valid == Some(false) && slashed >= lease.bond,
             LeaseOutcome::Expired { slashed } => {
                 let settles_at = lease.expires_at.map(|at| at + market.rules().slash_delay);
-                slashed == lease.bond && settles_at.is_some_and(|at| at <= market.lease_time())
+                let was_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
+                !was_waived
+                    && slashed == lease.bond
+                    && settles_at.is_some_and(|at| at <= market.lease_time())
             }
             LeaseOutcome::Excused => {
                 self.abstained_on.contains(&lease.lease)
                     && lease.expires_at < Some(market.lease_time())
             }
-            LeaseOutcome::Cancelled => self.paid.contains(&lease.lease.job),
+            LeaseOutcome::Cancelled => {
+                // Abandoning ends an offer at once, and a held lease only when its time is up.
+                let is_waived = |at| {
+                    lease
+                        .expires_at
+                        .is_none_or(|expiry| at < expiry && expiry <= market.lease_time())
+                };
+                self.paid.contains(&lease.lease.job) || abandoned_at.is_some_and(is_waived)
+            }
             LeaseOutcome::Lapsed => lease.expires_at.is_none(),
         };
         assert!(is_deserved, "{lease:?} should not have {}", record.outcome);
@@ -114,22 +163,37 @@ impl Stories {
         assert_eq!(pot.account(), Some(self.open[&lease].prover()));
     }
 
-    fn told(&mut self, event: &RollupEvent) {
-        let Admission { batch, deadline, .. } = event.batch.admission;
+    fn told(&mut self, event: &RollupEvent, command: &Command, market: &Market) {
+        let Admission { batch, deadline, start, .. } = event.batch.admission;
         let stream = self.rollups.entry(batch.rollup).or_default();
         assert_eq!(event.cursor, stream.cursor);
         stream.cursor += 1;
         match event.change {
             BatchChange::Admitted => {
-                assert_eq!(batch.sequence, Sequence(stream.admitted));
-                stream.admitted += 1;
+                let next = Sequence(stream.chain.len() as u64);
+                assert_eq!((batch.sequence, batch.epoch), (next, stream.epoch));
+                let first = market.rollup(batch.rollup).map(|it| it.registration.start);
+                // The verdicts vouch for a final batch's state, and these may lie.
+                let Command::Submit(vetted) = command else { panic!("nobody submitted {batch}") };
+                let rewind = vetted.signed.request.rewind;
+                let is_sound = match (rewind.map(|it| it.after), stream.chain.last()) {
+                    (Some(None), _) | (None, None) => Some(start) == first,
+                    (Some(Some(after)), _) => after.0 < stream.finalized,
+                    (None, Some(last)) => start == last.end,
+                };
+                assert!(is_sound, "{batch} starts from neither the last state nor a final one");
+                stream.chain.push(event.batch.admission);
                 self.deadlines.insert(batch, deadline);
+            }
+            BatchChange::Abandoned => {
+                assert_eq!(self.deadlines.remove(&batch).is_none(), event.batch.late);
             }
             BatchChange::Late => {
                 assert!(self.deadlines.remove(&batch).is_some() && event.time > deadline);
             }
             BatchChange::Final => {
                 assert_eq!(batch.sequence, Sequence(stream.finalized), "final out of order");
+                assert_eq!(stream.chain[batch.sequence.0 as usize].batch, batch);
                 stream.finalized += 1;
                 assert_eq!(self.deadlines.remove(&batch).is_none(), event.batch.late);
             }

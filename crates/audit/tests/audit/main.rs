@@ -41,6 +41,7 @@ const LEDGER: &[(&str, Doctor)] = &[
     ("reason does not allow", |it| it.entry(is_slash).to = Pot::Balance(THIEF)),
     ("reason does not allow", |it| it.entry(is_reward).from = Pot::Mint),
     ("did not pay", |it| it.entry(|it| it.reason == Reason::Refund).to = Pot::Balance(THIEF)),
+    ("was not abandoned", |it| it.split(|it| it.reason == Reason::Refund)),
     ("overdraws", |it| it.entry(|it| it.reason == Reason::Stake).amount = Amount(u64::MAX)),
     ("pays for a job again", |it| it.split(is_reward)),
     ("come with its batch's fee", |it| it.split(|it| matches!(it.reason, Reason::HandlingFee(_)))),

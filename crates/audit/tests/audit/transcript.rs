@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use coppice_audit::Source;
 use coppice_client::Error;
-use coppice_market::{AccountView, Amount, Entry, LeaseId, Membership, Reason, Supply};
-use coppice_proof::Address;
+use coppice_market::{
+    AccountView, Amount, BatchRecord, Entry, LeaseId, Membership, Pot, Reason, Supply,
+};
+use coppice_proof::{Address, BatchId};
 use coppice_protocol::{ApiError, GenesisFile, SlashReport};
 
 #[derive(Clone)]
@@ -15,16 +17,21 @@ pub(crate) struct Transcript {
     pub(crate) supply: Supply,
     pub(crate) entries: Vec<Entry>,
     pub(crate) accounts: BTreeMap<Address, AccountView>,
+    pub(crate) batches: BTreeMap<BatchId, BatchRecord>,
     pub(crate) slashes: BTreeMap<LeaseId, SlashReport>,
 }
 
 impl Transcript {
     pub(crate) async fn of(source: &impl Source) -> Transcript {
         let entries = source.ledger(0).await.unwrap();
-        let (mut accounts, mut slashes) = (BTreeMap::new(), BTreeMap::new());
+        let (mut accounts, mut batches, mut slashes) =
+            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for entry in &entries {
             if let Some(account) = entry.to.account() {
                 accounts.insert(account, source.account(account).await.unwrap());
+            }
+            if let Pot::Escrow(batch) = entry.to {
+                batches.insert(batch, source.batch(batch).await.unwrap());
             }
             if let Reason::Slash(lease) = entry.reason {
                 slashes.insert(lease, source.slash(lease).await.unwrap());
@@ -32,7 +39,7 @@ impl Transcript {
         }
         let (genesis, supply) = (source.genesis().await.unwrap(), source.supply().await.unwrap());
         let membership = source.membership().await.unwrap();
-        Transcript { genesis, membership, supply, entries, accounts, slashes }
+        Transcript { genesis, membership, supply, entries, accounts, batches, slashes }
     }
 
     pub(crate) fn entry(&mut self, is_wanted: fn(&Entry) -> bool) -> &mut Entry {
@@ -77,6 +84,10 @@ impl Source for Transcript {
 
     async fn account(&self, address: Address) -> Result<AccountView, Error> {
         Ok(self.accounts.get(&address).copied().unwrap_or_default())
+    }
+
+    async fn batch(&self, batch: BatchId) -> Result<BatchRecord, Error> {
+        Ok(self.batches.get(&batch).copied().ok_or(ApiError::not_found("batch"))?)
     }
 
     async fn slash(&self, lease: LeaseId) -> Result<SlashReport, Error> {

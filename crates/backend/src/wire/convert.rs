@@ -5,8 +5,8 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Depth, Digest, Leaf, Manifest, Position, Profile, Proof, ProofId, Sequence, Settings,
-    State, Statement, Task, Work,
+    BatchId, Depth, Digest, Epoch, Leaf, Manifest, Position, Profile, Proof, ProofId, Sequence,
+    Settings, State, Statement, Task, Work,
 };
 
 use crate::wire;
@@ -54,6 +54,7 @@ impl From<&Task> for wire::Task {
             profile: Some((&task.profile).into()),
             rollup: job.batch.rollup.to_string(),
             sequence: job.batch.sequence.0,
+            epoch: job.batch.epoch.0,
             level: job.position.level.into(),
             index: job.position.index.into(),
             transactions: transactions.into(),
@@ -69,8 +70,11 @@ impl TryFrom<wire::Task> for Task {
     type Error = String;
 
     fn try_from(task: wire::Task) -> Result<Self, String> {
-        let batch =
-            BatchId { rollup: name("rollup", &task.rollup)?, sequence: Sequence(task.sequence) };
+        let batch = BatchId {
+            rollup: name("rollup", &task.rollup)?,
+            sequence: Sequence(task.sequence),
+            epoch: Epoch(task.epoch),
+        };
         let position =
             Position { level: narrow("level", task.level)?, index: narrow("index", task.index)? };
         let statement = Statement {

@@ -17,7 +17,9 @@ impl Writes {
         let signed = sealed.open::<Action>(self.opener.network()).ok()?;
         let (account, market) = (signed.account, self.replica.market());
         let is_working = match signed.request {
-            Action::Order(_) | Action::Announce(_) | Action::Consent(_) => false,
+            Action::Order(_) | Action::Announce(_) | Action::Consent(_) | Action::Abandon(_) => {
+                false
+            }
             Action::Hello(_) => {
                 let money = market.account(account);
                 market.may_work(account, signed.signer).is_ok()

@@ -86,7 +86,7 @@ pub struct Follower<C> {
 }
 
 impl Reads {
-    /// A rollup's batches being admitted, marked late and finalized.
+    /// A rollup's batches being admitted, marked late, finalized and abandoned.
     pub async fn watch_rollup(
         self: &Arc<Self>,
         query: WatchQuery,

@@ -1,7 +1,7 @@
 //! Short pages for people who are looking around.
 
 use coppice_market::{BatchView, Entry, ProverPage, Reason};
-use coppice_proof::{Address, BatchId, Sequence};
+use coppice_proof::{Address, BatchQuery, Sequence};
 use coppice_protocol::{ApiError, BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
 
 use super::Reads;
@@ -20,8 +20,8 @@ impl Reads {
         let end = rollup.next_sequence.min(query.before.unwrap_or(rollup.next_sequence));
         let mut batches = Vec::new();
         for sequence in (0..end.0).rev().take(query.page_size()).map(Sequence) {
-            let id = BatchId { rollup: query.rollup, sequence };
-            batches.push(self.accepted_batch(id, rollup.registration.profile.depth).await?);
+            let batch = BatchQuery::latest(query.rollup, sequence);
+            batches.push(self.accepted_batch(batch).await?);
         }
         Ok(batches)
     }

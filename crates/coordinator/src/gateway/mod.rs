@@ -4,6 +4,7 @@
 //! Reads therefore pass a barrier first, and so does every "no": a client takes a refusal as final.
 
 mod at_stake;
+mod batches;
 mod follow;
 mod lists;
 mod reads;

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use coppice_market::{
-    AccountView, BatchView, Child, Evidence, Inputs, LeaseId, LevelProgress, Market, Membership,
-    ProverReport, ProverView, Refusal, RollupView,
+    AccountView, Child, Evidence, Inputs, LeaseId, Membership, ProverReport, ProverView, Refusal,
+    RollupView,
 };
-use coppice_proof::{Address, BatchId, Depth, JobId, Proof, RollupName};
+use coppice_proof::{Address, JobId, Proof, RollupName};
 use coppice_protocol::log::Record;
 use coppice_protocol::{
     ApiError, JobInputs, LedgerPage, LedgerQuery, MAX_PAGE, MarketStatus, SlashReport,
@@ -15,7 +14,7 @@ use coppice_protocol::{
 
 use crate::log::Log;
 use crate::replica::Replica;
-use crate::storage::{SlashRecord, Storage, missing_from_history};
+use crate::storage::{SlashRecord, Storage};
 
 /// Answers questions, from the market and from history.
 pub struct Reads {
@@ -78,34 +77,6 @@ impl Reads {
         self.log.consult(|market| market.rollups().filter(is_wanted).take(MAX_PAGE).collect()).await
     }
 
-    /// A batch's progress.
-    pub async fn batch(&self, id: BatchId) -> Result<BatchView, ApiError> {
-        let rollup = self.log.consult(|market| rollup_of(market, id)).await??;
-        self.accepted_batch(id, rollup.registration.profile.depth).await
-    }
-
-    /// The same as far as this node has applied the log, for a batch that it has seen accepted.
-    pub(super) async fn accepted_batch(
-        &self,
-        id: BatchId,
-        depth: Depth,
-    ) -> Result<BatchView, ApiError> {
-        if let Some(batch) = self.replica.look(|market| market.batch(id)).await {
-            return Ok(batch);
-        }
-        let levels = all_proved(depth);
-        let record = self.storage.batch(id).await?.ok_or_else(missing_from_history)?;
-        Ok(BatchView { record, levels, estimate: None })
-    }
-
-    /// A final batch's proof.
-    pub async fn final_proof(&self, id: BatchId) -> Result<Bytes, ApiError> {
-        if id.sequence >= self.log.consult(|market| rollup_of(market, id)).await??.next_final {
-            return Err(ApiError::not_final(id));
-        }
-        self.storage.final_proof(id).await?.ok_or_else(missing_from_history)
-    }
-
     /// A page of the ledger.
     pub async fn ledger(&self, query: LedgerQuery) -> Result<LedgerPage, ApiError> {
         self.replica.serve(self.log.barrier()).await?;
@@ -140,9 +111,19 @@ impl Reads {
         let known = self.replica.look(|market| market.inputs(job)).await;
         let inputs = match known {
             Some(inputs) => inputs,
-            None => self.log.consult(|market| inputs_of(market, job)).await??,
+            None => self.latest_inputs(job).await?,
         };
         self.replica.serve(self.fetch(inputs)).await
+    }
+
+    async fn latest_inputs(&self, job: JobId) -> Result<Inputs, ApiError> {
+        match self.log.consult(|market| market.inputs(job)).await? {
+            Some(inputs) => Ok(inputs),
+            None if self.accepted_batch(job.batch.into()).await?.record.is_open() => {
+                Err(ApiError::not_found(format!("job {job} that is ready to be proved")))
+            }
+            None => Err(ApiError::pruned(job.batch)),
+        }
     }
 
     /// A job's inputs, if they are in memory and fit the `room`, which they then use up.
@@ -178,24 +159,4 @@ impl Reads {
     async fn fetch_child(&self, child: Child) -> Result<Proof, ApiError> {
         Ok(Proof { task: child.task, bytes: self.storage.read(child.blob).await? })
     }
-}
-
-/// The rollup of a batch that has been accepted.
-pub(super) fn rollup_of(market: &Market, batch: BatchId) -> Result<RollupView, ApiError> {
-    let rollup = market.rollup(batch.rollup).ok_or(Refusal::UnknownRollup(batch.rollup))?;
-    let is_accepted = batch.sequence < rollup.next_sequence;
-    is_accepted.then_some(rollup).ok_or_else(|| ApiError::not_found(format!("batch {batch}")))
-}
-
-fn inputs_of(market: &Market, job: JobId) -> Result<Inputs, ApiError> {
-    market.inputs(job).ok_or_else(|| match rollup_of(market, job.batch) {
-        Ok(rollup) if job.batch.sequence < rollup.next_final => ApiError::pruned(job.batch),
-        Ok(_) => ApiError::not_found(format!("job {job} that is ready to be proved")),
-        Err(error) => error,
-    })
-}
-
-fn all_proved(depth: Depth) -> Vec<LevelProgress> {
-    let widths = (0..=depth.get()).map(|level| depth.leaves() >> level);
-    widths.map(|jobs| LevelProgress { jobs, leased: 0, proved: jobs }).collect()
 }

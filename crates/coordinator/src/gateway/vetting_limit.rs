@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_proof::{BatchId, RollupName, Sequence};
+use coppice_proof::{BatchId, RollupName};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -17,15 +17,15 @@ const INTERVAL: Duration = Duration::from_secs(1);
 
 /// For each rollup, the latest batch that was tried, and when it will have all its tries again.
 #[derive(Default)]
-pub(super) struct VettingLimit(Mutex<BTreeMap<RollupName, (Sequence, Instant)>>);
+pub(super) struct VettingLimit(Mutex<BTreeMap<RollupName, (BatchId, Instant)>>);
 
 impl VettingLimit {
     /// Takes one of the tries of a `batch` that the market has a place for, if any is left.
     pub(super) fn take(&self, batch: BatchId) -> bool {
         let (mut rollups, now) = (self.0.lock(), Instant::now());
-        let (sequence, rested_at) = rollups.entry(batch.rollup).or_insert((batch.sequence, now));
-        if batch.sequence > *sequence {
-            (*sequence, *rested_at) = (batch.sequence, now);
+        let (latest, rested_at) = rollups.entry(batch.rollup).or_insert((batch, now));
+        if (batch.epoch, batch.sequence) > (latest.epoch, latest.sequence) {
+            (*latest, *rested_at) = (batch, now);
         }
         let is_left = *rested_at < now + INTERVAL * FREE_TRIES;
         if is_left {

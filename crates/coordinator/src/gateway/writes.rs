@@ -58,7 +58,7 @@ impl Default for Room {
 }
 
 impl Writes {
-    /// Applies an order, an announcement, a claim or a consent.
+    /// Applies an order, an announcement, a claim, a consent or an abandon.
     pub async fn send(&self, sealed: SignedRequest) -> Result<Receipt, ApiError> {
         let request = Request::open(&sealed, &self.opener)?;
         if request.blob().is_some() {
@@ -132,7 +132,7 @@ impl Writes {
             hopeful => hopeful,
         };
         match preview {
-            Ok(Preview::Vet(_)) => Ok(None),
+            Ok(Preview::Vet(_)) => self.storage.check_rewind(request).await.map(|()| None),
             Ok(Preview::Answered(receipt)) => Ok(Some(receipt)),
             Err(refusal) => self.conclude(request, Err(refusal)).await.map(Some),
         }

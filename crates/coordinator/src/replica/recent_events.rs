@@ -71,12 +71,14 @@ mod tests {
                 handling_fee: fee,
                 start,
                 end,
+                rewind: None,
             },
             data: Blob::of(b""),
             transaction_count: 1,
             sealed_at: time,
             late: true,
             finality: None,
+            abandonment: None,
         };
         RollupEvent { cursor, time, change: BatchChange::Late, batch }
     }

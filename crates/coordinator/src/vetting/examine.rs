@@ -145,6 +145,7 @@ impl Examiner {
         let store = || self.storage.put(case.content.clone(), appraised_at);
         match appraisal {
             Appraisal::Open(terms, docket, received_at) => {
+                self.storage.check_rewind(&case.request).await.ok()?;
                 let bytes = case.content.bytes().clone();
                 let check = self.check_once(terms, bytes, docket, stands_by);
                 let (opinion, stored) = futures::join!(check, store());

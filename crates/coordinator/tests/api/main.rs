@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod abandoning;
 mod bad_input;
 mod errands;
 mod failover;

@@ -43,7 +43,7 @@ pub(crate) fn kestrel() -> Registration {
 }
 
 pub(crate) fn batch(sequence: u64) -> BatchId {
-    BatchId { rollup: kestrel().name, sequence: Sequence(sequence) }
+    BatchId::new(kestrel().name, Sequence(sequence))
 }
 
 pub(crate) fn transactions(label: &str) -> Transactions {

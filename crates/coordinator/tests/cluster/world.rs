@@ -99,7 +99,7 @@ impl World {
         let system = systems.get(profile.system).unwrap();
         let mut state = START;
         for (sequence, transactions) in (0..).map(Sequence).zip(&self.batches) {
-            let batch = BatchId { rollup: *rollup, sequence };
+            let batch = BatchId::new(*rollup, sequence);
             node.wait_final(batch).await.unwrap();
             let proof = node.final_proof(batch).await.unwrap();
             state = system.check_final(profile, batch, state, transactions, &proof).unwrap();

@@ -55,7 +55,7 @@ pub(crate) fn transactions() -> Transactions {
 }
 
 pub(crate) fn first_batch() -> BatchId {
-    BatchId { rollup: "kestrel".parse().unwrap(), sequence: Sequence(0) }
+    BatchId::new("kestrel".parse().unwrap(), Sequence(0))
 }
 
 pub(crate) fn key(node: usize) -> Key {
@@ -210,7 +210,8 @@ impl Stage {
         key: &Key,
         data: Bytes,
     ) -> Result<Receipt, ApiError> {
-        let submission = Submission { batch, data: Blob::of(&data), sealed_at: Noon.now() };
+        let submission =
+            Submission { batch, data: Blob::of(&data), sealed_at: Noon.now(), rewind: None };
         self.nodes[0]
             .writes
             .submit_batch(self.sign(key, submission), stream::iter([Ok(data)]))

@@ -51,8 +51,7 @@ const START: State = State(Digest::ZERO);
 
 impl Batch {
     pub(crate) fn prove(sequence: u64) -> Self {
-        let id =
-            BatchId { rollup: "kestrel".parse().expect("a name"), sequence: Sequence(sequence) };
+        let id = BatchId::new("kestrel".parse().expect("a name"), Sequence(sequence));
         let transactions =
             Transactions::new((0..40).map(|number| noise(sequence * 40 + number, 150)));
         let transactions = transactions.expect("there are some");
@@ -99,7 +98,9 @@ impl Batch {
         let proved = ProvedBatch { batch, profile: root_task.profile.clone(), data, proofs };
         let (fee, end) = (Amount(0), root_task.statement.after);
         let record = BatchRecord {
+            abandonment: None,
             admission: Admission {
+                rewind: None,
                 batch,
                 admitted_at: time,
                 deadline: time,

@@ -56,7 +56,7 @@ fn every_forgery_fails_the_check_that_an_honest_proof_passes() {
     let system = StandIn::default();
     let ids = [b"left", b"rite"].map(|name| ProofId(Digest::of(name)));
     for (level, children) in [(0, None), (8, Some(ids))] {
-        let batch = BatchId { rollup: "tern".parse().unwrap(), sequence: Sequence(3) };
+        let batch = BatchId::new("tern".parse().unwrap(), Sequence(3));
         let (job, state) = (batch.job(Position { level, index: 0 }), State(Digest::ZERO));
         let task = Task {
             profile: StandInSettings::new(Work(1), Work(1)).profile(Depth::FULL),

@@ -27,7 +27,7 @@ impl Promise for Order {
         let batch = event.batch.admission.batch;
         let expected = self.readers.entry((batch.rollup, *reader)).or_default();
         let is_open = (expected.finalized..expected.admitted).contains(&batch.sequence);
-        if event.change != BatchChange::Admitted && !is_open {
+        if matches!(event.change, BatchChange::Late | BatchChange::Final) && !is_open {
             let change = event.change;
             found.add(format!("reader {reader} was told {change:?} of {batch}, which is not open"));
         }
@@ -35,6 +35,11 @@ impl Promise for Order {
             BatchChange::Admitted => (&mut expected.admitted, "admitted"),
             BatchChange::Final => (&mut expected.finalized, "final"),
             BatchChange::Late => return,
+            BatchChange::Abandoned => {
+                // One abandon tells of several batches, of which the first frees all the numbers.
+                expected.admitted = expected.admitted.min(batch.sequence);
+                return;
+            }
         };
         if batch.sequence != *next {
             found.add(format!("reader {reader} saw {batch} {what} when number {next} was next"));

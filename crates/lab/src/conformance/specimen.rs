@@ -38,7 +38,7 @@ impl Specimen {
         let manifest = rig.checker.describe(&profile, rig.options.start, &transactions);
         let manifest =
             manifest.context("the batch cannot be described; try other --transactions")?;
-        let batch = BatchId { rollup: "conformance".parse()?, sequence: Sequence(7) };
+        let batch = BatchId::new("conformance".parse()?, Sequence(7));
         let mut specimen = Self { profile, batch, transactions, manifest, jobs: Vec::new() };
 
         for level in 0..=DEPTH.get() {

@@ -59,7 +59,7 @@ pub(super) fn stretch_p99(story: &Story) -> f64 {
 }
 
 fn batches_of<'a>(rollup: &Rollup, story: &'a Story) -> impl Iterator<Item = &'a BatchStory> {
-    let numbered = |number| BatchId { rollup: rollup.name, sequence: Sequence(number) };
+    let numbered = |number| BatchId::new(rollup.name, Sequence(number));
     story.batches.range(numbered(0)..=numbered(u64::MAX)).map(|(_, batch)| batch)
 }
 

@@ -44,6 +44,7 @@ impl Transcript {
             sealed_at: Timestamp(0),
             late: false,
             finality: None,
+            abandonment: None,
         };
         let event = Box::new(RollupEvent { cursor: 0, time: Timestamp(0), change, batch });
         self.at(seconds, Fact::Event { reader: 0, event });
@@ -60,7 +61,7 @@ impl Transcript {
 }
 
 fn batch(number: u64) -> BatchId {
-    BatchId { rollup: "tern".parse().unwrap(), sequence: Sequence(number) }
+    BatchId::new("tern".parse().unwrap(), Sequence(number))
 }
 
 fn admission(number: u64) -> Admission {
@@ -74,6 +75,7 @@ fn admission(number: u64) -> Admission {
         handling_fee: fee,
         start: state,
         end: state,
+        rewind: None,
     }
 }
 

@@ -88,9 +88,9 @@ impl SimulatedRollup {
 
     fn pending(&mut self) -> (Duration, Submission) {
         let pending = self.outbox.pending().expect("only a sealed batch is sent");
-        let batch = BatchId { rollup: self.rollup.name, sequence: pending.sequence };
+        let batch = BatchId::new(self.rollup.name, pending.sequence);
         let (data, sealed_at) = (self.data(pending.sequence), TIMELINE.timestamp(pending.sealed));
-        (pending.sealed, Submission { batch, data, sealed_at })
+        (pending.sealed, Submission { batch, data, sealed_at, rewind: None })
     }
 }
 

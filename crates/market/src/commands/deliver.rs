@@ -70,8 +70,10 @@ impl Market {
                 LeaseOutcome::Discharged
             }
         };
+        // The review may close an abandoned batch.
+        let is_open = self.rollups.batch(id.job.batch).record.is_open();
         self.review(id.job);
-        if matches!(outcome, LeaseOutcome::Won { .. }) {
+        if is_open && matches!(outcome, LeaseOutcome::Won { .. }) {
             let parent = id.job.position.parent();
             if self.rollups.batch(id.job.batch).is_ready(parent) {
                 self.review(id.job.batch.job(parent));

@@ -4,6 +4,7 @@
 //! itself, which cannot fail. Coordinators run the same previews to keep junk out of the log and
 //! off their disks.
 
+mod abandon;
 mod announce;
 mod checkup;
 mod claim;

@@ -1,11 +1,12 @@
 //! An operator submits a sealed batch.
 
-use coppice_proof::BatchId;
+use coppice_proof::{BatchId, RollupName, State};
 
 use crate::batch::Batch;
+use crate::rollup::Rollup;
 use crate::{
     Admission, BatchChange, BatchFinding, BatchRecord, BatchTask, Market, Pot, Preview, Reason,
-    Receipt, Refusal, Signed, Span, Submission, Vetted,
+    Receipt, Refusal, Rewind, Signed, Span, Submission, Vetted,
 };
 
 /// Majority time trails the operator's clock a little. A seal further ahead than this is pulled
@@ -18,15 +19,14 @@ impl Market {
         &self,
         signed: &Signed<Submission>,
     ) -> Result<Preview<BatchTask>, Refusal> {
-        self.may_work(signed.account, signed.signer)?;
-        let Submission { batch: id, data, .. } = signed.request;
-        let rollup = self.rollups.find(id.rollup)?;
-        if rollup.operator != signed.account {
-            return Err(Refusal::NotYourRollup(id.rollup));
-        }
-        if id.sequence < rollup.next_sequence {
-            let batch = rollup.batches.get(&id.sequence).ok_or(Refusal::Forgotten)?;
+        let Submission { batch: id, data, rewind, .. } = signed.request;
+        let rollup = self.find_own_rollup(signed, id.rollup)?;
+        if rollup.has_passed(id) {
+            let batch = rollup.find_batch(id).ok_or(Refusal::Forgotten)?;
             return batch.record.answer(&signed.request).map(Preview::Answered);
+        }
+        if id.epoch > rollup.epoch {
+            return Err(Refusal::WrongEpoch(id.rollup));
         }
         if id.sequence > rollup.next_sequence {
             return Err(Refusal::SequenceGap { expected: rollup.next_sequence });
@@ -46,8 +46,23 @@ impl Market {
         }
         Ok(Preview::Vet(BatchTask {
             profile: rollup.registration.profile.clone(),
-            start: rollup.state,
+            start: start_of_next_batch(rollup, rewind)?,
         }))
+    }
+
+    /// The rollup, if the request is signed by its operator or by its operator's hot key.
+    pub(crate) fn find_own_rollup<T>(
+        &self,
+        signed: &Signed<T>,
+        name: RollupName,
+    ) -> Result<&Rollup, Refusal> {
+        self.may_work(signed.account, signed.signer)?;
+        let rollup = self.rollups.find(name)?;
+        if rollup.operator == signed.account {
+            Ok(rollup)
+        } else {
+            Err(Refusal::NotYourRollup(name))
+        }
     }
 
     pub(crate) fn submit(
@@ -65,7 +80,7 @@ impl Market {
             return Err(Refusal::EmptyBatch);
         }
         let fee = self.rules.fee(profile.depth, manifest.leaf_work, manifest.merge_work);
-        let Submission { batch: id, data, sealed_at } = signed.request;
+        let Submission { batch: id, data, sealed_at, .. } = signed.request;
         let handling_fee = self.rules.handling_fee(&profile, data.size);
         self.ledger.check_balance_for_both(signed.account, fee, handling_fee)?;
 
@@ -74,8 +89,17 @@ impl Market {
         let rollup = self.rollups.get_mut(id.rollup);
         let deadline = sealed_at + rollup.registration.window;
         let (start, end) = (manifest.start, manifest.end());
-        let admission =
-            Admission { batch: id, admitted_at: now, deadline, fee, handling_fee, start, end };
+        let rewind = signed.request.effective_rewind();
+        let admission = Admission {
+            batch: id,
+            admitted_at: now,
+            deadline,
+            fee,
+            handling_fee,
+            start,
+            end,
+            rewind,
+        };
         let transaction_count = manifest.transaction_count;
         let record = BatchRecord {
             admission,
@@ -84,6 +108,7 @@ impl Market {
             sealed_at,
             late: false,
             finality: None,
+            abandonment: None,
         };
         rollup.batches.insert(id.sequence, Batch::new(record, profile, manifest).into());
         rollup.next_sequence = id.sequence.next();
@@ -96,5 +121,15 @@ impl Market {
         self.mark_late();
         self.enqueue_leaves(id);
         Ok(Receipt::Admitted(admission))
+    }
+}
+
+/// The end state of a final batch is in history, so the verdicts vouch for it: see [`Rewind`].
+fn start_of_next_batch(rollup: &Rollup, rewind: Option<Rewind>) -> Result<State, Refusal> {
+    match rewind {
+        None => Ok(rollup.state),
+        Some(Rewind { after: None, state }) if state == rollup.registration.start => Ok(state),
+        Some(Rewind { after: Some(batch), state }) if batch < rollup.next_final => Ok(state),
+        Some(_) => Err(Refusal::BadRewind(rollup.registration.name)),
     }
 }

@@ -60,7 +60,7 @@ pub enum LeaseOutcome {
     /// It was overdue and another had won, but its proof was valid and came before expiry.
     #[display("discharged")]
     Discharged,
-    /// Another prover won before it was due. Nobody is to blame.
+    /// Another prover won before it was due, or its batch was abandoned. Nobody is to blame.
     #[display("cancelled")]
     Cancelled,
     /// The offer was never claimed.

@@ -41,6 +41,10 @@ impl Market {
     }
 
     pub(super) fn settle_expiry(&mut self, id: LeaseId, term: Term) {
+        // A lease that expires after its batch was abandoned has held nothing up.
+        if self.rollups.batch(id.job.batch).abandoned_at.is_some_and(|at| at < term.expires_at) {
+            return self.end_lease(id, LeaseOutcome::Cancelled, None);
+        }
         let settled_at = self.clock.lease_time();
         let lease = self.lease_mut(id);
         let (prover, bond) = (lease.prover, lease.bond);
@@ -96,7 +100,12 @@ impl Market {
             outcome,
             proof,
         };
-        self.learn_from_end(id, &lease, outcome, proof);
+        // Work that was cancelled with its batch is not the cost of a race.
+        if outcome != LeaseOutcome::Cancelled
+            || self.rollups.batch(id.job.batch).abandoned_at.is_none()
+        {
+            self.learn_from_end(id, &lease, outcome, proof);
+        }
         let system = self.rollups.system(id.job);
         self.update_prover(lease.prover, |prover| {
             prover.tally.add(outcome);

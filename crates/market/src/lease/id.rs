@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use coppice_proof::{BatchId, JobId, Position, Sequence};
+use coppice_proof::{JobId, Position};
 use serde::{Deserialize, Serialize};
 
 /// Names an offer, and the lease that it becomes. It reads `kestrel/12/3.4/0`: the rollup, the
@@ -19,7 +19,7 @@ pub struct LeaseId {
 impl fmt::Display for LeaseId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let JobId { batch, position: Position { level, index } } = self.job;
-        write!(formatter, "{}/{}/{level}.{index}/{}", batch.rollup, batch.sequence.0, self.attempt)
+        write!(formatter, "{batch}/{level}.{index}/{}", self.attempt)
     }
 }
 
@@ -33,13 +33,10 @@ impl FromStr for LeaseId {
 
     fn from_str(text: &str) -> Result<LeaseId, InvalidLeaseId> {
         let parse = || {
-            let [rollup, sequence, position, attempt] =
-                text.split('/').collect::<Vec<_>>().try_into().ok()?;
+            let [attempt, position, batch] =
+                text.rsplitn(3, '/').collect::<Vec<_>>().try_into().ok()?;
             let (level, index) = position.split_once('.')?;
-            let batch = BatchId {
-                rollup: rollup.parse().ok()?,
-                sequence: Sequence(sequence.parse().ok()?),
-            };
+            let batch = batch.parse().ok()?;
             let position = Position { level: level.parse().ok()?, index: index.parse().ok()? };
             Some(LeaseId { job: JobId { batch, position }, attempt: attempt.parse().ok()? })
         };

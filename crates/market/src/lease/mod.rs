@@ -120,8 +120,8 @@ impl Market {
     pub(crate) fn find_lease(&self, id: LeaseId) -> Result<(&Batch, &Lease), Refusal> {
         let unknown = || Refusal::UnknownLease(id);
         let rollup = self.rollups.find(id.job.batch.rollup).map_err(|_| unknown())?;
-        let Some(batch) = rollup.batches.get(&id.job.batch.sequence) else {
-            let closed = id.job.batch.sequence < rollup.next_sequence;
+        let Some(batch) = rollup.find_batch(id.job.batch) else {
+            let closed = rollup.has_passed(id.job.batch);
             return Err(if closed { Refusal::Forgotten } else { unknown() });
         };
         let contest = batch.contest(id.job.position).ok_or_else(unknown)?;

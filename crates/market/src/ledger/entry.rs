@@ -84,7 +84,7 @@ pub enum Reason {
     /// A batch was admitted.
     #[display("fee")]
     Fee,
-    /// What was left of a fee at finality.
+    /// What was left of a fee at finality. An abandoned batch has up to two refunds.
     #[display("refund")]
     Refund,
     /// A lease won its job.

@@ -80,12 +80,22 @@ impl Market {
         }
     }
 
+    /// Takes a batch's jobs out of the queue, and leaves only the alarms of their leases.
+    pub(crate) fn dequeue_jobs(&mut self, id: BatchId) {
+        for job in self.rollups.batch(id).depth().positions().map(|position| id.job(position)) {
+            match self.rollups.batch(id).contest(job.position) {
+                Some(_) => self.grant(job, Want::Nothing),
+                None => self.queue.set(job, false),
+            }
+        }
+    }
+
     /// Brings a ready job's place in the queue, and its alarm, up to date.
     pub(crate) fn review(&mut self, job: JobId) {
         let batch = self.rollups.batch(job.batch);
-        let is_proved = batch.proof(job.position).is_some();
+        let is_over = !batch.needs_proof(job.position);
         let want = match (batch.contest(job.position), self.rules.policy) {
-            _ if is_proved => Want::Nothing,
+            _ if is_over => Want::Nothing,
             (None, _) => Want::Prover,
             (Some(contest), policy) if contest.active().count() >= policy.most_live_leases() => {
                 Want::Nothing
@@ -94,7 +104,7 @@ impl Market {
             (Some(_), Policy::Timeout | Policy::Duplicate) => Want::Prover,
         };
         self.grant(job, want);
-        if is_proved {
+        if is_over {
             self.close_if_settled(job.batch);
         }
     }

@@ -10,7 +10,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use coppice_proof::{BatchId, JobId, Position, RollupName, Sequence, SystemName};
+use coppice_proof::{BatchId, Epoch, JobId, Position, RollupName, Sequence, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::room::{Length, Room};
@@ -40,7 +40,7 @@ struct Lane {
 impl Lane {
     /// Its entry among the rollups that wait, if it has a job waiting.
     fn turn(&self, name: RollupName) -> Option<Turn> {
-        let &(_, Reverse(level), _) = self.jobs.first()?;
+        let &(_, _, Reverse(level), _) = self.jobs.first()?;
         Some(((level == 0).then_some(self.leaf_length), self.served, name))
     }
 }
@@ -77,10 +77,10 @@ impl Turns {
 }
 
 /// A job's place within its rollup.
-type Place = (Sequence, Reverse<u8>, u16);
+type Place = (Sequence, Epoch, Reverse<u8>, u16);
 
 fn place(job: JobId) -> Place {
-    (job.batch.sequence, Reverse(job.position.level), job.position.index)
+    (job.batch.sequence, job.batch.epoch, Reverse(job.position.level), job.position.index)
 }
 
 impl Queue {
@@ -149,8 +149,8 @@ impl Queue {
             rollups.first().copied().filter(|_| length.is_none_or(|it| room.admits(it, slots)))
         };
         let (_, rollup) = waiting.iter().filter_map(first).min()?;
-        let &(sequence, Reverse(level), index) = self.lanes[&rollup].jobs.first()?;
-        Some(BatchId { rollup, sequence }.job(Position { level, index }))
+        let &(sequence, epoch, Reverse(level), index) = self.lanes[&rollup].jobs.first()?;
+        Some(BatchId { rollup, sequence, epoch }.job(Position { level, index }))
     }
 
     /// Counts an offer against the turn of a rollup that is waiting.

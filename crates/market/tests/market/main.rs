@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod abandoning;
 mod batches;
 mod checkers;
 mod clock;

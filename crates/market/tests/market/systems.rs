@@ -8,7 +8,7 @@ use crate::world::*;
 /// Kestrel is on the first system and tern on the other, each with a batch of 2^`levels` leaves.
 fn two_systems(levels: u8) -> World {
     let mut world = World::new(Policy::Race, levels);
-    let tern = BatchId { rollup: "tern".parse().unwrap(), sequence: Sequence(0) };
+    let tern = BatchId::new("tern".parse().unwrap(), Sequence(0));
     let mut terms = registration(tern.rollup, levels);
     terms.profile.system = other_system();
     world.order(OPERATOR, Instruction::Register(terms)).unwrap();

@@ -41,7 +41,7 @@ pub(crate) fn other_system() -> SystemName {
 }
 
 pub(crate) fn kestrel(sequence: u64) -> BatchId {
-    BatchId { rollup: "kestrel".parse().expect("a valid name"), sequence: Sequence(sequence) }
+    BatchId::new("kestrel".parse().expect("a valid name"), Sequence(sequence))
 }
 
 pub(crate) fn signed<T: std::fmt::Debug>(account: Address, request: T) -> Signed<T> {
@@ -191,7 +191,10 @@ impl World {
         };
         let data = Blob::of(data.as_bytes());
         Vetted {
-            signed: signed(OPERATOR, Submission { batch, data, sealed_at: self.market.now() }),
+            signed: signed(
+                OPERATOR,
+                Submission { batch, data, sealed_at: self.market.now(), rewind: None },
+            ),
             finding: BatchFinding { profile, manifest },
             verdicts: self.verdicts(),
         }

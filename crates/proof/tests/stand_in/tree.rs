@@ -12,7 +12,7 @@ pub(crate) fn settings() -> StandInSettings {
 }
 
 pub(crate) fn batch(rollup: &str, sequence: u64) -> BatchId {
-    BatchId { rollup: rollup.parse().expect("a valid name"), sequence: Sequence(sequence) }
+    BatchId::new(rollup.parse().expect("a valid name"), Sequence(sequence))
 }
 
 pub(crate) fn payments(count: usize) -> Vec<String> {

@@ -27,7 +27,9 @@ pub enum ErrorCode {
     NotFound,
     /// The batch has no final proof yet.
     NotFinal,
-    /// The bytes were deleted after their batch became final.
+    /// The batch was abandoned, and will never have a final proof.
+    Abandoned,
+    /// The bytes were deleted after their batch became final or was abandoned.
     Pruned,
     /// The coordinator cannot answer. The request may or may not have taken effect.
     Unavailable,
@@ -55,7 +57,7 @@ impl ErrorCode {
     /// The nearest HTTP status.
     pub fn http(self) -> StatusCode {
         match self.grpc() {
-            _ if self == Self::Pruned => StatusCode::GONE,
+            _ if matches!(self, Self::Pruned | Self::Abandoned) => StatusCode::GONE,
             Code::InvalidArgument => StatusCode::BAD_REQUEST,
             Code::Unauthenticated | Code::PermissionDenied => StatusCode::FORBIDDEN,
             Code::NotFound => StatusCode::NOT_FOUND,
@@ -90,7 +92,7 @@ impl ErrorCode {
             Self::Refused(NonceConflict | RollupExists | BatchConflict | DeliveryConflict) => {
                 Code::AlreadyExists
             }
-            Self::NotFinal | Self::Refused(_) => Code::FailedPrecondition,
+            Self::NotFinal | Self::Abandoned | Self::Refused(_) => Code::FailedPrecondition,
             Self::Unknown => Code::Unknown,
         }
     }

@@ -6,7 +6,7 @@ mod status;
 use std::fmt;
 
 use coppice_market::{Blob, Refusal, Span};
-use coppice_proof::{Address, BatchId, CheckError, InvalidTransactions};
+use coppice_proof::{Address, BatchId, BatchQuery, CheckError, InvalidTransactions};
 use tonic::Code;
 
 pub use self::code::ErrorCode;
@@ -68,9 +68,17 @@ impl ApiError {
         Self::new(ErrorCode::NotFinal, message)
     }
 
+    /// `batch` will never be final.
+    pub fn abandoned(batch: BatchId) -> Self {
+        let batch = BatchQuery::from(batch);
+        let message =
+            format!("batch {batch} was abandoned by its operator; it will never be final");
+        Self::new(ErrorCode::Abandoned, message)
+    }
+
     /// The data and inner proofs of `batch` are gone.
     pub fn pruned(batch: BatchId) -> Self {
-        let message = format!("batch {batch} is final and its inputs are gone; drop the job");
+        let message = format!("batch {batch} is over and its inputs are gone; drop the job");
         Self::new(ErrorCode::Pruned, message)
     }
 

@@ -1,8 +1,8 @@
 //! A client's write, once its signature has been checked.
 
 use coppice_market::{
-    Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Market, Order, Preview,
-    Refusal, Signed, Submission, Verdict, Vetted,
+    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Market, Order,
+    Preview, Refusal, Signed, Submission, Verdict, Vetted,
 };
 use coppice_proof::{Address, Digest, SystemName, Task};
 
@@ -19,6 +19,7 @@ pub enum Request {
     Submit(Signed<Submission>),
     Deliver(Signed<Delivery>),
     Consent(Signed<Consent>),
+    Abandon(Signed<Abandon>),
 }
 
 /// What a request's bytes have to be checked against.
@@ -52,6 +53,7 @@ macro_rules! on_signed {
             Request::Submit($signed) => $body,
             Request::Deliver($signed) => $body,
             Request::Consent($signed) => $body,
+            Request::Abandon($signed) => $body,
         }
     };
 }
@@ -77,6 +79,7 @@ impl Request {
             Action::Submit(submission) => Request::Submit(signed!(submission)),
             Action::Deliver(delivery) => Request::Deliver(signed!(delivery)),
             Action::Consent(consent) => Request::Consent(signed!(consent)),
+            Action::Abandon(abandon) => Request::Abandon(signed!(abandon)),
             Action::Hello(_) => return Err(Malformed::new("a hello only opens Work").into()),
         })
     }
@@ -96,9 +99,11 @@ impl Request {
         match self {
             Request::Submit(signed) => Some(signed.request.data),
             Request::Deliver(signed) => Some(signed.request.proof),
-            Request::Order(_) | Request::Announce(_) | Request::Claim(_) | Request::Consent(_) => {
-                None
-            }
+            Request::Order(_)
+            | Request::Announce(_)
+            | Request::Claim(_)
+            | Request::Consent(_)
+            | Request::Abandon(_) => None,
         }
     }
 
@@ -116,6 +121,7 @@ impl Request {
             Request::Announce(signed) => map(market.preview_announcement(signed)?, no_bytes),
             Request::Claim(signed) => map(market.preview_claim(signed)?, no_bytes),
             Request::Consent(signed) => map(market.preview_consent(signed)?, no_bytes),
+            Request::Abandon(signed) => map(market.preview_abandon(signed)?, no_bytes),
             Request::Submit(signed) => map(market.preview_submission(signed)?, Terms::Batch),
             Request::Deliver(signed) => {
                 map(market.preview_delivery(signed)?, |task| Terms::Proof(task.into()))
@@ -130,6 +136,7 @@ impl Request {
             Request::Announce(signed) => Some(Command::Announce(signed)),
             Request::Claim(signed) => Some(Command::Claim(signed)),
             Request::Consent(signed) => Some(Command::Consent(signed)),
+            Request::Abandon(signed) => Some(Command::Abandon(signed)),
             Request::Submit(_) | Request::Deliver(_) => None,
         }
     }

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::{
-    Address, BatchId, JobId, Position, Profile, Proof, ProofId, RollupName, Statement, Task,
+    Address, BatchId, BatchQuery, Epoch, JobId, Position, Profile, Proof, ProofId, RollupName,
+    Statement, Task,
 };
 
 use super::{Malformed, Wire, field, macros::*, present};
@@ -11,7 +12,7 @@ use crate::{request::Request, *};
 
 structs! {
     // proof.proto
-    BatchId { rollup, sequence }
+    BatchQuery as BatchId { rollup, sequence, epoch }
     Position { level, index }
     JobId { batch, position }
     Blob { digest, size }
@@ -35,14 +36,22 @@ structs! {
 
     // rollup.proto
     Registration { name, profile, start, window, backlog_limit }
-    RollupView as Rollup { registration, operator, next_sequence, next_final, state, next_cursor }
+    RollupView as Rollup {
+        registration, operator, next_sequence, next_final, state, next_cursor, epoch
+    }
     WatchQuery { rollup, cursor }
     RollupEvent { cursor, time, change, batch }
 
     // batch.proto
-    Submission { batch, data, sealed_at }
-    Admission { batch, admitted_at, deadline, fee, handling_fee, start, end }
-    BatchRecord as Batch { admission, data, transaction_count, sealed_at, late, finality }
+    Submission { batch, data, sealed_at, rewind }
+    Rewind { after, state }
+    Abandon { rollup, from, epoch }
+    AbandonReceipt { next, count, refund, reserved }
+    Admission { batch, admitted_at, deadline, fee, handling_fee, start, end, rewind }
+    BatchRecord as Batch {
+        admission, data, transaction_count, sealed_at, late, finality, abandonment
+    }
+    Abandonment { at, next_epoch, refund, reserved }
     Finality { at, refund, root }
     BatchView as BatchStatus { record, levels, estimate }
     LevelProgress { jobs, leased, proved }
@@ -116,13 +125,14 @@ structs! {
 oneofs! {
     Action in action {
         Order(order), Announce(announce), Claim(claim), Submit(submit), Deliver(deliver),
-        Hello(hello), Consent(consent)
+        Hello(hello), Consent(consent), Abandon(abandon)
     }
     BatchPiece in batch_piece { Request(request), Chunk(chunk) }
     WorkReport in work_report { Hello(hello), Heartbeat(heartbeat), Errand(errand) }
     Call in call { Send(send), Deliver(deliver) }
     Receipt in receipt {
-        Applied, Leased { expires_at }, NotNeeded, Admitted(admitted), Delivered(delivered)
+        Applied, Leased { expires_at }, NotNeeded, Admitted(admitted), Delivered(delivered),
+        Abandoned(abandoned)
     }
     Instruction in instruction {
         Faucet, Transfer { to, amount }, Stake(stake), Unbond(unbond), Withdraw(withdraw),
@@ -144,7 +154,7 @@ oneofs! {
 
 enums! {
     Stage { Learning, Joint }
-    BatchChange { Admitted, Late, Final }
+    BatchChange { Admitted, Late, Final, Abandoned }
     Standing { Ready, Busy, Stopped, Paused, ShortOfStake }
     OpenPhase { Offered, Lapsed, Held, Silent, Overdue, Expired }
     Outlook {
@@ -164,6 +174,14 @@ wrapped! {
     Vec<BatchView> as BatchPage.batches;
     Bytes as FinalProof.bytes;
 }
+
+// Epoch 0 is left out, so a rollup that has abandoned nothing has no epoch in any message.
+convert!(
+    BatchId as proto::BatchId,
+    |id| BatchQuery { epoch: Some(id.epoch).filter(|it| !it.is_first()), ..id.into() }.to_wire(),
+    |wire| Ok(BatchQuery::from_wire(wire)?.or_epoch(Epoch::FIRST))
+);
+required!(BatchId as proto::BatchId);
 
 convert!(Option<[ProofId; 2]> as Vec<Bytes>, |ids| ids.map_or(Vec::new(), Vec::from).to_wire(), |ids| {
     match Vec::from_wire(ids)?[..] {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use coppice_market::{Amount, LeaseTime, Span, Timestamp};
 use coppice_proof::{
-    Address, Depth, Digest, ProofId, RollupName, Sequence, Settings, State, SystemName, Work,
+    Address, Depth, Digest, Epoch, ProofId, RollupName, Sequence, Settings, State, SystemName, Work,
 };
 
 use super::{Malformed, Wire, macros::convert};
@@ -30,6 +30,7 @@ macro_rules! newtypes {
         });
     )*};
 }
+newtypes!(u32: Epoch);
 newtypes!(u64: Amount, LeaseTime, Sequence, Span, Timestamp, Work);
 newtypes!(Bytes: Address, Digest, NetworkId, ProofId, Signature, State);
 

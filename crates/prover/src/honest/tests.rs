@@ -14,7 +14,7 @@ fn solved(task: Task) -> Proof {
 fn merge() -> (Task, [Proof; 2]) {
     let system = StandIn::default();
     let profile = StandInSettings::new(Work(1), Work(1)).profile(Depth::new(1).unwrap());
-    let batch = BatchId { rollup: "kestrel".parse().unwrap(), sequence: Sequence(0) };
+    let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(0));
     let transactions = Transactions::new(["one", "two"]).unwrap();
     let manifest = system.describe(&profile, State(Digest::ZERO), &transactions).unwrap();
     let task = |statement, children| Task {

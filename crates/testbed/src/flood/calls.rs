@@ -116,7 +116,7 @@ pub(super) async fn replay(plot: &Plot, victim: &Member) -> Result<()> {
 }
 
 fn junk_upload(plot: &Plot, key: &Key, size: usize) -> ProofUpload {
-    let batch = BatchId { rollup: plot.rollup, sequence: Sequence(0) };
+    let batch = BatchId::new(plot.rollup, Sequence(0));
     let lease = LeaseId { job: JobId { batch, position: Position::leaf(0) }, attempt: 0 };
     let delivery =
         Delivery { lease, terms: None, proof: Blob { digest: Digest::ZERO, size: size as u64 } };
@@ -160,8 +160,9 @@ pub(super) async fn submit_unpaid(plot: &Plot, victim: &Member) -> Result<()> {
         drop(line.call("Send", frame(&request)).await?);
     }
     let data = Transactions::new(["unpaid"])?.bytes().clone();
-    let batch = BatchId { rollup, sequence: Sequence(0) };
-    let submission = Submission { batch, data: Blob::of(&data), sealed_at: Timestamp(0) };
+    let batch = BatchId::new(rollup, Sequence(0));
+    let submission =
+        Submission { batch, data: Blob::of(&data), sealed_at: Timestamp(0), rewind: None };
     let pieces = [BatchPiece::Request(sign(plot, &pauper, submission)), BatchPiece::Chunk(data)];
     let upload = pieces.map(|piece| frame(&Wire::<proto::BatchPiece>::to_wire(piece)));
     let upload = Bytes::from(upload.concat());

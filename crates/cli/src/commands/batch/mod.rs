@@ -1,5 +1,6 @@
 //! `coppice batch`
 
+mod abandon;
 mod progress;
 mod proof;
 mod status;
@@ -14,13 +15,15 @@ use crate::failure::Outcome;
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
-A batch is named by its rollup and number, such as demo/0.
+A batch is named by its rollup and number, such as demo/0. After an abandon the number is used
+again, and means the latest batch; demo/0@1 means the one of epoch 1, which followed one abandon.
 
 Examples:
   coppice batch submit --rollup demo --wait transactions.txt
   coppice batch status demo/0
   coppice batch watch kestrel
-  coppice batch proof demo/0";
+  coppice batch proof demo/0
+  coppice batch abandon demo/1";
 
 #[derive(clap::Subcommand)]
 #[command(after_help = EXAMPLES)]
@@ -36,6 +39,8 @@ pub(crate) enum Command {
     Proof(proof::Arguments),
     /// Check a proof against your own transactions, offline
     Verify(verify::Arguments),
+    /// Give up a batch that is not final, and every batch after it
+    Abandon(abandon::Arguments),
 }
 
 impl Command {
@@ -46,6 +51,7 @@ impl Command {
             Self::Watch(arguments) => watch::run(arguments, output).await,
             Self::Proof(arguments) => proof::run(arguments, output).await,
             Self::Verify(arguments) => verify::run(arguments, output),
+            Self::Abandon(arguments) => abandon::run(arguments, output).await,
         }
     }
 }

@@ -4,8 +4,9 @@ use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
 use coppice_client::Client;
-use coppice_market::{BatchRecord, BatchView, LevelProgress};
-use coppice_proof::BatchId;
+use coppice_market::{BatchRecord, BatchView, LevelProgress, Rewind};
+use coppice_proof::BatchQuery;
+use coppice_protocol::ApiError;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::failure::{Exit, Failure, Outcome};
@@ -19,10 +20,10 @@ const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
 const BAR_WIDTH: usize = 32;
 
-/// Shows a batch's progress on stderr until it is final.
+/// Shows a batch's progress on stderr until it is final, and fails if it is abandoned.
 pub(super) async fn follow(
     client: &Client,
-    batch: BatchId,
+    mut batch: BatchQuery,
     output: Output,
 ) -> Outcome<BatchRecord> {
     let screen = (io::stderr().is_terminal() && !output.json).then(|| {
@@ -32,17 +33,23 @@ pub(super) async fn follow(
     let (mut last_line, mut next_line_at) = (String::new(), Instant::now());
     loop {
         let view = client.batch(batch).await?;
-        let is_final = view.record.finality.is_some();
+        // Stay with this batch, even if another takes its number.
+        batch = view.record.admission.batch.into();
+        let is_over = !view.record.is_open();
         if let Some(screen) = &screen {
             screen.set_message(format!("{}{}", tree(&view.levels), outlook(&view)));
-        } else if is_final || Instant::now() >= next_line_at {
+        } else if is_over || Instant::now() >= next_line_at {
             let line = summary(&view);
             if line != last_line {
                 output.note(&view, &line);
                 (last_line, next_line_at) = (line, Instant::now() + LINE_INTERVAL);
             }
         }
-        if is_final {
+        if view.record.abandonment.is_some() {
+            let error = ApiError::abandoned(view.record.admission.batch);
+            return Err(Failure::new(Exit::Abandoned, error.code.as_str(), error));
+        }
+        if is_over {
             return Ok(view.record);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -68,6 +75,9 @@ fn summary(view: &BatchView) -> String {
 /// How the batch stands against its deadline.
 pub(super) fn outlook(view: &BatchView) -> String {
     let BatchRecord { late, finality, sealed_at, admission, .. } = view.record;
+    if let Some(abandonment) = view.record.abandonment {
+        return format!("ABANDONED by its operator at {}", date(abandonment.at));
+    }
     let deadline = date(admission.deadline);
     let stand = match (finality, view.estimate) {
         (Some(finality), _) => format!("final {} after its seal", length(finality.at - sealed_at)),
@@ -78,6 +88,14 @@ pub(super) fn outlook(view: &BatchView) -> String {
         (true, _) => format!("{stand}, LATE for {deadline}"),
         (false, Some(_)) => format!("{stand}, on time"),
         (false, None) => format!("{stand}, due by {deadline}"),
+    }
+}
+
+/// Where a batch starts, if that is an earlier final state.
+pub(super) fn rewound_to(Rewind { after, .. }: Rewind) -> String {
+    match after {
+        Some(sequence) => format!("rewound to the state after batch {sequence}"),
+        None => "rewound to the state at registration".into(),
     }
 }
 

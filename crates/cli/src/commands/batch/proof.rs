@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use coppice_client::Client;
-use coppice_proof::BatchId;
+use coppice_proof::{BatchId, BatchQuery};
 use serde_json::json;
 
+use super::progress;
 use super::terms::Terms;
 use crate::failure::Outcome;
 use crate::files;
@@ -20,7 +21,7 @@ Example:
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
     /// The batch, such as kestrel/12
-    batch: BatchId,
+    batch: BatchQuery,
     /// The file to write [default: ROLLUP-NUMBER.proof]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -30,6 +31,8 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
+    let admission = client.batch(batch).await?.record.admission;
+    let batch = admission.batch;
     let (path, proof) = download(&client, batch, out).await?;
     let terms = Terms::ask(&client, batch).await?;
     let verify = terms.command(
@@ -40,8 +43,10 @@ pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Ou
     );
 
     let (file, size) = (path.display().to_string(), proof.len());
+    let rewound = admission.rewind.map(|it| format!(" The batch {}.", progress::rewound_to(it)));
+    let rewound = rewound.unwrap_or_default();
     let text = format!(
-        "Wrote {size} bytes to {file}. To check it offline, with your file for TRANSACTIONS:\n\n  {verify}"
+        "Wrote {size} bytes to {file}.{rewound} To check it offline, with your file for TRANSACTIONS:\n\n  {verify}"
     );
     output.print(&json!({ "batch": batch, "proof": file, "bytes": size, "verify": verify }), text);
     Ok(())

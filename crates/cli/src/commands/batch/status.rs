@@ -1,7 +1,7 @@
 //! `coppice batch status`
 
-use coppice_market::BatchRecord;
-use coppice_proof::BatchId;
+use coppice_market::{Abandonment, Amount, BatchRecord};
+use coppice_proof::BatchQuery;
 
 use super::progress;
 use crate::failure::Outcome;
@@ -17,8 +17,8 @@ Example:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    /// The batch, such as kestrel/12
-    batch: BatchId,
+    /// The batch, such as kestrel/12, or kestrel/12@0 for the one of epoch 0
+    batch: BatchQuery,
     #[command(flatten)]
     network: NetworkOptions,
 }
@@ -26,19 +26,25 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output) -> Outcome {
     let view = network.client()?.batch(batch).await?;
     let BatchRecord { admission, data, transaction_count, sealed_at, finality, .. } = view.record;
-    let fee = match finality {
-        Some(finality) => format!("{}, of which {} was refunded", admission.fee, finality.refund),
-        None => format!("{} in escrow", admission.fee),
+    let refunded = |refund| format!("{}, of which {refund} was refunded", admission.fee);
+    let fee = match (finality, view.record.abandonment) {
+        (Some(finality), _) => refunded(finality.refund),
+        (None, Some(Abandonment { refund, reserved: Amount::ZERO, .. })) => refunded(refund),
+        (None, Some(Abandonment { refund, reserved, .. })) => {
+            format!("{} and {reserved} was kept for held leases", refunded(refund))
+        }
+        (None, None) => format!("{} in escrow", admission.fee),
     };
+    let rewound = admission.rewind.map(|it| format!(", {}", progress::rewound_to(it)));
     let mut table = Table::default();
     table
-        .field("batch", batch)
+        .field("batch", admission.batch)
         .field("status", progress::outlook(&view))
         .field("sealed", date(sealed_at))
         .field("transactions", format!("{transaction_count}, in {} bytes", data.size))
         .field("fee", fee)
         .field("handling fee", format!("{}, burnt", admission.handling_fee))
-        .field("start state", admission.start)
+        .field("start state", format!("{}{}", admission.start, rewound.unwrap_or_default()))
         .field("end state", admission.end);
     output.print(&view, format!("{table}\n{}", progress::tree(&view.levels)));
     Ok(())

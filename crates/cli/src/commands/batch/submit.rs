@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use coppice_client::Signer;
-use coppice_market::{Admission, BatchRecord, RefusalCode, Span, Timestamp};
-use coppice_proof::{BatchId, RollupName, Sequence, Transactions};
+use coppice_client::{Client, Signer};
+use coppice_market::{Admission, BatchRecord, RefusalCode, Rewind, Span, Timestamp};
+use coppice_proof::{BatchId, BatchQuery, Epoch, RollupName, Sequence, Transactions};
 use serde::Serialize;
 
 use super::terms::Terms;
@@ -24,7 +24,8 @@ const EXAMPLES: &str = "\
 Examples:
   seq 1000 > transactions.txt
   coppice batch submit --wait transactions.txt
-  coppice batch submit --rollup demo --sequence 7 --format hex signed.txt --json";
+  coppice batch submit --rollup demo --sequence 7 --format hex signed.txt --json
+  coppice batch submit --rewind-to 4 after-the-reorganisation.txt";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -40,6 +41,14 @@ pub(crate) struct Arguments {
     /// The batch's number. Giving it makes the command safe to repeat [default: the next]
     #[arg(long, value_name = "N")]
     sequence: Option<Sequence>,
+    /// How many times the rollup has abandoned batches. With it, a repeat after another abandon
+    /// submits nothing [default: what `coppice rollup show` says]
+    #[arg(long, value_name = "N")]
+    epoch: Option<Epoch>,
+    /// Start from the state after this final batch, or with `start` from the state at
+    /// registration. The batch still takes the next number [default: where the last batch ends]
+    #[arg(long, value_name = "N|start", value_parser = parse_target)]
+    rewind_to: Option<Target>,
     /// When the window started, in UTC, such as 2030-01-31T12:00:00Z. A time in the future counts
     /// as now [default: now]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -55,6 +64,10 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     backends: BackendOptions,
 }
+
+/// The final batch after which to start, or nothing for the state at registration.
+#[derive(Clone, Copy)]
+struct Target(Option<Sequence>);
 
 #[derive(Serialize)]
 struct Accepted {
@@ -108,6 +121,23 @@ fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
     humantime::parse_rfc3339_weak(text).or(Err("give a time in UTC, such as 2030-01-31T12:00:00Z"))
 }
 
+fn parse_target(text: &str) -> Result<Target, &'static str> {
+    match text {
+        "start" => Ok(Target(None)),
+        _ => Ok(Target(Some(text.parse().or(Err("give a final batch's number, or `start`"))?))),
+    }
+}
+
+async fn rewind(client: &Client, rollup: RollupName, Target(after): Target) -> Outcome<Rewind> {
+    let state = match after {
+        Some(sequence) => {
+            client.batch(BatchQuery::latest(rollup, sequence)).await?.record.admission.end
+        }
+        None => client.rollup(rollup).await?.registration.start,
+    };
+    Ok(Rewind { after, state })
+}
+
 async fn submit(
     arguments: &Arguments,
     signer: &Signer,
@@ -121,17 +151,35 @@ async fn submit(
     let since_epoch = sealed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     let sealed_at = Timestamp(0) + Span::from(since_epoch);
 
+    let rewind = match arguments.rewind_to {
+        Some(target) => Some(rewind(signer.client(), rollup, target).await?),
+        None => None,
+    };
+
     let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
     loop {
-        let next = signer.client().rollup(rollup).await?.next_sequence;
-        let sequence = arguments.sequence.unwrap_or(next);
-        match signer.submit(BatchId { rollup, sequence }, transactions, sealed_at).await {
+        let next = signer.client().rollup(rollup).await?.next_batch();
+        let sequence = arguments.sequence.unwrap_or(next.sequence);
+        let epoch = match arguments.epoch {
+            Some(epoch) => epoch,
+            // A repeat names the epoch in which the batch was accepted.
+            None if sequence < next.sequence => {
+                let accepted = signer.client().batch(BatchQuery::latest(rollup, sequence)).await?;
+                accepted.record.admission.batch.epoch
+            }
+            None => next.epoch,
+        };
+        match signer
+            .submit_from(rewind, BatchId { rollup, sequence, epoch }, transactions, sealed_at)
+            .await
+        {
             Err(error) if error.is(RefusalCode::BatchConflict) && clashes_left > 0 => {
                 clashes_left -= 1;
             }
             answer => {
                 let advice = format!(
-                    "It may yet be accepted. To repeat it safely, add --sequence {sequence}."
+                    "It may yet be accepted. To repeat it safely, add --sequence {sequence} \
+                     --epoch {epoch}."
                 );
                 return answer.map_err(|error| Failure::from(error).if_unanswered(&advice));
             }
@@ -162,7 +210,7 @@ async fn collect(
     output: Output,
 ) -> Outcome {
     let client = signer.client();
-    let record = progress::follow(client, batch, output).await?;
+    let record = progress::follow(client, batch.into(), output).await?;
     let (path, proof) = proof::download(client, batch, arguments.out).await?;
     let terms = Terms::ask(client, batch).await?;
     let checked = !terms.lacks_a_backend(&arguments.backends);

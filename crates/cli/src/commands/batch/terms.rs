@@ -4,7 +4,8 @@ use std::path::Path;
 
 use coppice_client::Client;
 use coppice_proof::{
-    BatchId, CheckError, Digest, Profile, ProofSystem, StandIn, StandInConfig, State, Transactions,
+    BatchId, BatchQuery, CheckError, Digest, Profile, ProofSystem, Sequence, StandIn,
+    StandInConfig, State, Transactions,
 };
 use coppice_protocol::GenesisFile;
 
@@ -17,6 +18,8 @@ pub(super) struct Terms {
     pub(super) batch: BatchId,
     pub(super) profile: Profile,
     pub(super) start: State,
+    /// The state after the batch before, if this one may have rewound to an earlier state.
+    pub(super) previous: Option<State>,
     pub(super) standard: Standard,
 }
 
@@ -41,8 +44,15 @@ impl Terms {
     pub(super) async fn ask(client: &Client, batch: BatchId) -> Outcome<Self> {
         let profile = client.rollup(batch.rollup).await?.registration.profile;
         let standard = Standard::of(&*client.genesis().await?, &profile);
-        let start = client.batch(batch).await?.record.admission.start;
-        Ok(Self { batch, profile, start, standard })
+        let admission = client.batch(batch).await?.record.admission;
+        let previous = match admission.rewind.and(batch.sequence.0.checked_sub(1)) {
+            Some(number) => {
+                let before = BatchQuery::latest(batch.rollup, Sequence(number));
+                Some(client.batch(before).await?.record.admission.end)
+            }
+            None => None,
+        };
+        Ok(Self { batch, profile, start: admission.start, previous, standard })
     }
 
     /// Checks `proof`, and returns the state after the batch.
@@ -61,7 +71,9 @@ impl Terms {
                 let message = format!(
                     "this is no proof of {batch} with these transactions: {reason}\n\
                      If they are the right ones, check --start, and that the rollup registered \
-                     with {}.",
+                     with {}.\n\
+                     After an abandon, name the batch as ROLLUP/NUMBER@EPOCH. `coppice batch \
+                     status` shows that name, and whether the batch rewound to an earlier state.",
                     ProfileOptions::flags(profile)
                 );
                 Failure::new(Exit::Failed, "bad_proof", message)
@@ -103,7 +115,8 @@ impl Terms {
         transactions: &Path,
         format: Format,
     ) -> String {
-        let Self { batch, profile, start, standard } = self;
+        let Self { batch, profile, start, previous, standard } = self;
+        let previous = previous.map(|state| format!(" --previous {state}")).unwrap_or_default();
         let (proof, transactions) =
             (shell::quote(proof.display()), shell::quote(transactions.display()));
         let standard = match standard {
@@ -117,7 +130,7 @@ impl Terms {
         };
         format!(
             "{} batch verify {} --proof {proof} --transactions {transactions} --format {format} \
-             --start {start} {standard} {}",
+             --start {start}{previous} {standard} {}",
             shell::program(),
             shell::quote(batch),
             ProfileOptions::flags(profile),

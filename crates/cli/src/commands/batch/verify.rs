@@ -27,7 +27,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    /// The batch, such as kestrel/12
+    /// The batch, such as kestrel/12, or kestrel/12@1 if it was submitted after one abandon
     batch: BatchId,
     /// The final proof
     #[arg(long, value_name = "FILE")]
@@ -38,9 +38,13 @@ pub(crate) struct Arguments {
     /// How that file sets its transactions apart
     #[arg(long, env = "COPPICE_FORMAT", default_value_t)]
     format: Format,
-    /// The state before the batch: the rollup's first, or the end state of the batch before
+    /// The state before the batch: the rollup's first, the end state of the batch before, or the
+    /// earlier final state to which it rewound
     #[arg(long, value_name = "STATE")]
     start: State,
+    /// The end state of the batch before, to be told whether this batch continues from it
+    #[arg(long, value_name = "STATE")]
+    previous: Option<State>,
     /// The network's genesis file, which sets the difficulty and pins each backend. `coppice
     /// genesis show` prints it
     #[arg(long, value_name = "FILE", required_unless_present_any = ["hash_rate", "identity"])]
@@ -58,7 +62,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { batch, proof, transactions, format, start, .. } = &arguments;
+    let Arguments { batch, proof, transactions, format, start, previous, .. } = &arguments;
     let profile = arguments.profile.profile();
     let standard = match (&arguments.genesis, arguments.hash_rate, arguments.identity) {
         (Some(path), ..) => Standard::of(&GenesisFile::load(path)?, &profile),
@@ -67,14 +71,23 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     };
     let proof = files::read(proof)?;
     let transactions = format.read(transactions)?;
-    let terms = Terms { batch: *batch, profile, start: *start, standard };
+    let terms = Terms { batch: *batch, profile, start: *start, previous: *previous, standard };
     let end = terms.check(&arguments.backends, &transactions, &proof)?;
 
     let count = transactions.count();
+    let rewound = previous.map(|previous| previous != *start);
+    let continuity = match rewound {
+        Some(true) => " (REWOUND: the batch before ends in another state)",
+        Some(false) | None => "",
+    };
     let text = format!(
-        "Valid: the proof of {batch} covers exactly these {count} transactions.\nEnd state: {end}"
+        "Valid: the proof of {batch} covers exactly these {count} transactions.\n\
+         Start state: {start}{continuity}\nEnd state: {end}"
     );
-    let data = json!({ "valid": true, "batch": batch, "transaction_count": count, "end": end });
+    let data = json!({
+        "valid": true, "batch": batch, "transaction_count": count,
+        "start": start, "rewound": rewound, "end": end,
+    });
     output.print(&data, text);
     Ok(())
 }

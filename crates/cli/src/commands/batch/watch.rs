@@ -2,7 +2,7 @@
 
 use coppice_client::Client;
 use coppice_market::{BatchChange, RollupEvent};
-use coppice_proof::{BatchId, RollupName};
+use coppice_proof::{BatchQuery, RollupName};
 use futures::TryStreamExt;
 
 use super::progress;
@@ -14,7 +14,7 @@ use crate::time::{date, length};
 
 const EXAMPLES: &str = "\
 Examples:
-  coppice batch watch kestrel/12                  until it is final; exits with 4 if it was late
+  coppice batch watch kestrel/12                  until it is final; exits with 4 if late, 6 if abandoned
   coppice batch watch kestrel                     every batch, from now on
   coppice batch watch kestrel --cursor 0 --json   from the first, with no gap and no repeat";
 
@@ -33,7 +33,7 @@ pub(crate) struct Arguments {
 
 #[derive(Clone)]
 enum Subject {
-    Batch(BatchId),
+    Batch(BatchQuery),
     Rollup(RollupName),
 }
 
@@ -51,6 +51,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         (Subject::Rollup(rollup), cursor) => watch_rollup(&client, rollup, cursor, output).await,
         (Subject::Batch(batch), None) => {
             let record = progress::follow(&client, batch, output).await?;
+            let batch = record.admission.batch;
             let next = format!("{} batch proof {}", shell::program(), shell::quote(batch));
             output.print(&record, format!("{batch} is final. Next: {next}"));
             progress::require_on_time(&record)
@@ -80,10 +81,14 @@ pub(crate) fn describe(RollupEvent { time, change, batch, .. }: &RollupEvent) ->
     let (name, age) = (batch.admission.batch, length(*time - batch.sealed_at));
     match change {
         BatchChange::Admitted => {
-            format!("{name} accepted, with {} transactions", batch.transaction_count)
+            let rewound =
+                batch.admission.rewind.map(|it| format!(", {}", progress::rewound_to(it)));
+            let (count, rewound) = (batch.transaction_count, rewound.unwrap_or_default());
+            format!("{name} accepted, with {count} transactions{rewound}")
         }
         BatchChange::Late => format!("{name} is LATE, and goes on proving"),
         BatchChange::Final if batch.late => format!("{name} FINAL after {age}, late"),
         BatchChange::Final => format!("{name} FINAL after {age}, on time"),
+        BatchChange::Abandoned => format!("{name} ABANDONED by its operator after {age}"),
     }
 }

@@ -55,6 +55,7 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         .field("window", length(*window))
         .field("backlog limit", backlog_limit)
         .field("batches", format!("{} accepted, {} final", view.next_sequence, view.next_final))
+        .field("epoch", format!("{}, counting its abandons", view.epoch))
         .field("state", view.state);
     if let Some(fee) = fee {
         table.field("fee", format!("{fee} a batch; what provers do not earn is refunded"));

@@ -11,14 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Attempts, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime, OpenLease};
-use coppice_proof::{BatchId, Depth, JobId};
+use coppice_proof::{BatchId, BatchQuery, Depth, JobId};
 use coppice_protocol::{ApiError, AttemptPage, AttemptsQuery, MAX_PAGE, PULSE, TreeUpdate};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use self::critical_path::critical_path;
 use super::Reads;
-use super::reads::rollup_of;
 use crate::storage::missing_from_history;
 
 const ATTEMPTS_PER_PAGE: usize = 100;
@@ -66,24 +65,25 @@ impl Reads {
     /// A batch's every offer and lease so far, and then as they change, until the last has ended.
     pub(crate) async fn watch_tree(
         self: &Arc<Self>,
-        batch: BatchId,
+        query: BatchQuery,
     ) -> Result<TreeWatch, ApiError> {
-        let rollup = self.log.consult(|market| rollup_of(market, batch)).await??;
-        let depth = rollup.registration.profile.depth;
+        let (batch, depth) = self.find_tree(query).await?;
         let jobs = vec![Told::default(); depth.jobs()];
         Ok(TreeWatch { reads: self.clone(), batch, depth, jobs, has_more: true })
+    }
+
+    async fn find_tree(&self, query: BatchQuery) -> Result<(BatchId, Depth), ApiError> {
+        let depth = self.rollup(query.rollup).await?.registration.profile.depth;
+        Ok((self.accepted_batch(query).await?.record.admission.batch, depth))
     }
 
     /// A page of one job's offers and leases.
     pub async fn attempts(&self, query: AttemptsQuery) -> Result<AttemptPage, ApiError> {
         let AttemptsQuery { job, from } = query;
-        let (rollup, attempts, lease_time) = self
-            .log
-            .consult(|market| {
-                (rollup_of(market, job.batch), market.attempts(job), market.lease_time())
-            })
-            .await?;
-        if rollup?.registration.profile.depth.slot(job.position).is_none() {
+        let (_, depth) = self.find_tree(job.batch.into()).await?;
+        let (attempts, lease_time) =
+            self.replica.look(|market| (market.attempts(job), market.lease_time())).await;
+        if depth.slot(job.position).is_none() {
             return Err(ApiError::not_found(format!("job {job}")));
         }
         let mut told = Told { next: from, ..Told::default() };
@@ -172,7 +172,7 @@ impl TreeWatch {
                 };
                 let status = match status {
                     Some(status) => status,
-                    None => reads.accepted_batch(batch, self.depth).await?,
+                    None => reads.accepted_batch(batch.into()).await?,
                 };
                 let News { open, ended, more } = self.catch_up(tree.as_deref()).await?;
                 let critical_path =

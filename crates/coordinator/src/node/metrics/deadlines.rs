@@ -1,7 +1,7 @@
 //! How each rollup stands against its deadlines.
 
 use coppice_market::{Market, RollupView, Timestamp};
-use coppice_proof::{BatchId, RollupName, Sequence};
+use coppice_proof::{RollupName, Sequence};
 use coppice_telemetry::Scrape;
 
 use super::seconds;
@@ -41,7 +41,7 @@ fn outlook(market: &Market, rollup: &RollupView) -> Outlook {
     let name = rollup.registration.name;
     let ends = [rollup.next_final, Sequence(rollup.next_sequence.0 - 1)];
     let batches =
-        ends.into_iter().filter_map(|sequence| market.batch(BatchId { rollup: name, sequence }));
+        ends.into_iter().filter_map(|sequence| market.batch(market.batch_id(name, sequence)?));
     // With no prover there is no estimate, and the slack is all the time that is left.
     let slacks = batches.map(|batch| {
         difference(batch.record.admission.deadline, batch.estimate.unwrap_or(market.now()))

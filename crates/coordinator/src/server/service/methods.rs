@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
+use coppice_proof::BatchQuery;
 use coppice_protocol::proto::coordinator_server::Coordinator;
 use coppice_protocol::{ApiError, BatchPiece, Malformed, Wire, WorkReport, proto};
 use futures::stream::{self, BoxStream};
@@ -163,7 +164,7 @@ impl Coordinator for Service {
     }
 
     async fn get_batch(&self, batch: Request<proto::BatchId>) -> Answer<proto::BatchStatus> {
-        give(self.node.reads.batch(take(batch)?).await?)
+        give(self.node.reads.batch(take::<BatchQuery, _>(batch)?).await?)
     }
 
     async fn list_batches(&self, query: Request<proto::BatchesQuery>) -> Answer<proto::BatchPage> {
@@ -206,7 +207,11 @@ impl Coordinator for Service {
     }
 
     async fn get_final_proof(&self, batch: Request<proto::BatchId>) -> Answer<proto::FinalProof> {
-        give(self.visitor.long_read(self.node.reads.final_proof(take(batch)?)).await?)
+        give(
+            self.visitor
+                .long_read(self.node.reads.final_proof(take::<BatchQuery, _>(batch)?))
+                .await?,
+        )
     }
 
     async fn get_prover(&self, query: Request<proto::AccountQuery>) -> Answer<proto::Prover> {

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use coppice_market::{
-    BatchChange, Blob, Entry, Event, Evidence, LeaseRecord, OrderRecord, Pot, ProvedBatch, Reason,
+    BatchView, Blob, Entry, Event, Evidence, LeaseRecord, OrderRecord, Pot, ProvedBatch, Reason,
     RollupEvent, Slash,
 };
+use coppice_proof::{BatchId, Epoch};
 use coppice_protocol::codec::encode;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +38,7 @@ pub(super) enum Record {
     Proved(Box<ProvedBatch>),
     Lease(LeaseRecord),
     Slash(Box<SlashRecord>),
+    Unfinished(Box<BatchView>),
 }
 
 impl Chapter {
@@ -47,6 +49,7 @@ impl Chapter {
             Event::Order(order) => Record::Order(*order),
             Event::Rollup(event) => Record::Rollup(event.clone()),
             Event::Proved(proved) => Record::Proved(proved.clone()),
+            Event::Unfinished(view) => Record::Unfinished(view.clone()),
             Event::Ended(lease) => Record::Lease(**lease),
             Event::Slashed(slash) => {
                 let command = forged_proof(slash).map(|_| command.clone());
@@ -106,13 +109,21 @@ impl Record {
                     .map(|topic| Some((topic?, entry.serial)))
             }
             Record::Rollup(event) => {
-                let batch = event.batch.admission.batch;
-                let finality =
-                    (event.change == BatchChange::Final).then_some((Topic::Finality(batch), 0));
-                [Some((Topic::Rollup(batch.rollup), event.cursor)), finality, None, None]
+                let BatchId { rollup, sequence, epoch } = event.batch.admission.batch;
+                let abandonment = event.batch.abandonment;
+                let ended_epoch = abandonment.map(|it| Epoch(it.next_epoch.0.saturating_sub(1)));
+                [
+                    Some((Topic::Rollup(rollup), event.cursor)),
+                    event.batch.finality.map(|_| (Topic::Finality(rollup, sequence), 0)),
+                    ended_epoch.map(|ended| (Topic::EndOfEpoch(rollup, ended), 0)),
+                    abandonment.map(|_| (Topic::Abandoned(rollup, sequence), epoch.0.into())),
+                ]
             }
             Record::Order(order) => alone(Topic::Order(order.account, order.nonce)),
-            Record::Proved(proved) => alone(Topic::Finality(proved.batch)),
+            Record::Proved(proved) => {
+                alone(Topic::Finality(proved.batch.rollup, proved.batch.sequence))
+            }
+            Record::Unfinished(view) => alone(Topic::Unfinished(view.record.admission.batch)),
             Record::Lease(record) => alone(Topic::Lease(record.lease)),
             Record::Slash(record) => alone(Topic::Slash(record.slash.lease)),
         };

@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use coppice_market::LeaseId;
-use coppice_proof::{Address, BatchId, RollupName};
+use coppice_proof::{Address, BatchId, Epoch, RollupName, Sequence};
 use coppice_protocol::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::keepsake::Keepsake;
 
-/// What a reader can ask about. The first three and the last are series, numbered by serial or
-/// cursor. Each of the others is in one chapter, at position 0.
+/// What a reader can ask about. The first three are series, numbered by serial or cursor, and so are
+/// those that say so. Each of the others is in one chapter, at position 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::storage) enum Topic {
     Ledger,
@@ -20,9 +20,15 @@ pub(in crate::storage) enum Topic {
     Lease(LeaseId),
     Slash(LeaseId),
     /// A final batch's accepted proofs, and then the event that made it final.
-    Finality(BatchId),
+    Finality(RollupName, Sequence),
     /// The first ledger entry of each slash, of every prover or of one. A series, by serial.
     Slashes(Option<Address>),
+    /// The events of the batches that were abandoned at the end of this epoch.
+    EndOfEpoch(RollupName, Epoch),
+    /// The same events, for the batches that had this number. A series, by the batch's epoch.
+    Abandoned(RollupName, Sequence),
+    /// An abandoned batch, as it stood when its last lease had ended.
+    Unfinished(BatchId),
 }
 
 /// A row's key. The order of these variants, and of [`Topic`]'s, is part of the format.

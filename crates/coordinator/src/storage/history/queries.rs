@@ -4,9 +4,9 @@
 //! there is no more, never that this node does not know.
 
 use coppice_market::{
-    BatchRecord, Entry, LeaseId, LeaseRecord, OrderRecord, ProvedBatch, RollupEvent,
+    BatchRecord, BatchView, Entry, LeaseId, LeaseRecord, OrderRecord, ProvedBatch, RollupEvent,
 };
-use coppice_proof::{Address, BatchId, RollupName};
+use coppice_proof::{Address, BatchId, Epoch, RollupName, Sequence};
 
 use super::{SlashRecord, chapter::Record, keys::Topic, search::Search};
 use crate::storage::{Storage, Unavailable};
@@ -77,19 +77,77 @@ impl Storage {
         }
     }
 
-    /// A batch's record, if it is final. Until then the market has it.
+    /// A batch's record, if it is final, or abandoned and closed. Until then the market has it.
     pub async fn batch(&self, batch: BatchId) -> Result<Option<BatchRecord>, Unavailable> {
-        Ok(self.finality(batch).await?.map(|(_, record)| record))
+        match self.finality(batch).await? {
+            Some((_, record)) => Ok(Some(record)),
+            None => Ok(self.unfinished_batch(batch).await?.map(|view| view.record)),
+        }
+    }
+
+    /// The record of the final batch with this number, if there is one.
+    pub async fn final_batch(
+        &self,
+        rollup: RollupName,
+        sequence: Sequence,
+    ) -> Result<Option<BatchRecord>, Unavailable> {
+        match self.about(Topic::Finality(rollup, sequence)).await?.pop() {
+            Some(Record::Rollup(event)) => Ok(Some(event.batch)),
+            _ => Ok(None),
+        }
     }
 
     pub(in crate::storage) async fn finality(
         &self,
         batch: BatchId,
     ) -> Result<Option<(ProvedBatch, BatchRecord)>, Unavailable> {
-        match <[Record; 2]>::try_from(self.about(Topic::Finality(batch)).await?) {
-            Ok([Record::Proved(proved), Record::Rollup(event)]) => Ok(Some((*proved, event.batch))),
+        let records = self.about(Topic::Finality(batch.rollup, batch.sequence)).await?;
+        match <[Record; 2]>::try_from(records) {
+            Ok([Record::Proved(proved), Record::Rollup(event)]) if proved.batch == batch => {
+                Ok(Some((*proved, event.batch)))
+            }
             _ => Ok(None),
         }
+    }
+
+    /// An abandoned batch, once its last lease has ended.
+    pub async fn unfinished_batch(&self, batch: BatchId) -> Result<Option<BatchView>, Unavailable> {
+        match self.about(Topic::Unfinished(batch)).await?.pop() {
+            Some(Record::Unfinished(view)) => Ok(Some(*view)),
+            _ => Ok(None),
+        }
+    }
+
+    /// The latest abandoned batch that had this number.
+    pub async fn last_abandoned(
+        &self,
+        rollup: RollupName,
+        sequence: Sequence,
+    ) -> Result<Option<BatchId>, Unavailable> {
+        let pick = |record| match record {
+            Record::Rollup(event) => {
+                let batch = event.batch.admission.batch;
+                Some((batch.epoch.0.into(), batch))
+            }
+            _ => None,
+        };
+        let topic = Topic::Abandoned(rollup, sequence);
+        let from = self.step_back(topic, u64::MAX, 1).await?;
+        Ok(self.series(topic, from, usize::MAX, pick).await?.pop())
+    }
+
+    /// The batches that were abandoned at the end of `epoch`, in order and as they stood then.
+    pub(super) async fn end_of_epoch(
+        &self,
+        rollup: RollupName,
+        epoch: Epoch,
+    ) -> Result<Vec<BatchRecord>, Unavailable> {
+        let records = self.about(Topic::EndOfEpoch(rollup, epoch)).await?.into_iter();
+        let batches = records.filter_map(|record| match record {
+            Record::Rollup(event) => Some(event.batch),
+            _ => None,
+        });
+        Ok(batches.collect())
     }
 
     async fn about(&self, topic: Topic) -> Result<Vec<Record>, Unavailable> {

@@ -1,6 +1,6 @@
-//! Giving a repeated request the answer that it had the first time.
+//! What a request needs from history: the answer that it had the first time, or a final state.
 
-use coppice_market::{Receipt, Refusal};
+use coppice_market::{Receipt, Refusal, Rewind};
 use coppice_protocol::ApiError;
 use coppice_protocol::log::Request;
 
@@ -20,8 +20,15 @@ impl Storage {
                 record.map(|record| record.answer(signed))
             }
             Request::Submit(signed) => {
-                let record = self.batch(signed.request.batch).await?;
-                record.map(|record| record.answer(&signed.request))
+                // If no batch had this name, the number or the epoch has gone by without one.
+                let batch = signed.request.batch;
+                let record = self.batch(batch).await?.ok_or(Refusal::WrongEpoch(batch.rollup))?;
+                Some(record.answer(&signed.request))
+            }
+            Request::Abandon(signed) => {
+                let batches =
+                    self.end_of_epoch(signed.request.rollup, signed.request.epoch).await?;
+                (!batches.is_empty()).then(|| signed.request.answer(&batches))
             }
             Request::Claim(signed) => Some(lease(signed.request.lease).await?.answer_claim(signed)),
             Request::Deliver(signed) => {
@@ -30,6 +37,21 @@ impl Storage {
             Request::Announce(_) | Request::Consent(_) => None,
         };
         Ok(answer.ok_or_else(missing_from_history)??)
+    }
+
+    /// Refuses a submission whose [`Rewind`] names a state in which that final batch did not end.
+    /// The market has found the batch to be final, and does not remember its state.
+    pub(crate) async fn check_rewind(&self, request: &Request) -> Result<(), ApiError> {
+        if let Request::Submit(signed) = request
+            && let Some(Rewind { after: Some(sequence), state }) = signed.request.rewind
+        {
+            let rollup = signed.request.batch.rollup;
+            let record = self.final_batch(rollup, sequence).await?;
+            if record.ok_or_else(missing_from_history)?.admission.end != state {
+                return Err(Refusal::BadRewind(rollup).into());
+            }
+        }
+        Ok(())
     }
 }
 

@@ -52,7 +52,12 @@ impl Storage {
     }
 
     /// A position from which there are at least `steps` records until `before`, or else zero.
-    async fn step_back(&self, topic: Topic, before: u64, steps: usize) -> Result<u64, Unavailable> {
+    pub(super) async fn step_back(
+        &self,
+        topic: Topic,
+        before: u64,
+        steps: usize,
+    ) -> Result<u64, Unavailable> {
         let view = self.history.view().await?;
         let key = |position| Key::Pointer(topic, position).encode();
         let mut position = before;

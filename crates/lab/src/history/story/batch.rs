@@ -36,6 +36,7 @@ impl BatchStory {
             BatchChange::Admitted => &mut self.seen_admitted,
             BatchChange::Late => &mut self.seen_late,
             BatchChange::Final => &mut self.seen_final,
+            BatchChange::Abandoned => return self.record = Some(event.batch),
         };
         if seen.is_none() {
             *seen = Some(at);

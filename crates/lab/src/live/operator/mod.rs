@@ -142,7 +142,7 @@ impl Operator {
     }
 
     fn batch(&self, sequence: Sequence) -> BatchId {
-        BatchId { rollup: self.rollup.name, sequence }
+        BatchId::new(self.rollup.name, sequence)
     }
 }
 

@@ -1,0 +1,71 @@
+//! Finding a batch by its name, or by a number that several batches may have had.
+
+use bytes::Bytes;
+use coppice_market::{BatchView, LevelProgress, Refusal};
+use coppice_proof::{BatchId, BatchQuery, Depth};
+use coppice_protocol::ApiError;
+
+use super::Reads;
+use crate::storage::missing_from_history;
+
+impl Reads {
+    /// A batch's progress.
+    pub async fn batch(&self, query: impl Into<BatchQuery>) -> Result<BatchView, ApiError> {
+        self.replica.serve(self.log.barrier()).await?;
+        self.accepted_batch(query.into()).await
+    }
+
+    /// A final batch's proof.
+    pub async fn final_proof(&self, query: impl Into<BatchQuery>) -> Result<Bytes, ApiError> {
+        let record = self.batch(query).await?.record;
+        let id = record.admission.batch;
+        match (record.finality, record.abandonment) {
+            (Some(_), _) => self.storage.final_proof(id).await?.ok_or_else(missing_from_history),
+            (None, Some(_)) => Err(ApiError::abandoned(id)),
+            (None, None) => Err(ApiError::not_final(id)),
+        }
+    }
+
+    /// A batch's progress as far as this node has applied the log. A batch moves from the market to
+    /// history, so the market is asked first.
+    pub(super) async fn accepted_batch(&self, query: BatchQuery) -> Result<BatchView, ApiError> {
+        let BatchQuery { rollup: name, sequence, epoch } = query;
+        let found = self.replica.look(|market| {
+            let id = epoch.map(|it| query.or_epoch(it)).or_else(|| market.batch_id(name, sequence));
+            (market.rollup(name), id.and_then(|id| market.batch(id)))
+        });
+        let rollup = match found.await {
+            (_, Some(view)) => return Ok(view),
+            (rollup, None) => rollup.ok_or(Refusal::UnknownRollup(name))?,
+        };
+        if sequence < rollup.next_final {
+            let record = self.storage.final_batch(name, sequence).await?;
+            let record = record.ok_or_else(missing_from_history)?;
+            if query.matches(record.admission.batch) {
+                let levels = all_proved(rollup.registration.profile.depth);
+                return Ok(BatchView { record, levels, estimate: None });
+            }
+        }
+        let view = match epoch {
+            _ if rollup.epoch.is_first() => None,
+            Some(epoch) => self.storage.unfinished_batch(query.or_epoch(epoch)).await?,
+            None => match self.storage.last_abandoned(name, sequence).await? {
+                Some(id) => Some(self.abandoned_batch(id).await?),
+                None => None,
+            },
+        };
+        view.ok_or_else(|| ApiError::not_found(format!("batch {query}")))
+    }
+
+    async fn abandoned_batch(&self, id: BatchId) -> Result<BatchView, ApiError> {
+        match self.replica.look(|market| market.batch(id)).await {
+            Some(view) => Ok(view),
+            None => self.storage.unfinished_batch(id).await?.ok_or_else(missing_from_history),
+        }
+    }
+}
+
+fn all_proved(depth: Depth) -> Vec<LevelProgress> {
+    let widths = (0..=depth.get()).map(|level| depth.leaves() >> level);
+    widths.map(|jobs| LevelProgress { jobs, leased: 0, proved: jobs }).collect()
+}

@@ -1,0 +1,121 @@
+//! An operator abandons batches, or starts one from an earlier final state.
+
+use anyhow::Result;
+use coppice_client::Operator;
+use coppice_market::RefusalCode::*;
+use coppice_market::{Abandon, Amount, BatchChange, LeaseOutcome, Rewind};
+use coppice_proof::{BatchId, BatchQuery, Epoch, Sequence};
+use coppice_protocol::{AttemptsQuery, ErrorCode};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::scene::*;
+
+fn latest(sequence: u64) -> BatchQuery {
+    BatchQuery::latest(kestrel().name, Sequence(sequence))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_abandoned_batch_stays_readable_and_nothing_of_it_touches_its_successor() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let (client, data) = (scene.client.clone(), transactions("same"));
+    let first = scene.operator.submit(&data).await?;
+    scene.operator.submit(&transactions("second")).await?;
+    let held = scene.offer().await?;
+    scene.prover.claim(&held).await?;
+
+    let receipt = scene.operator.abandon(Sequence(0)).await?;
+    let successor = BatchId { epoch: Epoch(1), ..batch(0) };
+    assert_eq!((receipt.next, receipt.count, receipt.reserved), (successor, 2, held.reward));
+    assert_eq!(client.batch(latest(1)).await?.record.abandonment.unwrap().refund, first.fee);
+    scene.refuses(ErrorCode::Abandoned, client.wait_final(batch(0))).await;
+    assert_eq!(scene.operator.submit(&data).await?.batch, successor);
+
+    // The held lease still has its inputs, and is paid from the abandoned batch's escrow.
+    let old_proof = scene.prove(&held).await?;
+    let outcome = scene.prover.deliver(&held, old_proof.clone()).await?;
+    assert_eq!(outcome, LeaseOutcome::Won { reward: held.reward });
+    assert_eq!(client.market().await?.supply.escrowed, first.fee);
+
+    // Every repeat gets its first answer.
+    let abandon = Abandon { rollup: kestrel().name, from: Sequence(0), epoch: Epoch(0) };
+    assert_eq!(scene.changes_nothing(scene.owner.abandon(abandon)).await?, receipt);
+    assert_eq!(scene.changes_nothing(scene.owner.submit(batch(0), &data, NOW)).await?, first);
+    assert_eq!(
+        scene.changes_nothing(scene.prover.deliver(&held, old_proof.clone())).await?,
+        outcome
+    );
+    scene.refuses(WrongEpoch, scene.owner.abandon(Abandon { from: Sequence(1), ..abandon })).await;
+    scene.refuses(WrongEpoch, scene.owner.submit(batch(1), &data, NOW)).await;
+    scene.refuses(WrongEpoch, scene.owner.submit(batch(2), &data, NOW)).await;
+
+    // The transactions, the job and the prover are the same, and the old proof still does not pass.
+    let again = scene.offer().await?;
+    assert_eq!(again.lease.job, successor.job(held.lease.job.position));
+    let system = scene.cluster.genesis().systems();
+    assert!(system.get(again.task.profile.system)?.check(&again.task, &old_proof).is_err());
+
+    scene.win_jobs(3).await?;
+    assert_eq!(scene.operator.wait_final(Sequence(0)).await?.admission.batch, successor);
+    scene.operator.verified_proof(Sequence(0), START, &data).await?;
+    scene.refuses(ErrorCode::Abandoned, client.final_proof(batch(0))).await;
+    let abandon = Abandon { epoch: Epoch(1), ..abandon };
+    scene.refuses(AlreadyFinal, scene.owner.abandon(abandon)).await;
+    scene.refuses(NotYourRollup, scene.prover.abandon(abandon)).await;
+
+    let old = client.batch(batch(0)).await?;
+    let abandonment = old.record.abandonment.unwrap();
+    assert_eq!((abandonment.refund, abandonment.reserved), (first.fee - held.reward, Amount::ZERO));
+    assert_eq!((old.record.finality, old.levels[0].proved), (None, 1));
+    let attempts = client.attempts(AttemptsQuery { job: held.lease.job, from: 0 }).await?;
+    assert_eq!(attempts.ended[0].outcome, outcome);
+
+    use BatchChange::{Abandoned, Admitted, Final};
+    let events = client.watch_rollup(kestrel().name, 0).take(6).map_ok(|event| event.change);
+    let story: Vec<_> = events.try_collect().await?;
+    assert_eq!(story, [Admitted, Admitted, Abandoned, Abandoned, Admitted, Final]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_number_means_the_last_batch_that_had_it() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    for epoch in 0..3 {
+        let batch = scene.operator.submit(&transactions("again")).await?.batch;
+        scene.operator.abandon(Sequence(0)).await?;
+        assert_eq!(batch.epoch, Epoch(epoch));
+        assert_eq!(scene.client.batch(latest(0)).await?.record.admission.batch, batch);
+    }
+    let mut restarted = Operator::open(scene.owner.clone(), kestrel().name).await?;
+    scene.refuses(NothingToAbandon, restarted.abandon(Sequence(0))).await;
+    let never = BatchId { epoch: restarted.epoch(), ..batch(0) };
+    scene.refuses(ErrorCode::NotFound, scene.client.batch(never)).await;
+    assert_eq!(restarted.submit(&transactions("at last")).await?.batch, never);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_starts_from_an_earlier_final_state_under_the_next_number() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let first = scene.operator.submit(&transactions("kept")).await?;
+    let second = scene.operator.submit(&transactions("undone")).await?;
+    scene.win_jobs(3).await?;
+    let (data, owner) = (transactions("instead"), scene.owner.clone());
+    let rewind = |after: Option<u64>, state| Some(Rewind { after: after.map(Sequence), state });
+    let submit = |rewind| owner.submit_from(rewind, batch(2), &data, NOW);
+    scene.refuses(BadRewind, submit(rewind(Some(1), second.end))).await;
+    scene.win_jobs(3).await?;
+    scene.refuses(BadRewind, submit(rewind(Some(0), second.end))).await;
+    scene.refuses(BadRewind, submit(rewind(None, first.end))).await;
+
+    let to_first = rewind(Some(0), first.end);
+    let third = scene.operator.submit_from(to_first, &data).await?;
+    assert_eq!((third.batch, third.start, third.rewind), (batch(2), first.end, to_first));
+    scene.refuses(BatchConflict, submit(None)).await;
+
+    scene.win_jobs(3).await?;
+    assert_eq!(scene.operator.wait_final(Sequence(2)).await?.admission, third);
+    assert_eq!(scene.operator.verified_proof(Sequence(2), first.end, &data).await?.end, third.end);
+    assert!(scene.operator.verified_proof(Sequence(2), second.end, &data).await.is_err());
+    scene.operator.verified_proof(Sequence(1), first.end, &transactions("undone")).await?;
+    Ok(())
+}
