@@ -79,7 +79,7 @@ export async function every(milliseconds, signal, refresh) {
 export function untilChanged(fetchAfresh) {
   let last = null;
   return async version => {
-    if (last?.version !== version) last = { version, answer: await fetchAfresh() };
+    if (last === null || last.version !== version) last = { version, answer: await fetchAfresh() };
     return last.answer;
   };
 }

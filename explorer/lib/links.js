@@ -1,5 +1,7 @@
 // The addresses of pages. `routes.js` reads them back.
 
+import { checksummed, isAddress } from './address.js';
+
 const batchPath = ({ rollup, sequence }) => `${encodeURIComponent(rollup)}/${sequence}`;
 const jobPath = ({ batch, position }) => `${batchPath(batch)}/${position.level}.${position.index}`;
 
@@ -8,7 +10,7 @@ export const to = {
   batch: batch => `#/batch/${batchPath(batch)}`,
   job: job => `#/job/${jobPath(job)}`,
   slash: lease => `#/slash/${jobPath(lease.job)}/${lease.attempt}`,
-  prover: address => `#/prover/${address}`,
+  prover: address => `#/prover/${checksummed(address)}`,
 };
 
 /** The same page with this query. */
@@ -20,7 +22,8 @@ export const explorerOf = member => new URL(member.rpc_url.replace(/^https?:/, l
 /** Where a search leads. It takes every name that the command line prints. */
 export function searchFor(typed) {
   const text = typed.trim() || typed;
-  if (/^0x[0-9a-f]{40}$/i.test(text)) return to.prover(text.toLowerCase());
+  // An address goes on as it was typed, so that the API can refuse a bad checksum.
+  if (isAddress(text)) return `#/prover/0x${text.slice(2)}`;
   if (/^0x[0-9a-f]{1,39}$/i.test(text)) return `#/provers?from=${text.toLowerCase().padEnd(42, '0')}`;
   const [, rollup, sequence, level, index] = text.match(/^([^/]+)(?:\/| #)(\d+)(?:\/(\d+)\.(\d+)(?:\/\d+)?)?$/) ?? [];
   if (level) return to.job({ batch: { rollup, sequence }, position: { level, index } });

@@ -1,5 +1,6 @@
 // One account: its stake, its record, every movement of its money, and why it has work or none.
 
+import { checksummed } from '../lib/address.js';
 import { every, read, untilChanged } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { ago, count, length, moment, percent, plural, shorten, speed, variant } from '../lib/format.js';
@@ -31,11 +32,11 @@ export async function proverPage({ address: given, before }, { signal, draw }) {
   const entries = untilChanged(() => read('ledger/recent', { account: address, before, limit: ENTRIES }));
   const slashes = untilChanged(() => read('slashes', { account: address, limit: SLASHES }));
   await every(1000, signal, async () => {
-    const [report, { time }] = await Promise.all([read('provers/{address}/report', { address }), read('market')]);
+    const [report, { time }] = await Promise.all([read('provers/{address}/report', { address: given }), read('market')]);
     const { account, prover } = report;
     const money = [account.next_nonce, account.balance, account.stake, account.unbonding].join();
     const [ledger, slashed] = await Promise.all([entries(money), slashes(prover?.tally.slashed)]);
-    draw(shorten(address),
+    draw(shorten(checksummed(address)),
       heading({ trail: [link('#/provers', 'Provers')], title: [prover ? 'Prover ' : 'Account ', hex(address)], lead: longHex(address) }),
       (prover || account.stake !== '0') && outlook(report),
       summary(report),
@@ -83,7 +84,7 @@ function jobs({ prover: { assignments, slots }, lease_time }) {
 }
 
 const slashCard = ({ slashes, next }, address, now) =>
-  card('Slashes', next && link(`#/slashes?account=${address}`, 'All of them'),
+  card('Slashes', next && link(`#/slashes?account=${checksummed(address)}`, 'All of them'),
     slashes.length ? h('div.compact', {}, slashTable(slashes, now, { ofOneProver: true })) : h('p.nothing', {}, 'It has never been slashed.'));
 
 function entryTable(entries, address, now) {

@@ -1,5 +1,6 @@
 // Things by name, as links to their pages.
 
+import { checksummed, isAddress } from '../lib/address.js';
 import { h } from '../lib/dom.js';
 import { jobName, shorten } from '../lib/format.js';
 import { to } from '../lib/links.js';
@@ -8,8 +9,11 @@ import { link } from './layout.js';
 /** Text that a user chose. It is isolated, so that it cannot turn the words around it backwards. */
 export const name = text => h('bdi', {}, text);
 
-export const hex = text => h('span.hex', { title: text }, shorten(text));
-export const longHex = text => h('span.hex.long', {}, text);
+/** A digest as it is, or an address with its checksum. */
+const cased = text => (isAddress(text) ? checksummed(text) : text);
+
+export const hex = text => h('span.hex', { title: cased(text) }, shorten(cased(text)));
+export const longHex = text => h('span.hex.long', {}, cased(text));
 
 export const rollupLink = rollup => link(to.rollup(rollup), name(rollup));
 export const proverLink = address => link(to.prover(address), hex(address));

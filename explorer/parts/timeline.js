@@ -1,5 +1,6 @@
 // Offers and leases as bars on one axis of lease time.
 
+import { checksummed } from '../lib/address.js';
 import { STATES } from '../lib/attempts.js';
 import { h } from '../lib/dom.js';
 import { length, shorten } from '../lib/format.js';
@@ -30,7 +31,7 @@ export function timeline(rows, { start, end, now }) {
 function lane({ state, prover, offeredAt, claimedAt, dueAt, expiresAt, endedAt }, at, now, end) {
   const [text, tone] = STATES[state];
   const piece = (kind, from, until = from, ...content) => h(`span.${kind}`, { '--from': at(from), '--until': at(until) }, content);
-  const title = `${shorten(prover)}: ${text.toLowerCase()}`;
+  const title = `${shorten(checksummed(prover))}: ${text.toLowerCase()}`;
   // A lapsed offer is kept for a late claim until the job is won, so its end says nothing.
   if (state === 'lapsed') return h('div.lane.idle', { title }, piece('end', offeredAt, offeredAt, mark('idle')));
   const until = Math.min(endedAt ?? now, state === 'expired' || state === 'expiring' ? expiresAt : Infinity);

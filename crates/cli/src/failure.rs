@@ -85,7 +85,7 @@ impl From<coppice_client::Error> for Failure {
         let exit = match error {
             Error::Api(_) => Exit::Refused,
             Error::Unreachable { .. } => Exit::Unreachable,
-            Error::BadUrl(_) | Error::BadBackend { .. } => Exit::BadInput,
+            Error::BadUrl(..) | Error::BadBackend { .. } => Exit::BadInput,
             Error::BadProof { .. } => Exit::Failed,
         };
         let failure =

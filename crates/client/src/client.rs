@@ -125,7 +125,7 @@ impl Builder {
     pub fn build(self) -> Result<Client, Error> {
         let urls = self.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
         if urls.is_empty() {
-            return Err(Error::BadUrl(String::new()));
+            return Err(Error::BadUrl(String::new(), coppice_protocol::InvalidUrl::Form));
         }
         let seed = self.seed.unwrap_or_else(rand::random);
         Ok(Client {

@@ -24,8 +24,8 @@ pub enum Error {
         last_failure: String,
     },
     /// A coordinator's URL cannot be used, or none was given.
-    #[error("\"{0}\" is not a coordinator's URL; {InvalidUrl}")]
-    BadUrl(String),
+    #[error("\"{0}\" is not a coordinator's URL; {1}")]
+    BadUrl(String, InvalidUrl),
     /// A final proof did not pass the caller's own check.
     #[error("the proof of {batch} fails: {reason}; check the transactions and the starting state")]
     BadProof {
@@ -62,7 +62,7 @@ impl Error {
         match self {
             Self::Api(error) => error.code.as_str(),
             Self::Unreachable { .. } => "unreachable",
-            Self::BadUrl(_) => "bad_url",
+            Self::BadUrl(..) => "bad_url",
             Self::BadProof { .. } => "bad_proof",
             Self::BadBackend { .. } => "bad_backend",
         }

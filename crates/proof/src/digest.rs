@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::text;
 
-/// Text that does not spell a digest or an address.
+/// Text that does not spell a digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("expected 0x and {digits} hexadecimal digits")]
 pub struct InvalidHex {
@@ -61,16 +61,8 @@ macro_rules! fixed_bytes {
             }
         }
 
-        impl FromStr for $name {
-            type Err = InvalidHex;
-
-            fn from_str(text: &str) -> Result<Self, InvalidHex> {
-                let bytes = text::read_hex(text).and_then(|bytes| bytes.try_into().ok());
-                bytes.map(Self).ok_or(InvalidHex { digits: 2 * $length })
-            }
-        }
-
-        impl fmt::Display for $name {
+        /// `0x` and lower-case digits.
+        impl fmt::LowerHex for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
                 text::write_hex(&self.0, formatter)
             }
@@ -85,7 +77,7 @@ macro_rules! fixed_bytes {
         impl Serialize for $name {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 if serializer.is_human_readable() {
-                    serializer.collect_str(self)
+                    serializer.collect_str(&format_args!("{self:x}"))
                 } else {
                     self.0.serialize(serializer)
                 }
@@ -110,8 +102,23 @@ fixed_bytes! {
 }
 
 fixed_bytes! {
-    /// An account: the Ethereum address of its key.
+    /// An account: the Ethereum address of its key. It is displayed with its EIP-55 checksum.
     Address, 20
+}
+
+impl FromStr for Digest {
+    type Err = InvalidHex;
+
+    fn from_str(text: &str) -> Result<Self, InvalidHex> {
+        let bytes = text::read_hex(text).and_then(|bytes| bytes.try_into().ok());
+        bytes.map(Self).ok_or(InvalidHex { digits: 2 * size_of::<Self>() })
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::LowerHex::fmt(self, formatter)
+    }
 }
 
 impl Digest {

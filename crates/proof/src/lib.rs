@@ -9,6 +9,7 @@
 //!
 //! This crate has no I/O, clocks or floats, so every replica gets the same answer from it.
 
+mod address;
 mod batch_id;
 mod digest;
 mod ids;
@@ -22,6 +23,7 @@ mod text;
 mod transactions;
 mod tree;
 
+pub use address::InvalidAddress;
 pub use batch_id::{BatchId, BatchQuery, InvalidBatchId};
 pub use digest::{Address, Digest, InvalidHex, ProofId, State};
 pub use ids::{Epoch, JobId, Sequence, Work};

@@ -98,8 +98,25 @@ impl GenesisFile {
         file.validate().map(|()| file)
     }
 
-    /// The file's text.
+    /// The file's text. Addresses have their checksums, so that a slip in editing one is refused.
     pub fn to_toml(&self) -> String {
+        let with_checksum = |line: &str| {
+            let word = line.strip_prefix("address = \"").unwrap_or(line).split(['"', ' ']).next();
+            match word.and_then(|word| word.parse::<Address>().ok()) {
+                Some(address) => line.replacen(&format!("{address:x}"), &address.to_string(), 1),
+                None => line.into(),
+            }
+        };
+        let text = self.to_lower_case_toml();
+        // A line of a multi-line string is part of a value, which must not change.
+        if text.contains("\"\"\"") || text.contains("'''") {
+            return text;
+        }
+        text.split_inclusive('\n').map(with_checksum).collect()
+    }
+
+    /// The text that the API serves, with addresses in lower case as in all its other answers.
+    pub(crate) fn to_lower_case_toml(&self) -> String {
         toml::to_string(self).expect("every field has a TOML form")
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::IpAddr;
 use std::str::FromStr;
 
-use coppice_proof::{Address, BatchId};
+use coppice_proof::{Address, BatchId, InvalidAddress};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tonic::codegen::http::Uri;
 
@@ -34,8 +34,14 @@ pub enum Security {
 
 /// The text given is not a coordinator's URL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("write it as https://host:port or https://ADDRESS@host:port")]
-pub struct InvalidUrl;
+pub enum InvalidUrl {
+    /// It has none of the forms of [`Security`].
+    #[error("write it as https://host:port or https://ADDRESS@host:port")]
+    Form,
+    /// The part before its `@` is not an address.
+    #[error("before the @, {0}")]
+    Holder(InvalidAddress),
+}
 
 impl RpcUrl {
     /// The URL of a valid `member`, with its address in it, so that no authority is needed.
@@ -88,18 +94,18 @@ impl FromStr for RpcUrl {
         let (scheme, rest) = text.split_once("://").unwrap_or(("https", text));
         let (security, place) = match (scheme, rest.split_once('@')) {
             ("https", Some((holder, place))) => {
-                (Security::Holder(holder.parse().or(Err(InvalidUrl))?), place)
+                (Security::Holder(holder.parse().map_err(InvalidUrl::Holder)?), place)
             }
             ("https", None) => (Security::Authority, rest),
             ("http", None) => (Security::Cleartext, rest),
-            _ => return Err(InvalidUrl),
+            _ => return Err(InvalidUrl::Form),
         };
-        let uri: Uri = format!("http://{place}").parse().or(Err(InvalidUrl))?;
+        let uri: Uri = format!("http://{place}").parse().or(Err(InvalidUrl::Form))?;
         match (uri.host(), uri.port_u16()) {
             (Some(host), Some(port)) if !host.is_empty() && place == format!("{host}:{port}") => {
                 Ok(RpcUrl { security, place: place.into() })
             }
-            _ => Err(InvalidUrl),
+            _ => Err(InvalidUrl::Form),
         }
     }
 }
@@ -125,8 +131,12 @@ mod tests {
             assert_eq!(text.parse::<RpcUrl>().unwrap().to_string(), text);
         }
         assert_eq!("oak:1/".parse::<RpcUrl>().unwrap().to_string(), "https://oak:1");
-        for text in ["", "oak", ":1", "ftp://oak:1", "https://me@oak:1", "https://oak:1/path"] {
-            assert_eq!(text.parse::<RpcUrl>(), Err(InvalidUrl), "{text}");
+        for text in ["", "oak", ":1", "ftp://oak:1", "https://oak:1/path"] {
+            assert_eq!(text.parse::<RpcUrl>(), Err(InvalidUrl::Form), "{text}");
         }
+        let refusal = |holder| format!("https://{holder}@oak:1").parse::<RpcUrl>().unwrap_err();
+        assert_eq!(refusal("me"), InvalidUrl::Holder(InvalidAddress::Malformed));
+        let mistyped = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAe1";
+        assert_eq!(refusal(mistyped), InvalidUrl::Holder(InvalidAddress::BadChecksum));
     }
 }

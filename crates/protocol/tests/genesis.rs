@@ -25,6 +25,15 @@ fn the_id_follows_the_values_and_not_the_layout() {
 }
 
 #[test]
+fn a_written_file_has_checksums() {
+    let (mut file, rich) = (GenesisFile::from_toml(SMALLEST).unwrap(), Key::random().address());
+    file.balances.insert(rich, Amount(1));
+    let text = file.to_toml();
+    assert!(text.contains("\"0x2c7536E3605D9C16a7a3D7b1898e529396a65c23\""), "{text}");
+    assert!(text.contains(&format!("{rich} = 1")), "{text}");
+}
+
+#[test]
 fn a_bad_file_is_refused_with_the_name_of_its_fault() {
     let coordinator = &SMALLEST[SMALLEST.find("[[").unwrap()..];
     let faults = [
@@ -32,6 +41,11 @@ fn a_bad_file_is_refused_with_the_name_of_its_fault() {
         (SMALLEST.replace("version = 1", "version = 2\nnovelty = 1"), "version = 1"),
         (SMALLEST.replace("name", "nmae"), "nmae"),
         (SMALLEST.replace("http://", "ftp://"), "rpc_url"),
+        (SMALLEST.replace("0x2c7536e", "0x2c7536E"), "checksum"),
+        (
+            format!("{SMALLEST}[balances]\n0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAe1 = 1"),
+            "checksum",
+        ),
         (SMALLEST.replace(":7500", ""), "peer"),
         (SMALLEST.replace(coordinator, "coordinators = []"), "coordinators"),
         (format!("{SMALLEST}{coordinator}"), "listed twice"),

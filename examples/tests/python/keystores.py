@@ -10,7 +10,7 @@ from eth_keyfile import keyfile
 
 folder, password = Path(sys.argv[1]), sys.argv[2]
 secret = Account.decrypt((folder / "coppice").read_text(), password)
-print(Account.from_key(secret).address.lower())
+print(Account.from_key(secret).address)
 
 
 def scrypt(n, r, p):

@@ -4,7 +4,7 @@ use crate::user::{BAD_INPUT, UNREACHABLE, User};
 
 /// The example in the web3.js manual.
 const KEY: &str = "0x4c0883a69102937d6231471b5dbb6204fe5129617082792ae468d01a3f362318";
-const ADDRESS: &str = "0x2c7536e3605d9c16a7a3d7b1898e529396a65c23";
+const ADDRESS: &str = "0x2c7536E3605D9C16a7a3D7b1898e529396a65c23";
 
 #[test]
 fn an_imported_key_is_kept_encrypted_and_never_overwritten() {
@@ -17,7 +17,7 @@ fn an_imported_key_is_kept_encrypted_and_never_overwritten() {
     user.fails("coppice wallet new ../elsewhere", BAD_INPUT, "bad_wallet_name");
     assert_eq!(user.run("coppice wallet address treasury"), ADDRESS);
     assert_eq!(user.run("COPPICE_ACCOUNT=treasury coppice wallet address"), ADDRESS);
-    assert_eq!(user.json("coppice wallet list")[0]["address"], ADDRESS);
+    assert_eq!(user.json("coppice wallet list")[0]["address"], ADDRESS.to_lowercase());
     assert!(!user.read(".coppice/keystores/treasury").contains(&KEY[2..]));
 }
 
@@ -54,6 +54,26 @@ fn a_bad_file_is_refused_with_the_key_that_is_wrong() {
     user.run("coppice wallet new");
     user.fails("coppice node --genesis genesis.toml --data-dir data", BAD_INPUT, "not_coordinator");
     assert!(!user.path("data").exists());
+}
+
+#[test]
+fn a_mistyped_address_is_refused_wherever_it_is_given() {
+    let (user, typo) = (User::new(), ADDRESS.replace("c23", "c32"));
+    user.run("coppice wallet new");
+    user.write("prover.toml", format!("owner = \"{typo}\""));
+    let genesis = format!("genesis new --name solo --coordinator {ADDRESS},oak:1,oak:2");
+    for (command, code) in [
+        (format!("wallet transfer {typo} 5000000"), "bad_address"),
+        (format!("wallet balance {typo}"), "bad_address"),
+        (format!("rollup list --rpc-url https://{typo}@oak:1"), "bad_url"),
+        (format!("coordinator remove {typo}"), "usage"),
+        (format!("{genesis} --fund {typo}=1"), "usage"),
+        (genesis.replace(ADDRESS, &typo), "usage"),
+        ("prover run --config prover.toml".into(), "bad_config"),
+    ] {
+        let message = user.fails(&format!("coppice {command}"), BAD_INPUT, code);
+        assert!(message.contains("checksum"), "{command}: {message}");
+    }
 }
 
 #[test]

@@ -55,7 +55,7 @@ impl Dial for Tcp {
 
 /// Reads a coordinator's URL.
 pub(crate) fn parse_url(url: &str) -> Result<RpcUrl, Error> {
-    url.parse().map_err(|_| Error::BadUrl(url.into()))
+    url.parse().map_err(|why| Error::BadUrl(url.into(), why))
 }
 
 /// How a client's connections are made and secured.

@@ -154,7 +154,7 @@ async fn a_batch_can_be_followed_to_its_proof_in_json() -> Result<()> {
     assert_eq!(ok(&scene, &format!("/v1/accounts/{prover}")).await, account);
     let view = ok(&scene, &format!("/v1/provers/{prover}")).await;
     assert_eq!((&view["standing"], &view["slots"]), (&json!("STANDING_BUSY"), &json!(1)));
-    assert_eq!(view["assignments"][0]["task"]["prover"], prover.to_string());
+    assert_eq!(view["assignments"][0]["task"]["prover"], format!("{prover:x}"));
     let page = ok(&scene, &format!("/v1/ledger?account={prover}&limit=1")).await;
     assert_eq!(page["entries"].as_array().map(Vec::len), Some(1));
     assert_eq!(page["entries"][0]["from"], json!({ "mint": {} }));
@@ -193,6 +193,8 @@ async fn an_error_has_its_stable_code_and_a_fitting_status() -> Result<()> {
     let mut scene = Scene::start().await?;
     scene.operator.submit(&transactions("open")).await?;
     for (path, status, code) in [
+        ("/v1/accounts/0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAe1", 400, "malformed"),
+        ("/v1/ledger?account=0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAe1", 400, "malformed"),
         ("/v1/rollups/heron", 404, "unknown_rollup"),
         ("/v1/rollups/heron/events", 404, "unknown_rollup"),
         ("/v1/batches/kestrel/1", 404, "not_found"),

@@ -114,9 +114,15 @@ async fn a_tree_fills_in_across_a_restart_and_leads_to_every_other_page() {
     browser.follows("td a", "−1,000,000").await;
     browser.sees(".command", "coppice ledger slash kestrel/0/0.0/0").await;
     browser.follows(".lead a", "0x").await;
-    browser.sees(".lead", &forger.account().to_string().to_lowercase()).await;
+    browser.sees(".lead", &forger.account().to_string()).await;
     browser.sees(".callout", "short of stake").await;
     browser.sees("td", "Forgery").await;
+
+    browser.searches("0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAe1").await;
+    browser.sees(".empty", "checksum").await;
+    browser.searches("0x5aaeb6053f3e94c9b9a09f33669435e7ef1beaed").await;
+    browser.sees(".lead", "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed").await;
+    browser.forgive_failed_requests().await;
 
     browser.searches(&honest.account().to_string()).await;
     browser.sees(".figures", "for 511 jobs").await;

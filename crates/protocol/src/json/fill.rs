@@ -1,5 +1,6 @@
 //! A message from names and values, as a URL has them.
 
+use coppice_proof::{Address, InvalidAddress};
 use prost_reflect::{DynamicMessage, FieldDescriptor, Kind, MessageDescriptor, Value};
 
 use crate::Malformed;
@@ -50,6 +51,9 @@ fn parse(kind: Kind, text: &str) -> Result<Value, &'static str> {
         Kind::Bool => text.parse().map(Value::Bool).map_err(|_| "true or false"),
         Kind::Uint32 => text.parse().map(Value::U32).map_err(|_| "a whole number below 2^32"),
         Kind::Uint64 => text.parse().map(Value::U64).map_err(|_| "a whole number below 2^64"),
+        Kind::Bytes if text.parse::<Address>() == Err(InvalidAddress::BadChecksum) => {
+            Err("in one case, or have the right EIP-55 checksum; a character in it is wrong")
+        }
         Kind::Bytes => {
             let bytes = hex::decode(text.strip_prefix("0x").unwrap_or(text));
             bytes.map(|bytes| Value::Bytes(bytes.into())).map_err(|_| "0x and pairs of hex digits")

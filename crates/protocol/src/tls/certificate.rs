@@ -76,7 +76,8 @@ impl TlsKey {
         let mut fields = CertificateParams::new(names).expect("the names are ASCII");
         let voucher = format!("{SCHEME}{}", hex::encode(voucher.0));
         fields.subject_alt_names.push(SanType::URI(voucher.try_into().expect("hex is ASCII")));
-        fields.distinguished_name.push(DnType::CommonName, name.to_string());
+        // Stock clients pin these bytes, so they must not follow how an address is displayed.
+        fields.distinguished_name.push(DnType::CommonName, format!("{name:x}"));
         fields.serial_number = Some(SerialNumber::from(1));
         let certificate = fields.self_signed(self).expect("the fields are sound");
 

@@ -78,8 +78,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
 }
 
 fn parse_balance(text: &str) -> Result<(Address, Amount), String> {
-    let parts = text.split_once('=');
-    parts
-        .and_then(|(address, amount)| Some((address.parse().ok()?, amount.parse().ok()?)))
-        .ok_or_else(|| "give an address, an equals sign and a whole number".into())
+    let usage = "give an address, an equals sign and a whole number";
+    let (address, amount) = text.split_once('=').ok_or(usage)?;
+    Ok((address.parse().map_err(|error| format!("{error}"))?, amount.parse().or(Err(usage))?))
 }

@@ -140,7 +140,9 @@ impl Settings {
 
     /// The template, with each example that has a value here replaced by it.
     pub(super) fn commented(&self) -> String {
-        let values = toml::Table::try_from(self).expect("settings are plain data");
+        let mut values = toml::Table::try_from(self).expect("settings are plain data");
+        // With its checksum, so that a slip in editing it is refused.
+        values.extend(self.owner.map(|owner| ("owner".into(), owner.to_string().into())));
         let fill = |line: &str| {
             let key =
                 line.trim_start_matches(['#', '[']).split([' ', ']']).next().unwrap_or_default();
