@@ -91,3 +91,12 @@ The test drives Chromium over a pipe in 200 lines, which spares the build a WebD
 
 **A rollup may be named `..`**, which no browser will send in a path, even escaped. So the query
 string now overrides the path. That name is among the nine hostile ones in the test.
+
+## The overview's verdict
+
+It first judged only the six rollups that it draws, and said "On time" while a seventh was expected six
+hours late. Reading every rollup's batches from the browser would take 100 calls a second for 100 rollups.
+Counting in `GetMarket` would make every status read walk every open tree under the market's lock. So it
+is a read of its own, `ListBatchesAtRisk`: two calls for 100 rollups, paid for by the rollup. Of a backlog of
+more than 8 it estimates the 7 oldest and the newest, so a batch between those can be missed until it
+is among the oldest.

@@ -9,16 +9,29 @@ export function assess({ record, levels, estimate }, now) {
   const isFinal = record.finality !== null;
   const until = Number(isFinal ? record.finality.at : now);
   const [proved, jobs] = [sum(levels.map(it => it.proved)), sum(levels.map(it => it.jobs))];
-  const isAtRisk = estimate === null || Number(estimate) > deadline;
+  const isAtRisk = !isFinal && (estimate === null || Number(estimate) > deadline);
+  const openState = record.late ? 'late' : proved === jobs ? 'waiting' : isAtRisk ? 'at_risk' : 'proving';
   return {
     id: record.admission.batch,
-    state: isFinal ? (record.late ? 'final_late' : 'final') : record.late ? 'late' : isAtRisk ? 'at_risk' : 'proving',
+    state: isFinal ? (record.late ? 'final_late' : 'final') : openState,
     window: deadline - sealedAt,
     taken: until - sealedAt,
     left: deadline - until,
     expectedIn: estimate === null ? null : Math.max(0, Number(estimate) - until),
-    record, levels, isFinal, proved, jobs,
+    record, levels, isFinal, isAtRisk, proved, jobs,
   };
+}
+
+/** The oldest batch that is late, or expected to be, of every rollup that has one. */
+export async function batchesAtRisk() {
+  const found = [];
+  let after = null;
+  do {
+    const { batches, next } = await read('at-risk', { after });
+    found.push(...batches);
+    after = next;
+  } while (after !== null);
+  return found;
 }
 
 /** Gives a function that reads a rollup's latest batches. A final batch is read only once. */

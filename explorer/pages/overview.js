@@ -1,14 +1,14 @@
 // The network at a glance: are batches on time, is there room, and who has been slashed.
 
 import { every, read, untilChanged } from '../lib/api.js';
-import { assess, latestBatches } from '../lib/batches.js';
+import { assess, batchesAtRisk, latestBatches } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
 import { count, percent, plural } from '../lib/format.js';
 import { to } from '../lib/links.js';
 import { BATCH_STATES, deadlineChart, progress, timing } from '../parts/batches.js';
 import { card, figures, heading, link, meter } from '../parts/layout.js';
 import { badge, mark } from '../parts/marks.js';
-import { rollupLink } from '../parts/names.js';
+import { batchLink, rollupLink } from '../parts/names.js';
 import { slashTable } from '../parts/slashes.js';
 import { empty } from '../parts/states.js';
 import { backlogOf } from './rollups.js';
@@ -19,18 +19,23 @@ export async function overviewPage(_, { signal, draw }) {
   const latest = latestBatches(COLUMNS);
   const recentSlashes = untilChanged(() => read('slashes', { limit: SLASHES }));
   await every(1000, signal, async () => {
-    const [market, { rollups }] = await Promise.all([read('market'), read('rollups')]);
-    const busiest = rollups.toSorted((a, b) => urgency(b) - urgency(a) || b.next_sequence - a.next_sequence).slice(0, ROLLUPS);
+    const [market, { rollups }, statusesAtRisk] = await Promise.all([read('market'), read('rollups'), batchesAtRisk()]);
+    const atRisk = statusesAtRisk.map(status => assess(status, market.time));
+    const troubled = new Set(atRisk.map(batch => batch.id.rollup));
+    const isTroubled = rollup => troubled.has(rollup.registration.name);
+    const shown = rollups
+      .toSorted((a, b) => isTroubled(b) - isTroubled(a) || urgency(b) - urgency(a) || b.next_sequence - a.next_sequence)
+      .slice(0, ROLLUPS);
     const survey = async rollup => {
       const statuses = await withOldestOpen(rollup, await latest(rollup));
       return { rollup, batches: statuses.map(status => assess(status, market.time)) };
     };
     const [{ slashes }, ...surveys] = await Promise.all([
       recentSlashes(market.supply.burnt),
-      ...rollups.filter(rollup => busiest.includes(rollup)).map(survey),
+      ...rollups.filter(rollup => shown.includes(rollup)).map(survey),
     ]);
     draw('Overview',
-      heading({ title: 'Overview', ...verdict(market.headroom, surveys.flatMap(it => it.batches), rollups.length > ROLLUPS) }),
+      heading({ title: 'Overview', ...verdict(market.headroom, [...atRisk, ...surveys.flatMap(it => it.batches)]) }),
       capacity(market),
       surveys.length
         ? h('div.tiles', {}, surveys.map(tile))
@@ -51,14 +56,14 @@ async function withOldestOpen(rollup, statuses) {
   return [...statuses.slice(0, -1), oldest];
 }
 
-function verdict(headroom, batches, isSample) {
-  const any = state => batches.some(batch => batch.state === state);
+function verdict(headroom, batches) {
+  const [late, atRisk] = [batches.find(batch => batch.state === 'late'), batches.find(batch => batch.isAtRisk)];
   const say = (text, tone, lead) => ({ badge: badge([text, tone]), lead });
   if (headroom.provers === '0') return say('No provers', 'stalled', 'Nothing can be proved until one joins.');
-  if (any('late')) return say('Late', 'forged', 'Some batches have missed their deadlines. They are still being proved.');
-  if (any('at_risk')) return say('At risk', 'stalled', 'At the present pace, some batches will miss their deadlines.');
+  if (late) return say('Late', 'forged', ['Some open batches have missed their deadlines, such as ', batchLink(late.id), '.']);
+  if (atRisk) return say('At risk', 'stalled', ['At the present pace, some batches will miss their deadlines, such as ', batchLink(atRisk.id), '.']);
   if (headroom.open_batches === '0') return say('Idle', 'idle', 'Every batch is final.');
-  return say('On time', 'proved', `${isSample ? 'The busiest rollups’' : 'All'} open batches are on course for their deadlines.`);
+  return say('On time', 'proved', 'Every rollup is on course for its deadlines.');
 }
 
 function capacity({ headroom: { provers, slots, busy_slots, waiting_jobs, open_batches }, supply }) {

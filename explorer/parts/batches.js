@@ -7,6 +7,7 @@ import { meter, muted } from './layout.js';
 
 export const BATCH_STATES = {
   proving: ['Proving', 'working'],
+  waiting: ['Proved, waiting its turn', 'working'],
   at_risk: ['At risk', 'stalled'],
   late: ['Late', 'forged'],
   final: ['Final', 'proved'],

@@ -1,6 +1,7 @@
 //! Reads for people who are looking around: a short page at a time.
 
-use coppice_market::{BatchView, ProverPage};
+use coppice_market::{AtRiskPage, BatchView, ProverPage};
+use coppice_proof::RollupName;
 use coppice_protocol::{
     AttemptPage, AttemptsQuery, BatchesQuery, Cluster, EntryPage, ProversQuery, RecentQuery,
     SlashPage,
@@ -22,6 +23,11 @@ impl Client {
     /// A page of a rollup's batches, newest first.
     pub async fn recent_batches(&self, query: BatchesQuery) -> Result<Vec<BatchView>, Error> {
         call!(self, list_batches, query).await
+    }
+
+    /// A page of the batches that are late, or expected to be, in the rollups named `after` this.
+    pub async fn batches_at_risk(&self, after: Option<RollupName>) -> Result<AtRiskPage, Error> {
+        call!(self, list_batches_at_risk, after).await
     }
 
     /// A page of the ledger, newest first.

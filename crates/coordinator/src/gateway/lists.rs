@@ -1,7 +1,7 @@
 //! Short pages for people who are looking around.
 
-use coppice_market::{BatchView, Entry, ProverPage, Reason};
-use coppice_proof::{Address, BatchQuery, Sequence};
+use coppice_market::{AtRiskPage, BatchView, Entry, ProverPage, Reason};
+use coppice_proof::{Address, BatchQuery, RollupName, Sequence};
 use coppice_protocol::{ApiError, BatchesQuery, EntryPage, ProversQuery, RecentQuery, SlashPage};
 
 use super::Reads;
@@ -24,6 +24,11 @@ impl Reads {
             batches.push(self.accepted_batch(batch).await?);
         }
         Ok(batches)
+    }
+
+    /// A page of the batches that are late, or expected to be.
+    pub async fn batches_at_risk(&self, after: Option<RollupName>) -> Result<AtRiskPage, ApiError> {
+        self.log.consult(|market| market.batches_at_risk(after)).await
     }
 
     /// A page of the ledger, newest first.

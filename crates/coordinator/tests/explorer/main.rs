@@ -40,16 +40,24 @@ fn first_coordinator(cluster: &Cluster) -> RpcUrl {
     cluster.urls()[0].parse().unwrap()
 }
 
-/// Registers a rollup, and submits its first batch.
-async fn submit(owner: &Signer, name: &str, depth: u8) -> BatchId {
+/// Registers a rollup with a window of an hour, whose leaves each declare `work`.
+async fn register(owner: &Signer, name: &str, depth: u8, work: Work) -> Operator {
     let registration = Registration {
         name: name.parse().unwrap(),
-        profile: StandInSettings::new(Work(1), Work(1)).profile(Depth::new(depth).unwrap()),
+        profile: StandInSettings::new(work, Work(1)).profile(Depth::new(depth).unwrap()),
         start: State(Digest::ZERO),
         window: Span::seconds(3_600),
         backlog_limit: 10,
     };
-    let mut operator = Operator::register(owner.clone(), registration).await.unwrap();
+    Operator::register(owner.clone(), registration).await.unwrap()
+}
+
+/// Registers a rollup, and submits its first batch.
+async fn submit(owner: &Signer, name: &str, depth: u8) -> BatchId {
+    submit_next(&mut register(owner, name, depth, Work(1)).await).await
+}
+
+async fn submit_next(operator: &mut Operator) -> BatchId {
     let transactions = Transactions::new((0..300).map(|it| format!("payment {it}"))).unwrap();
     operator.submit(&transactions).await.unwrap().batch
 }
@@ -166,6 +174,58 @@ async fn any_name_is_shown_as_text_leads_to_its_own_pages_and_fits_a_phone() {
         browser.follows("#sections a", section).await;
         browser.sees("h1", section).await;
         browser.until(is_harmless).await;
+    }
+    browser.close().await;
+}
+
+/// A prover that is offered up to `slots` jobs, and neither claims nor proves them.
+async fn idle_prover(cluster: &Cluster, slots: u32) -> Signer {
+    let signer = cluster.signer().await;
+    signer.order(Instruction::Stake(Amount(10_000_000))).await.unwrap();
+    signer.announce(slots, vec!["stand-in".parse().unwrap()]).await.unwrap();
+    signer
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_overview_judges_every_rollup_and_not_only_the_busiest() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let owner = cluster.signer().await;
+    idle_prover(&cluster, 32).await;
+    for name in ["ash", "beech", "cedar", "elm", "fir", "hazel"] {
+        let mut operator = register(&owner, name, 0, Work(1)).await;
+        submit_next(&mut operator).await;
+        submit_next(&mut operator).await;
+    }
+    browser.go(&first_coordinator(&cluster).explorer()).await;
+    browser.sees(".badge", "On time").await;
+
+    let two_hours = Work(7_200_000);
+    submit_next(&mut register(&owner, "willow", 0, two_hours).await).await;
+    browser.sees(".badge", "At risk").await;
+    browser.sees(".tiles", "willow").await;
+    browser.follows(".lead a", "willow #0").await;
+    browser.sees(".countdown", "late").await;
+    browser.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proved_batch_says_that_it_waits_for_an_earlier_one() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let mut operator = register(&cluster.signer().await, "kestrel", 0, Work(1)).await;
+    idle_prover(&cluster, 1).await;
+    submit_next(&mut operator).await;
+    let second = submit_next(&mut operator).await;
+    let look = async {
+        browser.go(&first_coordinator(&cluster).explorer_of(second)).await;
+        browser.sees(".badge", "Proved, waiting").await;
+        browser.sees(".countdown", "waiting for the batch before it").await;
+        browser.until("!document.body.textContent.includes('waiting for provers')").await;
+    };
+    tokio::select! {
+        () = look => {}
+        _ = prove(&cluster, second) => panic!("it became final before the first batch"),
     }
     browser.close().await;
 }

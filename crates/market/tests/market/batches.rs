@@ -141,3 +141,22 @@ fn a_snapshot_restores_the_same_market() {
     let snapshot = postcard::to_stdvec(&world.market).unwrap();
     assert!(postcard::from_bytes::<Market>(&snapshot).unwrap() == world.market);
 }
+
+#[test]
+fn a_batch_at_risk_is_found_among_any_number_of_rollups() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 100);
+    let first = |number: u32| format!("rollup-{number:02}/0").parse::<coppice_proof::BatchId>();
+    for number in 0..60 {
+        let batch = first(number).unwrap();
+        let window = if number == 57 { Span(LEAF.0 / 2) } else { WINDOW };
+        let terms = Registration { window, ..registration(batch.rollup, 0) };
+        world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+        world.submit(batch).unwrap();
+    }
+    let page = world.market.batches_at_risk(None);
+    assert_eq!((page.batches.len(), page.rollups_checked), (0, 50));
+    let page = world.market.batches_at_risk(page.next);
+    assert_eq!(page.batches, [world.market.batch(first(57).unwrap()).unwrap()]);
+    assert_eq!((page.rollups_checked, page.next), (10, None));
+}

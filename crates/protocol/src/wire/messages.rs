@@ -39,6 +39,7 @@ structs! {
     RollupView as Rollup {
         registration, operator, next_sequence, next_final, state, next_cursor, epoch
     }
+    AtRiskPage { batches, rollups_checked, next }
     WatchQuery { rollup, cursor }
     RollupEvent { cursor, time, change, batch }
 

@@ -20,6 +20,9 @@ const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
 const BAR_WIDTH: usize = 32;
 
+/// Batches become final in order.
+const WAITING: &str = "proved, and waiting for an earlier batch";
+
 /// Shows a batch's progress on stderr until it is final, and fails if it is abandoned.
 pub(super) async fn follow(
     client: &Client,
@@ -79,14 +82,20 @@ pub(super) fn outlook(view: &BatchView) -> String {
         return format!("ABANDONED by its operator at {}", date(abandonment.at));
     }
     let deadline = date(admission.deadline);
+    let is_proved = view.levels.iter().all(|level| level.proved == level.jobs);
     let stand = match (finality, view.estimate) {
         (Some(finality), _) => format!("final {} after its seal", length(finality.at - sealed_at)),
+        (None, None) if is_proved => WAITING.into(),
+        (None, Some(estimate)) if is_proved => format!("{WAITING}, expected at {}", date(estimate)),
         (None, Some(estimate)) => format!("expected at {}", date(estimate)),
         (None, None) => "waiting for provers".into(),
     };
     match (late, finality) {
         (true, _) => format!("{stand}, LATE for {deadline}"),
         (false, Some(_)) => format!("{stand}, on time"),
+        (false, None) if view.estimate > Some(admission.deadline) => {
+            format!("{stand}, AT RISK: due by {deadline}")
+        }
         (false, None) => format!("{stand}, due by {deadline}"),
     }
 }
@@ -111,7 +120,46 @@ pub(super) fn require_on_time(record: &BatchRecord) -> Outcome {
 
 #[cfg(test)]
 mod tests {
+    use coppice_market::{Admission, Amount, Blob, Timestamp};
+    use coppice_proof::{Digest, State};
+
     use super::*;
+
+    /// An open batch of one job, with a deadline a minute after the epoch.
+    fn open_batch(proved: u16, estimate: Option<u64>) -> BatchView {
+        let state = State(Digest::ZERO);
+        let admission = Admission {
+            batch: "kestrel/1".parse().unwrap(),
+            admitted_at: Timestamp(0),
+            deadline: Timestamp(60_000),
+            fee: Amount::ZERO,
+            handling_fee: Amount::ZERO,
+            start: state,
+            end: state,
+            rewind: None,
+        };
+        let record = BatchRecord {
+            admission,
+            data: Blob::of(b""),
+            transaction_count: 1,
+            sealed_at: Timestamp(0),
+            late: false,
+            finality: None,
+            abandonment: None,
+        };
+        let levels = vec![LevelProgress { jobs: 1, leased: 0, proved }];
+        BatchView { record, levels, estimate: estimate.map(Timestamp) }
+    }
+
+    #[test]
+    fn an_open_batch_says_what_it_waits_for_and_whether_it_is_at_risk() {
+        let says = |proved, estimate| outlook(&open_batch(proved, estimate));
+        assert!(says(0, None).starts_with("waiting for provers"));
+        assert!(says(1, None).starts_with("proved, and waiting for an earlier batch"));
+        assert!(says(1, Some(1_000)).starts_with("proved, and waiting for an earlier batch"));
+        assert!(!says(0, Some(60_000)).contains("AT RISK"));
+        assert!(says(0, Some(60_001)).contains("AT RISK"));
+    }
 
     #[test]
     fn each_level_shows_what_is_proved_leased_and_waiting() {

@@ -171,6 +171,14 @@ impl Coordinator for Service {
         give(list(&self.visitor, self.node.reads.recent_batches(take(query)?), Vec::len).await?)
     }
 
+    async fn list_batches_at_risk(
+        &self,
+        query: Request<proto::RollupsQuery>,
+    ) -> Answer<proto::AtRiskPage> {
+        let read = self.node.reads.batches_at_risk(take(query)?);
+        give(list(&self.visitor, read, |page| page.rollups_checked as usize).await?)
+    }
+
     async fn watch_tree(&self, batch: Request<proto::BatchId>) -> Answer<Self::WatchTreeStream> {
         let watch = self.node.reads.watch_tree(take(batch)?).await?;
         // Paid first, or a reader could hang up on each tree just before the bill.
