@@ -25,6 +25,7 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [When a checker gives no answer](backend-failures.md) · `95fa13f`
 - [A real proof system, and what it showed to be wrong with the interface](plonky2.md) · `87bde6c`
 - [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`
+- [Addresses have a checksum for people, and stay in lower case for programs](address-checksums.md)
 - [The client hedges, and does not time out and retry](client-hedging.md) · `7f541f1`
 - [JSON is the gRPC service, called from inside](json-api.md) · `afa0888`
 - [The explorer: a crown of 511 jobs, from reads that write nothing](explorer.md) · `81cea03`
