@@ -34,6 +34,12 @@ groups:
         annotations:
           summary: A batch has missed its deadline. It goes on proving.
 
+      - alert: CoppiceBatchFailing
+        expr: max by (rollup) (coppice_failing_batches) > 0
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.rollup }} has a job that no prover can prove. Only its operator can abandon it.'
+
       - alert: CoppiceBacklogFilling
         expr: |
           max by (rollup) (coppice_backlog) > 1

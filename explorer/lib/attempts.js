@@ -13,6 +13,7 @@ export const STATES = {
   won: ['Won', 'proved'],
   cancelled: ['Outrun', 'idle'],
   excused: ['Could not be checked', 'idle'],
+  given_back: ['Given back', 'stalled'],
   discharged: ['Delivered late', 'stalled'],
   expired: ['Expired', 'stalled'],
   forged: ['Forged', 'forged'],
@@ -46,6 +47,6 @@ export function troubleIn(attempts) {
   const has = (...states) => attempts.some(attempt => states.includes(attempt.state));
   if (has('forged')) return 'forged';
   // One honest proof in ten runs a little over. It has stalled only if another had to win for it.
-  if (has('silent', 'expiring', 'expired', 'discharged') || (has('overdue') && has('won'))) return 'stalled';
+  if (has('silent', 'expiring', 'expired', 'discharged', 'given_back') || (has('overdue') && has('won'))) return 'stalled';
   return attempts.filter(attempt => attempt.state !== 'lapsed').length > 1 ? 'raced' : null;
 }

@@ -10,7 +10,7 @@ export function assess({ record, levels, estimate }, now) {
   const until = Number(isFinal ? record.finality.at : now);
   const [proved, jobs] = [sum(levels.map(it => it.proved)), sum(levels.map(it => it.jobs))];
   const isAtRisk = !isFinal && (estimate === null || Number(estimate) > deadline);
-  const openState = record.late ? 'late' : proved === jobs ? 'waiting' : isAtRisk ? 'at_risk' : 'proving';
+  const openState = record.failing ? 'failing' : record.late ? 'late' : proved === jobs ? 'waiting' : isAtRisk ? 'at_risk' : 'proving';
   return {
     id: record.admission.batch,
     state: isFinal ? (record.late ? 'final_late' : 'final') : openState,

@@ -3,9 +3,10 @@
 import { Failure, follow, urlOf } from '../lib/api.js';
 import { assess } from '../lib/batches.js';
 import { h } from '../lib/dom.js';
-import { clock, count, length, moment, plural, size, timeOfDay } from '../lib/format.js';
+import { clock, count, jobName, length, moment, plural, size, timeOfDay, variant } from '../lib/format.js';
+import { to } from '../lib/links.js';
 import { BATCH_STATES, toneOf } from '../parts/batches.js';
-import { facts, heading, meter } from '../parts/layout.js';
+import { facts, heading, link, meter } from '../parts/layout.js';
 import { badge } from '../parts/marks.js';
 import { batchName, hex, trailTo } from '../parts/names.js';
 import { Crown } from '../tree/crown.js';
@@ -67,10 +68,18 @@ function countdown(batch) {
 function forecast({ isFinal, left, expectedIn, proved, jobs, record }) {
   const margin = spare => `${length(Math.round(Math.abs(spare) / 1000) * 1000)} ${spare < 0 ? 'late' : 'to spare'}`;
   if (isFinal) return `At ${timeOfDay(record.finality.at)}, ${left < 0 ? '' : 'with '}${margin(left)}.`;
+  if (record.failing) return failure(record);
   if (proved === jobs) return 'Proved, and waiting for the batch before it.';
   if (expectedIn === null) return 'No prover is available for it.';
   const wait = expectedIn < 1000 ? 'any moment' : `in about ${length(Math.round(expectedIn / 1000) * 1000)}`;
   return `Expected ${wait}${left < expectedIn ? `, which is ${margin(left - expectedIn)}` : ''}.`;
+}
+
+const CAUSES = { out_of_memory: 'out of memory', out_of_time: 'out of time', invalid_input: 'invalid input' };
+
+function failure({ admission: { batch }, failing: { position, cause } }) {
+  const why = CAUSES[variant(cause, 'FAILURE_CAUSE')] ?? 'the proof system failed';
+  return [link(to.job({ batch, position }), jobName(position)), ` is failing on every prover that was asked: ${why}. It is still offered, unless the operator abandons the batch.`];
 }
 
 function levels({ levels: all, proved, jobs }) {

@@ -13,7 +13,7 @@ import { timeline } from '../parts/timeline.js';
 
 const STORIES = {
   forged: 'A bad proof was caught before anything was built on it, so only this job was repeated.',
-  stalled: 'A prover fell behind, so the job was offered to another as well.',
+  stalled: 'A prover fell behind or gave it back, so the job was offered to another as well.',
   raced: 'It was raced, to keep the batch from waiting on one prover. Only the first valid proof is paid.',
 };
 

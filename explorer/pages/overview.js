@@ -60,6 +60,8 @@ function verdict(headroom, batches) {
   const [late, atRisk] = [batches.find(batch => batch.state === 'late'), batches.find(batch => batch.isAtRisk)];
   const say = (text, tone, lead) => ({ badge: badge([text, tone]), lead });
   if (headroom.provers === '0') return say('No provers', 'stalled', 'Nothing can be proved until one joins.');
+  const failing = batches.find(batch => batch.state === 'failing');
+  if (failing) return say('Failing', 'forged', ['Some batches have a job that no prover can prove, such as ', batchLink(failing.id), '.']);
   if (late) return say('Late', 'forged', ['Some open batches have missed their deadlines, such as ', batchLink(late.id), '.']);
   if (atRisk) return say('At risk', 'stalled', ['At the present pace, some batches will miss their deadlines, such as ', batchLink(atRisk.id), '.']);
   if (headroom.open_batches === '0') return say('Idle', 'idle', 'Every batch is final.');

@@ -10,6 +10,7 @@ export const BATCH_STATES = {
   waiting: ['Proved, waiting its turn', 'working'],
   at_risk: ['At risk', 'stalled'],
   late: ['Late', 'forged'],
+  failing: ['Failing', 'forged'],
   final: ['Final', 'proved'],
   final_late: ['Final, late', 'forged'],
 };

@@ -82,7 +82,9 @@ impl Remote for Backend {
     fn ask(&self, call: call::Kind, cancelled: Cancelled<'_>) -> Result<reply::Kind, ProveError> {
         let began = Instant::now();
         let reply = self.route(&call, cancelled);
-        self.repertoire.note(call, &reply, began.elapsed());
+        if reply.is_ok() {
+            self.repertoire.note_success(call, began.elapsed());
+        }
         reply
     }
 }

@@ -29,27 +29,17 @@ struct Pieces {
 }
 
 impl Repertoire {
-    /// Keeps the latest call of its kind that succeeded. A job that failed is kept only for want of
-    /// one, since the job itself may be to blame. A failed check never is: anybody can send one.
-    pub(crate) fn note(
-        &self,
-        call: call::Kind,
-        reply: &Result<reply::Kind, ProveError>,
-        took: Duration,
-    ) {
+    /// Keeps the latest call of its kind that succeeded. One that failed is never kept: its input
+    /// may be to blame, and then no program could ever pass the test.
+    pub(crate) fn note_success(&self, call: call::Kind, took: Duration) {
         let pieces = &mut *self.0.lock();
-        let (piece, is_job) = match call {
-            call::Kind::Check(_) => (&mut pieces.check, false),
-            call::Kind::ProveLeaf(_) => (&mut pieces.leaf, true),
-            call::Kind::Merge(_) => (&mut pieces.merge, true),
+        let piece = match call {
+            call::Kind::Check(_) => &mut pieces.check,
+            call::Kind::ProveLeaf(_) => &mut pieces.leaf,
+            call::Kind::Merge(_) => &mut pieces.merge,
             _ => return,
         };
-        match reply {
-            Ok(_) => (*piece, pieces.longest) = (Some(call), pieces.longest.max(took)),
-            Err(ProveError::Failed(CheckError::Rejected(_))) => {}
-            Err(_) if is_job => _ = piece.get_or_insert(call),
-            Err(_) => {}
-        }
+        (*piece, pieces.longest) = (Some(call), pieces.longest.max(took));
     }
 
     /// A rehearsal that hangs is given up after `least_patience` or more, and the next gets longer.
@@ -73,9 +63,10 @@ impl Repertoire {
                 self.0.lock().longest = patience / 2;
                 Err(format!("it did not finish a test in {patience:.0?}"))
             }
-            Err(ProveError::Failed(CheckError::Rejected(why) | CheckError::Unavailable(why))) => {
-                Err(format!("it failed a test: {why}"))
-            }
+            Err(
+                ProveError::Unable(why)
+                | ProveError::Failed(CheckError::Rejected(why) | CheckError::Unavailable(why)),
+            ) => Err(format!("it failed a test: {why}")),
         }
     }
 }

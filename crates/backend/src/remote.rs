@@ -19,6 +19,7 @@ pub(crate) trait Remote {
     fn enquire(&self, call: call::Kind) -> Result<reply::Kind, CheckError> {
         self.ask(call, &|| false).map_err(|error| match error {
             ProveError::Failed(error) => error,
+            ProveError::Unable(reason) => CheckError::Unavailable(reason),
             ProveError::Cancelled => nonsense("nobody cancelled it"),
         })
     }

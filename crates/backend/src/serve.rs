@@ -152,7 +152,9 @@ impl From<ProveError> for reply::Kind {
         match error {
             ProveError::Cancelled => Self::Cancelled(Empty {}),
             ProveError::Failed(CheckError::Rejected(reason)) => Self::Rejected(reason),
-            ProveError::Failed(CheckError::Unavailable(reason)) => Self::Failed(reason),
+            ProveError::Unable(reason) | ProveError::Failed(CheckError::Unavailable(reason)) => {
+                Self::Failed(reason)
+            }
         }
     }
 }

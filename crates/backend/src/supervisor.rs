@@ -124,7 +124,9 @@ impl Shift<'_> {
     ) -> Result<reply::Kind, ProveError> {
         let reply = self.process.call(call, cancelled);
         match &reply {
-            Err(ProveError::Failed(CheckError::Unavailable(_))) => self.supervisor.doubt(),
+            Err(ProveError::Unable(_) | ProveError::Failed(CheckError::Unavailable(_))) => {
+                self.supervisor.doubt()
+            }
             Err(ProveError::Cancelled) => {}
             _ => self.supervisor.0.state.lock().has_served = true,
         }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, Instruction, LeaseOutcome,
-    LeaseTime, Order, Receipt, Refusal, RefusalCode, Rewind, Submission, Timestamp,
+    Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, FailureCause, GiveBack,
+    Instruction, LeaseOutcome, LeaseTime, Order, Receipt, Refusal, RefusalCode, Rewind, Submission,
+    Timestamp,
 };
 use coppice_proof::{Address, BatchId, SystemName, Transactions};
 use coppice_protocol::{
@@ -148,6 +149,22 @@ impl Signer {
         };
         match receipt? {
             Receipt::Delivered(outcome) => Ok(outcome),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Reports that a job cannot be proved here, so that it is offered again at once.
+    ///
+    /// Within a quarter of the time to due that costs nothing. Later the bond waits: it is slashed
+    /// if anybody proves the job, and freed if the batch is abandoned or stays unproved.
+    pub async fn give_back(
+        &self,
+        lease: impl Into<Claim>,
+        cause: FailureCause,
+    ) -> Result<(), Error> {
+        let Claim { lease, terms } = lease.into();
+        match self.send(GiveBack { lease, terms, cause }).await? {
+            Receipt::Applied => Ok(()),
             other => Err(unexpected(other)),
         }
     }

@@ -16,7 +16,7 @@ use crate::{
 const CHUNK_BYTES: usize = 64 << 10;
 
 impl Client {
-    /// Sends a signed order, announcement, claim or abandon.
+    /// Sends a signed order, announcement, claim, give-back or abandon.
     pub async fn send(&self, request: &SignedRequest) -> Result<Receipt, Error> {
         call!(self, send, request.clone()).await
     }

@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 10; // 8c1c0b4bb60ab36e
+pub(crate) const LAYOUT: u32 = 11; // cac726263bc9dc70

@@ -42,6 +42,10 @@ pub(crate) struct Contest {
     pub passes: u8,
     /// The latest few provers that forged it or let it expire.
     failed: Vec<Address>,
+    /// How often it has been given back.
+    pub reports: u32,
+    /// It is not offered before this. Only a failing job of a late batch has to wait.
+    pub retry_at: LeaseTime,
     /// This job's entry among the market's alarms.
     pub alarm: Option<LeaseTime>,
 }
@@ -86,7 +90,8 @@ impl Contest {
 
     /// Whether `prover` is already answerable for this job.
     pub(crate) fn involves(&self, prover: Address) -> bool {
-        self.leases.iter().any(|lease| lease.prover == prover && lease.phase != Phase::Lapsed)
+        let may_deliver = |phase| !matches!(phase, Phase::Lapsed | Phase::GivenBack { .. });
+        self.leases.iter().any(|lease| lease.prover == prover && may_deliver(lease.phase))
     }
 }
 

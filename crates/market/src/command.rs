@@ -38,6 +38,8 @@ pub enum Command {
     Ready(Readiness),
     /// A coordinator says how its checkers are doing.
     Checkup(Checkup),
+    /// A prover reports that it cannot prove a job.
+    GiveBack(Signed<GiveBack>),
 }
 
 /// A client's request, and who signed it.
@@ -143,6 +145,36 @@ impl From<LeaseId> for Claim {
     fn from(lease: LeaseId) -> Claim {
         Claim { lease, terms: None }
     }
+}
+
+/// A prover's report that it cannot prove the job of an offer or lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GiveBack {
+    /// The offer or lease.
+    pub lease: LeaseId,
+    /// As in the [`Claim`].
+    pub terms: Option<Digest>,
+    /// What went wrong.
+    pub cause: FailureCause,
+}
+
+/// Why a prover cannot prove a job. It informs the operator, and decides nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Display, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureCause {
+    /// None of the others.
+    #[default]
+    #[display("the proof system failed")]
+    Other,
+    /// The job needs more memory than the machine has.
+    #[display("out of memory")]
+    OutOfMemory,
+    /// The job would not be done before the lease's expiry.
+    #[display("out of time")]
+    OutOfTime,
+    /// The inputs do not give the statement.
+    #[display("invalid input")]
+    InvalidInput,
 }
 
 /// A sealed batch. Its identity is all but `sealed_at`: a resend may carry another seal time.

@@ -76,7 +76,8 @@ impl Market {
             let stuck = stuck.filter(|(id, _)| self.rollups.system(id.job) == *system);
             assert_eq!(career.stuck_leases as usize, stuck.count());
         }
-        let jobs: BTreeSet<_> = leases.iter().map(|(id, _)| id.job).collect();
-        assert_eq!(jobs.len(), leases.len(), "{address} holds one job twice");
+        let kept = leases.iter().filter(|it| !matches!(it.1.phase, Phase::GivenBack { .. }));
+        let jobs: BTreeSet<_> = kept.clone().map(|(id, _)| id.job).collect();
+        assert_eq!(jobs.len(), kept.count(), "{address} holds one job twice");
     }
 }

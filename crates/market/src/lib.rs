@@ -13,6 +13,7 @@
 //!    ▲                                ├─ another wins before due ▶ cancelled, without blame
 //!    │                                ├─ valid, but overdue ─────▶ discharged
 //!    ├──── overdue or silent ◀────────┼─ cannot be checked ──────▶ excused: unpaid
+//!    ├──── cannot be proved ◀─────────┼──────────────────────────▶ given back
 //!    ├──── bad proof ◀────────────────┼──────────────────────────▶ forged: slashed
 //!    └──── expiry ◀───────────────────┴──────────────────────────▶ expired: bond slashed
 //! ```
@@ -29,6 +30,7 @@
 //!   to history as `settled`, and `read` gives a `view` of what is not.
 //! - `lease/` takes a lease from its offer to its end, and `finality` a batch.
 //! - `schedule/` decides which job goes to which prover, and when a job is raced.
+//! - `panel/` finds out whether a job that provers give back can be proved at all.
 //! - `backpressure/` keeps offers and slashes in step with the coordinators' checks.
 //! - `ledger/` holds the money, `clock` the time, and `membership/` the coordinators.
 
@@ -47,6 +49,7 @@ mod lease;
 mod ledger;
 mod market;
 mod membership;
+mod panel;
 mod prover;
 mod read;
 mod receipt;

@@ -9,6 +9,7 @@ use crate::account::Account;
 use crate::backpressure::{Checkers, Congestion, Pacer, Presence};
 use crate::clock::Clock;
 use crate::ledger::Ledger;
+use crate::panel::Panels;
 use crate::rollup::Rollups;
 use crate::schedule::{Fleet, Queue};
 use crate::{
@@ -29,6 +30,7 @@ pub struct Market {
     pub(crate) rollups: Rollups,
     pub(crate) fleet: Fleet,
     pub(crate) queue: Queue,
+    pub(crate) panels: Panels,
     pub(crate) congestion: Congestion,
     pub(crate) pacer: Pacer,
     pub(crate) checkers: Checkers,
@@ -62,6 +64,7 @@ impl Market {
             rollups: Rollups::default(),
             fleet: Fleet::new(genesis.systems.iter().copied()),
             queue: Queue::default(),
+            panels: Panels::default(),
             congestion: Congestion::default(),
             pacer: Pacer::default(),
             checkers: Checkers::default(),
@@ -91,9 +94,14 @@ impl Market {
             Command::Consent(consent) => self.consent(consent),
             Command::Ready(readiness) => self.ready(readiness),
             Command::Checkup(checkup) => self.checkup(checkup),
+            Command::GiveBack(report) => self.give_back(report),
         };
         match answer {
-            Ok(_) => self.make_offers(),
+            Ok(_) => {
+                self.ask_panels();
+                self.make_offers();
+                self.panels.forget_wakeups();
+            }
             Err(_) => assert!(self.events.is_empty(), "a refusal changes nothing"),
         }
         events.append(&mut self.events);

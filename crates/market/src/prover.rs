@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use coppice_proof::{Address, Digest, SystemName};
 use serde::{Deserialize, Serialize};
 
+use crate::panel::Ticket;
 use crate::schedule::Record;
 use crate::{Amount, LeaseId, LeaseOutcome, LeaseTime, Market, Pot, Standing, Tally};
 
@@ -12,6 +13,8 @@ use crate::{Amount, LeaseId, LeaseOutcome, LeaseTime, Market, Pot, Standing, Tal
 pub(crate) struct Prover {
     /// The serial and digest of its latest announcement.
     pub announced: Option<(u64, Digest)>,
+    /// Its place in the lottery for panels, from its first announcement on.
+    pub ticket: Option<Ticket>,
     pub slots: u32,
     pub systems: Vec<SystemName>,
     /// The latest offer that it let lapse, while that keeps it paused.
@@ -99,7 +102,8 @@ impl Tally {
             LeaseOutcome::Discharged
             | LeaseOutcome::Cancelled
             | LeaseOutcome::Lapsed
-            | LeaseOutcome::Excused => return,
+            | LeaseOutcome::Excused
+            | LeaseOutcome::GivenBack => return,
         };
         *count += 1;
         total.0 = total.0.saturating_add(amount.0);
@@ -115,7 +119,15 @@ impl Market {
         self.fleet.update(address, &self.rules, |prover| {
             change(prover);
             prover.solvent = stake.saturating_sub(prover.bonded) >= needed;
+            let lottery = &mut self.panels.lottery;
+            let ticket = *prover.ticket.get_or_insert_with(|| lottery.issue_ticket(address));
+            let is_in_service = prover.slots > 0 && prover.paused_by.is_none() && stake >= needed;
+            for (system, _) in &prover.careers {
+                let counts = is_in_service && prover.systems.contains(system);
+                lottery.set_stake(*system, ticket, if counts { stake } else { Amount::ZERO });
+            }
         });
+        self.panels.prover_changed(address);
     }
 
     /// Notes that an account's stake has changed, if it is a prover's.

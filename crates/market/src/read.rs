@@ -8,7 +8,7 @@ use crate::rollup::Rollup;
 use crate::{
     AccountView, Assignment, BatchView, Blob, CoordinatorView, Headroom, Inputs, LeaseId,
     LeaseTime, LevelProgress, Market, Membership, Pot, ProverView, Refusal, RollupView, Rules,
-    Supply, Timestamp,
+    Supply, Timestamp, WaitingBond,
 };
 
 impl Market {
@@ -65,7 +65,20 @@ impl Market {
             standing: prover.standing(),
             tally: prover.tally,
             assignments: prover.bonds.iter().filter_map(|&id| self.assignment(id)).collect(),
+            waiting_bonds: prover.bonds.iter().filter_map(|&id| self.waiting_bond(id)).collect(),
         })
+    }
+
+    /// How many of a rollup's batches have a job that is failing.
+    pub fn failing_batches(&self, rollup: RollupName) -> usize {
+        let batches = self.rollups.find(rollup).into_iter().flat_map(|it| it.batches.values());
+        batches.filter(|batch| batch.record.failing.is_some()).count()
+    }
+
+    fn waiting_bond(&self, id: LeaseId) -> Option<WaitingBond> {
+        let (_, lease) = self.find_lease(id).ok()?;
+        let is_waiting = matches!(lease.phase, Phase::GivenBack { .. });
+        is_waiting.then_some(WaitingBond { lease: id, bond: lease.bond })
     }
 
     /// An offer or lease that its prover should be working on: not lapsed, expired or ended.

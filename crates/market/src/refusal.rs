@@ -83,6 +83,8 @@ pub enum Refusal {
     LeaseExpired(LeaseId),
     #[error("a different proof was already delivered for {0}; drop the job")]
     DeliveryConflict(LeaseId),
+    #[error("{0} was given back by its prover; drop the job")]
+    GivenBack(LeaseId),
 
     #[error("{live} of the {needed} verdicts needed are still good; send the request again")]
     TooFewVerdicts { live: usize, needed: usize },

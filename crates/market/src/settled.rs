@@ -4,12 +4,13 @@
 //! [`Refusal::Forgotten`], and the gateway finds the record and calls its `answer`.
 
 use bytes::Bytes;
-use coppice_proof::{Address, BatchId, Digest, Task};
+use coppice_proof::{Address, BatchId, Digest, Position, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Abandon, AbandonReceipt, Abandonment, Admission, Amount, Blob, Claim, Delivery, Finality,
-    LeaseId, LeaseOutcome, LeaseTime, Order, Receipt, Refusal, Signed, Submission, Term, Timestamp,
+    Abandon, AbandonReceipt, Abandonment, Admission, Amount, Blob, Claim, Delivery, FailureCause,
+    Finality, GiveBack, LeaseId, LeaseOutcome, LeaseTime, Order, Receipt, Refusal, Signed,
+    Submission, Term, Timestamp,
 };
 
 /// An order that was applied.
@@ -51,6 +52,17 @@ pub struct BatchRecord {
     pub finality: Option<Finality>,
     /// Set once it is abandoned. A batch is never both final and abandoned.
     pub abandonment: Option<Abandonment>,
+    /// Set while one of its jobs is failing on every prover.
+    pub failing: Option<Failing>,
+}
+
+/// A job that a whole panel of provers has given back. Its operator may want to abandon the batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failing {
+    /// Which job.
+    pub position: Position,
+    /// The cause that most of them gave.
+    pub cause: FailureCause,
 }
 
 impl BatchRecord {
@@ -127,6 +139,11 @@ impl LeaseRecord {
             Some(_) => Err(Refusal::DeliveryConflict(self.lease)),
             None => Err(Refusal::LeaseEnded { lease: self.lease, outcome: self.outcome }),
         }
+    }
+
+    /// The answer to a report on this lease, which has nothing left to change.
+    pub fn answer_give_back(&self, report: &Signed<GiveBack>) -> Result<Receipt, Refusal> {
+        self.check_holder(report.account).map(|()| Receipt::Applied)
     }
 
     fn check_holder(&self, account: Address) -> Result<(), Refusal> {

@@ -5,7 +5,9 @@ use std::ops::Range;
 use coppice_proof::{Address, BatchId, Epoch, ProofId, Sequence, State, SystemName, Task};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Assignment, BatchRecord, Blob, BootId, Registration, Timestamp, Workload};
+use crate::{
+    Amount, Assignment, BatchRecord, Blob, BootId, LeaseId, Registration, Timestamp, Workload,
+};
 
 /// An account's money. An account that was never used has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,17 @@ pub struct ProverView {
     pub tally: Tally,
     /// Its open offers and leases.
     pub assignments: Vec<Assignment>,
+    /// The leases that it gave back late, and that have not ended.
+    pub waiting_bonds: Vec<WaitingBond>,
+}
+
+/// A bond that stays locked after a give-back, until it is known whether the job can be proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaitingBond {
+    /// The lease that was given back.
+    pub lease: LeaseId,
+    /// What is slashed if anybody proves its job.
+    pub bond: Amount,
 }
 
 /// Whether a prover can be offered a job.

@@ -157,6 +157,9 @@ pub enum ProveError {
     /// The caller no longer wanted it.
     #[error("the proving was cancelled")]
     Cancelled,
+    /// The proof system tried this job and failed, for lack of memory, say. It is still running.
+    #[error("the proof system failed the job: {0}")]
+    Unable(String),
     /// The inputs do not fit the task, or the proof system is unavailable.
     #[error(transparent)]
     Failed(#[from] CheckError),

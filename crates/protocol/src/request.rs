@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, Announcement, Claim, Consent, Delivery, Order, Refusal, Signed, Submission,
+    Abandon, Announcement, Claim, Consent, Delivery, GiveBack, Order, Refusal, Signed, Submission,
 };
 use coppice_proof::{Address, Digest};
 use prost::Message;
@@ -32,6 +32,8 @@ pub enum Action {
     Consent(Consent),
     /// An operator gives up its open batches from a number on.
     Abandon(Abandon),
+    /// A prover reports that it cannot prove a job.
+    GiveBack(GiveBack),
 }
 
 /// What is signed.

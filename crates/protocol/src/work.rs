@@ -51,7 +51,7 @@ pub struct Errand {
 /// The calls that an errand can make.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Call {
-    /// An order, an announcement or a claim.
+    /// An order, an announcement, a claim or a give-back.
     Send(SignedRequest),
     /// A proof of at most [`MAX_ERRAND_PROOF_BYTES`].
     Deliver(ProofUpload),

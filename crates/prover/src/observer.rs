@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime};
+use coppice_market::{Assignment, FailureCause, LeaseId, LeaseOutcome, LeaseTime};
 
 use crate::Qualm;
 
@@ -41,6 +41,12 @@ pub enum Step<'a> {
     },
     /// The delivery was refused.
     DeliveryRefused,
+    /// The report that the job cannot be proved is about to be sent.
+    GivingBack(FailureCause),
+    /// The market took the job back. Unless that was early, the bond waits for [`Step::Ended`].
+    GivenBack,
+    /// The report was refused, since the lease had expired or ended.
+    GiveBackRefused,
     /// A receipt or a notice said how the lease ended. Only the first of them is reported.
     Ended(LeaseOutcome),
     /// The lease ended while the daemon was out of touch.

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_client::{Error, Signer, WorkStream};
-use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Tally};
+use coppice_market::{
+    Assignment, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Tally,
+};
 use coppice_protocol::{Notice, Welcome};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
@@ -26,6 +28,7 @@ enum Done {
     Claim(Result<Option<LeaseTime>, Error>),
     Proof(Result<Bytes, GaveUp>),
     Delivery(Result<LeaseOutcome, Error>, Duration),
+    GiveBack(Result<(), Error>),
 }
 
 pub(crate) struct Session<'a> {
@@ -165,6 +168,7 @@ impl<'a> Session<'a> {
         (self.tally, self.was_refused) = (tally, false);
         if let Some(prudence) = &mut self.prudence {
             prudence.welcomed(slashed(tally).unwrap_or_default());
+            prover.iter().for_each(|it| prudence.recount(&it.waiting_bonds, &it.assignments));
         }
         let open = prover.into_iter().flat_map(|prover| prover.assignments);
         let (leases, offers): (_, Vec<_>) = open.partition(|it| it.expires_at.is_some());
@@ -212,7 +216,10 @@ impl<'a> Session<'a> {
                     Ok(proof) => self.book.proved(lease, proof),
                     Err(reason) => {
                         tracing::info!(%lease, %reason, "gave up");
-                        self.book.gave_up(lease);
+                        match reason.cause {
+                            Some(cause) => self.book.failed(lease, cause),
+                            None => self.book.gave_up(lease),
+                        }
                     }
                 }
             }
@@ -225,6 +232,16 @@ impl<'a> Session<'a> {
                 self.report(lease, Step::DeliveryRefused);
                 self.release(lease, Some(refusal));
             }
+            Done::GiveBack(Ok(())) => {
+                self.report(lease, Step::GivenBack);
+                self.book.given_back(lease);
+                self.promises.doubt(lease);
+            }
+            Done::GiveBack(Err(refusal)) => {
+                tracing::debug!(%lease, %refusal, "the job was not taken back");
+                self.report(lease, Step::GiveBackRefused);
+                self.release(lease, Some(refusal));
+            }
         }
     }
 
@@ -233,6 +250,7 @@ impl<'a> Session<'a> {
             Action::Prove(assignment) => self.prove(*assignment),
             Action::Claim(lease) => self.claim(lease),
             Action::Deliver(lease, proof) => self.deliver(lease, proof),
+            Action::GiveBack(lease, cause) => self.give_back(lease, cause),
             Action::StopProving(lease) => {
                 self.proving.remove(&lease).iter().for_each(AbortHandle::abort)
             }
@@ -267,6 +285,14 @@ impl<'a> Session<'a> {
         self.tasks.spawn(async move {
             let answer = until_answered(|| signer.deliver(terms, proof.clone())).await;
             (lease, Done::Delivery(answer, sent.elapsed()))
+        });
+    }
+
+    fn give_back(&mut self, lease: LeaseId, cause: FailureCause) {
+        self.report(lease, Step::GivingBack(cause));
+        let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
+        self.tasks.spawn(async move {
+            (lease, Done::GiveBack(until_answered(|| signer.give_back(terms, cause)).await))
         });
     }
 

@@ -153,11 +153,13 @@ fn vectors() -> Result<Value> {
         expires_at: Some(LeaseTime(14_310)),
     };
     let sealed_at = Timestamp(1_800_000_000_000);
-    let actions: [Action; 4] = [
+    let cause = FailureCause::OutOfMemory;
+    let actions: [Action; 5] = [
         Order { nonce: 0, instruction: Instruction::Faucet }.into(),
         Order { nonce: 1, instruction: Instruction::Stake(Amount(u64::MAX)) }.into(),
         Submission { batch: id, data: Blob::of(data.bytes()), sealed_at, rewind: None }.into(),
         Claim::from(&offer).into(),
+        GiveBack { lease: offer.lease, terms: Some(offer.terms()), cause }.into(),
     ];
     let assignment = shown("Assignment", &encode::<proto::Assignment>(&offer));
     Ok(json!({

@@ -138,6 +138,7 @@ impl Clients {
     /// Whatever came before, honest provers must be able to finish every batch that was accepted.
     pub(super) fn finish_every_batch(&mut self) {
         const IDLE_SECONDS: usize = 5;
+        const LONGEST_WAIT_SECONDS: usize = 60;
         let members = self.coordinators().into_iter();
         let times = members.filter_map(|member| Some(self.market().coordinator(member)?.time));
         // No verdict outlives the end of time.
@@ -157,10 +158,30 @@ impl Clients {
             let assignments = self.assignments();
             assignments.iter().for_each(|lease| self.prove(lease));
             idle = if assignments.is_empty() { idle + 1 } else { 0 };
-            assert!(idle < IDLE_SECONDS, "a batch is open, a prover is idle, and nothing happens");
+            let backoff = self.longest_backoff().0 as usize / 1_000;
+            if idle >= IDLE_SECONDS && backoff > LONGEST_WAIT_SECONDS {
+                return;
+            }
+            let is_stuck = idle >= IDLE_SECONDS + backoff;
+            assert!(!is_stuck, "a batch is open, a prover is idle, and nothing happens");
         }
         // An abandoned batch keeps in escrow what its leases can still earn.
         let reserved = self.referee.stories.reserved();
         assert!(self.market().supply().escrowed <= reserved, "money is left in escrow");
+    }
+
+    /// A job that is failing after its deadline is offered only once in each window, at the least.
+    fn longest_backoff(&self) -> Span {
+        let market = self.market();
+        let backs_off = |rollup: &RollupView| {
+            let mut batches = self.referee.stories.offers.iter().map(|it| it.lease.job.batch);
+            batches.any(|id| {
+                let is_stuck = |it: BatchRecord| it.is_open() && it.late && it.failing.is_some();
+                id.rollup == rollup.registration.name
+                    && market.batch(id).is_some_and(|view| is_stuck(view.record))
+            })
+        };
+        let windows = market.rollups().filter(backs_off).map(|it| it.registration.window);
+        windows.max().unwrap_or_default()
     }
 }

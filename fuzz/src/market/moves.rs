@@ -31,6 +31,8 @@ const MOVES: &[fn(&mut Clients, &mut Dice)] = &[
     Clients::deliver_one,
     Clients::prove_most,
     Clients::prove_most,
+    Clients::give_back_one,
+    Clients::fail_a_job,
     Clients::hint,
     Clients::report_on_checkers,
     Clients::consent_to_a_change,
@@ -221,6 +223,31 @@ impl Clients {
             _ => {}
         }
         self.referee.apply(Command::Deliver(tamper(vetted, dice)));
+    }
+
+    fn give_back_one(&mut self, dice: &mut Dice) {
+        let Some(offer) = self.any_offer(dice) else { return };
+        let Claim { lease, terms } = Claim::from(&offer);
+        let cause = dice.pick(&[FailureCause::Other, FailureCause::OutOfMemory]);
+        let report = signed(offer.prover(), GiveBack { lease, terms, cause });
+        self.referee.apply(Command::GiveBack(impersonate(report, dice)));
+    }
+
+    /// For a while everybody gives one job back, early or late, which may fill a panel.
+    fn fail_a_job(&mut self, dice: &mut Dice) {
+        let Some(Assignment { lease, .. }) = dice.recall(&self.assignments()) else { return };
+        let pause = Span(dice.pick(&[1, 400, 1_000]));
+        for _ in 0..dice.pick(&[1, 3, 12]) {
+            let mut offers = self.assignments();
+            offers.retain(|offer| offer.lease.job == lease.job);
+            offers.iter().for_each(|offer| self.claim(offer));
+            self.tick(pause);
+            for offer in offers {
+                let report =
+                    GiveBack { lease: offer.lease, terms: None, cause: Default::default() };
+                self.referee.apply(Command::GiveBack(signed(offer.prover(), report)));
+            }
+        }
     }
 
     fn most_assignments(&self, dice: &mut Dice) -> Vec<Assignment> {

@@ -36,6 +36,9 @@ impl Referee {
             Err(refusal) => assert!(before == self.market, "\"{refusal}\" changed the market"),
             Ok(receipt) => {
                 check_authority(&command, &before, &events);
+                if let Command::GiveBack(report) = &command {
+                    self.stories.given_back(report, &before);
+                }
                 self.follow(&command, (before.now(), before.lease_time()), &events);
                 self.market.assert_consistent();
                 self.repeat(&command, Some(receipt));

@@ -13,6 +13,8 @@ pub(super) struct Stories {
     open: BTreeMap<LeaseId, Assignment>,
     paid: BTreeSet<JobId>,
     abstained_on: BTreeSet<LeaseId>,
+    /// For each lease that was given back, whether that was early enough to be free.
+    given_back: BTreeMap<LeaseId, bool>,
     rollups: BTreeMap<RollupName, Stream>,
     /// The deadlines of batches that are neither final nor marked late.
     deadlines: BTreeMap<BatchId, Timestamp>,
@@ -92,6 +94,17 @@ impl Stories {
         stream.epoch.0 += 1;
     }
 
+    /// Notes a report that the market has taken, in the state `before` it.
+    pub(super) fn given_back(&mut self, report: &Signed<GiveBack>, before: &Market) {
+        let id = report.request.lease;
+        let open = before.attempts(id.job).unwrap_or_default().open;
+        let lease = open.iter().find(|open| open.lease == id).expect("the lease was open");
+        assert!(lease.prover == report.account && lease.phase != OpenPhase::Expired);
+        let (elapsed, to_due) =
+            (before.lease_time() - lease.offered_at, lease.due_at - lease.offered_at);
+        self.given_back.entry(id).or_insert(lease.term.is_none() || elapsed.0 <= to_due.0 / 4);
+    }
+
     /// No question may panic either.
     pub(super) fn read_every_view(&self, market: &Market) {
         for offer in self.offers.iter().rev().take(16) {
@@ -122,7 +135,21 @@ impl Stories {
             _ => None,
         };
         let abandoned_at = self.abandoned.get(&lease.lease.job.batch).copied();
+        let is_proved = self.paid.contains(&lease.lease.job);
         let is_deserved = match record.outcome {
+            outcome if self.given_back.contains_key(&lease.lease) => {
+                let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
+                let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
+                let has_expired = lease.expires_at.is_some_and(|at| at <= market.lease_time());
+                match outcome {
+                    LeaseOutcome::Expired { slashed } => {
+                        !is_free && has_expired && slashed == lease.bond
+                    }
+                    LeaseOutcome::GivenBack => is_free,
+                    _ => false,
+                }
+            }
+            LeaseOutcome::GivenBack => false,
             LeaseOutcome::Won { reward } => found_valid == Some(true) && reward == lease.reward,
             LeaseOutcome::Discharged => found_valid == Some(true),
             LeaseOutcome::Forged { slashed } => found_valid == Some(false) && slashed >= lease.bond,
@@ -144,7 +171,7 @@ impl Stories {
                         .expires_at
                         .is_none_or(|expiry| at < expiry && expiry <= market.lease_time())
                 };
-                self.paid.contains(&lease.lease.job) || abandoned_at.is_some_and(is_waived)
+                is_proved || abandoned_at.is_some_and(is_waived)
             }
             LeaseOutcome::Lapsed => lease.expires_at.is_none(),
         };
@@ -191,7 +218,13 @@ impl Stories {
             BatchChange::Late => {
                 assert!(self.deadlines.remove(&batch).is_some() && event.time > deadline);
             }
+            BatchChange::Failing => {
+                let job = batch.job(event.batch.failing.expect("it names the job").position);
+                assert!(!self.paid.contains(&job), "a job that is proved is failing");
+                assert!(self.given_back.keys().any(|lease| lease.job == job));
+            }
             BatchChange::Final => {
+                assert_eq!(event.batch.failing, None);
                 assert_eq!(batch.sequence, Sequence(stream.finalized), "final out of order");
                 assert_eq!(stream.chain[batch.sequence.0 as usize].batch, batch);
                 stream.finalized += 1;

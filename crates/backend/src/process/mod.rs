@@ -57,11 +57,15 @@ impl Process {
         cancelled: Cancelled<'_>,
     ) -> Result<reply::Kind, ProveError> {
         let unavailable = |reason| Err(CheckError::Unavailable(reason).into());
+        let is_job = matches!(call, call::Kind::ProveLeaf(_) | call::Kind::Merge(_));
         match self.line.call(call, &self.deadlines, cancelled) {
             Ok(reply::Kind::Cancelled(_)) if cancelled() => Err(ProveError::Cancelled),
             Ok(reply::Kind::Cancelled(_)) => unavailable("it dropped a call unasked".into()),
             Ok(reply::Kind::Rejected(reason)) => {
                 Err(CheckError::Rejected(wire::printable(&reason)).into())
+            }
+            Ok(reply::Kind::Failed(reason)) if is_job => {
+                Err(ProveError::Unable(wire::printable(&reason)))
             }
             Ok(reply::Kind::Failed(reason)) => unavailable(wire::printable(&reason)),
             Ok(reply) => Ok(reply),

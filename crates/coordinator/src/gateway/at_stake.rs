@@ -11,8 +11,8 @@ use coppice_protocol::{Action, ApiError, SignedRequest};
 use super::Writes;
 
 impl Writes {
-    /// The account behind a staked prover's hello, or behind a claim, a delivery or a batch that
-    /// the market is waiting for.
+    /// The account behind a staked prover's hello, or behind a claim, a give-back, a delivery or a
+    /// batch that the market is waiting for.
     pub(crate) fn worker_behind(&self, sealed: &SignedRequest) -> Option<Address> {
         let signed = sealed.open::<Action>(self.opener.network()).ok()?;
         let (account, market) = (signed.account, self.replica.market());
@@ -25,7 +25,7 @@ impl Writes {
                 market.may_work(account, signed.signer).is_ok()
                     && (money.stake >= market.rules().working_stake() || money.bonded > Amount(0))
             }
-            Action::Claim(_) | Action::Submit(_) | Action::Deliver(_) => {
+            Action::Claim(_) | Action::GiveBack(_) | Action::Submit(_) | Action::Deliver(_) => {
                 matches!(Request::new(signed).ok()?.preview(&market), Ok(Preview::Vet(_)))
             }
         };

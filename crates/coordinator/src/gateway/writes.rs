@@ -58,7 +58,7 @@ impl Default for Room {
 }
 
 impl Writes {
-    /// Applies an order, an announcement, a claim, a consent or an abandon.
+    /// Applies an order, an announcement, a claim, a give-back, a consent or an abandon.
     pub async fn send(&self, sealed: SignedRequest) -> Result<Receipt, ApiError> {
         let request = Request::open(&sealed, &self.opener)?;
         if request.blob().is_some() {
@@ -112,10 +112,10 @@ impl Writes {
     }
 
     /// Orders and announcements cost nothing to make, so they get only so much of the log at once.
-    /// Claims are as many as the market's offers, and never wait behind them.
+    /// Claims and give-backs are as many as the market's offers, and never wait behind them.
     async fn turn_for(&self, request: &Request) -> Option<SemaphorePermit<'_>> {
         match request {
-            Request::Claim(_) | Request::Consent(_) => None,
+            Request::Claim(_) | Request::GiveBack(_) | Request::Consent(_) => None,
             _ => self.room.orders.acquire().await.ok(),
         }
     }

@@ -10,9 +10,9 @@ const BATCH_SECONDS: [f64; 14] =
     [5., 10., 20., 30., 40., 45., 50., 60., 90., 120., 180., 300., 600., 1800.];
 const LOG_SECONDS: [f64; 11] = [0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1., 2., 5.];
 
-const CHANGES: [&str; 4] = ["admitted", "late", "final", "abandoned"];
-const OUTCOMES: [&str; 7] =
-    ["won", "discharged", "cancelled", "lapsed", "expired", "forged", "excused"];
+const CHANGES: [&str; 5] = ["admitted", "late", "final", "abandoned", "failing"];
+const OUTCOMES: [&str; 8] =
+    ["won", "discharged", "cancelled", "lapsed", "expired", "forged", "excused", "given_back"];
 
 pub(crate) struct Activity {
     /// A node that replays the log must not count, and alert on, old events a second time.
@@ -62,7 +62,8 @@ impl Activity {
     }
 
     fn note_ending(&self, outcome: LeaseOutcome) {
-        let [won, discharged, cancelled, lapsed, expired, forged, excused] = &self.leases;
+        let [won, discharged, cancelled, lapsed, expired, forged, excused, given_back] =
+            &self.leases;
         match outcome {
             LeaseOutcome::Won { reward } => {
                 self.rewards.inc_by(reward.0);
@@ -72,6 +73,7 @@ impl Activity {
             LeaseOutcome::Cancelled => cancelled.inc(),
             LeaseOutcome::Lapsed => lapsed.inc(),
             LeaseOutcome::Excused => excused.inc(),
+            LeaseOutcome::GivenBack => given_back.inc(),
             LeaseOutcome::Expired { slashed } => {
                 self.slashed.inc_by(slashed.0);
                 expired.inc()
@@ -84,11 +86,12 @@ impl Activity {
     }
 
     fn note_batch(&self, event: &RollupEvent) {
-        let [admitted, late, finalized, abandoned] = &self.batches;
+        let [admitted, late, finalized, abandoned, failing] = &self.batches;
         match event.change {
             BatchChange::Admitted => admitted.inc(),
             BatchChange::Late => late.inc(),
             BatchChange::Abandoned => abandoned.inc(),
+            BatchChange::Failing => failing.inc(),
             BatchChange::Final => {
                 let took = Duration::from(event.time - event.batch.sealed_at);
                 self.seal_to_final.observe(took.as_secs_f64());

@@ -63,6 +63,7 @@ mod tests {
         let (batch, time) = (format!("{rollup}/{cursor}").parse().unwrap(), Timestamp(0));
         let (start, end, fee) = (State(Digest::ZERO), State(Digest::ZERO), Default::default());
         let batch = BatchRecord {
+            failing: None,
             admission: Admission {
                 batch,
                 admitted_at: time,

@@ -99,6 +99,7 @@ impl Batch {
         let (fee, end) = (Amount(0), root_task.statement.after);
         let record = BatchRecord {
             abandonment: None,
+            failing: None,
             admission: Admission {
                 rewind: None,
                 batch,

@@ -6,6 +6,7 @@
 
 mod drag;
 mod forge;
+mod give_back;
 mod sandbag;
 mod stall;
 
@@ -35,6 +36,8 @@ pub enum Conduct {
     Sandbag,
     /// It delivers a bad proof of this kind.
     Forge(Forgery),
+    /// It reports that it cannot prove a sound job.
+    GiveBack,
 }
 
 /// What the prover knows of a job when it is offered, in scenario time.
@@ -48,6 +51,10 @@ pub struct Opportunity {
     pub work: Duration,
     /// How long from now the lease would expire.
     pub expires_in: Duration,
+    /// How long from now the lease falls due.
+    pub due_in: Duration,
+    /// Whether the job is a leaf that nobody can prove.
+    pub is_poisoned: bool,
 }
 
 /// What will happen to a lease unless it ends first. Times count from the start of the work.
@@ -61,6 +68,16 @@ pub struct Plan {
     pub delivers_after: Option<Duration>,
     /// When heartbeats stop naming the lease.
     pub silent_after: Option<Duration>,
+    /// When the job is given back, in place of a delivery.
+    pub gives_back_after: Option<Duration>,
+}
+
+impl Plan {
+    /// The plan of a prover that works for `delay` at most, and then gives the job back.
+    pub(crate) fn given_back_after(self, conduct: Conduct, delay: Duration) -> Self {
+        let (proving, gives_back_after) = (self.proving.min(delay), Some(delay));
+        Self { conduct, proving, delivers_after: None, silent_after: None, gives_back_after }
+    }
 }
 
 /// One prover's source of plans.
@@ -89,17 +106,38 @@ impl Character {
         self.draws.random()
     }
 
-    /// Draws the proving time and the conduct for one lease.
+    /// Whether its plans depend on [`Opportunity::due_in`], which takes a call to find out.
+    pub(crate) fn heeds_due_times(&self) -> bool {
+        self.group.give_back > 0.0
+    }
+
+    /// Draws the proving time and the conduct for one lease. A poisoned leaf fails halfway.
     pub fn plan(&mut self, job: Opportunity) -> Plan {
+        let plan = self.intend(job);
+        match plan.conduct {
+            Conduct::Honest | Conduct::Sandbag if job.is_poisoned => {
+                plan.given_back_after(plan.conduct, plan.proving / 2)
+            }
+            _ => plan,
+        }
+    }
+
+    fn intend(&mut self, job: Opportunity) -> Plan {
         let proving = job.work.mul_f64(self.draws.sample(self.luck) / self.speed);
         let delivers_after = Some(proving);
-        let honest = Plan { conduct: Conduct::Honest, proving, delivers_after, silent_after: None };
+        let honest = Plan {
+            conduct: Conduct::Honest,
+            proving,
+            delivers_after,
+            silent_after: None,
+            gives_back_after: None,
+        };
 
         let group = &self.group;
         if job.now < group.from || !(group.min_level..=group.max_level).contains(&job.level) {
             return honest;
         }
-        // The four chances lie end to end, so that one draw picks at most one of them.
+        // The five chances lie end to end, so that one draw picks at most one of them.
         let mut draw: f64 = self.draws.random();
         let mut falls_in = |chance| {
             draw -= chance;
@@ -113,6 +151,8 @@ impl Character {
             sandbag::plan(honest, job)
         } else if falls_in(group.forge) {
             forge::plan(honest, job, &mut self.draws)
+        } else if falls_in(group.give_back) {
+            give_back::plan(honest, job)
         } else {
             honest
         }

@@ -13,7 +13,8 @@ fn plans(keys: &str, minute: u64, level: u8) -> Vec<Plan> {
     scenario.work.spread = 0.2;
     let mut character = Character::new(&Cast::draw(&scenario).provers[0], &scenario.work);
     let now = Duration::from_mins(minute);
-    let job = Opportunity { now, level, work: WORK, expires_in: Duration::from_secs(100) };
+    let [due_in, expires_in] = [20, 100].map(Duration::from_secs);
+    let job = Opportunity { now, level, work: WORK, expires_in, due_in, is_poisoned: false };
     (0..10_000).map(|_| character.plan(job)).collect()
 }
 
@@ -40,6 +41,13 @@ fn one_draw_shares_the_leases_among_the_four_misbehaviours() {
     for (seen, expected) in [(stalls, 10), (withheld, 30), (held_back, 30), (forged, 40)] {
         assert!(seen.abs_diff(expected) <= 1, "{seen}% instead of {expected}%");
     }
+}
+
+#[test]
+fn a_false_reporter_gives_back_just_before_due_and_shares_the_draw() {
+    let plans = plans("drag = 0.5\ngive_back = 0.5", 0, 1);
+    let reported = percent(&plans, |plan| plan.gives_back_after == Some(Duration::from_secs(19)));
+    assert!(reported.abs_diff(50) <= 1 && plans.iter().all(|plan| plan.delivers_after.is_none()));
 }
 
 #[test]

@@ -57,7 +57,13 @@ impl Offer {
     /// Reports progress, and does no work at all.
     pub(super) fn idle(&self) -> Plan {
         let proving = Duration::ZERO;
-        Plan { conduct: Conduct::Drag, proving, delivers_after: None, silent_after: None }
+        Plan {
+            conduct: Conduct::Drag,
+            proving,
+            delivers_after: None,
+            silent_after: None,
+            gives_back_after: None,
+        }
     }
 }
 

@@ -46,6 +46,12 @@ impl Promise for Durability {
             if let Some(revised) = lease.revised {
                 found.add(format!("{} ended as \"{outcome}\", then as \"{revised}\"", lease.id));
             }
+            if outcome == LeaseOutcome::GivenBack
+                && lease.give_back_sent.is_none()
+                && story.provers.contains_key(&lease.prover)
+            {
+                found.add(format!("{} ended as given back, which its prover never did", lease.id));
+            }
             let (told, entered) = match outcome {
                 LeaseOutcome::Won { reward } => (reward, lease.rewarded()),
                 LeaseOutcome::Expired { slashed } | LeaseOutcome::Forged { slashed } => {

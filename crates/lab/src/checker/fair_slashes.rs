@@ -1,5 +1,6 @@
 //! Only a bad proof or an expired held lease is slashed: never an unclaimed offer, a cancelled
-//! lease, a valid proof delivered before expiry, or time lost to an outage of the market.
+//! lease, a valid proof delivered before expiry, or time lost to an outage of the market. A lease
+//! that was given back is slashed only if its job was proved.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,7 +20,9 @@ impl Promise for FairSlashes {
             let Some(&slash) = lease.slashes.first() else { continue };
             let mut grounds = lease.evidence.as_ref().map_or(Ok(()), |it| evidence(lease, it));
             if story.provers.contains_key(&lease.prover) {
-                grounds = conduct(lease, slashed_by(slash, story), story).and(grounds);
+                grounds = conduct(lease, slashed_by(slash, story), story)
+                    .and(give_back(lease, slash, job, story))
+                    .and(grounds);
             }
             if let Err(objection) = grounds {
                 found.add(format!("{} was slashed for {}, {objection}", lease.prover, lease.id));
@@ -45,6 +48,7 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
     match lease.outcome() {
         Some(LeaseOutcome::Cancelled) => return Err("which was cancelled"),
         Some(LeaseOutcome::Excused) => return Err("which was excused"),
+        Some(LeaseOutcome::GivenBack) => return Err("which ended as given back"),
         Some(LeaseOutcome::Lapsed) => return Err("an offer that lapsed"),
         Some(LeaseOutcome::Won { .. } | LeaseOutcome::Discharged) => {
             return Err("though its proof was accepted");
@@ -70,6 +74,16 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
     let Some(Range { start: sent, end: answered }) = lease.delivery_refused else { return Ok(()) };
     let had_time = sent + story.faults.tolerance < expiry && story.faults.is_calm(sent..expiry);
     require(answered >= expiry && !had_time, "though it delivered a valid proof before expiry")
+}
+
+/// A report that came after expiry may be acknowledged too, and saves nothing.
+fn give_back(lease: &LeaseStory, slash: Payment, job: &JobStory, story: &Story) -> Grounds {
+    let in_time = lease.give_back_acknowledged.zip(earliest_expiry(lease, story));
+    let was_given_back = in_time.is_some_and(|(acknowledged, expiry)| acknowledged < expiry);
+    let mut rewards = job.leases.iter().flat_map(|lease| &lease.rewards);
+    let was_proved = job.reopened || rewards.any(|reward| reward.made_at <= slash.made_at);
+    let was_forged = lease.forgery_sent.is_some();
+    require(!was_given_back || was_proved || was_forged, "a job given back that nobody had proved")
 }
 
 /// A moment before which the lease cannot have expired, by an outside clock. The lease clock may

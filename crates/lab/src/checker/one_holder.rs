@@ -30,8 +30,8 @@ pub(crate) fn most_live_leases(job: &JobStory, story: &Story) -> usize {
     // Any valid proof may have won the moment that it was sent.
     let proved = job.leases.iter().filter_map(|lease| lease.valid_proof_sent).min();
     let term = |lease: &LeaseStory| {
-        let ends =
-            [earliest_expiry(lease, story).or(Some(Duration::ZERO)), lease.forgery_sent, proved];
+        let expiry = earliest_expiry(lease, story).or(Some(Duration::ZERO));
+        let ends = [expiry, lease.forgery_sent, lease.give_back_sent, proved];
         Some(lease.granted?.0..ends.into_iter().flatten().min()?)
     };
     let terms = job.leases.iter().filter_map(term);

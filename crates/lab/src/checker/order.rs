@@ -34,7 +34,7 @@ impl Promise for Order {
         let (next, what) = match event.change {
             BatchChange::Admitted => (&mut expected.admitted, "admitted"),
             BatchChange::Final => (&mut expected.finalized, "final"),
-            BatchChange::Late => return,
+            BatchChange::Late | BatchChange::Failing => return,
             BatchChange::Abandoned => {
                 // One abandon tells of several batches, of which the first frees all the numbers.
                 expected.admitted = expected.admitted.min(batch.sequence);

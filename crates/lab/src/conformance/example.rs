@@ -114,10 +114,16 @@ impl ProofSystem for Example {
         input: &[u8],
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        self.hand_over(
-            self.stand_in.prove_leaf(&self.inner_task(task)?, input, &|| false)?,
-            cancelled,
-        )
+        let proof = self.stand_in.prove_leaf(&self.inner_task(task)?, input, &|| false)?;
+        let is_poisoned = input.windows(POISON.len()).any(|bytes| bytes == POISON);
+        while self.flaw() == Some(Flaw::NeverFinishes) && is_poisoned && !cancelled() {
+            thread::sleep(Duration::from_millis(5));
+        }
+        let proof = self.hand_over(proof, cancelled)?;
+        if is_poisoned && self.flaw() == Some(Flaw::OutOfMemory) {
+            return Err(ProveError::Unable("out of memory".into()));
+        }
+        Ok(proof)
     }
 
     fn merge(
@@ -126,6 +132,9 @@ impl ProofSystem for Example {
         children: &[Proof; 2],
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
+        if self.flaw() == Some(Flaw::FailsMerging) {
+            return Err(ProveError::Unable("the merge circuit is missing".into()));
+        }
         self.hand_over(
             self.stand_in.merge(&self.inner_task(task)?, children, &|| false)?,
             cancelled,

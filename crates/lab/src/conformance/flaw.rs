@@ -17,6 +17,12 @@ pub(super) enum Flaw {
     HangsChecking,
     /// It exits when asked to prove.
     CrashesProving,
+    /// It runs out of memory on any leaf with [`POISON`] in its transactions.
+    OutOfMemory,
+    /// It answers every merge with `failed`, and still proves leaves.
+    FailsMerging,
+    /// It works on any leaf with [`POISON`] in its transactions until that is cancelled.
+    NeverFinishes,
     /// Its proofs are bad.
     Garbles,
     /// It uses a core for ever once a job is cancelled, and never answers.

@@ -85,6 +85,9 @@ fn must_refuse<T>(answer: Result<T, ProveError>, what: &str) -> Result<()> {
     match answer {
         Ok(answer) => must_reject(Ok::<_, CheckError>(answer), what),
         Err(ProveError::Failed(error)) => must_reject(Err::<T, _>(error), what),
+        Err(ProveError::Unable(reason)) => {
+            must_reject(Err::<T, _>(CheckError::Unavailable(reason)), what)
+        }
         Err(ProveError::Cancelled) => bail!("it dropped {what}"),
     }
 }

@@ -189,6 +189,10 @@ pub enum Step {
     },
     /// The delivery was refused.
     DeliveryRefused,
+    /// The report that the job cannot be proved is about to be sent.
+    GivingBack,
+    /// The report was acknowledged.
+    GivenBack,
     /// The delivery's receipt, or a notice, said how the lease ended.
     Ended(LeaseOutcome),
 }

@@ -27,6 +27,7 @@ pub(super) fn unmet(expect: &Expect, report: &Report) -> Vec<Unmet> {
     let service = &report.service;
     let limits = [
         at_least("on_time", expect.on_time, service.on_time),
+        at_least("on_time_worst", expect.on_time_worst, report.on_time_worst),
         at_most("refused", count(expect.refused), service.refused as f64),
         at_most("stretch_p99", expect.stretch_p99, report.stretch_p99),
         at_most("extra_work", expect.extra_work, report.extra_work),

@@ -38,6 +38,7 @@ impl Transcript {
 
     fn tell(&mut self, seconds: f64, number: u64, change: BatchChange) {
         let batch = BatchRecord {
+            failing: None,
             admission: admission(number),
             data: Blob::of(b""),
             transaction_count: 1,

@@ -98,6 +98,9 @@ pub struct ProverGroup {
     /// The chance per lease of delivering just before expiry.
     #[serde(default)]
     pub sandbag: f64,
+    /// The chance per lease of reporting, just before it is due, that a sound job cannot be proved.
+    #[serde(default)]
+    pub give_back: f64,
     /// The chance per lease of delivering a bad proof.
     #[serde(default)]
     pub forge: f64,

@@ -110,6 +110,8 @@ pub struct ProvingCosts {
 pub struct Expect {
     /// The least share of batches on time.
     pub on_time: Option<f64>,
+    /// The least share on time for the worst-served rollup, with refusals counted as misses.
+    pub on_time_worst: Option<f64>,
     /// The most refusals.
     pub refused: Option<u64>,
     /// The greatest 99th percentile of stretch.

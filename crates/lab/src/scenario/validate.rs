@@ -96,6 +96,7 @@ impl Scenario {
         };
         limit("stretch_p99", self.expect.stretch_p99)?;
         limit("extra_work", self.expect.extra_work)?;
+        expect.within("on_time_worst", self.expect.on_time_worst.unwrap_or_default(), SHARE)?;
         expect.within("on_time", self.expect.on_time.unwrap_or_default(), SHARE)
     }
 
@@ -169,6 +170,7 @@ fn provers(section: &Section, group: &ProverGroup) -> Checked {
         ("stall", group.stall),
         ("drag", group.drag),
         ("sandbag", group.sandbag),
+        ("give_back", group.give_back),
         ("forge", group.forge),
     ];
     let mut total = 0.0;
@@ -176,7 +178,8 @@ fn provers(section: &Section, group: &ProverGroup) -> Checked {
         section.within(key, chance, SHARE)?;
         total += chance;
         // Chances such as 0.1, 0.2 and 0.7 add up to a hair over 1 in binary.
-        let requirement = "brings the sum of `stall`, `drag`, `sandbag` and `forge` above 1";
+        let requirement =
+            "brings the sum of `stall`, `drag`, `sandbag`, `give_back` and `forge` above 1";
         section.require(total <= 1.0 + 1e-9, key, requirement)?;
     }
     section.within("max_level", group.max_level, 0.0..=Depth::FULL.get().into())?;

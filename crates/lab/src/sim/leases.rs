@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use coppice_market::{
-    Assignment, Blob, Claim, Command, Delivery, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime,
-    ProofFinding, Receipt, Refusal, Vetted,
+    Assignment, Blob, Claim, Command, Delivery, FailureCause, GiveBack, LeaseId, LeaseOutcome,
+    LeaseRecord, LeaseTime, ProofFinding, Receipt, Refusal, Vetted,
 };
 use coppice_proof::{Digest, ProofId};
 
@@ -24,6 +24,7 @@ pub(super) enum Request {
     Announce,
     TopUp,
     Claim(LeaseId),
+    GiveBack(LeaseId),
     Deliver {
         lease: LeaseId,
         task: Digest,
@@ -39,6 +40,7 @@ pub(super) enum Notice {
     Granted(LeaseId, LeaseTime),
     Declined(LeaseId),
     DeliveryRefused(LeaseId),
+    GivenBack { lease: LeaseId, is_taken: bool },
     Ended(LeaseId, LeaseOutcome),
 }
 
@@ -49,7 +51,7 @@ pub(super) struct Held {
     plan: Plan,
     /// When the proving itself starts, with the inputs fetched.
     starts: Duration,
-    /// When the proof will be ready to send. `None` once it is, or if it never will be.
+    /// When the proof or the give-back will be ready to send. `None` once it is, or if it never will be.
     ready: Option<Duration>,
     is_proved: bool,
     is_granted: bool,
@@ -65,6 +67,7 @@ impl World<'_> {
 
     pub(super) fn tell_of_end(&mut self, record: LeaseRecord) {
         self.dockets.remove(&record.lease);
+        self.waiting_bonds.remove(&record.lease);
         let prover = self.prover_numbers[&record.prover];
         match record.outcome {
             LeaseOutcome::Won { .. } => self.last_progress = self.last_progress.max(self.now),
@@ -94,6 +97,8 @@ impl World<'_> {
             }
             Notice::Declined(lease) => (lease, Step::Declined),
             Notice::DeliveryRefused(lease) => (lease, Step::DeliveryRefused),
+            Notice::GivenBack { lease, is_taken: true } => (lease, Step::GivenBack),
+            Notice::GivenBack { lease, is_taken: false } => return self.release(prover, lease),
             Notice::Ended(lease, outcome) => (lease, Step::Ended(outcome)),
         };
         self.release(prover, lease);
@@ -136,7 +141,9 @@ impl World<'_> {
         let time_left = expires_at.map_or(time_allowed, |at| at - self.market.lease_time());
         let work = self.true_work(id.job, Duration::from_millis(work.0));
         let expires_in = Duration::from(time_left).saturating_sub(fetching);
-        let opportunity = Opportunity { now: self.now, level, work, expires_in };
+        let (due_in, is_poisoned) = (self.time_to_due(id).saturating_sub(fetching), false);
+        let opportunity =
+            Opportunity { now: self.now, level, work, expires_in, due_in, is_poisoned };
         let plan = self.provers[prover].character.plan(opportunity);
         let Some((plan, hesitation)) = self.scheme(prover, id, plan, expires_in) else {
             return self.note(prover, id, Step::Offered { time_allowed });
@@ -146,6 +153,7 @@ impl World<'_> {
         // As in a drill, checking both children and its own proof is part of the proving time.
         let checking = self.scenario.work.check * if level == 0 { 1 } else { 3 };
         let ready = plan.delivers_after.map(|proving| starts + proving.max(checking));
+        let ready = plan.gives_back_after.map(|delay| starts + delay).or(ready);
         ready.into_iter().for_each(|ready| self.agenda.add(ready, Happening::Proved(prover, id)));
         if let Some(partway) = plan.silent_after {
             self.miss_lease(prover, id, fetching + partway);
@@ -161,13 +169,20 @@ impl World<'_> {
         }
     }
 
+    /// How long from now an offer or lease falls due.
+    pub(super) fn time_to_due(&self, lease: LeaseId) -> Duration {
+        let open = self.market.attempts(lease.job).unwrap_or_default().open;
+        let due_at = open.iter().find(|open| open.lease == lease).map(|open| open.due_at);
+        due_at.map_or(Duration::ZERO, |due_at| (due_at - self.market.lease_time()).into())
+    }
+
     pub(super) fn finish_proving(&mut self, prover: usize, lease: LeaseId) {
         let now = self.now;
         // A daemon that has restarted since is on another attempt.
         if let Some(&mut Held { plan, .. }) =
             self.held(prover, lease).filter(|it| it.ready == Some(now))
         {
-            if self.withholds(prover, lease, plan.proving) {
+            if plan.gives_back_after.is_none() && self.withholds(prover, lease, plan.proving) {
                 self.advance(prover, lease, |held| held.ready = Some(now + SECOND_THOUGHTS));
                 return self.after(SECOND_THOUGHTS, Happening::Proved(prover, lease));
             }
@@ -182,7 +197,9 @@ impl World<'_> {
         change(held);
         if held.is_granted && held.is_proved {
             let valid = !matches!(held.plan.conduct, Conduct::Forge(_));
-            self.note(prover, lease, Step::Delivering { valid });
+            let gives_back = held.plan.gives_back_after.is_some();
+            let step = if gives_back { Step::GivingBack } else { Step::Delivering { valid } };
+            self.note(prover, lease, step);
             self.deliver(prover, lease);
         }
     }
@@ -193,6 +210,9 @@ impl World<'_> {
         else {
             return;
         };
+        if plan.gives_back_after.is_some() {
+            return self.send(prover, Request::GiveBack(lease));
+        }
         let (bytes, serving) = (self.proof_bytes(), self.cluster.serving.len());
         let storing = self.delays.transfer(bytes) + self.delays.store(bytes, serving);
         let Docket { received, checked, .. } = self.vet(lease, storing);
@@ -219,6 +239,7 @@ impl World<'_> {
             Request::Announce => return self.announce(prover),
             Request::TopUp => return self.top_up(prover),
             Request::Claim(lease) => self.commit_claim(prover, lease),
+            Request::GiveBack(lease) => self.commit_give_back(prover, lease),
             Request::Deliver { lease, task, valid, received } => {
                 let finding = ProofFinding { task, valid: valid.then_some(ProofId(task)) };
                 let Some(answer) = self.commit_delivery(prover, lease, finding, received) else {
@@ -241,6 +262,17 @@ impl World<'_> {
             Ok(Receipt::Leased { expires_at }) => Notice::Granted(lease, expires_at),
             _ => Notice::Declined(lease),
         }
+    }
+
+    fn commit_give_back(&mut self, prover: usize, lease: LeaseId) -> Notice {
+        let report = GiveBack { lease, terms: None, cause: FailureCause::OutOfMemory };
+        let report = signed(self.provers[prover].account, 0, report);
+        let answer = self.apply(Command::GiveBack(report));
+        let open = self.market.attempts(lease.job).unwrap_or_default().open;
+        if answer.is_ok() && open.iter().any(|open| open.lease == lease) {
+            self.waiting_bonds.insert(lease);
+        }
+        Notice::GivenBack { lease, is_taken: matches!(answer, Ok(_) | Err(Refusal::Forgotten)) }
     }
 
     /// Returns the answer, unless the work stream is already carrying it.

@@ -32,9 +32,9 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use coppice_market::{Amount, Event, Genesis, Market, Member, Rules, Timestamp};
+use coppice_market::{Amount, Event, Genesis, LeaseId, Market, Member, Rules, Timestamp};
 use coppice_proof::{Address, RollupName};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::agenda::Agenda;
 pub(crate) use self::attacker::Attacker;
@@ -115,6 +115,8 @@ struct World<'run> {
     connections: Connections,
     delays: Delays,
     dockets: vetting::Dockets,
+    /// The leases that were given back late, and have not ended.
+    waiting_bonds: FxHashSet<LeaseId>,
     provers: Vec<SimulatedProver>,
     prover_numbers: FxHashMap<Address, usize>,
     rollups: Vec<SimulatedRollup>,
@@ -162,6 +164,7 @@ impl<'run> World<'run> {
             connections: Connections::new(provers.len(), rollups.len()),
             delays: Delays::new(scenario),
             dockets: vetting::Dockets::new(),
+            waiting_bonds: FxHashSet::default(),
             prover_numbers: provers.iter().map(|prover| prover.account).zip(0..).collect(),
             rollup_numbers: cast.rollups.iter().map(|rollup| rollup.name).zip(0..).collect(),
             provers,
@@ -192,6 +195,7 @@ impl<'run> World<'run> {
     fn roll_call(&mut self) {
         // An overdue lease stays binding past finality, and its slash belongs in the report.
         let drained = self.rollups.iter_mut().all(SimulatedRollup::is_drained)
+            && self.waiting_bonds.is_empty()
             && self.provers.iter().all(|prover| prover.held.is_empty());
         self.is_over = drained || self.now > self.last_progress + self.scenario.patience();
         self.after(ROLL_CALL, Happening::RollCall);

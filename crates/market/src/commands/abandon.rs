@@ -6,7 +6,8 @@
 //! An abandoned batch makes no more offers, and its unclaimed offers are cancelled. A held lease
 //! keeps its terms: its reward stays in escrow, a valid proof in time is paid, and a forgery is
 //! slashed. So abandoning saves the operator nothing that a prover has started on. Only the slash
-//! for a later expiry is waived, because the batch no longer needs the proof.
+//! for a later expiry is waived, because the batch no longer needs the proof. A slash that waits
+//! after a give-back is void at once, unless its job has been proved: then it counts as an expiry.
 
 use coppice_proof::{BatchId, Epoch, Position};
 
@@ -54,7 +55,9 @@ impl Market {
     }
 
     fn abandon_batch(&mut self, id: BatchId) -> BatchRecord {
+        self.panels.close(id);
         for position in self.rollups.batch(id).depth().positions() {
+            self.void_waiting_slashes(id.job(position), |_, _| true);
             self.withdraw_offers(id, position);
         }
         self.dequeue_jobs(id);
@@ -78,7 +81,7 @@ impl Market {
         let withdrawn = leases.filter_map(|lease| match lease.phase {
             Phase::Offered => Some((lease.attempt, LeaseOutcome::Cancelled)),
             Phase::Lapsed => Some((lease.attempt, LeaseOutcome::Lapsed)),
-            Phase::Held(_) | Phase::Expired(_) => None,
+            Phase::Held(_) | Phase::Expired(_) | Phase::GivenBack { .. } => None,
         });
         for (attempt, outcome) in withdrawn.collect::<Vec<_>>() {
             self.end_lease(LeaseId { job: id.job(position), attempt }, outcome, None);

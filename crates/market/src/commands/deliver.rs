@@ -27,8 +27,10 @@ impl Market {
         self.may_work(signed.account, signed.signer)?;
         let Delivery { lease: id, terms, proof } = signed.request;
         let (batch, lease) = self.find_own_lease(Claim { lease: id, terms }, signed.account)?;
-        if lease.phase.term().is_none() {
-            return Err(Refusal::NotClaimed(id));
+        match lease.phase {
+            Phase::Offered | Phase::Lapsed => return Err(Refusal::NotClaimed(id)),
+            Phase::GivenBack { .. } => return Err(Refusal::GivenBack(id)),
+            Phase::Held(_) | Phase::Expired(_) => {}
         }
         let limit = longest_proof(&batch.profile).min(self.rules.max_proof_bytes);
         if proof.size > limit {

@@ -10,6 +10,7 @@ mod checkup;
 mod claim;
 mod consent;
 mod deliver;
+mod give_back;
 mod hint;
 mod orders;
 mod reading;

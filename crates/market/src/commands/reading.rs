@@ -14,6 +14,7 @@ impl Market {
         self.checkers.take_stock(&self.clock, &self.presence);
         self.mark_late();
         self.ring_alarms();
+        self.advance_panels(&reading);
         Ok(Receipt::Applied)
     }
 }

@@ -109,6 +109,7 @@ impl Market {
             late: false,
             finality: None,
             abandonment: None,
+            failing: None,
         };
         rollup.batches.insert(id.sequence, Batch::new(record, profile, manifest).into());
         rollup.next_sequence = id.sequence.next();

@@ -56,6 +56,8 @@ impl Market {
                 self.lease_mut(id).reprieved_until = now + self.rules.lease_clock_step;
             }
             Phase::Expired(term) if phase_ends => self.settle_expiry(id, term),
+            Phase::GivenBack { term, void_at: None } if phase_ends => self.settle_expiry(id, term),
+            Phase::GivenBack { .. } if phase_ends => self.void_waiting_slash(id),
             _ => {}
         }
     }

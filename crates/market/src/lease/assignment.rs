@@ -81,4 +81,7 @@ pub enum LeaseOutcome {
     /// Its proof came in time, and the coordinators could not check it. Nothing is paid or lost.
     #[display("excused, since its proof could not be checked")]
     Excused,
+    /// Its prover could not prove the job. It said so early, or nobody else proved the job either.
+    #[display("given back")]
+    GivenBack,
 }

@@ -21,6 +21,8 @@ impl Market {
         self.pay(Pot::Escrow(batch_id), Pot::Balance(prover), reward, Reason::Reward(id));
         self.end_lease(id, LeaseOutcome::Won { reward }, Some(blob));
         self.release_losers(id.job);
+        self.confirm_waiting_slashes(id.job);
+        self.clear_reports(id.job);
         LeaseOutcome::Won { reward }
     }
 
@@ -33,7 +35,7 @@ impl Market {
             Phase::Held(_) if !lease.overdue && lease.stuck_since().is_none() => {
                 Some((lease.attempt, LeaseOutcome::Cancelled))
             }
-            Phase::Held(_) | Phase::Expired(_) => None,
+            Phase::Held(_) | Phase::Expired(_) | Phase::GivenBack { .. } => None,
         });
         for (attempt, outcome) in released.collect::<Vec<_>>() {
             self.end_lease(LeaseId { job, attempt }, outcome, None);
@@ -43,7 +45,11 @@ impl Market {
     pub(super) fn settle_expiry(&mut self, id: LeaseId, term: Term) {
         // A lease that expires after its batch was abandoned has held nothing up.
         if self.rollups.batch(id.job.batch).abandoned_at.is_some_and(|at| at < term.expires_at) {
-            return self.end_lease(id, LeaseOutcome::Cancelled, None);
+            let outcome = match self.lease_mut(id).phase {
+                Phase::GivenBack { .. } => LeaseOutcome::GivenBack,
+                _ => LeaseOutcome::Cancelled,
+            };
+            return self.end_lease(id, outcome, None);
         }
         let settled_at = self.clock.lease_time();
         let lease = self.lease_mut(id);

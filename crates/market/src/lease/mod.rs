@@ -51,12 +51,18 @@ pub(crate) enum Phase {
     Held(Term),
     /// Past expiry, with its slash not yet settled.
     Expired(Term),
+    /// Given back late. It is slashed at its expiry, unless the job is unproved until `void_at`.
+    GivenBack {
+        term: Term,
+        /// Nothing once the job is proved.
+        void_at: Option<LeaseTime>,
+    },
 }
 
 impl Phase {
     pub(crate) fn term(self) -> Option<Term> {
         match self {
-            Phase::Held(term) | Phase::Expired(term) => Some(term),
+            Phase::Held(term) | Phase::Expired(term) | Phase::GivenBack { term, .. } => Some(term),
             Phase::Offered | Phase::Lapsed => None,
         }
     }
@@ -92,6 +98,9 @@ impl Lease {
             Phase::Held(term) => Some(term.expires_at),
             Phase::Expired(term) => {
                 Some(self.reprieved_until.max(term.expires_at + rules.slash_delay))
+            }
+            Phase::GivenBack { term, void_at } => {
+                void_at.or(Some(term.expires_at + rules.slash_delay))
             }
         }
     }

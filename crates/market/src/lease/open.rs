@@ -53,6 +53,8 @@ pub enum OpenPhase {
     Overdue,
     /// It is past expiry, and its slash has not settled yet.
     Expired,
+    /// Its prover gave it back late. It is slashed if the job is proved.
+    GivenBack,
 }
 
 impl Market {
@@ -84,6 +86,7 @@ fn view(job: JobId, lease: &Lease) -> OpenLease {
         Phase::Held(_) if lease.hinted_by.is_some() => OpenPhase::Silent,
         Phase::Held(_) => OpenPhase::Held,
         Phase::Expired(_) => OpenPhase::Expired,
+        Phase::GivenBack { .. } => OpenPhase::GivenBack,
     };
     let term = lease.phase.term();
     OpenLease {

@@ -11,7 +11,7 @@
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
 
-use super::Lease;
+use super::{Lease, Phase};
 use crate::{Abstention, Blob, LeaseId, LeaseOutcome, LeaseTime, Market, Quorum, Term};
 
 /// How many slash delays the lease of a prover without strikes stays open past its expiry.
@@ -50,7 +50,7 @@ impl Market {
     /// Whether `coordinator`'s abstention on this lease would be news.
     pub fn heeds_abstention(&self, coordinator: Address, id: LeaseId) -> bool {
         self.find_lease(id).is_ok_and(|(_, lease)| {
-            lease.phase.term().is_some()
+            matches!(lease.phase, Phase::Held(_) | Phase::Expired(_))
                 && !lease.unchecked.as_ref().is_some_and(|it| it.includes(coordinator))
         })
     }

@@ -108,7 +108,10 @@ impl Market {
                 self.timing_mut(id.job).lease_ended(true);
             }
             LeaseOutcome::Expired { .. } => self.timing_mut(id.job).lease_ended(true),
-            LeaseOutcome::Cancelled | LeaseOutcome::Lapsed | LeaseOutcome::Excused => {}
+            LeaseOutcome::Cancelled
+            | LeaseOutcome::Lapsed
+            | LeaseOutcome::Excused
+            | LeaseOutcome::GivenBack => {}
         }
     }
 

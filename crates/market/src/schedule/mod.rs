@@ -97,6 +97,9 @@ impl Market {
         let want = match (batch.contest(job.position), self.rules.policy) {
             _ if is_over => Want::Nothing,
             (None, _) => Want::Prover,
+            (Some(contest), _) if self.clock.lease_time() < contest.retry_at => {
+                Want::Review(contest.retry_at)
+            }
             (Some(contest), policy) if contest.active().count() >= policy.most_live_leases() => {
                 Want::Nothing
             }
@@ -104,6 +107,7 @@ impl Market {
             (Some(_), Policy::Timeout | Policy::Duplicate) => Want::Prover,
         };
         self.grant(job, want);
+        self.panels.job_changed(job);
         if is_over {
             self.close_if_settled(job.batch);
         }
@@ -168,6 +172,14 @@ impl Market {
         self.offer(job, prover, self.time_limits(job, prover), reward);
         self.review(job);
         true
+    }
+
+    /// Offers a job to a prover that the scheduler did not choose, out of its rollup's share.
+    pub(crate) fn offer_to(&mut self, job: JobId, prover: Address) {
+        let timing = self.timing(self.rollups.batch(job.batch));
+        self.queue.charge(job.batch.rollup, timing.slot_time(self.reference_time(job)));
+        self.offer(job, prover, self.time_limits(job, prover), self.reward_for(job, prover));
+        self.review(job);
     }
 
     /// Takes a job out of the queue for `span`, so that it does not hold up those behind it.

@@ -158,7 +158,9 @@ impl Queue {
         let (cost, floor) =
             (u128::from(slot_time.0.max(1)), self.most_served.saturating_sub(CREDIT.0.into()));
         let served = self.change_lane(name, |lane, turns| {
-            turns.level = lane.served;
+            if !lane.jobs.is_empty() {
+                turns.level = lane.served;
+            }
             lane.served += cost;
             turns.served = turns.served.max(floor) + cost;
             turns.served

@@ -7,6 +7,7 @@ mod batches;
 mod checkers;
 mod clock;
 mod fees;
+mod give_back;
 mod leases;
 mod ledger;
 mod membership;

@@ -21,7 +21,7 @@ pub const MAX_GROUP: usize = 128;
 /// One proposal for the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
-    /// An order, an announcement, a claim, a consent or an abandon.
+    /// An order, an announcement, a claim, a give-back, a consent or an abandon.
     Request(SignedRequest),
     /// Submissions or deliveries, with the attestations that vouch for them.
     Vetted {

@@ -1,8 +1,8 @@
 //! A client's write, once its signature has been checked.
 
 use coppice_market::{
-    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Market, Order,
-    Preview, Refusal, Signed, Submission, Verdict, Vetted,
+    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, GiveBack, Market,
+    Order, Preview, Refusal, Signed, Submission, Verdict, Vetted,
 };
 use coppice_proof::{Address, Digest, SystemName, Task};
 
@@ -20,6 +20,7 @@ pub enum Request {
     Deliver(Signed<Delivery>),
     Consent(Signed<Consent>),
     Abandon(Signed<Abandon>),
+    GiveBack(Signed<GiveBack>),
 }
 
 /// What a request's bytes have to be checked against.
@@ -54,6 +55,7 @@ macro_rules! on_signed {
             Request::Deliver($signed) => $body,
             Request::Consent($signed) => $body,
             Request::Abandon($signed) => $body,
+            Request::GiveBack($signed) => $body,
         }
     };
 }
@@ -80,6 +82,7 @@ impl Request {
             Action::Deliver(delivery) => Request::Deliver(signed!(delivery)),
             Action::Consent(consent) => Request::Consent(signed!(consent)),
             Action::Abandon(abandon) => Request::Abandon(signed!(abandon)),
+            Action::GiveBack(report) => Request::GiveBack(signed!(report)),
             Action::Hello(_) => return Err(Malformed::new("a hello only opens Work").into()),
         })
     }
@@ -102,6 +105,7 @@ impl Request {
             Request::Order(_)
             | Request::Announce(_)
             | Request::Claim(_)
+            | Request::GiveBack(_)
             | Request::Consent(_)
             | Request::Abandon(_) => None,
         }
@@ -120,6 +124,7 @@ impl Request {
             Request::Order(signed) => map(market.preview_order(signed)?, no_bytes),
             Request::Announce(signed) => map(market.preview_announcement(signed)?, no_bytes),
             Request::Claim(signed) => map(market.preview_claim(signed)?, no_bytes),
+            Request::GiveBack(signed) => map(market.preview_give_back(signed)?, no_bytes),
             Request::Consent(signed) => map(market.preview_consent(signed)?, no_bytes),
             Request::Abandon(signed) => map(market.preview_abandon(signed)?, no_bytes),
             Request::Submit(signed) => map(market.preview_submission(signed)?, Terms::Batch),
@@ -135,6 +140,7 @@ impl Request {
             Request::Order(signed) => Some(Command::Order(signed)),
             Request::Announce(signed) => Some(Command::Announce(signed)),
             Request::Claim(signed) => Some(Command::Claim(signed)),
+            Request::GiveBack(signed) => Some(Command::GiveBack(signed)),
             Request::Consent(signed) => Some(Command::Consent(signed)),
             Request::Abandon(signed) => Some(Command::Abandon(signed)),
             Request::Submit(_) | Request::Deliver(_) => None,

@@ -50,9 +50,10 @@ structs! {
     AbandonReceipt { next, count, refund, reserved }
     Admission { batch, admitted_at, deadline, fee, handling_fee, start, end, rewind }
     BatchRecord as Batch {
-        admission, data, transaction_count, sealed_at, late, finality, abandonment
+        admission, data, transaction_count, sealed_at, late, finality, abandonment, failing
     }
     Abandonment { at, next_epoch, refund, reserved }
+    Failing { position, cause }
     Finality { at, refund, root }
     BatchView as BatchStatus { record, levels, estimate }
     LevelProgress { jobs, leased, proved }
@@ -62,12 +63,14 @@ structs! {
     Assignment { lease, task, work, reward, bond, offered_at, time_allowed, expires_at }
     Claim { lease, terms }
     Delivery { lease, terms, proof }
+    GiveBack { lease, terms, cause }
     Term { claimed_at, expires_at }
     LeaseRecord { lease, prover, offered_at, term, ended_at, outcome, proof }
 
     // work.proto
     Announcement { serial, slots, systems }
-    ProverView as Prover { announcement_serial, slots, systems, standing, tally, assignments }
+    ProverView as Prover { announcement_serial, slots, systems, standing, tally, assignments, waiting_bonds }
+    WaitingBond { lease, bond }
     Tally { won, expired, forged, rewards, slashed }
     Hello { serial }
     Heartbeat { leases }
@@ -126,7 +129,7 @@ structs! {
 oneofs! {
     Action in action {
         Order(order), Announce(announce), Claim(claim), Submit(submit), Deliver(deliver),
-        Hello(hello), Consent(consent), Abandon(abandon)
+        Hello(hello), Consent(consent), Abandon(abandon), GiveBack(give_back)
     }
     BatchPiece in batch_piece { Request(request), Chunk(chunk) }
     WorkReport in work_report { Hello(hello), Heartbeat(heartbeat), Errand(errand) }
@@ -141,7 +144,7 @@ oneofs! {
     }
     LeaseOutcome in lease_outcome {
         Won { reward }, Discharged, Cancelled, Lapsed, Expired { slashed }, Forged { slashed },
-        Excused
+        Excused, GivenBack
     }
     Notice in notice { Welcome(welcome), Offered(offered), Lapsed(lapsed), Ended(ended), Slowdown(slowdown) }
     JobInputs in job_inputs { Leaf(leaf), Merge(merge) }
@@ -155,14 +158,31 @@ oneofs! {
 
 enums! {
     Stage { Learning, Joint }
-    BatchChange { Admitted, Late, Final, Abandoned }
+    BatchChange { Admitted, Late, Final, Abandoned, Failing }
     Standing { Ready, Busy, Stopped, Paused, ShortOfStake }
-    OpenPhase { Offered, Lapsed, Held, Silent, Overdue, Expired }
+    OpenPhase { Offered, Lapsed, Held, Silent, Overdue, Expired, GivenBack }
     Outlook {
         NotStarted, ShortOfStake, Stopped, Paused, NoDemand, HeldBack, Distrusted, Outpaced,
         OnTrial, InReserve, InLine, Busy
     }
 }
+
+// The cause is only advice, so one that is absent, or from a later version, is no error.
+convert!(
+    FailureCause as i32,
+    |cause| i32::from(match cause {
+        FailureCause::Other => proto::FailureCause::Unspecified,
+        FailureCause::OutOfMemory => proto::FailureCause::OutOfMemory,
+        FailureCause::OutOfTime => proto::FailureCause::OutOfTime,
+        FailureCause::InvalidInput => proto::FailureCause::InvalidInput,
+    }),
+    |number| Ok(match proto::FailureCause::try_from(number) {
+        Ok(proto::FailureCause::Unspecified) | Err(_) => FailureCause::Other,
+        Ok(proto::FailureCause::OutOfMemory) => FailureCause::OutOfMemory,
+        Ok(proto::FailureCause::OutOfTime) => FailureCause::OutOfTime,
+        Ok(proto::FailureCause::InvalidInput) => FailureCause::InvalidInput,
+    })
+);
 
 wrapped! {
     bool as MembershipQuery.local;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
 use bytes::Bytes;
-use coppice_market::{Assignment, LeaseId, LeaseOutcome, LeaseTime, Span};
+use coppice_market::{Assignment, FailureCause, LeaseId, LeaseOutcome, LeaseTime, Span};
 
 /// Something for the session to do.
 #[derive(Debug, PartialEq, Eq)]
@@ -15,6 +15,7 @@ pub(crate) enum Action {
     Prove(Box<Assignment>),
     Claim(LeaseId),
     Deliver(LeaseId, Bytes),
+    GiveBack(LeaseId, FailureCause),
     StopProving(LeaseId),
     /// Tell of the end of a lease. The outcome is missing if the notice was lost.
     Conclude(LeaseId, Option<LeaseOutcome>),
@@ -33,6 +34,9 @@ enum Progress {
     Proving,
     /// The proof waits for its claim: a delivery that overtook it would be refused.
     Proved(Bytes),
+    /// The report waits for the claim too, so that the answers come in one order.
+    Failed(FailureCause),
+    /// The proof or the report is on its way.
     Delivering,
     GaveUp,
 }
@@ -42,14 +46,17 @@ enum Progress {
 pub(crate) struct Book {
     held: BTreeMap<LeaseId, Lease>,
     ended: Recent,
+    /// These may not end for a long time, and a list that was made earlier still has them.
+    given_back: Recent,
     actions: VecDeque<Action>,
     draining: bool,
 }
 
 impl Book {
     pub(crate) fn new(slots: u32) -> Self {
-        let ended = Recent { capacity: 2 * slots as usize + 8, ..Recent::default() };
-        Self { held: BTreeMap::new(), ended, actions: VecDeque::new(), draining: false }
+        let recent = || Recent { capacity: 2 * slots as usize + 8, ..Recent::default() };
+        let (held, actions) = Default::default();
+        Self { held, ended: recent(), given_back: recent(), actions, draining: false }
     }
 
     pub(crate) fn next_action(&mut self) -> Option<Action> {
@@ -80,7 +87,8 @@ impl Book {
     /// An offer has arrived, or a lease has been listed.
     pub(crate) fn assigned(&mut self, assignment: Box<Assignment>) {
         let Assignment { lease: id, time_allowed, expires_at, .. } = *assignment;
-        let known = self.held.contains_key(&id) || self.ended.contains(id);
+        let known =
+            self.held.contains_key(&id) || self.ended.contains(id) || self.given_back.contains(id);
         if known || (self.draining && expires_at.is_none()) {
             return;
         }
@@ -94,6 +102,7 @@ impl Book {
     /// A lease that was said to have ended has not.
     pub(crate) fn reopened(&mut self, assignment: Assignment) {
         self.ended.remove(assignment.lease);
+        self.given_back.remove(assignment.lease);
         self.assigned(Box::new(assignment));
     }
 
@@ -108,6 +117,17 @@ impl Book {
     /// No proof will come. The lease stays in the book, so that it is not started again.
     pub(crate) fn gave_up(&mut self, id: LeaseId) {
         self.advance(id, |lease| lease.progress = Progress::GaveUp);
+    }
+
+    /// The job cannot be proved here, and is to be given back.
+    pub(crate) fn failed(&mut self, id: LeaseId, cause: FailureCause) {
+        self.advance(id, |lease| lease.progress = Progress::Failed(cause));
+    }
+
+    /// The market has taken the job back. The lease ends now or much later.
+    pub(crate) fn given_back(&mut self, id: LeaseId) {
+        self.release(id);
+        self.given_back.insert(id);
     }
 
     /// The market has no more use for our work on this lease.
@@ -147,14 +167,16 @@ impl Book {
         self.held.iter().filter(|(_, lease)| lease.progress != Progress::GaveUp).map(|(&id, _)| id)
     }
 
-    /// Changes a lease if it is still held, and delivers once it is both claimed and proved.
+    /// Changes a lease if it is still held, and sends its result once the claim is granted.
     fn advance(&mut self, id: LeaseId, change: impl FnOnce(&mut Lease)) {
         let Some(lease) = self.held.get_mut(&id) else { return };
         change(lease);
-        if let (Some(_), Progress::Proved(proof)) = (lease.expires_at, &mut lease.progress) {
-            self.actions.push_back(Action::Deliver(id, mem::take(proof)));
-            lease.progress = Progress::Delivering;
-        }
+        self.actions.push_back(match (lease.expires_at, &mut lease.progress) {
+            (Some(_), Progress::Proved(proof)) => Action::Deliver(id, mem::take(proof)),
+            (Some(_), Progress::Failed(cause)) => Action::GiveBack(id, *cause),
+            _ => return,
+        });
+        lease.progress = Progress::Delivering;
     }
 }
 

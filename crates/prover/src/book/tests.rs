@@ -152,3 +152,18 @@ fn a_welcome_that_overtakes_a_receipt_leaves_the_ending_to_it() {
     book.ended(id(0), WON);
     assert_eq!(actions(&mut book), [Conclude(id(0), Some(WON))]);
 }
+
+#[test]
+fn a_failed_job_is_given_back_once_and_its_lease_ends_later() {
+    let mut book = claiming();
+    book.failed(id(0), FailureCause::OutOfMemory);
+    book.granted(id(0), EXPIRY);
+    assert_eq!(actions(&mut book), [GiveBack(id(0), FailureCause::OutOfMemory)]);
+
+    book.given_back(id(0));
+    book.welcomed(LeaseTime(110), vec![lease(0)]);
+    book.drain();
+    assert!(actions(&mut book).is_empty() && book.is_drained());
+    book.ended(id(0), LeaseOutcome::GivenBack);
+    assert_eq!(actions(&mut book), [Conclude(id(0), Some(LeaseOutcome::GivenBack))]);
+}

@@ -1,20 +1,25 @@
 //! Doing a job properly: trust no input, and deliver nothing unchecked.
 
+mod breaker;
+mod deadlines;
+
 use std::future::pending;
-use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_market::Assignment;
+use coppice_market::{Assignment, FailureCause};
 use coppice_proof::{
     Cancelled, CheckError, Proof, ProofSystem, ProveError, SystemName, Systems, Task,
 };
 use coppice_protocol::JobInputs;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use self::breaker::Breaker;
 use crate::{GaveUp, Job, Worker};
 
 /// Enough to get past the largest minority of a seven-node network, with one to spare.
@@ -24,10 +29,15 @@ const TRIES: usize = 5;
 const RECOVERY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Fetches a job's inputs, checks them, proves on a blocking thread, and checks its own proof.
+/// It gives back a job that its proof system fails, or that it cannot finish before expiry.
 #[derive(Clone, Debug)]
 pub struct HonestWorker {
     systems: Systems,
     is_inline: bool,
+    breaker: Arc<parking_lot::Mutex<Breaker>>,
+    jobs_in_hand: Arc<AtomicUsize>,
+    /// Second tries run one at a time, so that a job which kills the backend fails no other twice.
+    second_try: Arc<Mutex<()>>,
 }
 
 /// Why one try at a job gave no proof.
@@ -42,10 +52,23 @@ enum Setback {
     Interrupted(ProveError),
 }
 
+impl From<Setback> for GaveUp {
+    fn from(setback: Setback) -> Self {
+        let reason = setback.to_string();
+        let cause = match setback {
+            Setback::BadInputs(_) => FailureCause::InvalidInput,
+            _ if reason.to_lowercase().contains("out of memory") => FailureCause::OutOfMemory,
+            _ => FailureCause::Other,
+        };
+        Self::failed(cause, reason)
+    }
+}
+
 impl HonestWorker {
     /// A worker that runs `systems`.
     pub fn new(systems: Systems) -> Self {
-        Self { systems, is_inline: false }
+        let (breaker, jobs_in_hand, second_try) = Default::default();
+        Self { systems, is_inline: false, breaker, jobs_in_hand, second_try }
     }
 
     /// Proves on the caller's own thread, so that a simulation stays repeatable.
@@ -54,36 +77,56 @@ impl HonestWorker {
         Self { is_inline: true, ..self }
     }
 
-    /// A backend that is down has until the lease's `expiry` to come back.
-    async fn keep_trying(
+    /// A late give-back costs the bond if anybody proves the job. So a failure that may have been
+    /// an accident, or another job's doing, gets a second try once the backend has passed its test.
+    async fn try_twice(&self, system: &Arc<dyn ProofSystem>, job: &Job) -> Result<Bytes, GaveUp> {
+        let setback = match self.try_once(system, job).await? {
+            Ok(proof) => return Ok(proof),
+            Err(setback) => setback,
+        };
+        let is_the_jobs_fault = match setback {
+            Setback::BadInputs(_) => true,
+            Setback::Interrupted(ProveError::Unable(_)) => self.has_one_job(),
+            Setback::Interrupted(_) | Setback::BadProof(_) => false,
+        };
+        if is_the_jobs_fault || deadlines::is_early(job).await {
+            return Err(setback.into());
+        }
+        let _turn = self.second_try.lock().await;
+        while system.outage().is_some() {
+            sleep(RECOVERY_PAUSE).await;
+        }
+        Ok(self.try_once(system, job).await??)
+    }
+
+    fn has_one_job(&self) -> bool {
+        self.jobs_in_hand.load(Ordering::Relaxed) == 1
+    }
+
+    /// Inputs count as bad only when [`TRIES`] coordinators in turn have given no better ones.
+    async fn try_once(
         &self,
         system: &Arc<dyn ProofSystem>,
         job: &Job,
-        expiry: Instant,
-    ) -> Result<Bytes, GaveUp> {
-        let mut tries_left = TRIES;
-        while tries_left > 0 {
+    ) -> Result<Result<Bytes, Setback>, GaveUp> {
+        let (mut rejected, mut complaint) = (None, String::new());
+        for _ in 0..TRIES {
             let inputs = job.inputs().await?;
-            let (prover, task) = (Arc::clone(system), job.assignment().task.clone());
-            let work = move |cancelled: Cancelled<'_>| attempt(&*prover, &task, &inputs, cancelled);
-            let attempt = if self.is_inline { work(&|| false) } else { blocking(work).await? };
-            let setback = match attempt {
-                Ok(proof) => return Ok(proof),
-                Err(setback) => setback,
-            };
-            tracing::warn!(lease = %job.assignment().lease, %setback, "a try at a job failed");
-            system.doubt();
-            match setback {
-                Setback::BadInputs(_) => job.reject_inputs().await,
-                Setback::BadProof(_) => {}
-                Setback::Interrupted(_) => {
-                    until_fit(&**system, expiry).await?;
-                    continue;
+            if rejected.as_ref() != Some(&inputs) {
+                let (prover, task) = (Arc::clone(system), job.assignment().task.clone());
+                let given = rejected.insert(inputs).clone();
+                let work = move |stop: Cancelled<'_>| attempt(&*prover, &task, &given, stop);
+                let attempt = if self.is_inline { work(&|| false) } else { blocking(work).await? };
+                if let Err(setback) = &attempt {
+                    tracing::warn!(lease = %job.assignment().lease, %setback, "a try at a job failed");
+                    system.doubt();
                 }
+                let Err(Setback::BadInputs(reason)) = attempt else { return Ok(attempt) };
+                complaint = reason;
             }
-            tries_left -= 1;
+            job.reject_inputs().await;
         }
-        Err(GaveUp::because(format!("{TRIES} tries failed")))
+        Ok(Err(Setback::BadInputs(complaint)))
     }
 }
 
@@ -91,7 +134,8 @@ impl HonestWorker {
 impl Worker for HonestWorker {
     fn systems(&self) -> Vec<SystemName> {
         let fit = self.systems.iter().filter(|system| system.outage().is_none());
-        fit.map(|system| system.name()).collect()
+        let names = fit.map(|system| system.name());
+        names.filter(|&name| !self.breaker.lock().is_open(name, Instant::now())).collect()
     }
 
     async fn systems_change_from(&self, known: &[SystemName]) {
@@ -104,29 +148,43 @@ impl Worker for HonestWorker {
     }
 
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
-        let Assignment { task, time_allowed, .. } = job.assignment();
+        let Assignment { task, lease, .. } = job.assignment();
         let system = self.systems.get(task.profile.system).map_err(GaveUp::because)?;
-        let expiry = Instant::now() + (*time_allowed).into();
-        let mut proving = pin!(self.keep_trying(system, job, expiry));
-        if system.is_remote() {
-            // A backend that hangs must be out before the lease's slot is offered another job.
-            match timeout_at(expiry, &mut proving).await {
-                Ok(proof) => return proof,
-                Err(_) => system.doubt(),
+        let _in_hand = InHand::count(&self.jobs_in_hand);
+        let proof = tokio::select! {
+            biased;
+            proof = self.try_twice(system, job) => proof,
+            () = deadlines::until_expiry_is_near(job) => {
+                // A backend that hangs must be out before the lease's slot is offered another job.
+                system.doubt();
+                Err(GaveUp::failed(FailureCause::OutOfTime, "the lease is about to expire"))
             }
+        };
+        match &proof {
+            Ok(_) => self.breaker.lock().proved(system.name(), lease.job),
+            Err(GaveUp { cause: Some(_), .. }) if system.is_remote() => {
+                self.breaker.lock().failed(system.name(), lease.job, Instant::now());
+            }
+            Err(_) => {}
         }
-        proving.await
+        proof
     }
 }
 
-async fn until_fit(system: &dyn ProofSystem, expiry: Instant) -> Result<(), GaveUp> {
-    while Instant::now() < expiry {
-        sleep(RECOVERY_PAUSE).await;
-        if system.outage().is_none() {
-            return Ok(());
-        }
+/// Counts one job until it is dropped.
+struct InHand<'a>(&'a AtomicUsize);
+
+impl<'a> InHand<'a> {
+    fn count(jobs: &'a AtomicUsize) -> Self {
+        jobs.fetch_add(1, Ordering::Relaxed);
+        Self(jobs)
     }
-    Err(GaveUp::because("the proof system did not come back in time"))
+}
+
+impl Drop for InHand<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 /// Runs `work` on a blocking thread, and tells it to stop if this future is dropped.

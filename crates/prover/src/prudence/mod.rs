@@ -9,7 +9,7 @@ mod speed;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{Amount, Assignment, LeaseId, LeaseOutcome, Span};
+use coppice_market::{Amount, Assignment, FailureCause, LeaseId, LeaseOutcome, Span, WaitingBond};
 use coppice_proof::SystemName;
 use tokio::time::Instant;
 
@@ -22,7 +22,8 @@ const LONGEST_REST: Duration = Duration::from_mins(10);
 /// How careful a prover's owner wants it to be.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Caution {
-    /// The most for its bonds in hand, plus what it has lost since it started and not earned back.
+    /// The most for its bonds, in hand or waiting after a give-back, plus what it has lost since it
+    /// started and not earned back.
     pub max_at_risk: Option<Amount>,
     /// For each proof system, this machine's time over the reference prover's, with all slots busy.
     pub paces: BTreeMap<SystemName, f64>,
@@ -48,6 +49,8 @@ pub(crate) struct Prudence {
     max_at_risk: Option<Amount>,
     speed: Speed,
     taken: BTreeMap<LeaseId, Taken>,
+    /// The bonds of leases that were given back and have not ended.
+    waiting: BTreeMap<LeaseId, Amount>,
     /// What has been lost, and not earned back since.
     deficit: Amount,
     /// The prover's lifetime slashes, as far as `deficit` has taken them in.
@@ -62,6 +65,7 @@ impl Prudence {
             max_at_risk,
             speed: Speed::new(paces),
             taken: BTreeMap::new(),
+            waiting: BTreeMap::new(),
             deficit: Amount::ZERO,
             slashed: None,
             rest: SHORTEST_REST,
@@ -86,7 +90,8 @@ impl Prudence {
 
     fn check_risk(&self, offer: &Assignment) -> Result<(), Qualm> {
         let bonds = self.taken.values().map(|taken| taken.assignment.bond);
-        let bonded = bonds.fold(Amount::ZERO, Amount::saturating_add);
+        let bonded =
+            bonds.chain(self.waiting.values().copied()).fold(Amount::ZERO, Amount::saturating_add);
         let (bond, lost) = (offer.bond, self.deficit);
         match self.max_at_risk {
             Some(most) if bond > most.saturating_sub(bonded).saturating_sub(lost) => {
@@ -113,19 +118,40 @@ impl Prudence {
         self.slashed = Some(slashed.max(known));
     }
 
+    /// Takes the market's list of waiting bonds, which covers earlier runs and lost notices. A lease
+    /// that it still lists as `open` was given back after the list was made.
+    pub(crate) fn recount(&mut self, waiting: &[WaitingBond], open: &[Assignment]) {
+        self.waiting.retain(|&lease, _| open.iter().any(|it| it.lease == lease));
+        let known = waiting.iter().filter(|it| !self.taken.contains_key(&it.lease));
+        self.waiting.extend(known.map(|it| (it.lease, it.bond)));
+    }
+
     pub(crate) fn follow(&mut self, lease: LeaseId, step: Step<'_>, now: Instant) {
         match step {
             Step::Offered(assignment) | Step::Resumed(assignment) => {
                 let taken = Taken { assignment: assignment.clone(), proving_since: Some(now) };
                 self.taken.insert(lease, taken);
+                self.waiting.remove(&lease);
             }
             Step::Delivering => self.time(lease, now),
+            // The job takes at least this long.
+            Step::GivingBack(FailureCause::OutOfTime) => self.time(lease, now),
+            Step::GivenBack => {
+                let taken = self.taken.remove(&lease);
+                self.waiting.extend(taken.map(|taken| (lease, taken.assignment.bond)));
+            }
             Step::Ended(outcome) => {
                 self.settle(lease, outcome, now);
                 self.release(lease, now);
             }
-            Step::Declined | Step::DeliveryRefused | Step::Gone => self.release(lease, now),
-            Step::Passed(_) | Step::Claiming | Step::Leased { .. } | Step::Delivered { .. } => {}
+            Step::Declined | Step::DeliveryRefused | Step::GiveBackRefused | Step::Gone => {
+                self.release(lease, now)
+            }
+            Step::Passed(_)
+            | Step::Claiming
+            | Step::Leased { .. }
+            | Step::Delivered { .. }
+            | Step::GivingBack(_) => {}
         }
     }
 
@@ -151,7 +177,7 @@ impl Prudence {
 
     /// There is room for another bond, so a rest need not go on.
     fn release(&mut self, lease: LeaseId, now: Instant) {
-        if self.taken.remove(&lease).is_some() {
+        if self.taken.remove(&lease).is_some() || self.waiting.remove(&lease).is_some() {
             self.rests_until = self.rests_until.map(|_| now);
         }
     }

@@ -109,3 +109,22 @@ fn a_gateway_that_names_impossible_sums_does_not_stop_the_daemon() {
     }
     assert!(story.takes(3));
 }
+
+#[test]
+fn a_bond_that_waits_after_a_give_back_is_at_risk_until_its_lease_ends() {
+    let mut story = Story::risking(12);
+    assert!(story.takes(0) && story.takes(1));
+    story.step(0, Step::GivenBack);
+    assert!(!story.takes(2));
+    story.step(0, Step::Ended(LeaseOutcome::GivenBack));
+    assert!(story.takes(3));
+}
+
+#[test]
+fn waiting_bonds_are_counted_afresh_at_each_welcome() {
+    let mut story = Story::risking(6);
+    story.prudence.recount(&[WaitingBond { lease: offer(0).lease, bond: Amount(6) }], &[]);
+    assert!(!story.takes(1));
+    story.prudence.recount(&[], &[]);
+    assert!(story.takes(2));
+}

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
 use coppice_client::Client;
-use coppice_market::{BatchRecord, BatchView, LevelProgress, Rewind};
+use coppice_market::{BatchRecord, BatchView, Failing, LevelProgress, Rewind};
 use coppice_proof::BatchQuery;
 use coppice_protocol::ApiError;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -90,6 +90,7 @@ pub(super) fn outlook(view: &BatchView) -> String {
         (None, Some(estimate)) => format!("expected at {}", date(estimate)),
         (None, None) => "waiting for provers".into(),
     };
+    let stand = failure(&view.record).unwrap_or(stand);
     match (late, finality) {
         (true, _) => format!("{stand}, LATE for {deadline}"),
         (false, Some(_)) => format!("{stand}, on time"),
@@ -106,6 +107,12 @@ pub(super) fn rewound_to(Rewind { after, .. }: Rewind) -> String {
         Some(sequence) => format!("rewound to the state after batch {sequence}"),
         None => "rewound to the state at registration".into(),
     }
+}
+
+/// Which job is failing on every prover and why, if one is.
+pub(super) fn failure(record: &BatchRecord) -> Option<String> {
+    let Failing { position, cause } = record.failing.filter(|_| record.is_open())?;
+    Some(format!("FAILING: provers cannot prove job {position} ({cause})"))
 }
 
 /// Gives a late batch its own exit status, after its result has been printed.

@@ -87,6 +87,10 @@ pub(crate) fn describe(RollupEvent { time, change, batch, .. }: &RollupEvent) ->
             format!("{name} accepted, with {count} transactions{rewound}")
         }
         BatchChange::Late => format!("{name} is LATE, and goes on proving"),
+        BatchChange::Failing => {
+            let failure = progress::failure(batch).unwrap_or_else(|| "FAILING".into());
+            format!("{name} is {failure}")
+        }
         BatchChange::Final if batch.late => format!("{name} FINAL after {age}, late"),
         BatchChange::Final => format!("{name} FINAL after {age}, on time"),
         BatchChange::Abandoned => format!("{name} ABANDONED by its operator after {age}"),

@@ -164,3 +164,47 @@ fn a_prover_whose_backend_is_broken_stops_claiming_and_resumes() {
     operator.run("coppice batch watch real/1");
     assert_eq!((prover.view()["tally"]["won"].take(), slashes(&operator)), (json!(6), json!(0)));
 }
+
+#[test]
+fn a_job_that_runs_out_of_memory_everywhere_is_shown_as_failing_and_stops_no_prover() {
+    let network = Network::with_backend(3, &[BRISK]);
+    let operator = operator(&network);
+    operator.run("coppice rollup register bad --system example --depth 0 && echo poison > bad.txt");
+    let provers = [(); 2].map(|()| Prover::start(&network, "out-of-memory"));
+    provers.iter().for_each(|prover| prover.wait_until_it_runs(&["example"]));
+
+    let events = operator.start("coppice batch watch bad --cursor 0");
+    let submission = operator.start("coppice batch submit --rollup bad --wait bad.txt");
+    let told = "FAILING: provers cannot prove job 0.0 (out of memory)";
+    events.read_until(told);
+    eventually("the submitter is told", || submission.log().contains(told));
+    assert!(operator.run("coppice batch status bad/0").contains(told));
+
+    // The job that failed was the first that either backend had.
+    prove(&operator, "real");
+    assert_eq!(slashes(&operator), 0);
+}
+
+#[test]
+fn a_backend_that_passes_its_test_and_fails_every_real_job_stops_claiming() {
+    let network = Network::with_backend(3, &[]);
+    let (operator, prover) = (operator(&network), Prover::start(&network, "fails-merging"));
+    operator.run("coppice rollup register other --system example --depth 1");
+    operator.run("coppice batch submit --rollup real batch.txt");
+    operator.run("coppice batch submit --rollup other batch.txt");
+    eventually("it rests", || prover.terminal.log().contains("no offers are taken"));
+    prover.wait_until_it_runs(&[]);
+
+    prover.owner.write("flaw", "");
+    operator.run("coppice batch watch real/0 && coppice batch watch other/0");
+}
+
+#[test]
+fn a_job_that_never_finishes_is_given_back_before_its_lease_expires() {
+    let network = Network::with_backend(3, &[("lease_allowance", 25_000)]);
+    let (operator, prover) = (operator(&network), Prover::start(&network, "never-finishes"));
+    operator.run("coppice rollup register bad --system example --depth 0 && echo poison > bad.txt");
+    operator.run("coppice batch submit --rollup bad bad.txt");
+    eventually("its bond waits", || prover.view()["waiting_bonds"][0].is_object());
+    assert!(prover.terminal.log().contains("giving the job back: out of time"));
+}

@@ -169,3 +169,15 @@ fn a_frozen_program_is_replaced_and_a_dropped_backend_leaves_none() {
     drop(backend);
     eventually("all have ended", || !bench.starts().into_iter().any(is_running));
 }
+
+#[test]
+fn a_job_that_failed_is_not_the_test_of_its_backend() {
+    let (bench, (mut task, _)) = (Bench::new("out-of-memory"), leaf(ADA));
+    let (backend, poison) = (bench.backend(Purpose::Prove), Transactions::new(["poison"]).unwrap());
+    let manifest = example().describe(&task.profile, State(Digest::ZERO), &poison).unwrap();
+    task.statement = manifest.leaf_statement(task.statement.job.batch, 0);
+    let failure = ProveError::Unable("out of memory".into());
+    assert_eq!(backend.prove_leaf(&task, poison.bytes(), NEVER), Err(failure));
+    eventually("it is fit again", || backend.outage().is_none());
+    assert_eq!(bench.starts().len(), 1);
+}

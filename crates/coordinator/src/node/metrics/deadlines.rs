@@ -15,6 +15,7 @@ struct Outlook {
     backlog_limit: f64,
     window: f64,
     slack: f64,
+    failing: f64,
 }
 
 pub(super) fn measure(market: &Market, scrape: &mut Scrape) {
@@ -34,6 +35,8 @@ pub(super) fn measure(market: &Market, scrape: &mut Scrape) {
     gauges("coppice_window_seconds", "From a seal to its deadline", |it| it.window);
     let help = "How long before their deadlines the open batches should be final, at worst";
     gauges("coppice_deadline_slack_seconds", help, |it| it.slack);
+    let help = "Open batches with a job that no prover can prove";
+    gauges("coppice_failing_batches", help, |it| it.failing);
 }
 
 /// The oldest open batch has the nearest deadline, and the newest has the most work ahead of it.
@@ -52,6 +55,7 @@ fn outlook(market: &Market, rollup: &RollupView) -> Outlook {
         backlog_limit: rollup.registration.backlog_limit.into(),
         window: seconds(rollup.registration.window),
         slack: slacks.fold(f64::INFINITY, f64::min),
+        failing: market.failing_batches(name) as f64,
     }
 }
 

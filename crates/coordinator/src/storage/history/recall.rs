@@ -31,6 +31,9 @@ impl Storage {
                 (!batches.is_empty()).then(|| signed.request.answer(&batches))
             }
             Request::Claim(signed) => Some(lease(signed.request.lease).await?.answer_claim(signed)),
+            Request::GiveBack(signed) => {
+                Some(lease(signed.request.lease).await?.answer_give_back(signed))
+            }
             Request::Deliver(signed) => {
                 Some(lease(signed.request.lease).await?.answer_delivery(signed))
             }

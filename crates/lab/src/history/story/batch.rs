@@ -18,6 +18,7 @@ pub(crate) struct BatchStory {
     pub(crate) record: Option<BatchRecord>,
     pub(crate) seen_admitted: Option<Duration>,
     pub(crate) seen_late: Option<Duration>,
+    pub(crate) seen_failing: Option<Duration>,
     pub(crate) seen_final: Option<Duration>,
     /// A bit for each job whose story was settled and forgotten.
     closed: [u64; Depth::FULL.jobs().div_ceil(64)],
@@ -35,6 +36,7 @@ impl BatchStory {
         let seen = match event.change {
             BatchChange::Admitted => &mut self.seen_admitted,
             BatchChange::Late => &mut self.seen_late,
+            BatchChange::Failing => &mut self.seen_failing,
             BatchChange::Final => &mut self.seen_final,
             BatchChange::Abandoned => return self.record = Some(event.batch),
         };

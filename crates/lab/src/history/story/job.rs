@@ -32,6 +32,8 @@ pub(crate) struct LeaseStory {
     pub(crate) honest_work: Duration,
     pub(crate) valid_proof_sent: Option<Duration>,
     pub(crate) forgery_sent: Option<Duration>,
+    pub(crate) give_back_sent: Option<Duration>,
+    pub(crate) give_back_acknowledged: Option<Duration>,
     /// When the latest proof was sent. A daemon that restarts proves and sends again, and can get
     /// no answer to what it sent before.
     last_sent: Duration,
@@ -104,6 +106,8 @@ impl LeaseStory {
             honest_work: Duration::ZERO,
             valid_proof_sent: None,
             forgery_sent: None,
+            give_back_sent: None,
+            give_back_acknowledged: None,
             last_sent: Duration::ZERO,
             delivery_refused: None,
             ended: None,
@@ -129,6 +133,8 @@ impl LeaseStory {
                 first(if valid { &mut self.valid_proof_sent } else { &mut self.forgery_sent }, at);
                 self.last_sent = at;
             }
+            Step::GivingBack => first(&mut self.give_back_sent, at),
+            Step::GivenBack => first(&mut self.give_back_acknowledged, at),
             Step::DeliveryRefused => first(&mut self.delivery_refused, self.last_sent..at),
             Step::Ended(outcome) if self.outcome().is_some_and(|known| known != outcome) => {
                 self.revised = Some(outcome);

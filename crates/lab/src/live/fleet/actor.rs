@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_backend::Purpose;
-use coppice_market::LeaseId;
+use coppice_market::{FailureCause, LeaseId};
 use coppice_proof::{Address, Digest, ProofSystem, StandIn, SystemName, Systems};
 use coppice_prover::{GaveUp, HonestWorker, Job, Observer, Worker};
 use parking_lot::Mutex;
@@ -122,13 +122,23 @@ impl Worker for Actor {
         let expires = clock.now() + clock.0.length(assignment.time_allowed);
         // No real prover could start before its inputs came, so fetching them is not proving time.
         job.inputs().await?;
+        let heeds_due_times = self.character.lock().heeds_due_times();
+        let times = if heeds_due_times { job.times().await } else { None };
         let start = clock.now();
         let plan = self.character.lock().plan(Opportunity {
             now: start,
             level: assignment.lease.job.position.level,
             work: Duration::from_millis(assignment.work.0),
             expires_in: expires.saturating_sub(start),
+            due_in: times.map_or(Duration::ZERO, |it| clock.0.length(it.due_at - it.now)),
+            is_poisoned: false,
         });
+        if let Some(delay) = plan.gives_back_after {
+            let _effort = Effort { actor: self, lease: assignment.lease, plan, start };
+            self.keep_busy_until(start + plan.proving).await;
+            clock.sleep_until(start + delay).await;
+            return Err(GaveUp::failed(FailureCause::OutOfMemory, "the scenario fails this job"));
+        }
 
         let proof = self.make_proof(job, plan, start).await?;
         match (plan.delivers_after, plan.silent_after) {
@@ -156,11 +166,17 @@ impl Observer for Actor {
             Told::Declined => Step::Declined,
             Told::Delivering => Step::Delivering { valid: !take_forged() },
             Told::DeliveryRefused => Step::DeliveryRefused,
+            Told::GivingBack(_) => Step::GivingBack,
+            Told::GivenBack => Step::GivenBack,
             Told::Ended(outcome) => {
                 take_forged();
                 Step::Ended(outcome)
             }
-            Told::Passed(_) | Told::Resumed(_) | Told::Delivered { .. } | Told::Gone => return,
+            Told::Passed(_)
+            | Told::Resumed(_)
+            | Told::Delivered { .. }
+            | Told::GiveBackRefused
+            | Told::Gone => return,
         };
         self.record(lease, step);
     }

@@ -38,6 +38,7 @@ impl Observer for Diary {
                 pages.is_holding_back = true;
                 *pages.endings.entry("passed").or_default() += 1;
             }
+            Step::GivingBack(cause) => tracing::warn!(%lease, "giving the job back: {cause}"),
             Step::Ended(outcome) => pages.note(lease, outcome),
             Step::Gone => {
                 tracing::warn!(%lease, "ended while out of touch; see `coppice prover status`");
@@ -64,6 +65,7 @@ impl Pages {
             LeaseOutcome::Excused => {
                 ("excused", "its proof could not be checked; nothing is lost".into())
             }
+            LeaseOutcome::GivenBack => ("given_back", "it was given back; nothing is lost".into()),
             LeaseOutcome::Expired { slashed } => {
                 self.lost = self.lost.saturating_add(slashed);
                 ("expired", format!("lost {slashed}, since no proof came before the lease expired"))

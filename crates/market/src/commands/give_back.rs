@@ -1,0 +1,121 @@
+//! A prover reports that it cannot prove a job. The job is offered again at once.
+//!
+//! | when | what it costs |
+//! |---|---|
+//! | before the claim, or within a quarter of the time to due | as much as a lapsed offer: no stake |
+//! | later | the bond, as an expiry does, but only if somebody proves the job |
+//!
+//! So a late report is no cheaper than a stall on a sound job, and is free on a job that nobody can
+//! prove. Its lease stays open, with its bond and without its slot, until the market knows which.
+
+use coppice_proof::{Address, JobId};
+
+use crate::lease::{Lease, Phase};
+use crate::{
+    Claim, GiveBack, LeaseId, LeaseOutcome, Market, Preview, Receipt, Refusal, Signed, Term,
+};
+
+/// A report is free for one part in this many of the time to due.
+const FREE_DIVISOR: u64 = 4;
+/// The most slashes that wait on one job. Beyond that the oldest is void.
+const MAX_WAITING_SLASHES: usize = 64;
+
+impl Market {
+    /// What applying this report would do.
+    pub fn preview_give_back(&self, signed: &Signed<GiveBack>) -> Result<Preview<()>, Refusal> {
+        self.may_work(signed.account, signed.signer)?;
+        let GiveBack { lease: id, terms, .. } = signed.request;
+        match self.find_own_lease(Claim { lease: id, terms }, signed.account)?.1.phase {
+            Phase::Offered | Phase::Lapsed | Phase::Held(_) => Ok(Preview::Vet(())),
+            Phase::GivenBack { .. } => Ok(Preview::Answered(Receipt::Applied)),
+            Phase::Expired(_) => Err(Refusal::LeaseExpired(id)),
+        }
+    }
+
+    pub(crate) fn give_back(&mut self, signed: Signed<GiveBack>) -> Result<Receipt, Refusal> {
+        if let Preview::Answered(receipt) = self.preview_give_back(&signed)? {
+            return Ok(receipt);
+        }
+        let (GiveBack { lease: id, cause, .. }, prover) = (signed.request, signed.account);
+        if self.rollups.batch(id.job.batch).abandoned_at.is_some() {
+            self.void_waiting_slash(id);
+            self.review(id.job);
+            return Ok(Receipt::Applied);
+        }
+        let now = self.clock.lease_time();
+        let lease = self.lease_mut(id);
+        let is_early = now <= lease.offered_at + lease.time_to_due().scaled(1, FREE_DIVISOR);
+        match lease.phase {
+            Phase::Held(term) if !is_early => self.start_waiting_slash(id, prover, term),
+            Phase::Lapsed => {
+                self.update_prover(prover, |prover| prover.paused_by = None);
+                self.end_lease(id, LeaseOutcome::GivenBack, None);
+            }
+            _ => {
+                if !self.panels.has_seat(id.job, prover) && !self.is_failing(id.job) {
+                    self.learn_from_lapse(id);
+                }
+                self.end_lease(id, LeaseOutcome::GivenBack, None);
+            }
+        }
+        self.rollups.contest_mut(id.job).note_failure(prover);
+        self.count_report(id.job, prover, cause);
+        self.review(id.job);
+        Ok(Receipt::Applied)
+    }
+
+    /// Frees the slot and keeps the bond, for one window.
+    fn start_waiting_slash(&mut self, id: LeaseId, prover: Address, term: Term) {
+        // One bond is at stake for each prover and job, so retries cannot lock all of a stake.
+        self.void_waiting_slashes(id.job, |_, lease| lease.prover == prover);
+        self.void_waiting_slashes(id.job, |newer, _| newer + 1 >= MAX_WAITING_SLASHES);
+
+        let window = self.rollups.get(id.job.batch.rollup).registration.window;
+        let void_at = Some(self.clock.lease_time() + window);
+        self.enter_phase(id, Phase::GivenBack { term, void_at });
+        if self.rollups.batch(id.job.batch).proof(id.job.position).is_some() {
+            self.confirm_waiting_slashes(id.job);
+        }
+    }
+
+    /// The job is proved, so each late report on it counts as a stall, and is slashed at its expiry.
+    pub(crate) fn confirm_waiting_slashes(&mut self, job: JobId) {
+        for (id, term) in self.waiting_slashes(job) {
+            if !self.lease_mut(id).overdue {
+                self.learn_from_overdue(id);
+            }
+            self.enter_phase(id, Phase::GivenBack { term, void_at: None });
+        }
+    }
+
+    /// Voids the job's waiting slashes that `is_void` picks. It is told how many are newer.
+    pub(crate) fn void_waiting_slashes(
+        &mut self,
+        job: JobId,
+        is_void: impl Fn(usize, &Lease) -> bool,
+    ) {
+        for (newer, (id, _)) in self.waiting_slashes(job).into_iter().rev().enumerate() {
+            if is_void(newer, self.lease_mut(id)) {
+                self.void_waiting_slash(id);
+            }
+        }
+    }
+
+    /// Returns the bond, and restores the prover's record.
+    pub(crate) fn void_waiting_slash(&mut self, id: LeaseId) {
+        self.learn_from_outage(id);
+        self.end_lease(id, LeaseOutcome::GivenBack, None);
+    }
+
+    /// Oldest offer first.
+    fn waiting_slashes(&self, job: JobId) -> Vec<(LeaseId, Term)> {
+        let contest = self.rollups.batch(job.batch).contest(job.position);
+        let waiting = |lease: &Lease| match lease.phase {
+            Phase::GivenBack { term, void_at: Some(_) } => {
+                Some((LeaseId { job, attempt: lease.attempt }, term))
+            }
+            _ => None,
+        };
+        contest.into_iter().flat_map(|contest| &contest.leases).filter_map(waiting).collect()
+    }
+}

@@ -1,0 +1,147 @@
+//! Drawing provers at random, in proportion to their stake, in logarithmic time.
+
+use std::collections::BTreeMap;
+
+use coppice_proof::{Address, Digest, SystemName};
+use serde::{Deserialize, Serialize};
+
+use crate::Amount;
+
+/// A prover's index in every table. Provers are numbered as they first announce themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ticket(usize);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lottery {
+    holders: Vec<Address>,
+    stakes: BTreeMap<SystemName, PrefixSums>,
+    /// A hash chain over the coordinators' readings, which provers neither see nor choose.
+    seed: Digest,
+}
+
+impl Default for Lottery {
+    fn default() -> Lottery {
+        Lottery { holders: Vec::new(), stakes: BTreeMap::new(), seed: Digest::ZERO }
+    }
+}
+
+impl Lottery {
+    pub(crate) fn issue_ticket(&mut self, prover: Address) -> Ticket {
+        self.holders.push(prover);
+        Ticket(self.holders.len() - 1)
+    }
+
+    pub(crate) fn stake(&self, system: SystemName, ticket: Ticket) -> Amount {
+        Amount(self.stakes.get(&system).map_or(0, |stakes| stakes.get(ticket.0)))
+    }
+
+    pub(crate) fn set_stake(&mut self, system: SystemName, ticket: Ticket, stake: Amount) {
+        self.stakes.entry(system).or_default().set(ticket.0, stake.0);
+    }
+
+    pub(crate) fn mix(&mut self, entropy: &impl Serialize) {
+        self.seed = Digest::of_value("lottery", &(self.seed, entropy));
+    }
+
+    /// One of the system's provers other than `excluded`, unless those hold all of the stake.
+    pub(super) fn draw(
+        &mut self,
+        system: SystemName,
+        excluded: impl Iterator<Item = Ticket>,
+    ) -> Option<(Ticket, Address)> {
+        self.mix(&());
+        let stakes = self.stakes.get(&system)?;
+        let mut excluded: Vec<_> = excluded.map(|ticket| ticket.0).collect();
+        excluded.sort_unstable();
+        let total = stakes.sum_before(self.holders.len());
+        let total = total - excluded.iter().map(|&index| stakes.get(index)).sum::<u64>();
+        let random = u128::from_le_bytes(*self.seed.as_bytes().first_chunk()?);
+        let mut point = random.checked_rem(total.into())? as u64;
+        for index in excluded {
+            if stakes.sum_before(index) <= point {
+                point += stakes.get(index);
+            }
+        }
+        let index = stakes.index_at(point);
+        Some((Ticket(index), self.holders[index]))
+    }
+}
+
+/// A Fenwick tree. `sums[i]` is the sum of the `lowest_bit(i + 1)` values that end at index `i`.
+/// No sum overflows, since all the money there is fits in an amount.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct PrefixSums {
+    values: Vec<u64>,
+    sums: Vec<u64>,
+}
+
+fn lowest_bit(number: usize) -> usize {
+    number & number.wrapping_neg()
+}
+
+impl PrefixSums {
+    fn get(&self, index: usize) -> u64 {
+        self.values.get(index).copied().unwrap_or(0)
+    }
+
+    fn set(&mut self, index: usize, value: u64) {
+        let old = self.get(index);
+        if old == value {
+            return;
+        }
+        for end in self.values.len() + 1..=index + 1 {
+            self.sums.push(self.sum_before(end - 1) - self.sum_before(end - lowest_bit(end)));
+            self.values.push(0);
+        }
+        self.values[index] = value;
+        let mut end = index + 1;
+        while let Some(sum) = self.sums.get_mut(end - 1) {
+            *sum = *sum - old + value;
+            end += lowest_bit(end);
+        }
+    }
+
+    fn sum_before(&self, index: usize) -> u64 {
+        let (mut end, mut sum) = (index.min(self.sums.len()), 0);
+        while end > 0 {
+            sum += self.sums[end - 1];
+            end -= lowest_bit(end);
+        }
+        sum
+    }
+
+    /// The index `i` for which `sum_before(i) <= point < sum_before(i + 1)`.
+    fn index_at(&self, mut point: u64) -> usize {
+        let mut index = 0;
+        for step in (0..=self.sums.len().ilog2()).rev().map(|bit| 1 << bit) {
+            if let Some(&sum) = self.sums.get(index + step - 1).filter(|&&sum| sum <= point) {
+                (index, point) = (index + step, point - sum);
+            }
+        }
+        index
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn draws_follow_stake_and_skip_the_excluded() {
+        let (system, mut lottery) = ("stand-in".parse().unwrap(), Lottery::default());
+        let stakes = [10, 0, 70, 30, 0, 20, 40, 0];
+        let tickets = [0, 1, 2, 3, 4, 5, 6, 7].map(|n| lottery.issue_ticket(Address([n; 20])));
+        for index in [5, 0, 6, 2, 3] {
+            lottery.set_stake(system, tickets[index], Amount(999));
+            lottery.set_stake(system, tickets[index], Amount(stakes[index]));
+        }
+        let mut counts = [0_u64; 8];
+        for _ in 0..10_000 {
+            counts[lottery.draw(system, [tickets[2], tickets[1]].into_iter()).unwrap().0.0] += 1;
+        }
+        for (count, expected) in counts.into_iter().zip([1_000, 0, 0, 3_000, 0, 2_000, 4_000, 0]) {
+            assert!(count.abs_diff(expected) <= expected / 10, "{counts:?}");
+        }
+        assert_eq!(lottery.draw(system, tickets.into_iter()), None);
+    }
+}

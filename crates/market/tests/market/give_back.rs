@@ -1,0 +1,162 @@
+//! Jobs that a prover cannot prove, and jobs that nobody can.
+
+use coppice_market::*;
+use coppice_proof::{Address, Position};
+
+use crate::world::*;
+
+fn give_back(world: &mut World, lease: &Assignment) -> Answer {
+    let Claim { lease: id, terms } = Claim::from(lease);
+    let report = GiveBack { lease: id, terms, cause: FailureCause::OutOfMemory };
+    world.apply(Command::GiveBack(signed(lease.prover(), report)))
+}
+
+/// Ada holds the only job of a batch, and Ben is idle.
+fn ada_holds_the_job() -> (World, Assignment) {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    world.join(BEN, 1);
+    (world, lease)
+}
+
+fn failing(world: &World) -> Option<Failing> {
+    world.market.batch(kestrel(0))?.record.failing
+}
+
+/// For `span`, each of `provers` gives back whatever it is offered. Returns how often.
+fn give_back_everything(world: &mut World, provers: &[Address], span: Span) -> usize {
+    let (end, mut reports) = (world.market.now() + span, 0);
+    while world.market.now() < end {
+        for &prover in provers {
+            for offer in world.assignments(prover) {
+                give_back(world, &offer).unwrap();
+                reports += 1;
+            }
+        }
+        world.wait(Span(250));
+    }
+    reports
+}
+
+#[test]
+fn a_job_given_back_early_is_offered_again_at_once_and_costs_no_stake() {
+    let (mut world, lease) = ada_holds_the_job();
+    world.wait(Span::seconds(2));
+    assert_eq!(give_back(&mut world, &lease), Ok(Receipt::Applied));
+    assert_eq!(world.outcome(&lease), Some(LeaseOutcome::GivenBack));
+    world.prove_everything(BEN);
+    world.wait(WINDOW);
+    assert_eq!(world.story().last(), Some(&(BatchChange::Final, 0)));
+    assert_eq!(world.market.account(ADA).stake, STAKE);
+}
+
+#[test]
+fn a_job_given_back_late_costs_the_bond_once_if_anybody_proves_it() {
+    let (mut world, lease) = ada_holds_the_job();
+    world.wait(Span::seconds(5));
+    assert_eq!(give_back(&mut world, &lease), Ok(Receipt::Applied));
+    assert_eq!(give_back(&mut world, &lease), Ok(Receipt::Applied));
+    assert_eq!(refused(world.deliver(&lease)), RefusalCode::GivenBack);
+    assert_eq!(world.market.account(ADA).bonded, lease.bond);
+
+    world.prove_everything(BEN);
+    assert_eq!(refused(world.deliver(&lease)), RefusalCode::GivenBack);
+    assert!(world.slashes().is_empty(), "only an expired lease is slashed");
+    world.wait(lease.time_allowed + world.market.rules().slash_delay);
+    assert_eq!(world.outcome(&lease), Some(LeaseOutcome::Expired { slashed: lease.bond }));
+    assert_eq!(world.slashes().len(), 1);
+}
+
+#[test]
+fn a_waiting_slash_is_void_and_the_record_restored_if_the_job_is_unproved_a_window_later() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let lease = world.take(ADA);
+    let reliability = |world: &World| world.market.prover_report(ADA).performance[0].reliability;
+    let before = reliability(&world);
+    world.wait(Span::seconds(20));
+    world.announce(ADA, 0).unwrap();
+    give_back(&mut world, &lease).unwrap();
+
+    world.wait(WINDOW - Span::seconds(1));
+    assert_eq!(world.outcome(&lease), None);
+    world.wait(Span::seconds(1));
+    assert_eq!(world.outcome(&lease), Some(LeaseOutcome::GivenBack));
+    let account = world.market.account(ADA);
+    assert_eq!((account.stake, account.bonded), (STAKE, Amount::ZERO));
+    assert_eq!(reliability(&world), before);
+}
+
+#[test]
+fn an_expired_lease_cannot_be_given_back() {
+    let (mut world, lease) = ada_holds_the_job();
+    world.wait(lease.time_allowed + Span(250));
+    assert_eq!(refused(give_back(&mut world, &lease)), RefusalCode::LeaseExpired);
+}
+
+#[test]
+fn a_job_is_failing_once_every_prover_there_is_has_given_it_back_and_until_it_is_proved() {
+    for policy in [Policy::Race, Policy::Timeout, Policy::Duplicate] {
+        let (mut world, provers) = (World::new(policy, 0), [ADA, BEN, address(4)]);
+        provers.into_iter().for_each(|prover| world.join(prover, 1));
+        world.submit(kestrel(0)).unwrap();
+        give_back_everything(&mut world, &provers, Span::seconds(5));
+        let cause = FailureCause::OutOfMemory;
+        assert_eq!(failing(&world), Some(Failing { position: Position::leaf(0), cause }));
+
+        provers.into_iter().for_each(|prover| world.prove_everything(prover));
+        let story = world.story().into_iter().map(|(change, _)| change).collect::<Vec<_>>();
+        assert_eq!(story, [BatchChange::Admitted, BatchChange::Failing, BatchChange::Final]);
+        assert!(world.slashes().is_empty());
+    }
+}
+
+#[test]
+fn idle_liars_cannot_outvote_stake_that_is_busy() {
+    let mut world = World::new(Policy::Race, 0);
+    world.order(ADA, Instruction::Stake(STAKE.scaled(39, 1))).unwrap();
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let busy = world.take(ADA);
+    let liars: Vec<_> = (10..50).map(address).collect();
+    liars.iter().for_each(|&liar| world.join(liar, 1));
+    world.submit(kestrel(1)).unwrap();
+
+    assert!(give_back_everything(&mut world, &liars, Span::seconds(60)) > 100);
+    assert!(world.story().iter().all(|(change, _)| *change != BatchChange::Failing));
+    world.deliver(&busy).unwrap();
+    world.prove_everything(ADA);
+    assert_eq!(world.story().last(), Some(&(BatchChange::Final, 1)));
+}
+
+#[test]
+fn a_failing_job_is_offered_as_fast_as_ever_until_its_deadline_and_then_with_backoff() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    assert_eq!(give_back_everything(&mut world, &[ADA], WINDOW), 2_400);
+    let later = give_back_everything(&mut world, &[ADA], WINDOW.scaled(2, 1));
+    assert!((5..20).contains(&later), "{later} offers");
+}
+
+#[test]
+fn abandoning_voids_waiting_slashes_and_makes_later_reports_free() {
+    for is_abandoned_first in [false, true] {
+        let (mut world, lease) = ada_holds_the_job();
+        world.wait(Span::seconds(5));
+        if is_abandoned_first {
+            world.abandon(0).unwrap();
+        }
+        give_back(&mut world, &lease).unwrap();
+        if !is_abandoned_first {
+            assert_eq!(world.market.prover(ADA).unwrap().waiting_bonds.len(), 1);
+            world.abandon(0).unwrap();
+        }
+        assert_eq!(world.outcome(&lease), Some(LeaseOutcome::GivenBack));
+        assert_eq!(world.market.account(ADA).bonded, Amount::ZERO);
+        assert_eq!(world.market.supply().escrowed, Amount::ZERO);
+    }
+}
