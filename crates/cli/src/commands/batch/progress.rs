@@ -146,6 +146,7 @@ mod tests {
             rewind: None,
         };
         let record = BatchRecord {
+            failing: None,
             admission,
             data: Blob::of(b""),
             transaction_count: 1,
