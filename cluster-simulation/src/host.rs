@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use coppice_consensus::SimulatedDisk;
@@ -48,8 +49,6 @@ pub(crate) struct Ailments {
     pub(crate) pauses: u32,
     pub(crate) full_disks: u32,
     pub(crate) sync_delay: Duration,
-    /// Added to the wall clock, in milliseconds.
-    pub(crate) skew: i64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +71,8 @@ pub(crate) struct Host {
     /// The members that its operator names to it, since the founders may all have left.
     pub(crate) introductions: BTreeMap<Address, String>,
     ailments: Ailments,
+    /// Added to the wall clock, in milliseconds.
+    skew: Arc<AtomicI64>,
     plot: Arc<Plot>,
     network: Network,
     draws: Draws,
@@ -94,6 +95,7 @@ impl Host {
             has_served: false,
             introductions: BTreeMap::new(),
             ailments: Ailments::default(),
+            skew: Arc::default(),
             plot: plot.clone(),
             network: network.clone(),
             draws: plot.seed.draws("host", number as u64),
@@ -153,6 +155,10 @@ impl Host {
         storage.with(|disk| (disk.is_full, disk.sync_delay) = (is_full, sync_time));
     }
 
+    pub(crate) fn step_clock(&self, milliseconds: i64) {
+        self.skew.fetch_add(milliseconds, Ordering::Relaxed);
+    }
+
     pub(crate) fn ask_to_stop(&self) {
         self.stop.cancel();
     }
@@ -200,11 +206,11 @@ impl Host {
         let (key, stop) = (plot.keys[self.number].clone(), self.stop.clone());
         let (log, storage) = (self.disks.log.clone(), self.disks.storage.clone());
         let has_to_found = std::mem::take(&mut self.has_to_found);
-        let time = Timestamp(TIMELINE.timestamp(now).0.saturating_add_signed(self.ailments.skew));
+        let (time, skew) = (TIMELINE.timestamp(now), self.skew.clone());
         let introductions = self.introductions.clone();
         let boot = BootId(self.draws.random());
         Process::start(now, boot.0, async move {
-            let wall_clock = Arc::new(MachineClock { said: time, at: Instant::now() });
+            let wall_clock = Arc::new(MachineClock { said: time, at: Instant::now(), skew });
             if has_to_found {
                 Node::found(&plot.genesis, key.address(), log.open()).await?;
             }
@@ -270,10 +276,12 @@ fn is_for_want_of_room(error: &NodeError) -> bool {
 struct MachineClock {
     said: Timestamp,
     at: Instant,
+    skew: Arc<AtomicI64>,
 }
 
 impl WallClock for MachineClock {
     fn now(&self) -> Timestamp {
-        self.said + Span::from(self.at.elapsed())
+        let time = self.said + Span::from(self.at.elapsed());
+        Timestamp(time.0.saturating_add_signed(self.skew.load(Ordering::Relaxed)))
     }
 }

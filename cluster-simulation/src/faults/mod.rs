@@ -2,7 +2,7 @@
 //!
 //! A fault is an async function that runs outside every process. Faults overlap freely, and may
 //! stop any number of nodes. The one limit is the promise's own: those that have lost data and are
-//! still catching up, or have a wrong clock, stay a minority.
+//! still catching up stay a minority.
 
 mod crash;
 mod full_disk;

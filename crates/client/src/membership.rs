@@ -64,7 +64,8 @@ impl Signer {
     /// Consents, as a coordinator, to a proposal from [`Membership::propose`]. The change begins
     /// when a majority has consented to the same one.
     pub async fn consent(&self, proposal: Proposal) -> Result<(), Error> {
-        let signed_at = self.client().market().await?.time;
-        self.client().send(&self.sign(Consent { proposal, signed_at }).await?).await.map(drop)
+        let market = self.client().market().await?;
+        let consent = Consent { proposal, signed_at: market.time, lease_time: market.lease_time };
+        self.client().send(&self.sign(consent).await?).await.map(drop)
     }
 }

@@ -49,7 +49,7 @@ async fn blobs(contents: &[Content], at_once: usize) -> anyhow::Result<()> {
     let disk = Disk::open(folder.path())?;
     let (storage, upkeep) = open(disk.clone()).await?;
     let meter = Meter::start()?;
-    let puts = stream::iter(contents).map(|content| storage.put(content.clone(), Timestamp(0)));
+    let puts = stream::iter(contents).map(|content| storage.put(content.clone(), LeaseTime(0)));
     anyhow::ensure!(puts.buffer_unordered(at_once).all(async |put| put.is_ok()).await);
     meter.report("put", contents.len())?;
 
@@ -74,7 +74,7 @@ async fn history(jobs_per_entry: u64) -> anyhow::Result<()> {
         let jobs = index * jobs_per_entry..(index + 1) * jobs_per_entry;
         jobs.flat_map(won).for_each(|event| chapter.note(&event, &Bytes::new()));
         storage.room().await?;
-        storage.record(index, Timestamp::default(), chapter);
+        storage.record(index, LeaseTime::default(), chapter);
     }
     storage.flush().await?;
     meter.report("record", JOBS as usize)?;

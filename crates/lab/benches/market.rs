@@ -118,6 +118,8 @@ impl World {
             boot: BootId(0),
             serial: self.ticks - 1,
             time: self.market.now() + TICK,
+            market_time: self.market.now(),
+            monotonic: MonotonicTime((self.market.now() + TICK).0),
             workload: Workload::idle(self.market.lease_time()),
         }));
         let count = self.rollups.len() as u64;
@@ -187,7 +189,7 @@ impl World {
         request: T,
         finding: Finding,
     ) -> Vetted<T, Finding> {
-        let (expires_at, received_at) = (self.market.now() + TICK, self.market.lease_time());
+        let (expires_at, received_at) = (self.market.lease_time() + TICK, self.market.lease_time());
         let verdict =
             Verdict { coordinator: COORDINATOR, boot: BootId(0), expires_at, received_at };
         Vetted { signed: signed(account, request), finding, verdicts: vec![verdict] }

@@ -9,8 +9,8 @@ use coppice_proof::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Assignment, BatchFinding, Blob, BootId, LeaseId, ProofFinding, Proposal, Span, Stage,
-    Timestamp, Vetted, Workload,
+    Amount, Assignment, BatchFinding, Blob, BootId, LeaseId, LeaseTime, MonotonicTime,
+    ProofFinding, Proposal, Span, Stage, Timestamp, Vetted, Workload,
 };
 
 /// One input to the market.
@@ -243,8 +243,12 @@ pub struct Reading {
     /// How many of its readings the market has applied. A reading signed ahead of time, or
     /// replayed, has the wrong number.
     pub serial: u64,
-    /// What its clock said.
+    /// What its wall clock said.
     pub time: Timestamp,
+    /// The market's time in its replica, just before it read its wall clock.
+    pub market_time: Timestamp,
+    /// What its [`crate::MonotonicClock`] said.
+    pub monotonic: MonotonicTime,
     /// How its vetting stood.
     pub workload: Workload,
 }
@@ -263,8 +267,8 @@ pub struct Hint {
 pub struct Checkup {
     /// Who signed.
     pub coordinator: Address,
-    /// The market's time when it signed, so that an old one cannot be replayed.
-    pub signed_at: Timestamp,
+    /// The lease clock when it signed, so that an old one cannot be replayed.
+    pub signed_at: LeaseTime,
     /// How many of each system's proofs it can check in a second. Zero if its checker is out.
     pub rates: Vec<(SystemName, u32)>,
     /// The proofs that it received in time, and could not check.
@@ -287,6 +291,8 @@ pub struct Consent {
     pub proposal: Proposal,
     /// A time that the market has reached. The signer's later consents replace this one.
     pub signed_at: Timestamp,
+    /// The lease clock at that time, or zero. It shows that the time has not stepped back since.
+    pub lease_time: LeaseTime,
 }
 
 /// A proposed member's signed word that it holds all that was acknowledged before `stage` began.
@@ -298,6 +304,6 @@ pub struct Readiness {
     pub serial: u64,
     /// The stage that may end.
     pub stage: Stage,
-    /// The market's time when it signed.
-    pub time: Timestamp,
+    /// The lease clock when it signed.
+    pub time: LeaseTime,
 }

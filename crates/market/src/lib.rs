@@ -32,7 +32,7 @@
 //! - `schedule/` decides which job goes to which prover, and when a job is raced.
 //! - `panel/` finds out whether a job that provers give back can be proved at all.
 //! - `backpressure/` keeps offers and slashes in step with the coordinators' checks.
-//! - `ledger/` holds the money, `clock` the time, and `membership/` the coordinators.
+//! - `ledger/` holds the money, `clock/` the time, and `membership/` the coordinators.
 
 mod account;
 mod amount;
@@ -65,6 +65,7 @@ mod view;
 
 pub use amount::Amount;
 pub use backpressure::Workload;
+pub use clock::{MAX_CLOCK_SKEW, MonotonicClock};
 pub use command::*;
 pub use event::*;
 pub use genesis::{Genesis, GenesisError};
@@ -81,6 +82,6 @@ pub use rollup::look_of;
 pub use rules::{Policy, Rules};
 pub use schedule::{Outlook, Performance, ProverPage, ProverReport, ProverSummary};
 pub use settled::*;
-pub use time::{LeaseTime, Span, Timestamp};
+pub use time::{LeaseTime, MonotonicTime, Span, Timestamp};
 pub use verdict::*;
 pub use view::*;

@@ -8,7 +8,7 @@ use crate::rollup::Rollup;
 use crate::{
     AccountView, Assignment, BatchView, Blob, CoordinatorView, Headroom, Inputs, LeaseId,
     LeaseTime, LevelProgress, Market, Membership, Pot, ProverView, Refusal, RollupView, Rules,
-    Supply, Timestamp, WaitingBond,
+    Span, Supply, Timestamp, WaitingBond,
 };
 
 impl Market {
@@ -17,7 +17,7 @@ impl Market {
         &self.rules
     }
 
-    /// The latest time that a majority of coordinators has reached.
+    /// The time by a majority's wall clocks. It can step back.
     pub fn now(&self) -> Timestamp {
         self.clock.now()
     }
@@ -37,6 +37,11 @@ impl Market {
         self.membership.is_enrolled(address).then(|| self.clock.coordinator(address))
     }
 
+    /// How far a majority's readings have left this coordinator's latest behind.
+    pub fn silence(&self, address: Address) -> Span {
+        self.clock.silence(address)
+    }
+
     pub(crate) fn check_enrolled(&self, address: Address) -> Result<CoordinatorView, Refusal> {
         self.coordinator(address).ok_or(Refusal::NotCoordinator(address))
     }
@@ -50,7 +55,10 @@ impl Market {
             stake: self.ledger.amount(Pot::Stake(address)),
             bonded: self.bonded(address),
             unbonding: self.ledger.amount(Pot::Unbonding(address)),
-            withdrawable_at: account.withdrawable_at,
+            withdrawable_at: account
+                .withdrawable_at
+                .map(|at| self.clock.time_at(at))
+                .unwrap_or_default(),
             hot_key: account.hot_key,
         }
     }

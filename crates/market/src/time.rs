@@ -1,4 +1,4 @@
-//! The market's two clocks, as two types that cannot be mixed up.
+//! The market's clocks, as types that cannot be mixed up.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -39,13 +39,27 @@ impl From<Span> for Duration {
     }
 }
 
-/// Majority time, in milliseconds since the Unix epoch. Deadlines run on it.
+/// Majority time, in milliseconds since the Unix epoch. Deadlines run on it. It steps back when a
+/// majority's wall clocks do.
 #[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
 
-/// Milliseconds for which the market has been in service. Offers and leases run on it, so an
-/// outage expires nothing.
+impl Timestamp {
+    pub(crate) const MAX: Timestamp = Timestamp(u64::MAX);
+
+    /// How far apart two times are.
+    pub(crate) fn distance(self, other: Timestamp) -> Span {
+        Span(self.0.abs_diff(other.0))
+    }
+}
+
+/// Milliseconds that the coordinators' monotonic clocks have counted. It only drives [`LeaseTime`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MonotonicTime(pub u64);
+
+/// Milliseconds for which the market has been in service. Offers, leases, verdicts, unbonding and
+/// retention run on it, so neither an outage nor a wrong wall clock ends or reopens any of them.
 #[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(Serialize, Deserialize)]
 pub struct LeaseTime(pub u64);
@@ -76,7 +90,7 @@ macro_rules! saturating_arithmetic {
     )*};
 }
 
-saturating_arithmetic!(Span, Timestamp, LeaseTime);
+saturating_arithmetic!(Span, Timestamp, MonotonicTime, LeaseTime);
 
 /// `value * numerator / denominator`, rounded down and saturating.
 pub(crate) const fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {

@@ -6,7 +6,7 @@
 use coppice_proof::{Address, Digest, Manifest, Profile, ProofId, State};
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, Receipt, Signed, Timestamp};
+use crate::{LeaseTime, Receipt, Signed};
 
 /// Names bytes that are stored beside the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -88,7 +88,7 @@ pub struct Verdict {
     /// The verdict dies with this boot, since the disk may not have come back.
     pub boot: BootId,
     /// After this, the coordinator may have deleted the bytes.
-    pub expires_at: Timestamp,
+    pub expires_at: LeaseTime,
     /// The coordinator's lease clock when it first had the bytes.
     pub received_at: LeaseTime,
 }

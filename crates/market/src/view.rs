@@ -6,7 +6,7 @@ use coppice_proof::{Address, BatchId, Epoch, ProofId, Sequence, State, SystemNam
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Assignment, BatchRecord, Blob, BootId, LeaseId, Registration, Timestamp, Workload,
+    Amount, Assignment, BatchRecord, Blob, BootId, LeaseId, MonotonicTime, Registration, Timestamp, Workload,
 };
 
 /// An account's money. An account that was never used has none.
@@ -22,7 +22,7 @@ pub struct AccountView {
     pub bonded: Amount,
     /// Stake on its way out.
     pub unbonding: Amount,
-    /// When that may be withdrawn.
+    /// When that may be withdrawn. The delay runs on the lease clock, so an outage puts this off.
     pub withdrawable_at: Timestamp,
     /// The key that may work for it.
     pub hot_key: Option<Address>,
@@ -173,8 +173,12 @@ pub struct CoordinatorView {
     pub boot: Option<BootId>,
     /// The serial that its next reading must carry.
     pub next_serial: u64,
-    /// Its latest reading.
+    /// Its wall clock in its latest reading.
     pub time: Timestamp,
+    /// How far that was ahead of the market's time, in milliseconds. Negative if it was behind.
+    pub skew_ms: i64,
+    /// Its monotonic clock then.
+    pub monotonic: MonotonicTime,
     /// How its vetting stood then.
     pub workload: Workload,
 }

@@ -20,7 +20,11 @@ fn each_era_needs_the_signatures_of_a_majority_of_the_one_before() {
     let genesis = GenesisFile::new("grove", [0, 1, 2].map(member).into());
     let then = |mut membership: Membership, members: &[u8], signers: &[u8]| {
         let proposal = membership.propose(members.iter().copied().map(member).collect());
-        let consent = Consent { proposal: proposal.clone(), signed_at: Timestamp(1) };
+        let consent = Consent {
+            proposal: proposal.clone(),
+            signed_at: Timestamp(1),
+            lease_time: Default::default(),
+        };
         let sign =
             |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
         let consents = signers.iter().map(|signer| sign(key(*signer)).encode()).collect();

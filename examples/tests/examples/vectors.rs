@@ -116,7 +116,7 @@ fn slash(offer: &Assignment) -> Value {
         let attestation = Attestation {
             coordinator: key.address(),
             boot: BootId(7),
-            expires_at: Timestamp(1_800_000_060_000),
+            expires_at: LeaseTime(1_800_000_060_000),
             subjects: vec![(Digest::ZERO, LeaseTime(5_000)), (subject, LeaseTime(6_000))],
         };
         Sealed::new(&key, NETWORK, attestation)

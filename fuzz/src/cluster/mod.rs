@@ -129,7 +129,7 @@ async fn boot(
         network,
         log_disk: log_disk.open(),
         disk: disk.open(),
-        wall_clock: Arc::new(Noon),
+        wall_clock: Arc::new(Noon(tokio::time::Instant::now())),
         heavy_runtime: tokio::runtime::Handle::current(),
         log_workers: Workers::inline(),
         quick_workers: Workers::inline(),
@@ -141,11 +141,12 @@ async fn boot(
     Node::start(genesis.clone(), key(number), settings, machine).await.expect("its disk works")
 }
 
-struct Noon;
+/// It shows noon when its node starts.
+struct Noon(tokio::time::Instant);
 
 impl WallClock for Noon {
     fn now(&self) -> Timestamp {
-        NOON
+        NOON + self.0.elapsed().into()
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use coppice_coordinator::machine::Workers;
 use coppice_coordinator::machine::disk::{Change, Disk};
 use coppice_coordinator::storage::{Needs, Peers, Settings, Storage};
-use coppice_market::{Blob, Span};
+use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::Address;
 use coppice_testbed::MemoryDisk;
 use tokio::time::{sleep, timeout};
@@ -57,8 +57,12 @@ async fn open(disk: Disk, peer: Option<Arc<Storage>>) -> Option<Arc<Storage>> {
     let settings = Settings { systems, retention: span };
     let opened = Storage::open(disk, settings, Arc::new(Neighbour(peer)), Workers::inline()).await;
     let (storage, upkeep) = opened.ok()?;
-    storage.skip_to(RECORDING.story.applied, coppice_market::Timestamp::default());
-    let needs = Needs { now: NOON, blobs: blobs().map(Blob::of).collect(), vouched: Vec::new() };
+    storage.skip_to(RECORDING.story.applied, LeaseTime::default());
+    let needs = Needs {
+        now: LeaseTime(NOON.0),
+        blobs: blobs().map(Blob::of).collect(),
+        vouched: Vec::new(),
+    };
     tokio::spawn(upkeep.run(move || Some(needs.clone())));
     Some(storage)
 }

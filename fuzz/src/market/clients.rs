@@ -31,7 +31,9 @@ impl Clients {
         let view = self.market().coordinator(coordinator).unwrap_or_default();
         let boot = view.boot.unwrap_or(BootId(0));
         let workload = Workload::idle(self.market().lease_time());
-        Reading { coordinator, boot, serial: view.next_serial, time, workload }
+        let (serial, market_time) = (view.next_serial, self.market().now());
+        let monotonic = view.monotonic + self.market().silence(coordinator) + (time - market_time);
+        Reading { coordinator, boot, serial, time, market_time, monotonic, workload }
     }
 
     /// Every clock moves on by `span` at once, which if it is long is an outage.
@@ -41,9 +43,25 @@ impl Clients {
 
     pub(super) fn tick_under(&mut self, workload: Workload, span: Span) {
         let time = self.market().now() + span;
+        self.read_clocks(workload, time);
+    }
+
+    /// Every wall clock is stepped, and no monotonic clock.
+    pub(super) fn set_clocks(&mut self, time: Timestamp) {
+        self.read_clocks(Workload::idle(self.market().lease_time()), time);
+    }
+
+    /// A step of the time takes up to three rounds of readings.
+    fn read_clocks(&mut self, workload: Workload, time: Timestamp) {
         let reading = |coordinator| Reading { workload, ..self.reading(coordinator, time) };
-        let readings = self.coordinators().into_iter().map(reading).collect();
-        self.referee.apply_sound_readings(readings);
+        let first: Vec<_> = self.coordinators().into_iter().map(reading).collect();
+        for round in 0..3 {
+            let again = |it: &Reading| Reading { serial: it.serial + round, ..*it };
+            self.referee.apply_sound_readings(first.iter().map(again).collect());
+            if self.market().now() == time {
+                break;
+            }
+        }
     }
 
     pub(super) fn coordinators(&self) -> Vec<Address> {
@@ -69,7 +87,7 @@ impl Clients {
         let verdict = |coordinator| Verdict {
             coordinator,
             boot: self.reading(coordinator, market.now()).boot,
-            expires_at: market.now() + market.rules().verdict_lifetime,
+            expires_at: market.lease_time() + market.rules().verdict_lifetime,
             received_at: market.lease_time(),
         };
         // No more than it takes, so that spoiling one matters.
@@ -140,9 +158,10 @@ impl Clients {
         const IDLE_SECONDS: usize = 5;
         const LONGEST_WAIT_SECONDS: usize = 60;
         let members = self.coordinators().into_iter();
-        let times = members.filter_map(|member| Some(self.market().coordinator(member)?.time));
-        // No verdict outlives the end of time.
-        if times.chain([self.market().now()]).max() > Some(Timestamp(u64::MAX / 2)) {
+        let views = members.filter_map(|member| self.market().coordinator(member));
+        let times = views.map(|view| view.time.0.max(view.monotonic.0));
+        // No lease clock runs beyond the end of time.
+        if times.chain([self.market().now().0]).max() > Some(u64::MAX / 2) {
             return;
         }
         // The market rightly offers nothing while a majority says that its checkers are out.

@@ -1,6 +1,6 @@
 //! Moves that change who the coordinators are, in the middle of everything else.
 
-use coppice_market::{Command, Consent, Readiness, Stage, Timestamp};
+use coppice_market::{Command, Consent, LeaseTime, Readiness, Stage, Timestamp};
 
 use super::clients::{Clients, signed};
 use super::genesis::coordinator;
@@ -16,7 +16,8 @@ impl Clients {
         proposal.serial = dice.or_edge(proposal.serial, 16);
         for signer in self.most_coordinators(dice) {
             let signed_at = Timestamp(dice.or_edge(self.market().now().0, 16));
-            let consent = Consent { proposal: proposal.clone(), signed_at };
+            let lease_time = LeaseTime(dice.or_edge(self.market().lease_time().0, 16));
+            let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
             self.referee.apply(Command::Consent(signed(signer, consent)));
         }
     }
@@ -25,7 +26,7 @@ impl Clients {
         let membership = self.market().membership();
         let (serial, stage) = (membership.latest().serial, membership.stage());
         for coordinator in self.most_coordinators(dice) {
-            let time = Timestamp(dice.or_edge(self.market().now().0, 16));
+            let time = LeaseTime(dice.or_edge(self.market().lease_time().0, 16));
             let stage = stage.unwrap_or(Stage::Joint);
             self.referee.apply(Command::Ready(Readiness { coordinator, serial, stage, time }));
         }

@@ -78,13 +78,17 @@ impl Clients {
 
     fn jump(&mut self, dice: &mut Dice) {
         let usual = dice.pick(&[130_000, 5_000]);
-        self.tick(Span(dice.or_edge(usual, 8)));
+        match dice.one_in(4) {
+            true => self.set_clocks(Timestamp(self.market().now().0.saturating_sub(usual))),
+            false => self.tick(Span(dice.or_edge(usual, 8))),
+        }
     }
 
     fn misread_a_clock(&mut self, dice: &mut Dice) {
         let coordinator = dice.pick(&[self.coordinators(), vec![account(0)]].concat());
         let time = Timestamp(dice.or_edge(self.market().now().0, 4));
         let mut reading = self.reading(coordinator, time);
+        reading.monotonic = MonotonicTime(dice.or_edge(reading.monotonic.0, 4));
         reading.boot = BootId(dice.below(2) as u64);
         reading.serial = dice.or_edge(reading.serial, 8);
         self.referee.apply(Command::Reading(reading));
@@ -276,7 +280,7 @@ impl Clients {
         let leases = (0..3).filter_map(|_| Some(self.any_offer(dice)?.lease));
         let abstentions: Vec<_> = leases.map(abstain).collect();
         let rate = dice.or_edge(1_000, 8) as u32;
-        let (rates, signed_at) = (vec![(dice.pick(&systems()), rate)], self.market().now());
+        let (rates, signed_at) = (vec![(dice.pick(&systems()), rate)], self.market().lease_time());
         for coordinator in self.coordinators().into_iter().skip(dice.below(3)) {
             let (rates, abstentions) = (rates.clone(), abstentions.clone());
             let checkup = Checkup { coordinator, signed_at, rates, abstentions };
@@ -298,7 +302,7 @@ fn tamper<T, F>(mut vetted: Vetted<T, F>, dice: &mut Dice) -> Vetted<T, F> {
         24 => *last = first,
         25 => last.coordinator = account(0),
         26 => last.boot = BootId(7),
-        27 => last.expires_at = Timestamp(dice.edge()),
+        27 => last.expires_at = LeaseTime(dice.edge()),
         28 | 29 => last.received_at = LeaseTime(dice.edge()),
         30 | 31 => vetted.verdicts.truncate(dice.below(3)),
         _ => {}

@@ -1,5 +1,7 @@
 //! Applies each command, and holds the market to what it promises of every command.
 
+use std::cmp::Ordering;
+
 use coppice_market::*;
 use coppice_proof::Address;
 
@@ -39,7 +41,7 @@ impl Referee {
                 if let Command::GiveBack(report) = &command {
                     self.stories.given_back(report, &before);
                 }
-                self.follow(&command, (before.now(), before.lease_time()), &events);
+                self.follow(&command, Clocks::of(&before), &events);
                 self.market.assert_consistent();
                 self.repeat(&command, Some(receipt));
                 // An old hint or checkup may rightly act on a lease that has been claimed since, and an
@@ -60,7 +62,7 @@ impl Referee {
     /// Most commands are sound readings, and copying the market for each would be most of the cost.
     pub(super) fn apply_sound_readings(&mut self, readings: Vec<Reading>) {
         for command in readings.into_iter().map(Command::Reading) {
-            let before = (self.market.now(), self.market.lease_time());
+            let before = Clocks::of(&self.market);
             let (answer, events) = self.apply_everywhere(&command);
             assert_eq!(answer, Ok(Receipt::Applied));
             self.follow(&command, before, &events);
@@ -69,7 +71,7 @@ impl Referee {
         self.market.assert_consistent();
     }
 
-    fn follow(&mut self, command: &Command, before: (Timestamp, LeaseTime), events: &[Event]) {
+    fn follow(&mut self, command: &Command, before: Clocks, events: &[Event]) {
         check_clocks(before, &self.market);
         self.books.follow(events, &self.market);
         self.stories.follow(command, events, &self.market);
@@ -130,19 +132,45 @@ fn check_authority(command: &Command, before: &Market, events: &[Event]) {
     };
     let is_live = |verdict: &&Verdict| {
         let boot = before.coordinator(verdict.coordinator).and_then(|member| member.boot);
-        boot == Some(verdict.boot) && verdict.expires_at > before.now()
+        boot == Some(verdict.boot) && verdict.expires_at > before.lease_time()
     };
     let vouches = |member| verdicts.iter().filter(is_live).any(|it| it.coordinator == member);
     assert!(is_majority(before, vouches), "a minority's word was enough");
 }
 
-fn check_clocks((time, lease_time): (Timestamp, LeaseTime), after: &Market) {
-    assert!(after.now() >= time && after.lease_time() >= lease_time);
-    let passed = after.now() - time;
-    let step = after.lease_time() - lease_time;
-    assert!(step <= passed.min(after.rules().lease_clock_step), "leases ran through an outage");
-    let is_there = |member| after.coordinator(member).is_some_and(|it| it.time >= after.now());
-    assert!(passed == Span::ZERO || is_majority(after, is_there), "a minority moved the clock");
+#[derive(Clone, Copy)]
+struct Clocks {
+    time: Timestamp,
+    lease_time: LeaseTime,
+    monotonic: Span,
+}
+
+impl Clocks {
+    fn of(market: &Market) -> Clocks {
+        // A stranger has been silent since the monotonic clock began.
+        let monotonic = market.silence(Address::from([0xff; 20]));
+        Clocks { time: market.now(), lease_time: market.lease_time(), monotonic }
+    }
+}
+
+fn check_clocks(before: Clocks, market: &Market) {
+    let after = Clocks::of(market);
+    assert!(after.monotonic >= before.monotonic && after.lease_time >= before.lease_time);
+    let (passed, step) = (after.monotonic - before.monotonic, after.lease_time - before.lease_time);
+    assert!(step <= passed.min(market.rules().lease_clock_step), "leases ran through an outage");
+    let most = |says: &dyn Fn(CoordinatorView) -> bool| {
+        is_majority(market, |member| market.coordinator(member).is_some_and(says))
+    };
+    let is_counted = most(&|it| it.monotonic.0 >= after.monotonic.0);
+    assert!(passed == Span::ZERO || is_counted, "a minority moved the lease clock");
+    // A clock that is behind may consent to a small advance, but not to a step.
+    let is_small = after.time - before.time <= MAX_CLOCK_SKEW;
+    let is_agreed = match after.time.cmp(&before.time) {
+        Ordering::Greater => most(&|it| it.time >= after.time || is_small && it.skew_ms < 0),
+        Ordering::Less => most(&|it| it.time <= after.time),
+        Ordering::Equal => true,
+    };
+    assert!(is_agreed, "a minority moved the time");
 }
 
 /// Counted here, so that a mistake in the market's own counting shows.

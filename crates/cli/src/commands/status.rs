@@ -48,14 +48,23 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let (market, nodes) = tokio::join!(client.market(), statuses);
     drop(progress);
 
-    let mut table =
-        Table::with_header(&["coordinator", "term", "applied", "condition", "repairing"]);
+    let mut table = Table::with_header(&[
+        "coordinator",
+        "term",
+        "applied",
+        "clock skew",
+        "condition",
+        "repairing",
+    ]);
     let mut coordinators = Vec::new();
     for (url, status) in &nodes {
         let (term, applied) = status.as_ref().map_or((0, 0), |node| (node.term, node.applied));
         let condition = condition(status);
         let repairing = status.as_ref().ok().and_then(|node| node.repairing.as_deref());
-        table.row(&[url, &term, &applied, &condition, &repairing.unwrap_or("-")]);
+        let skew = status
+            .as_ref()
+            .map_or("-".into(), |node| format!("{:+.1}s", node.clock_skew_ms as f64 / 1000.0));
+        table.row(&[url, &term, &applied, &skew, &condition, &repairing.unwrap_or("-")]);
         coordinators
             .push(json!({ "url": url, "condition": condition, "status": status.as_ref().ok() }));
     }

@@ -52,6 +52,6 @@ impl Checkups {
             .unchecked(market.lease_time())
             .filter(|abstention| market.heeds_abstention(coordinator, abstention.lease));
         let abstentions = unheard.take(MAX_ABSTENTIONS_PER_CHECKUP).collect();
-        Checkup { coordinator, signed_at: market.now(), rates, abstentions }
+        Checkup { coordinator, signed_at: market.lease_time(), rates, abstentions }
     }
 }

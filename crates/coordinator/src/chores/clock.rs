@@ -1,19 +1,20 @@
 //! This node's part in majority time, which also tells it whether a majority can hear it.
 //!
-//! A reading is the wall clock at boot plus the monotonic time since, so stepping the wall clock
-//! moves nothing. Each is signed only after the last has been applied here, so a leader cannot
-//! save readings up, and a node whose readings stop coming back knows that it is cut off.
+//! A reading carries the wall clock as it is at that moment, and the monotonic clock. Each is signed
+//! only after the last has been applied here, so a leader cannot save readings up, and a node whose
+//! readings stop coming back knows that it is cut off.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::Haste;
-use coppice_market::{Reading, Span, Timestamp, Workload};
+use coppice_market::{MAX_CLOCK_SKEW, MonotonicClock, Reading, Span, Timestamp, Workload};
 use coppice_protocol::log::Record;
 use tokio::time::{self, Instant, MissedTickBehavior};
 
 use crate::log::{Identity, Log};
+use crate::machine::WallClock;
 use crate::replica::Replica;
 use crate::strain::Strain;
 use crate::vetting::Checkers;
@@ -23,27 +24,9 @@ use crate::vetting::Checkers;
 const LEAST_PATIENCE: Duration = Duration::from_millis(2_500);
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-
-struct Clock {
-    said: Timestamp,
-    at: Instant,
-}
-
-impl Clock {
-    fn starting_at(time: Timestamp) -> Clock {
-        Clock { said: time, at: Instant::now() }
-    }
-
-    /// A clock that is behind the market jumps forward to it. Otherwise, with a bare majority up,
-    /// time would stand still until the slowest of them had caught up.
-    fn read(&mut self, market_time: Timestamp) -> Timestamp {
-        let time = self.said + Span::from(self.at.elapsed());
-        if time < market_time {
-            *self = Clock::starting_at(market_time);
-        }
-        time.max(market_time)
-    }
-}
+/// After an outage the market's time takes three rounds of readings to step. A node waits up to this
+/// long for that before it serves again, so that no overdue batch is final without its late mark.
+const STEP_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Tells a log that has stopped from one that is slow, by how long readings have lately taken.
 ///
@@ -72,34 +55,46 @@ pub(crate) struct Timekeeper {
     pub(crate) replica: Arc<Replica>,
     pub(crate) checkers: Arc<Checkers>,
     pub(crate) strain: Arc<Strain>,
+    pub(crate) wall_clock: Arc<dyn WallClock>,
     pub(crate) reading_interval: Span,
 }
 
 impl Timekeeper {
-    /// Commits readings for ever, given what the wall clock says now.
-    pub(crate) async fn run(self, wall_time: Timestamp) {
-        let (mut clock, mut patience) = (Clock::starting_at(wall_time), Patience::default());
+    /// Commits readings for ever.
+    pub(crate) async fn run(self) {
+        let (mut clock, mut patience) = (MonotonicClock::default(), Patience::default());
+        let (booted, mut back_since) = (Instant::now(), None);
         let mut ticks = time::interval(self.reading_interval.into());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
             let started = Instant::now();
-            let mut committed = pin!(self.commit_reading(&mut clock));
+            let mut committed = pin!(self.commit_reading(&mut clock, booted));
             if time::timeout(patience.limit(), &mut committed).await.is_err() {
                 self.replica.set_in_service(false);
+                back_since = None;
                 committed.await;
             }
             patience.learn(started.elapsed());
             self.replica.activity.note_commit(started.elapsed());
             self.strain.note_commit(started.elapsed());
-            let has_time = self.replica.market().now() > Timestamp::default();
-            self.replica.set_in_service(has_time);
+            let waited = back_since.get_or_insert_with(Instant::now).elapsed();
+            if self.market_has_time(waited) {
+                self.replica.set_in_service(true);
+            }
         }
     }
 
-    async fn commit_reading(&self, clock: &mut Clock) {
+    fn market_has_time(&self, waited: Duration) -> bool {
+        let market = self.replica.market();
+        let own = market.coordinator(self.replica.own).unwrap_or_default().time;
+        market.now() > Timestamp::default()
+            && (own - market.now() <= MAX_CLOCK_SKEW || waited >= STEP_PATIENCE)
+    }
+
+    async fn commit_reading(&self, clock: &mut MonotonicClock, booted: Instant) {
         loop {
-            let reading = self.read(clock);
+            let reading = self.read(clock, booted);
             let record = Record::Reading(self.identity.seal(reading));
             if let Ok(Ok(_)) = self.log.commit_one(&record, Haste::Urgent).await {
                 return;
@@ -108,7 +103,7 @@ impl Timekeeper {
         }
     }
 
-    fn read(&self, clock: &mut Clock) -> Reading {
+    fn read(&self, clock: &mut MonotonicClock, booted: Instant) -> Reading {
         let (coordinator, market) = (self.replica.own, self.replica.market());
         let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
         let provers = self.replica.switchboard.lock().provers();
@@ -126,7 +121,9 @@ impl Timekeeper {
             coordinator,
             boot: self.identity.boot,
             serial,
-            time: clock.read(market.now()),
+            time: self.wall_clock.now(),
+            market_time: market.now(),
+            monotonic: clock.read(booted.elapsed().into(), &market),
             workload,
         }
     }
@@ -147,19 +144,5 @@ mod tests {
         assert_eq!(patience.limit(), MOST_PATIENCE);
         (0..25).for_each(|_| patience.learn(Duration::from_millis(5)));
         assert_eq!(patience.limit(), LEAST_PATIENCE);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_clock_jumps_to_market_time_and_runs_on_from_there() {
-        let mut clock = Clock::starting_at(Timestamp(1_000));
-        assert_eq!(clock.read(Timestamp(60_000)), Timestamp(60_000));
-        time::advance(Duration::from_millis(100)).await;
-        assert_eq!(clock.read(Timestamp(60_000)), Timestamp(60_100));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_fast_clock_is_left_to_be_outvoted() {
-        let mut clock = Clock::starting_at(Timestamp(90_000));
-        assert_eq!(clock.read(Timestamp(60_000)), Timestamp(90_000));
     }
 }

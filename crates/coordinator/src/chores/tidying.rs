@@ -16,9 +16,9 @@ pub(crate) async fn keep_storage(upkeep: Upkeep, replica: Arc<Replica>) -> DiskF
         replica.is_in_service().then(|| {
             let market = replica.market();
             Needs {
-                now: market.now(),
+                now: market.lease_time(),
                 blobs: market.open_blobs().map(|(_, blob)| blob).collect(),
-                vouched: replica.holdings.lock().vouched(market.now()),
+                vouched: replica.holdings.lock().vouched(market.lease_time()),
             }
         })
     };
@@ -28,7 +28,7 @@ pub(crate) async fn keep_storage(upkeep: Upkeep, replica: Arc<Replica>) -> DiskF
 pub(crate) async fn expire_holdings(replica: Arc<Replica>, verdict_lifetime: Span) {
     loop {
         sleep(verdict_lifetime.scaled(1, 10).into()).await;
-        let now = replica.market().now();
+        let now = replica.market().lease_time();
         replica.holdings.lock().expire(now);
     }
 }

@@ -50,6 +50,7 @@ impl RollCall {
     pub(crate) fn status(&self) -> NodeStatus {
         let Status { leader, term, .. } = *self.log.status().borrow();
         let health = self.storage.health();
+        let own = self.replica.market().coordinator(self.replica.own).unwrap_or_default();
         NodeStatus {
             network: self.network,
             coordinator: self.replica.own,
@@ -60,6 +61,7 @@ impl RollCall {
             version: env!("CARGO_PKG_VERSION").into(),
             repairing: (!health.is_whole()).then(|| health.to_string()),
             backends: self.checkers.statuses(),
+            clock_skew_ms: own.skew_ms,
         }
     }
 

@@ -15,9 +15,10 @@ use futures::{Stream, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use super::seal_time::await_step;
 use super::vetting_limit::VettingLimit;
 use crate::log::Log;
-use crate::machine::Workers;
+use crate::machine::{WallClock, Workers};
 use crate::replica::{Docket, Outcome, Replica};
 use crate::storage::{Content, Storage};
 use crate::vetting::{Case, Checkers, Queues, Ruling};
@@ -40,6 +41,7 @@ pub struct Writes {
     pub(crate) checkers: Arc<Checkers>,
     pub(crate) queues: Queues,
     pub(crate) quick_workers: Workers,
+    pub(crate) wall_clock: Arc<dyn WallClock>,
     pub(crate) room: Room,
 }
 
@@ -98,6 +100,7 @@ impl Writes {
         let request = Request::open(&sealed, &self.opener)?;
         let Request::Submit(signed) = &request else { return Err(ApiError::misdirected()) };
         let data = signed.request.data;
+        await_step(signed.request.sealed_at, &*self.wall_clock, &self.replica).await;
         self.replica.serve(self.upload(sealed, request, data, receive(chunks, data))).await
     }
 

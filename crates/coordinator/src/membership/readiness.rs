@@ -37,7 +37,7 @@ impl Steward {
             (proposal.serial, stage, market.open_blobs().map(|(_, blob)| blob).collect::<Vec<_>>())
         };
         self.storage.gather_all(&blobs).await.then(|| {
-            let time = self.replica.market().now();
+            let time = self.replica.market().lease_time();
             Readiness { coordinator: self.replica.own, serial, stage, time }
         })
     }

@@ -8,7 +8,7 @@ use coppice_protocol::{GenesisFile, Key, Opener};
 
 use super::NodeError;
 use crate::log::{Applier, Identity, Log};
-use crate::machine::{Machine, Tasks, Workers};
+use crate::machine::{Machine, Tasks, WallClock, Workers};
 use crate::peers::Peers;
 use crate::replica::Replica;
 use crate::storage::{self, Storage, Upkeep};
@@ -39,6 +39,7 @@ pub(crate) struct Core {
     pub(crate) checkers: Arc<Checkers>,
     pub(crate) strain: Arc<Strain>,
     pub(crate) quick_workers: Workers,
+    pub(crate) wall_clock: Arc<dyn WallClock>,
     pub(crate) tasks: Tasks,
 }
 
@@ -77,6 +78,7 @@ impl Core {
             checkers: Arc::new(Checkers::new(systems, check_workers, &backends)),
             strain: Arc::default(),
             quick_workers: machine.quick_workers,
+            wall_clock: machine.wall_clock,
             tasks: Tasks::new(machine.heavy_runtime),
         };
         Ok((core, upkeep))

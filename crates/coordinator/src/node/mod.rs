@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_consensus::{self as consensus, LogIndex};
-use coppice_market::{Market, Timestamp};
+use coppice_market::Market;
 use coppice_proof::Address;
 use coppice_protocol::log::Record;
 use coppice_protocol::{ApiError, GenesisFile, Key, NodeStatus};
@@ -69,7 +69,6 @@ impl Node {
         settings: Settings,
         machine: Machine,
     ) -> Result<Arc<Node>, NodeError> {
-        let wall_clock = machine.wall_clock.clone();
         let (core, upkeep) = Core::open(genesis, key, settings, machine).await?;
         let examiner = Arc::new(core.examiner());
         let queues = Queues::start(core.gatherer(examiner.clone()), core.checkers.backends());
@@ -88,13 +87,13 @@ impl Node {
             divergence: SetOnce::new(),
             disk_failure: Mutex::new(disk_failure),
         });
-        node.start_chores(wall_clock.now());
+        node.start_chores();
         Ok(node)
     }
 
-    fn start_chores(self: &Arc<Self>, wall_time: Timestamp) {
+    fn start_chores(self: &Arc<Self>) {
         let Core { genesis, replica, checkers, tasks, .. } = &self.core;
-        tasks.spawn_urgent(self.core.timekeeper().run(wall_time));
+        tasks.spawn_urgent(self.core.timekeeper().run());
         tasks.spawn(self.listener.clone().run());
         tasks.spawn(chores::expire_holdings(replica.clone(), genesis.rules.verdict_lifetime));
         tasks.spawn(self.clone().halt_on_divergence());

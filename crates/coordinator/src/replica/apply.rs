@@ -26,7 +26,7 @@ impl Replica {
         storage: &Storage,
     ) -> Vec<Vec<Outcome>> {
         let mut market = self.market.write();
-        let before = market.now();
+        let before = market.lease_time();
         let (mut chapter, mut events) = (Chapter::default(), Vec::new());
         let mut outcomes = Vec::with_capacity(records.len());
         for Recovered { encoded, commands } in records {
@@ -35,7 +35,7 @@ impl Replica {
             outcomes.push(commands.into_iter().flatten().map(decide).collect());
             events[first..].iter().for_each(|event| chapter.note(event, &encoded));
         }
-        storage.record(index, market.now(), chapter);
+        storage.record(index, market.lease_time(), chapter);
         self.publish(index, &market, &events);
         // Readers need not wait for the rest. But no stream may be welcomed to this market before
         // the others have been told of it, or it would be told twice.
@@ -81,7 +81,7 @@ impl Replica {
     /// Takes on a market that has seen entries which this node never will.
     pub(crate) fn replace(&self, index: u64, running: Digest, later: Market, storage: &Storage) {
         let mut market = self.market.write();
-        storage.skip_to(index, later.now());
+        storage.skip_to(index, later.lease_time());
         *market = later;
         *self.trail.lock() = Trail::resume(index, running);
         *self.recent_events.lock() = RecentEvents::after(&market);

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use coppice_market::{Abstention, Assignment, Blob, LeaseId, LeaseTime, Market, Rules, Timestamp};
+use coppice_market::{Abstention, Assignment, Blob, LeaseId, LeaseTime, Market, Rules};
 use coppice_proof::{Address, Digest};
 use coppice_protocol::log::Request;
 
@@ -38,7 +38,7 @@ struct Account {
 
 struct Holding {
     charge: u64,
-    expires_at: Timestamp,
+    expires_at: LeaseTime,
     /// The digest of its bytes, once they have arrived.
     arrived: Option<Digest>,
     /// How many groups have brought them.
@@ -49,7 +49,7 @@ struct Holding {
 }
 
 impl Holding {
-    fn new(charge: u64, expires_at: Timestamp) -> Holding {
+    fn new(charge: u64, expires_at: LeaseTime) -> Holding {
         let docket = Arc::default();
         Holding { charge, expires_at, arrived: None, groups: 0, punctual_for: None, docket }
     }
@@ -79,7 +79,7 @@ impl Holdings {
     /// Charges a request's `blob` to its account for a verdict's lifetime, unless the account is at
     /// its limit.
     fn hold(&mut self, request: &Request, blob: Blob, market: &Market) -> Option<Arc<Docket>> {
-        let expires_at = market.now() + market.rules().verdict_lifetime;
+        let expires_at = market.lease_time() + market.rules().verdict_lifetime;
         let holding = Holding::new(blob.size.max(LEAST_CHARGE), expires_at);
         let account = self.accounts.entry(request.account()).or_default();
         account.add(request.digest(), holding, self.limit)
@@ -146,7 +146,7 @@ impl Holdings {
     }
 
     /// See [`crate::storage::Needs::vouched`].
-    pub(crate) fn vouched(&self, now: Timestamp) -> Vec<Digest> {
+    pub(crate) fn vouched(&self, now: LeaseTime) -> Vec<Digest> {
         self.all().filter(|held| held.expires_at >= now).filter_map(|held| held.arrived).collect()
     }
 
@@ -165,7 +165,7 @@ impl Holdings {
     }
 
     /// Lets go of what no live verdict vouches for.
-    pub(crate) fn expire(&mut self, now: Timestamp) {
+    pub(crate) fn expire(&mut self, now: LeaseTime) {
         self.accounts.retain(|_, account| {
             account.holdings.retain(|_, held| held.expires_at >= now);
             let is_held = |request: &Digest| account.holdings.contains_key(request);
@@ -200,7 +200,7 @@ mod tests {
     const OWNER: [u8; 20] = [1; 20];
 
     fn hold(holdings: &mut Holdings, name: &str, time: u64) -> Option<LeaseTime> {
-        let holding = Holding::new(40, Timestamp(time + 60));
+        let holding = Holding::new(40, LeaseTime(time + 60));
         let account = holdings.accounts.entry(OWNER.into()).or_default();
         account
             .add(Digest::of(name.as_bytes()), holding, holdings.limit)
@@ -218,9 +218,9 @@ mod tests {
         holdings.release(OWNER.into(), Digest::of(b"second"));
         assert_eq!(hold(&mut holdings, "third", 5), Some(LeaseTime(5)));
 
-        holdings.expire(Timestamp(64));
+        holdings.expire(LeaseTime(64));
         assert_eq!(hold(&mut holdings, "fourth", 64), None, "the resend kept the first alive");
-        holdings.expire(Timestamp(66));
+        holdings.expire(LeaseTime(66));
         assert!(holdings.accounts.is_empty());
     }
 }

@@ -71,7 +71,7 @@ impl Replica {
         let market = Market::new(genesis, &mut events);
         let mut chapter = Chapter::default();
         events.iter().for_each(|event| chapter.note(event, &Bytes::new()));
-        storage.record(0, market.now(), chapter);
+        storage.record(0, market.lease_time(), chapter);
         Replica {
             own,
             switchboard: Mutex::new(Switchboard::new(&genesis.rules)),

@@ -66,9 +66,7 @@ impl Replica {
 
     pub(crate) fn note_lag(&self) {
         let market = self.market();
-        let last_read = market.coordinator(self.own).unwrap_or_default().time;
-        let is_straggling =
-            market.now() - (last_read + market.rules().reading_interval) > FAR_BEHIND;
+        let is_straggling = market.silence(self.own) > market.rules().reading_interval + FAR_BEHIND;
         if self.is_straggling.swap(is_straggling, Ordering::Relaxed) != is_straggling {
             self.rollup_news.send_replace(self.applied());
         }

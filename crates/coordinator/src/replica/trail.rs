@@ -2,12 +2,12 @@
 //!
 //! Every log entry extends a running digest with the events that it caused, which costs little and
 //! shows any difference that a client could have seen. A state can also differ in silence, as after
-//! a bad snapshot, so every few seconds of market time the whole of it is digested too.
+//! a bad snapshot, so every few seconds of lease time the whole of it is digested too.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-use coppice_market::{Event, Market, Span, Timestamp};
+use coppice_market::{Event, LeaseTime, Market, Span};
 use coppice_proof::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -55,15 +55,15 @@ impl Trail {
     pub(crate) fn extend(
         &mut self,
         index: u64,
-        before: Timestamp,
+        before: LeaseTime,
         market: &Market,
         events: &[Event],
     ) {
         // With the time in it, replicas that agree here also agree where the checkpoints fall.
-        let step = (self.running(), index, market.now(), events);
+        let step = (self.running(), index, market.now(), market.lease_time(), events);
         keep(&mut self.events, ENTRIES_KEPT, index, Digest::of_value("events", &step));
-        let period = |time: Timestamp| time.0 / CHECKPOINT_INTERVAL.0;
-        if period(before) != period(market.now()) {
+        let period = |time: LeaseTime| time.0 / CHECKPOINT_INTERVAL.0;
+        if period(before) != period(market.lease_time()) {
             self.checkpoint = Some((index, market.clone()));
         }
     }

@@ -25,7 +25,7 @@ mod repair;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use coppice_market::{Blob, Span, Timestamp};
+use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::{BatchId, CheckError, Digest, Systems};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -131,7 +131,7 @@ impl Storage {
 
     /// Returns once the bytes would survive a power cut. They stay at least until `keep_until`,
     /// and from then on for as long as the [`Needs`] name them.
-    pub async fn put(&self, content: Content, keep_until: Timestamp) -> Result<(), Stopped> {
+    pub async fn put(&self, content: Content, keep_until: LeaseTime) -> Result<(), Stopped> {
         self.blobs.put(content, keep_until).await
     }
 
@@ -140,12 +140,12 @@ impl Storage {
         self.blobs.read(blob.digest, WHOLE).await
     }
 
-    /// Adds what the log entry at `index` caused, by the market's time `now`, without waiting
+    /// Adds what the log entry at `index` caused, by the lease clock `now`, without waiting
     /// for the disk.
     ///
     /// Call it for every entry that the market applies, in order, and before anyone can see the
     /// market's new state. Repeating an entry after a restart changes nothing.
-    pub fn record(&self, index: u64, now: Timestamp, chapter: Chapter) {
+    pub fn record(&self, index: u64, now: LeaseTime, chapter: Chapter) {
         for (keepsake, blobs) in chapter.keepsakes() {
             self.pins.lock().insert(keepsake, Pin { blobs, since: now, is_held: false });
         }
@@ -155,7 +155,7 @@ impl Storage {
     /// Says that the market's state has come from a snapshot whose last entry is at `index`, and
     /// whose time is `now`. Call it before anyone can see that state, whether the snapshot is this
     /// node's own or a peer's.
-    pub fn skip_to(&self, index: u64, now: Timestamp) {
+    pub fn skip_to(&self, index: u64, now: LeaseTime) {
         self.history.skip(index + 1);
         self.lose_track(now);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    BatchFinding, BatchTask, LeaseTime, Market, Preview, ProofFinding, Refusal, Span, Timestamp,
+    BatchFinding, BatchTask, LeaseTime, Market, Preview, ProofFinding, Refusal, Span,
 };
 use coppice_proof::{CheckError, Systems, Task, Transactions};
 use coppice_protocol::log::{Attestation, Finding, MAX_GROUP, Request, Terms};
@@ -118,8 +118,8 @@ impl Examiner {
         Some(Report { opinions, attestation: self.identity.seal(attestation) })
     }
 
-    /// Each case's appraisal, and the market's time as it stood so.
-    fn appraise(&self, cases: &[Arc<Case>], market: &Market) -> (Vec<Appraisal>, Timestamp) {
+    /// Each case's appraisal, and the lease clock as it stood so.
+    fn appraise(&self, cases: &[Arc<Case>], market: &Market) -> (Vec<Appraisal>, LeaseTime) {
         let mut holdings = self.replica.holdings.lock();
         let appraisal = |case: &Arc<Case>| match case.request.preview(market) {
             Ok(Preview::Vet(terms)) => holdings
@@ -131,14 +131,14 @@ impl Examiner {
             Ok(Preview::Answered(_)) | Err(Refusal::Forgotten) => Appraisal::Settled,
             Err(_) => Appraisal::Unwanted,
         };
-        (cases.iter().map(appraisal).collect(), market.now())
+        (cases.iter().map(appraisal).collect(), market.lease_time())
     }
 
     async fn examine_one(
         &self,
         case: &Case,
         appraisal: Appraisal,
-        appraised_at: Timestamp,
+        appraised_at: LeaseTime,
         stands_by: bool,
     ) -> Option<(Opinion, LeaseTime)> {
         // A sweep that goes by any later time has seen the holding, or the market's own need.

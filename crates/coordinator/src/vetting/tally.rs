@@ -69,7 +69,7 @@ impl Tally {
 
 #[cfg(test)]
 mod tests {
-    use coppice_market::{BootId, ProofFinding, Timestamp};
+    use coppice_market::{BootId, LeaseTime, ProofFinding};
     use coppice_proof::{Digest, ProofId};
     use coppice_protocol::{Key, NetworkId};
 
@@ -85,7 +85,7 @@ mod tests {
         let attestation = Attestation {
             coordinator: key.address(),
             boot: BootId(0),
-            expires_at: Timestamp(0),
+            expires_at: LeaseTime(0),
             subjects: Vec::new(),
         };
         Report { opinions, attestation: Sealed::new(&key, NetworkId(Digest::ZERO), attestation) }

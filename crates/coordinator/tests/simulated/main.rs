@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod clocks;
 mod divergence;
 mod guises;
 mod membership;

@@ -33,7 +33,8 @@ impl Stage {
         let node = &self.nodes[0];
         let proposal =
             node.reads.local_membership().propose(members.iter().copied().map(member).collect());
-        let consent = Consent { proposal, signed_at: node.reads.market().await.unwrap().time };
+        let market = node.reads.market().await.unwrap();
+        let consent = Consent { proposal, signed_at: market.time, lease_time: market.lease_time };
         for founder in [0, 1] {
             node.writes.send(self.sign(&key(founder), consent.clone())).await.unwrap();
         }

@@ -1,6 +1,7 @@
 //! A cluster with one rollup, and the steps by which a test plays its clients.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use coppice_testbed::{FUNDS, MemoryDisk, eventually};
 use futures::future::join_all;
 use futures::stream;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 use crate::network::{Links, Manner, Plug, Tamper};
 
@@ -24,22 +26,37 @@ pub(crate) const PROOF_BYTES: u32 = 50_000;
 /// Long enough that no lease falls due unless a test waits for it.
 pub(crate) const WORK: Work = Work(60_000);
 
-/// A node reads its wall clock only as it starts, and jumps to the market's if that is later.
-struct Noon;
+/// A wall clock that showed noon when the stage was set, and that a test may step.
+pub(crate) struct StageClock {
+    noon: Instant,
+    skew_ms: AtomicI64,
+}
 
-impl WallClock for Noon {
+impl StageClock {
+    pub(crate) fn true_time(&self) -> Timestamp {
+        Timestamp(1_800_014_400_000) + self.noon.elapsed().into()
+    }
+
+    pub(crate) fn set_skew(&self, milliseconds: i64) {
+        self.skew_ms.store(milliseconds, Ordering::Relaxed);
+    }
+}
+
+impl WallClock for StageClock {
     fn now(&self) -> Timestamp {
-        Timestamp(1_800_014_400_000)
+        Timestamp(self.true_time().0.saturating_add_signed(self.skew_ms.load(Ordering::Relaxed)))
     }
 }
 
 pub(crate) struct Stage {
     pub(crate) nodes: Vec<Arc<Node>>,
     pub(crate) disks: Vec<MemoryDisk>,
+    pub(crate) clocks: Vec<Arc<StageClock>>,
     pub(crate) network: Arc<Links>,
     pub(crate) operator: Key,
     /// That of the nodes that boot from now on.
     pub(crate) heavy_runtime: Handle,
+    pub(crate) retention: Duration,
     genesis: GenesisFile,
     log_disks: Vec<SimulatedDisk>,
     boots: u64,
@@ -86,6 +103,7 @@ impl Stage {
         let mut stage = Stage {
             nodes: Vec::new(),
             disks: Vec::new(),
+            clocks: Vec::new(),
             network: Arc::default(),
             operator: Key::from_seed(b"operator"),
             genesis,
@@ -93,6 +111,7 @@ impl Stage {
             boots: 0,
             check_time,
             heavy_runtime: Handle::current(),
+            retention: Duration::ZERO,
         };
         for number in 0..size {
             stage.start(number).await;
@@ -119,6 +138,8 @@ impl Stage {
         if number < self.genesis.coordinators.len() {
             Node::found(&self.genesis, key(number).address(), log_disk.open()).await.unwrap();
         }
+        let noon = self.clocks.first().map_or_else(Instant::now, |clock| clock.noon);
+        self.clocks.push(Arc::new(StageClock { noon, skew_ms: AtomicI64::new(0) }));
         self.log_disks.push(log_disk);
         self.disks.push(MemoryDisk::default());
         let node = self.boot(number).await;
@@ -145,7 +166,7 @@ impl Stage {
             network: Arc::new(Plug { links: self.network.clone(), owner: key.address() }),
             log_disk: self.log_disks[number].open(),
             disk: self.disks[number].open(),
-            wall_clock: Arc::new(Noon),
+            wall_clock: self.clocks[number].clone(),
             heavy_runtime: self.heavy_runtime.clone(),
             log_workers: Workers::inline(),
             quick_workers: Workers::inline(),
@@ -154,7 +175,7 @@ impl Stage {
         };
         self.boots += 1;
         let settings = Settings {
-            retention: Duration::ZERO,
+            retention: self.retention,
             snapshot_after_bytes: 1 << 20,
             trust_disk: false,
         };
@@ -210,8 +231,8 @@ impl Stage {
         key: &Key,
         data: Bytes,
     ) -> Result<Receipt, ApiError> {
-        let submission =
-            Submission { batch, data: Blob::of(&data), sealed_at: Noon.now(), rewind: None };
+        let sealed_at = self.clocks[0].true_time();
+        let submission = Submission { batch, data: Blob::of(&data), sealed_at, rewind: None };
         self.nodes[0]
             .writes
             .submit_batch(self.sign(key, submission), stream::iter([Ok(data)]))
@@ -223,10 +244,14 @@ impl Stage {
         let rollup = self.nodes[0].reads.rollup(first_batch().rollup).await.unwrap();
         let prover = self.hire(name, rollup.registration.profile.depth.leaves().into()).await;
         self.submit(&self.operator, transactions().bytes().clone()).await.unwrap();
-        let offers = self.assignments(&prover).await;
-        join_all(offers.iter().map(|offer| self.send(&prover, Claim::from(offer.lease)))).await;
-        let leases = self.assignments(&prover).await;
+        let leases = self.lease_offers(&prover).await;
         (prover, leases)
+    }
+
+    pub(crate) async fn lease_offers(&self, prover: &Key) -> Vec<Assignment> {
+        let offers = self.assignments(prover).await;
+        join_all(offers.iter().map(|offer| self.send(prover, Claim::from(offer.lease)))).await;
+        self.assignments(prover).await
     }
 
     pub(crate) async fn assignments(&self, prover: &Key) -> Vec<Assignment> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_coordinator::storage::{Content, Stopped, Unavailable};
-use coppice_market::{Blob, Timestamp};
+use coppice_market::{Blob, LeaseTime};
 use futures::future::join_all;
 
 use crate::{
@@ -62,7 +62,7 @@ async fn a_failed_sync_confirms_nothing_and_its_torn_bytes_are_not_mistaken_for_
     let mut world = World::of(1).await;
     let data = noise(0, 50_000);
     world.disks[0].with(|disk| disk.fails_to_sync = true);
-    assert_eq!(world.node(0).put(Content::new(data.clone()), Timestamp(0)).await, Err(Stopped));
+    assert_eq!(world.node(0).put(Content::new(data.clone()), LeaseTime(0)).await, Err(Stopped));
     assert!(world.failure(0).await.starts_with("could not sync a blob"));
 
     world.disks[0].with(|disk| disk.fails_to_sync = false);
@@ -89,7 +89,7 @@ async fn a_torn_end_is_found_by_one_start_only() {
 async fn a_full_disk_stops_the_node() {
     let mut world = World::of(1).await;
     world.disks[0].with(|disk| disk.is_full = true);
-    assert_eq!(world.node(0).put(Content::new(noise(0, 9)), Timestamp(0)).await, Err(Stopped));
+    assert_eq!(world.node(0).put(Content::new(noise(0, 9)), LeaseTime(0)).await, Err(Stopped));
     assert!(world.failure(0).await.starts_with("could not write a blob: no storage space"));
     assert_eq!(world.node(0).flush().await, Err(Stopped));
 }

@@ -8,7 +8,7 @@ use coppice_coordinator::{
     machine::{Disk, Workers, disk::DiskFailure},
     storage::{Chapter, Content, Needs, Peers, Settings, Storage},
 };
-use coppice_market::{Blob, Event, Span, Timestamp};
+use coppice_market::{Blob, Event, LeaseTime, Span};
 use coppice_proof::{Address, Digest, StandIn, Systems};
 use coppice_testbed::{MemoryDisk, Platter};
 use parking_lot::Mutex;
@@ -39,7 +39,7 @@ pub(crate) struct World {
     pub(crate) disks: Vec<MemoryDisk>,
     network: Network,
     upkeeps: BTreeMap<usize, JoinHandle<DiskFailure>>,
-    log: Vec<(Timestamp, Vec<Event>)>,
+    log: Vec<(LeaseTime, Vec<Event>)>,
     /// Nothing while the nodes are out of service.
     needed: Arc<Mutex<Option<Vec<Blob>>>>,
     began: Instant,
@@ -187,8 +187,8 @@ pub(crate) fn address(number: usize) -> Address {
     Address::from([number as u8; 20])
 }
 
-fn time_since(began: Instant) -> Timestamp {
-    Timestamp(0) + began.elapsed().into()
+fn time_since(began: Instant) -> LeaseTime {
+    LeaseTime(0) + began.elapsed().into()
 }
 
 struct Link {

@@ -33,7 +33,7 @@ impl Promise for FairSlashes {
 
 /// The latest moment at which the slash can have been made.
 fn slashed_by(Payment { read_at, made_at, .. }: Payment, story: &Story) -> Duration {
-    if story.faults.clocks_are_true() {
+    if story.faults.time_was_true(Duration::ZERO..read_at) {
         read_at.min(story.run.timeline.moment(made_at) + story.faults.tolerance)
     } else {
         read_at

@@ -37,20 +37,20 @@ fn objection(
     if batch.seen_late.is_some() && !record.late {
         return Some("lost its late mark".to_owned());
     }
-    if !faults.clocks_are_true() {
-        return None;
-    }
 
     // An unanswered submission may have got in with an earlier seal than the one that was answered.
     let sealed = run.timeline.moment(record.sealed_at);
     let sealed = batch.accepted.as_ref().map_or(sealed, |(_, it)| sealed.min(it.sealed));
+    let told = batch.seen_late.or(batch.seen_final).unwrap_or(story.now);
+    if !faults.time_was_true(sealed..told) {
+        return None;
+    }
     let deadline = sealed + window;
     let slack = faults.tolerance;
     if let Some(seen) = batch.seen_late.filter(|&seen| seen + slack < deadline) {
         return Some(format!("was marked late at {seen:.3?}, before its deadline {deadline:.3?}"));
     }
     let due = deadline.max(batch.seen_admitted?);
-    let told = batch.seen_late.or(batch.seen_final).unwrap_or(story.now);
     (told > due + slack && faults.is_calm(due..due + slack))
         .then(|| format!("was due at {deadline:.3?}, yet neither final nor late until {told:.3?}"))
 }

@@ -1,7 +1,9 @@
 //! Which coordinators serve, and who leads, under the faults in force.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use coppice_market::MonotonicClock;
 use coppice_proof::Address;
 
 use super::address;
@@ -13,8 +15,9 @@ pub(super) struct Node {
     pub(super) address: Address,
     /// Counts its starts.
     pub(super) boot: u64,
-    /// How wrong its wall clock was when it started, in milliseconds. Later steps move nothing.
-    pub(super) clock_error: i64,
+    /// It starts again with each boot.
+    pub(super) monotonic: MonotonicClock,
+    pub(super) booted_at: Duration,
     /// Counts the times that it stopped serving, which ends its chain of readings.
     pub(super) spell: u32,
     life: Life,
@@ -53,7 +56,8 @@ impl Cluster {
         let nodes = (0..coordinators).map(|number| Node {
             address: address(seed, "coordinator", number as u64),
             boot: 0,
-            clock_error: 0,
+            monotonic: MonotonicClock::default(),
+            booted_at: Duration::ZERO,
             spell: 0,
             life: Life::Up,
             has_empty_disk: false,
@@ -108,13 +112,17 @@ impl Cluster {
     }
 
     /// Starts a dead node, unless another fault still holds it down.
-    pub(super) fn boot(&mut self, number: usize) {
+    pub(super) fn boot(&mut self, number: usize, now: Duration) {
         if self.is_dead(number) && !self.on(number).any(|affliction| kills(affliction.kind)) {
-            let offsets = self.on(number).filter_map(|affliction| affliction.offset);
-            let clock_error = offsets.map(|offset| offset.milliseconds).sum();
             let node = &mut self.nodes[number];
-            (node.life, node.clock_error, node.boot) = (Life::Gated, clock_error, node.boot + 1);
+            (node.life, node.boot) = (Life::Gated, node.boot + 1);
+            (node.monotonic, node.booted_at) = (MonotonicClock::default(), now);
         }
+    }
+
+    /// How far the node's wall clock is ahead, in milliseconds.
+    pub(super) fn skew(&self, node: usize) -> i64 {
+        self.on(node).filter_map(|affliction| affliction.offset).map(|it| it.milliseconds).sum()
     }
 
     /// Works out who serves after a change, and returns the nodes that have just begun to.

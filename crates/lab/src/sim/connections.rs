@@ -168,7 +168,7 @@ impl World<'_> {
     }
 
     pub(super) fn boot(&mut self, node: usize) {
-        self.cluster.boot(node);
+        self.cluster.boot(node, self.now);
         self.feel_change();
     }
 

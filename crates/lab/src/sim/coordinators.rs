@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    BootId, Command, Event, Hint, Instruction, LeaseId, LeaseTime, Order, Receipt, Refusal, Signed,
-    Span, Timestamp, Verdict,
+    BootId, Command, Event, Hint, Instruction, LeaseId, LeaseTime, MonotonicTime, Order, Receipt,
+    Refusal, Signed, Span, Timestamp, Verdict,
 };
 use coppice_proof::{Address, Digest};
 
@@ -22,6 +22,10 @@ pub(super) struct Reading {
     node: usize,
     spell: u32,
     signed: Duration,
+    /// The market's time as the node last saw it.
+    market_time: Timestamp,
+    time: Timestamp,
+    monotonic: MonotonicTime,
 }
 
 /// A gateway's hint, on its way into the log.
@@ -71,7 +75,7 @@ impl World<'_> {
     pub(super) fn verdicts(&self, received: Duration) -> Vec<Verdict> {
         let held_for = Span::from(self.now.saturating_sub(received));
         let received_at = LeaseTime(self.market.lease_time().0.saturating_sub(held_for.0));
-        let expires_at = self.market.now() + self.market.rules().verdict_lifetime;
+        let expires_at = self.market.lease_time() + self.market.rules().verdict_lifetime;
         let verdict = |&node: &usize| {
             let coordinator = self.cluster.nodes[node].address;
             let boot = self.market.coordinator(coordinator)?.boot?;
@@ -104,38 +108,59 @@ impl World<'_> {
 
     /// Gives the market its first time, and starts each node's chain of readings at its own phase.
     pub(super) fn start_clocks(&mut self) {
-        for node in 0..self.cluster.nodes.len() {
-            self.apply_reading(node, self.now);
+        let nodes = 0..self.cluster.nodes.len();
+        while self.market.now() == Timestamp::default() {
+            for node in nodes.clone() {
+                let reading = self.read_clocks(node, self.now);
+                self.apply_reading(&reading);
+            }
+        }
+        for node in nodes {
             let interval = self.market.rules().reading_interval.into();
             let phase = self.delays.within(Duration::ZERO..interval);
             self.sign_reading(node, phase);
         }
     }
 
+    /// What the node's wall clock says at `moment`, under the faults now in force.
+    pub(super) fn wall_clock(&self, node: usize, moment: Duration) -> Timestamp {
+        Timestamp(TIMELINE.timestamp(moment).0.saturating_add_signed(self.cluster.skew(node)))
+    }
+
+    fn read_clocks(&mut self, node: usize, signed: Duration) -> Reading {
+        let (time, market_time) = (self.wall_clock(node, signed), self.market.now());
+        let host = &mut self.cluster.nodes[node];
+        let monotonic = host.monotonic.read((signed - host.booted_at).into(), &self.market);
+        Reading { node, spell: host.spell, signed, market_time, time, monotonic }
+    }
+
     pub(super) fn sign_reading(&mut self, node: usize, signed: Duration) {
-        let reading = Reading { node, spell: self.cluster.nodes[node].spell, signed };
+        let reading = self.read_clocks(node, signed);
         let committed = signed + self.ordering(node);
-        self.agenda.add(committed, Happening::Reading(reading));
+        self.agenda.add(committed, Happening::Reading(Box::new(reading)));
     }
 
     /// A node signs its next reading only after it has applied its last.
-    pub(super) fn commit_reading(&mut self, Reading { node, spell, signed }: Reading) {
+    pub(super) fn commit_reading(&mut self, reading: &Reading) {
+        let &Reading { node, spell, signed, .. } = reading;
         if spell == self.cluster.nodes[node].spell {
-            self.apply_reading(node, signed);
+            self.apply_reading(reading);
             let applied = self.now + self.relay(node);
             let interval: Duration = self.market.rules().reading_interval.into();
             self.sign_reading(node, applied.max(signed + interval));
         }
     }
 
-    fn apply_reading(&mut self, node: usize, signed: Duration) {
+    fn apply_reading(&mut self, &Reading { node, market_time, time, monotonic, .. }: &Reading) {
         let (workload, node) = (self.workload(), &self.cluster.nodes[node]);
         let known = self.market.coordinator(node.address).expect("every node is in the genesis");
         let reading = coppice_market::Reading {
             coordinator: node.address,
             boot: BootId(node.boot),
             serial: known.next_serial,
-            time: Timestamp(TIMELINE.timestamp(signed).0.saturating_add_signed(node.clock_error)),
+            time,
+            market_time,
+            monotonic,
             workload,
         };
         self.apply(Command::Reading(reading)).expect("the reading has the next serial");

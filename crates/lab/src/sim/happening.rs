@@ -16,7 +16,7 @@ pub(super) enum Happening {
     Elected {
         term: u32,
     },
-    Reading(coordinators::Reading),
+    Reading(Box<coordinators::Reading>),
     Hint(coordinators::Suspicion),
     Connects(Line),
     /// The prover starts a visit, or ends one.
@@ -64,7 +64,7 @@ impl World<'_> {
             FaultEnds(fault) => self.end_fault(fault),
             Booted(node) => self.boot(node),
             Elected { term } => self.elect(term),
-            Reading(reading) => self.commit_reading(reading),
+            Reading(reading) => self.commit_reading(&reading),
             Hint(suspicion) => self.commit_hint(suspicion),
             Connects(line) => self.connect(line),
             Arrives(prover) => self.arrive(prover),

@@ -17,6 +17,9 @@ use crate::history::{Fact, Submitted};
 
 /// A transaction's mean size, with its length in front.
 const TRANSACTION_BYTES: u64 = 154;
+/// How long a gateway waits for the market's time to step, and how often it looks.
+const STEP_PATIENCE: Duration = Duration::from_secs(3);
+const STEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) type Answer = Box<Result<Admission, Refusal>>;
 
@@ -28,6 +31,8 @@ pub(super) struct SimulatedRollup {
     outbox: Outbox,
     /// When the pending submission was first sent, if it has been.
     sent: Option<Duration>,
+    /// Since when a gateway has held it back.
+    held_since: Option<Duration>,
     /// The latest admission, as a gateway would find it in history.
     admitted: Option<Admission>,
     /// The events that the reader has yet to get, and the results of its checks to come.
@@ -47,6 +52,7 @@ impl SimulatedRollup {
             rollup: rollup.clone(),
             outbox: Outbox::new(rollup),
             sent: None,
+            held_since: None,
             admitted: None,
             unread: VecDeque::new(),
             checks: VecDeque::new(),
@@ -132,8 +138,15 @@ impl World<'_> {
     }
 
     pub(super) fn commit_submission(&mut self, line: Line) {
+        let (_, submission) = self.rollups[line.client.number()].pending();
+        // A gateway holds a batch back while the time is about to step.
+        let gateway_time = self.wall_clock(line.gateway, self.now);
+        let expects_step = self.market.expects_step(submission.sealed_at, gateway_time);
         let rollup = &mut self.rollups[line.client.number()];
-        let (_, submission) = rollup.pending();
+        if expects_step && self.now < *rollup.held_since.get_or_insert(self.now) + STEP_PATIENCE {
+            return self.after(STEP_POLL_INTERVAL, Happening::Submission(line));
+        }
+        rollup.held_since = None;
         let answer = match rollup.admitted.filter(|known| known.batch == submission.batch) {
             Some(known) => Ok(known),
             None => {

@@ -9,8 +9,8 @@ use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
 use super::{Presence, book, can_book};
+use crate::LeaseTime;
 use crate::clock::Clock;
-use crate::{LeaseTime, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Checkers(BTreeMap<SystemName, Panel>);
@@ -18,7 +18,7 @@ pub(crate) struct Checkers(BTreeMap<SystemName, Panel>);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Panel {
     /// Each coordinator's latest rate, and when it was signed. One that has never said has no limit.
-    reports: BTreeMap<Address, (Timestamp, u32)>,
+    reports: BTreeMap<Address, (LeaseTime, u32)>,
     /// What a majority can check in a second.
     rate: u32,
     /// In microseconds of lease time.
@@ -28,7 +28,7 @@ struct Panel {
 }
 
 impl Checkers {
-    pub(crate) fn report(&mut self, system: SystemName, by: Address, at: Timestamp, rate: u32) {
+    pub(crate) fn report(&mut self, system: SystemName, by: Address, at: LeaseTime, rate: u32) {
         let latest = self.0.entry(system).or_default().reports.entry(by).or_default();
         if at >= latest.0 {
             *latest = (at, rate);

@@ -31,7 +31,7 @@ impl Market {
                 }
             }
         }
-        let reached = announced.map_or(0, |(latest, _)| latest).max(self.now().0);
+        let reached = announced.map_or(0, |(latest, _)| latest).max(self.clock.high_water().0);
         Refusal::check_range("the serial", *serial, 0, reached.saturating_add(MAX_SERIAL_LEAP))?;
         Refusal::check_range("slots", (*slots).into(), 0, self.rules.max_slots.into())?;
         match systems.iter().find(|system| !self.systems.contains(system)) {

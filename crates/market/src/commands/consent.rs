@@ -11,7 +11,8 @@ const LIFETIME: Span = Span::seconds(24 * 3_600);
 impl Market {
     /// What applying this consent would do.
     pub fn preview_consent(&self, signed: &Signed<Consent>) -> Result<Preview<()>, Refusal> {
-        let (membership, Consent { proposal, signed_at }) = (&self.membership, &signed.request);
+        let (membership, Consent { proposal, signed_at, lease_time }) =
+            (&self.membership, &signed.request);
         if signed.signer != signed.account {
             return Err(Refusal::OwnerOnly);
         }
@@ -26,7 +27,10 @@ impl Market {
 
         let earlier = membership.pledges.iter().find(|it| it.coordinator == signed.signer);
         let is_overtaken = earlier.is_some_and(|it| it.consent.signed_at >= *signed_at);
-        if is_overtaken || *signed_at > self.now() || *signed_at + LIFETIME <= self.now() {
+        let is_from_the_future = *signed_at > self.now() || *lease_time > self.lease_time();
+        let has_expired = *signed_at + LIFETIME <= self.now()
+            || self.clock.stepped_back_since(*signed_at, *lease_time);
+        if is_overtaken || is_from_the_future || has_expired {
             return Err(Refusal::StaleConsent);
         }
         Ok(Preview::Vet(()))

@@ -8,7 +8,12 @@ impl Market {
         if reading.serial != expected {
             return Err(Refusal::StaleReading { expected });
         }
-        self.clock.advance(reading, self.rules.lease_clock_step);
+        let before = self.now();
+        self.clock.advance(reading, &self.rules);
+        if self.now() < before {
+            // They are dated by the time, so one that had expired would count again.
+            self.membership.pledges.clear();
+        }
         self.presence.heard_from(reading.coordinator, self.clock.lease_time(), &self.rules);
         self.note_workloads();
         self.checkers.take_stock(&self.clock, &self.presence);

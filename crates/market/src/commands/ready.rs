@@ -7,7 +7,7 @@ const LIFETIME: Span = Span::seconds(5);
 
 impl Market {
     pub(crate) fn ready(&mut self, readiness: Readiness) -> Result<Receipt, Refusal> {
-        let (now, present) = (self.now(), self.membership.present().addresses());
+        let (now, present) = (self.lease_time(), self.membership.present().addresses());
         let is_fresh = |word: &Readiness| word.time <= now && word.time + LIFETIME > now;
         let is_about = |change: &&mut Transition| {
             (change.agreement.proposal.serial, change.stage) == (readiness.serial, readiness.stage)
@@ -32,7 +32,7 @@ impl Market {
                 Stage::Learning => {}
                 Stage::Joint => {
                     let agreement = change.agreement.clone();
-                    self.membership.eras.push(Era { since: now, agreement });
+                    self.membership.eras.push(Era { since: self.clock.high_water(), agreement });
                     self.membership.transition = None;
                 }
             }

@@ -6,7 +6,7 @@ use crate::batch::Batch;
 use crate::rollup::Rollup;
 use crate::{
     Admission, BatchChange, BatchFinding, BatchRecord, BatchTask, Market, Pot, Preview, Reason,
-    Receipt, Refusal, Rewind, Signed, Span, Submission, Vetted,
+    Receipt, Refusal, Rewind, Signed, Span, Submission, Timestamp, Vetted,
 };
 
 /// Majority time trails the operator's clock a little. A seal further ahead than this is pulled
@@ -14,6 +14,12 @@ use crate::{
 const MAX_SEAL_LEAD: Span = Span::seconds(5);
 
 impl Market {
+    /// Whether an operator's clock and a gateway's both say that the market's time is wrong.
+    pub fn expects_step(&self, sealed_at: Timestamp, gateway_time: Timestamp) -> bool {
+        gateway_time.distance(self.now()) > MAX_SEAL_LEAD
+            && sealed_at.distance(gateway_time) < sealed_at.distance(self.now())
+    }
+
     /// What this batch's bytes must be vetted against. Its fee is known only afterwards.
     pub fn preview_submission(
         &self,

@@ -89,7 +89,7 @@ impl Market {
         let from_stake = amount.min(self.lease_mut(lease).bond + self.free_stake(prover));
         self.pay(Pot::Stake(prover), Pot::Burnt, from_stake, Reason::Slash(lease));
         self.pay(Pot::Unbonding(prover), Pot::Burnt, amount - from_stake, Reason::Slash(lease));
-        let time = self.clock.now();
+        let time = self.clock.high_water();
         self.events.push(Event::Slashed(Box::new(Slash { lease, prover, amount, time, evidence })));
     }
 

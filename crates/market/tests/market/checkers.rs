@@ -119,7 +119,7 @@ fn a_poisoner_is_sidelined_for_twice_as_long_each_time() {
 #[test]
 fn an_old_checkup_or_a_strangers_does_nothing() {
     let (mut world, _) = ada_holds_the_only_job();
-    let (signed_at, rates) = (world.market.now(), vec![(system(), OUT)]);
+    let (signed_at, rates) = (world.market.lease_time(), vec![(system(), OUT)]);
     let old = |coordinator| {
         let (rates, abstentions) = (rates.clone(), Vec::new());
         Command::Checkup(Checkup { coordinator, signed_at, rates, abstentions })

@@ -20,23 +20,9 @@ fn a_minority_of_wild_clocks_moves_nothing() {
 }
 
 #[test]
-fn time_never_goes_back() {
-    let mut world = World::new(Policy::Timeout, 0);
-    let start = world.market.now();
-    world.clocks_read(Timestamp(5));
-    assert_eq!(world.market.now(), start);
-}
-
-#[test]
 fn a_reading_counts_once_and_only_from_a_member() {
     let mut world = World::new(Policy::Timeout, 0);
-    let replay = Reading {
-        coordinator: COORDINATORS[0],
-        boot: BootId(1),
-        serial: 0,
-        time: Timestamp(7),
-        workload: Workload::default(),
-    };
+    let replay = Reading { serial: 0, ..world.reading(COORDINATORS[0], Timestamp(7)) };
     let outsider = Reading { coordinator: STRANGER, ..replay };
 
     assert_eq!(refused(world.apply(Command::Reading(replay))), RefusalCode::StaleReading);

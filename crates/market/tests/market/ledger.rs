@@ -44,7 +44,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
 #[derive(Default)]
 struct Model {
     pots: BTreeMap<Pot, i128>,
-    unbonded_at: BTreeMap<Address, Timestamp>,
+    unbonded_at: BTreeMap<Address, LeaseTime>,
     orders: BTreeMap<Address, u64>,
 }
 
@@ -72,7 +72,7 @@ impl Model {
     fn obey(&mut self, owner: Address, instruction: &Instruction, market: &Market) -> bool {
         let [balance, stake, unbonding] =
             [Pot::Balance, Pot::Stake, Pot::Unbonding].map(|pot| pot(owner));
-        let is_ripe = |at: &Timestamp| market.now() - *at >= market.rules().unbonding_delay;
+        let is_ripe = |at: &LeaseTime| market.lease_time() - *at >= market.rules().unbonding_delay;
         let (from, to, amount) = match *instruction {
             Instruction::Faucet => {
                 (Pot::Mint, balance, STAKE.saturating_sub(Amount(self.holds(balance) as u64)))
@@ -101,7 +101,7 @@ impl Model {
         self.shift(balance, Pot::Burnt, fee);
         *self.orders.entry(owner).or_default() += 1;
         if to == unbonding {
-            self.unbonded_at.insert(owner, market.now());
+            self.unbonded_at.insert(owner, market.lease_time());
         }
         true
     }
@@ -125,7 +125,7 @@ proptest! {
         let mut model = Model::of(&world.events);
         for step in steps {
             match step {
-                Step::Wait(span) => world.clocks_read(world.market.now() + span),
+                Step::Wait(span) => world.wait_in_steps(span, world.market.rules().lease_clock_step),
                 Step::Order(owner, instruction) => {
                     let is_due = model.obey(owner, &instruction, &world.market);
                     prop_assert_eq!(world.order(owner, instruction).is_ok(), is_due);

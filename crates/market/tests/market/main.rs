@@ -20,3 +20,4 @@ mod systems;
 mod verdicts;
 mod workload;
 mod world;
+mod wrong_clocks;

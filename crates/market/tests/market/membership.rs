@@ -14,7 +14,11 @@ impl World {
     }
 
     fn sign_consent(&self, coordinator: Address, proposal: &Proposal) -> Command {
-        let consent = Consent { proposal: proposal.clone(), signed_at: self.market.now() };
+        let consent = Consent {
+            proposal: proposal.clone(),
+            signed_at: self.market.now(),
+            lease_time: self.market.lease_time(),
+        };
         Command::Consent(signed(coordinator, consent))
     }
 
@@ -34,7 +38,8 @@ impl World {
     fn get_ready(&mut self, coordinators: &[Address]) {
         let (serial, stage) = (self.market.membership().latest().serial, self.stage().unwrap());
         for &coordinator in coordinators {
-            let readiness = Readiness { coordinator, serial, stage, time: self.market.now() };
+            let readiness =
+                Readiness { coordinator, serial, stage, time: self.market.lease_time() };
             self.apply(Command::Ready(readiness)).unwrap();
         }
     }

@@ -30,25 +30,15 @@ fn an_outsider_does_not_count() {
 
 #[test]
 fn a_verdict_expires() {
-    let code = accuse(|world, it| it.verdicts[2].expires_at = world.market.now());
+    let code = accuse(|world, it| it.verdicts[2].expires_at = world.market.lease_time());
     assert_eq!(code, RefusalCode::TooFewVerdicts);
 }
 
 #[test]
 fn a_verdict_dies_with_its_signers_boot() {
     let code = accuse(|world, _| {
-        let coordinator = COORDINATORS[0];
-        let CoordinatorView { next_serial: serial, time, .. } =
-            world.market.coordinator(coordinator).unwrap();
-        world
-            .apply(Command::Reading(Reading {
-                coordinator,
-                boot: BootId(2),
-                serial,
-                time,
-                workload: Workload::default(),
-            }))
-            .unwrap();
+        let reading = world.reading(COORDINATORS[0], world.market.now());
+        world.apply(Command::Reading(Reading { boot: BootId(2), ..reading })).unwrap();
     });
     assert_eq!(code, RefusalCode::TooFewVerdicts);
 }

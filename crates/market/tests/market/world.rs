@@ -104,23 +104,39 @@ impl World {
         answer
     }
 
-    pub(crate) fn clock_reads(&mut self, coordinator: Address, time: Timestamp) {
+    /// The coordinator's next reading, with its monotonic clock as far on as its wall clock.
+    pub(crate) fn reading(&self, coordinator: Address, time: Timestamp) -> Reading {
         let serial = self.market.coordinator(coordinator).expect("a member").next_serial;
         let idle = Workload::idle(self.market.lease_time());
         let workload = self.workloads.get(&coordinator).copied().unwrap_or(idle);
-        let reading = Reading { coordinator, boot: BootId(1), serial, time, workload };
+        let (market_time, monotonic) = (self.market.now(), MonotonicTime(time.0));
+        Reading { coordinator, boot: BootId(1), serial, time, market_time, monotonic, workload }
+    }
+
+    pub(crate) fn clock_reads(&mut self, coordinator: Address, time: Timestamp) {
+        let reading = self.reading(coordinator, time);
         self.apply(Command::Reading(reading)).expect("the reading is the next one");
     }
 
+    /// A step of the time takes more than one round of readings.
     pub(crate) fn clocks_read(&mut self, time: Timestamp) {
-        COORDINATORS.into_iter().for_each(|coordinator| self.clock_reads(coordinator, time));
+        for _ in 0..3 {
+            COORDINATORS.into_iter().for_each(|coordinator| self.clock_reads(coordinator, time));
+            if self.market.now() == time {
+                break;
+            }
+        }
     }
 
     /// Lets time pass with the market in service.
     pub(crate) fn wait(&mut self, span: Span) {
+        self.wait_in_steps(span, Span(250));
+    }
+
+    pub(crate) fn wait_in_steps(&mut self, span: Span, step: Span) {
         let end = self.market.now() + span;
         while self.market.now() < end {
-            self.clocks_read((self.market.now() + Span(250)).min(end));
+            self.clocks_read((self.market.now() + step).min(end));
         }
     }
 
@@ -152,7 +168,7 @@ impl World {
     /// The first `count` coordinators say how many of kestrel's proofs they can check in a second.
     pub(crate) fn report(&mut self, count: usize, rate: u32, abstentions: &[Abstention]) {
         for &coordinator in &COORDINATORS[..count] {
-            let (signed_at, rates) = (self.market.now(), vec![(system(), rate)]);
+            let (signed_at, rates) = (self.market.lease_time(), vec![(system(), rate)]);
             let checkup =
                 Checkup { coordinator, signed_at, rates, abstentions: abstentions.into() };
             self.apply(Command::Checkup(checkup)).expect("a member may report");
@@ -164,7 +180,7 @@ impl World {
         let verdict = |&coordinator| Verdict {
             coordinator,
             boot: BootId(1),
-            expires_at: self.market.now() + self.market.rules().verdict_lifetime,
+            expires_at: self.market.lease_time() + self.market.rules().verdict_lifetime,
             received_at: self.market.lease_time(),
         };
         COORDINATORS[..3].iter().map(verdict).collect()

@@ -133,7 +133,7 @@ mod tests {
     fn attestation(key: &Key, coordinator: Address) -> Sealed<Attestation> {
         let subjects =
             vec![(finding(true).subject(Digest::of(&delivery(b"good").payload)), LeaseTime(0))];
-        let (boot, expires_at) = (BootId(1), Timestamp(1));
+        let (boot, expires_at) = (BootId(1), LeaseTime(1));
         Sealed::new(key, NETWORK, Attestation { coordinator, boot, expires_at, subjects })
     }
 
@@ -180,6 +180,8 @@ mod tests {
             boot: BootId(1),
             serial: 2,
             time: Timestamp(3),
+            market_time: Timestamp(2),
+            monotonic: Default::default(),
             workload: Workload::default(),
         };
         let claim = Record::Request(request(Claim::from(lease())));

@@ -1,8 +1,7 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    BatchFinding, BootId, Checkup, Hint, LeaseTime, ProofFinding, Readiness, Reading, Timestamp,
-    Verdict,
+    BatchFinding, BootId, Checkup, Hint, LeaseTime, ProofFinding, Readiness, Reading, Verdict,
 };
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
@@ -99,7 +98,7 @@ pub struct Attestation {
     /// See [`Verdict::boot`].
     pub boot: BootId,
     /// See [`Verdict::expires_at`].
-    pub expires_at: Timestamp,
+    pub expires_at: LeaseTime,
     /// Each verdict's [subject](Finding::subject) and when its bytes first arrived.
     pub subjects: Vec<(Digest, LeaseTime)>,
 }

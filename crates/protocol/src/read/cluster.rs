@@ -27,6 +27,8 @@ pub struct NodeStatus {
     pub repairing: Option<String>,
     /// Its checker for each proof system that is a separate program.
     pub backends: Vec<BackendStatus>,
+    /// How far its wall clock is ahead of the market's time, in milliseconds. Negative if behind.
+    pub clock_skew_ms: i64,
 }
 
 /// How one coordinator's checker for one proof system stands.

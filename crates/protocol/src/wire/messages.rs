@@ -108,7 +108,7 @@ structs! {
     // membership.proto
     Member { address, rpc_url, peer }
     Proposal { serial, version, members }
-    Consent { proposal, signed_at }
+    Consent { proposal, signed_at, lease_time }
     Pledge { coordinator, consent, envelope }
     Agreement { proposal, consents }
     Era { since, agreement }
@@ -117,7 +117,7 @@ structs! {
     Membership { eras, transition, pledges }
 
     // network.proto
-    NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing, backends }
+    NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing, backends, clock_skew_ms }
     BackendStatus { system, outage, abstentions }
     Cluster { members, seen_by }
     MemberStatus { member, status, catching_up, lag, last_reading }

@@ -12,7 +12,7 @@ use crate::{NetworkId, Signature};
 macro_rules! unchanged {
     ($($ours:ty),*) => {$(convert!($ours as $ours, |value| value, |wire| Ok(wire));)*};
 }
-unchanged!((), bool, u32, u64, String, Bytes);
+unchanged!((), bool, i64, u32, u64, String, Bytes);
 
 macro_rules! narrow {
     ($($ours:ty),*) => {$(

@@ -27,6 +27,8 @@ impl Monitored for Node {
         // A market that is out of date would raise alarms about batches that are long final.
         if self.core.replica.is_in_service() {
             let market = self.core.replica.market();
+            let time = seconds(Span(market.now().0));
+            scrape.gauge("coppice_market_time_seconds", "Unix time by a majority's clocks", time);
             measure_headroom(&market, scrape);
             deadlines::measure(&market, scrape);
         }
@@ -48,6 +50,8 @@ impl Node {
         scrape.gauge("coppice_queue_delay_seconds", "Above 0.3 it asks for fewer offers", delay);
         let out = status.backends.iter().filter(|backend| backend.outage.is_some()).count();
         scrape.gauge("coppice_backends_out", "Proof systems on which it abstains", out as f64);
+        let help = "How far its wall clock is ahead of the market's time";
+        scrape.gauge("coppice_clock_skew_seconds", help, status.clock_skew_ms as f64 / 1000.0);
         scrape.gauge("coppice_term", "Rises with every election", status.term as f64);
         scrape.gauge("coppice_applied_index", "The last log entry applied", status.applied as f64);
     }

@@ -14,7 +14,7 @@ mod shelf;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Blob, Timestamp};
+use coppice_market::{Blob, LeaseTime};
 use coppice_proof::{BatchId, Digest};
 use coppice_protocol::codec::decode;
 use futures::{StreamExt, future::ready, stream};
@@ -31,7 +31,7 @@ const OBTAINED_AT_ONCE: usize = 16;
 pub(super) struct Pin {
     pub(super) blobs: Vec<Blob>,
     /// When the market called for the keepsake.
-    pub(super) since: Timestamp,
+    pub(super) since: LeaseTime,
     /// This node has its copy, and waits only for a majority.
     pub(super) is_held: bool,
 }

@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use coppice_market::{Span, Timestamp};
+use coppice_market::{LeaseTime, Span};
 use coppice_proof::Digest;
 
 use super::format::{HEADER_BYTES, stored_length};
@@ -43,7 +43,7 @@ impl Place {
 
 struct Entry {
     place: Place,
-    keep_until: Timestamp,
+    keep_until: LeaseTime,
     /// This node has lost track of why it holds the blob, by restarting or by skipping history.
     is_inherited: bool,
     /// Written or read back since this node started. Any other blob may be torn.
@@ -75,8 +75,8 @@ pub(super) struct Index {
     entries: HashMap<Digest, Entry>,
     segments: BTreeMap<SegmentId, Usage>,
     next_segment: u64,
-    swept_at: Timestamp,
-    inherited_until: Timestamp,
+    swept_at: LeaseTime,
+    inherited_until: LeaseTime,
 }
 
 impl Index {
@@ -135,7 +135,7 @@ impl Index {
         }
     }
 
-    pub(super) fn keep(&mut self, digest: &Digest, until: Timestamp) {
+    pub(super) fn keep(&mut self, digest: &Digest, until: LeaseTime) {
         if let Some(entry) = self.entries.get_mut(digest) {
             entry.keep_until = entry.keep_until.max(until);
         }
@@ -146,7 +146,7 @@ impl Index {
     }
 
     /// Keeps every blob for now, and afterwards for `retention` from `now` or the last sweep.
-    pub(super) fn inherit_all(&mut self, now: Timestamp, retention: Span) {
+    pub(super) fn inherit_all(&mut self, now: LeaseTime, retention: Span) {
         self.inherited_until = now.max(self.swept_at) + retention;
         self.entries.values_mut().for_each(|entry| entry.is_inherited = true);
     }
@@ -203,7 +203,7 @@ impl Index {
             self.usage(old.segment).live -= stored_length(old.length);
         }
         self.usage(place.segment).live += stored_length(place.length);
-        let keep_until = Timestamp::default();
+        let keep_until = LeaseTime::default();
         let new = Entry { place, keep_until, is_inherited: false, is_verified: false };
         let entry = self.entries.entry(digest).or_insert(new);
         entry.place = place;

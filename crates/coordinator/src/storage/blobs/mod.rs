@@ -16,7 +16,7 @@ mod writer;
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use coppice_market::{Blob, Span, Timestamp};
+use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::Digest;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -98,7 +98,7 @@ impl Blobs {
     }
 
     /// Returns once the blob would survive a power cut. It stays at least until `keep_until`.
-    pub(super) async fn put(&self, content: Content, keep_until: Timestamp) -> Result<(), Stopped> {
+    pub(super) async fn put(&self, content: Content, keep_until: LeaseTime) -> Result<(), Stopped> {
         let digest = content.header.digest;
         self.cache.lock().insert(digest, &content.bytes);
         let is_saved = {
@@ -112,7 +112,7 @@ impl Blobs {
     async fn append(
         &self,
         content: Content,
-        keep_until: Timestamp,
+        keep_until: LeaseTime,
         is_move: bool,
     ) -> Result<(), Stopped> {
         let is_short = content.bytes.len() <= LONGEST_SHORT_BYTES;
@@ -169,14 +169,14 @@ impl Blobs {
     }
 
     /// Keeps whichever of `blobs` are here at least `until` then.
-    pub(super) fn keep(&self, blobs: &[Blob], until: Timestamp) {
+    pub(super) fn keep(&self, blobs: &[Blob], until: LeaseTime) {
         let mut index = self.index.lock();
         blobs.iter().for_each(|blob| index.keep(&blob.digest, until));
     }
 
     /// Keeps every blob that is here until [`Self::release_inherited`], as after a restart. Any of
     /// them may belong to a batch that became final just `now`, and so also gets its `retention`.
-    pub(super) fn inherit_all(&self, now: Timestamp, retention: Span) {
+    pub(super) fn inherit_all(&self, now: LeaseTime, retention: Span) {
         self.index.lock().inherit_all(now, retention);
     }
 
@@ -201,7 +201,7 @@ impl Blobs {
             if let Some(bytes) = self.read_from_disk(digest, WHOLE).await {
                 // A writer that fails says so itself, and the blob stays where it was.
                 let content = Content::with_digest(digest, bytes);
-                let _ = self.append(content, Timestamp::default(), true).await;
+                let _ = self.append(content, LeaseTime::default(), true).await;
             }
         };
         let moves = stream::iter(litter.stragglers).map(move_to_new_segment);

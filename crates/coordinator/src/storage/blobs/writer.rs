@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use coppice_market::Timestamp;
+use coppice_market::LeaseTime;
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -22,7 +22,7 @@ const SEGMENT_AGE: Duration = Duration::from_secs(30);
 
 pub(super) struct Append {
     pub(super) content: Content,
-    pub(super) keep_until: Timestamp,
+    pub(super) keep_until: LeaseTime,
     /// The blob has to leave the segment that it is in.
     pub(super) is_move: bool,
     pub(super) saved: oneshot::Sender<()>,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use coppice_market::{Blob, Timestamp};
+use coppice_market::{Blob, LeaseTime};
 use coppice_proof::Address;
 
 use crate::storage::{
@@ -58,7 +58,7 @@ impl Storage {
         let content = content.ok_or(Unavailable::Blob(blob.digest))?;
         let bytes = content.bytes().clone();
         // No verdict vouches for this copy, so it stays only while it is needed.
-        self.blobs.put(content, Timestamp::default()).await?;
+        self.blobs.put(content, LeaseTime::default()).await?;
         Ok(bytes)
     }
 

@@ -13,7 +13,7 @@ mod survey;
 
 use std::{collections::BTreeSet, future::pending, sync::Arc};
 
-use coppice_market::{Blob, Timestamp};
+use coppice_market::{Blob, LeaseTime};
 use coppice_proof::Digest;
 use futures::future::BoxFuture;
 use tokio::task::JoinSet;
@@ -26,8 +26,8 @@ use crate::machine::disk::DiskFailure;
 /// What the market needs, read from one and the same state.
 #[derive(Clone, Debug)]
 pub struct Needs {
-    /// The market's time. No verdict that expired before it can still enter the log.
-    pub now: Timestamp,
+    /// The lease clock. No verdict that expired before it can still enter the log.
+    pub now: LeaseTime,
     /// The data and accepted proofs of open batches, and the inputs of open leases.
     pub blobs: Vec<Blob>,
     /// What this node's verdicts vouch for, if they have neither expired nor done their work.
@@ -71,7 +71,7 @@ impl Storage {
         }
     }
 
-    pub(super) fn lose_track(&self, now: Timestamp) {
+    pub(super) fn lose_track(&self, now: LeaseTime) {
         let mut repair = self.repair.lock();
         *repair = Progress { skips: repair.skips + 1, ..Progress::default() };
         self.blobs.inherit_all(now, self.settings.retention);

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use coppice_market::Timestamp;
+use coppice_market::LeaseTime;
 use coppice_proof::Digest;
 use tokio::time::sleep;
 
@@ -73,7 +73,7 @@ impl Storage {
         // Time for the peers to apply as much as this node has.
         sleep(ROUND).await;
         if self.peers.ask_any::<()>(&Request::WholeBefore(next)).await.is_some() {
-            self.lose_track(Timestamp::default());
+            self.lose_track(LeaseTime::default());
             self.history.start_afresh().await?;
         }
         Ok(())

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coppice_coordinator::Node;
-use coppice_market::{BootId, LeaseTime, ProofFinding, Timestamp};
+use coppice_market::{BootId, LeaseTime, ProofFinding};
 use coppice_proof::Digest;
 use coppice_protocol::log::{Attestation, Finding, Record, Sealed};
 use coppice_protocol::{Key, NetworkId, SignedRequest};
@@ -68,7 +68,7 @@ impl Seat {
         Attestation {
             coordinator: self.key.address(),
             boot: self.boot,
-            expires_at: Timestamp(u64::MAX),
+            expires_at: LeaseTime(u64::MAX),
             subjects: findings.iter().map(subject).collect(),
         }
     }

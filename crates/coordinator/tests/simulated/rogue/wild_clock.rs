@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
-use coppice_market::{LeaseTime, Reading, Refusal, Timestamp, Workload};
+use coppice_market::{LeaseTime, MonotonicTime, Reading, Refusal, Timestamp, Workload};
 use coppice_protocol::log::{Record, Sealed};
 
 use super::{Rogue, Seat, trial};
@@ -29,8 +29,15 @@ impl Rogue for WildClock {
             true => (Timestamp(u64::MAX), Workload::idle(LeaseTime(u64::MAX))),
             false => (Timestamp(0), Workload::default()),
         };
-        let mut reading =
-            Reading { coordinator: key.address(), boot: *boot, serial: 0, time, workload };
+        let mut reading = Reading {
+            coordinator: key.address(),
+            boot: *boot,
+            serial: 0,
+            time,
+            market_time: Timestamp(u64::MAX),
+            monotonic: MonotonicTime(time.0),
+            workload,
+        };
         loop {
             let record = Record::Reading(Sealed::new(key, self.seat.network(), reading));
             match node.commit(&record).await.unwrap().remove(0) {

@@ -69,9 +69,22 @@ impl Faults {
         })
     }
 
-    /// Whether a majority has always had true clocks, so that the market's time must be true.
-    pub(crate) fn clocks_are_true(&self) -> bool {
-        self.is_minority(self.outbreaks.iter().filter(|each| each.kind == FaultKind::Skew))
+    /// Whether the market's time must have been true throughout `period`. It need not be from the
+    /// moment that a majority's clocks are wrong together, until no fault is left to delay mending.
+    pub(crate) fn time_was_true(&self, period: Range<Duration>) -> bool {
+        let end = |each: &Outbreak| each.during.end.saturating_add(self.tolerance);
+        let in_force = |at: Duration| {
+            self.outbreaks.iter().filter(move |each| (each.during.start..end(each)).contains(&at))
+        };
+        let starts = self.outbreaks.iter().map(|each| each.during.start);
+        let mut broken = starts.filter(|&at| {
+            at <= period.end
+                && !self.is_minority(in_force(at).filter(|it| it.kind == FaultKind::Skew))
+        });
+        broken.all(|at| {
+            let mut ends = self.outbreaks.iter().map(end);
+            ends.any(|end| (at..=period.start).contains(&end) && in_force(end).next().is_none())
+        })
     }
 
     /// The parts of `period` in which no majority was running, so the market certainly stood still.

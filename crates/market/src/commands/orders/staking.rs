@@ -29,7 +29,7 @@ impl Market {
     }
 
     pub(super) fn start_unbonding(&mut self, account: Address) {
-        let withdrawable_at = self.clock.now() + self.rules.unbonding_delay;
+        let withdrawable_at = Some(self.clock.lease_time() + self.rules.unbonding_delay);
         self.accounts.entry(account).or_default().withdrawable_at = withdrawable_at;
         self.stake_changed(account);
     }
@@ -45,10 +45,10 @@ impl Market {
         if amount > unbonded {
             return Err(Refusal::NotUnbonded { unbonded });
         }
-        let withdrawable_at = self.account_state(account).withdrawable_at;
-        if self.clock.now() < withdrawable_at {
+        let withdrawable_at = self.account_state(account).withdrawable_at.unwrap_or_default();
+        if self.clock.lease_time() < withdrawable_at {
             return Err(Refusal::StillUnbonding {
-                retry_after: withdrawable_at - self.clock.now(),
+                retry_after: withdrawable_at - self.clock.lease_time(),
             });
         }
         // Any open lease could end in a forgery, whose slash reaches beyond its bond.

@@ -1,0 +1,149 @@
+//! Time that no single coordinator controls, and the verdicts that depend on it.
+//!
+//! Every reading carries a coordinator's wall clock and its monotonic clock, and neither ever feeds
+//! the other. Each moves only as far as a majority's have.
+//!
+//! - The *time* follows the wall clocks, also backwards. Only deadlines are judged by it.
+//! - The *lease clock* follows the monotonic clocks by a bounded step, so it never goes back and
+//!   skips outages. Whatever must not reopen or be cut short runs on it: leases, verdicts,
+//!   unbonding and retention.
+
+mod monotonic;
+mod wall;
+
+use std::collections::BTreeMap;
+
+use coppice_proof::Address;
+use serde::{Deserialize, Serialize};
+
+pub use self::monotonic::MonotonicClock;
+pub use self::wall::MAX_CLOCK_SKEW;
+use self::wall::WallTime;
+use crate::{
+    CoordinatorView, LeaseTime, MonotonicTime, Quorum, Reading, Refusal, Rules, Span, Timestamp,
+    Verdict,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Clock {
+    quorum: Quorum,
+    /// Everyone who has ever had a reading applied, so that none can be replayed.
+    coordinators: BTreeMap<Address, CoordinatorView>,
+    wall: WallTime,
+    high_water: Timestamp,
+    /// The lease clock and the high-water mark when the time last stepped back.
+    last_step_back: Option<(LeaseTime, Timestamp)>,
+    monotonic: MonotonicTime,
+    lease_time: LeaseTime,
+}
+
+impl Clock {
+    pub(crate) fn new(quorum: Quorum) -> Clock {
+        Clock {
+            quorum,
+            coordinators: BTreeMap::new(),
+            wall: WallTime::default(),
+            high_water: Timestamp::default(),
+            last_step_back: None,
+            monotonic: MonotonicTime::default(),
+            lease_time: LeaseTime::default(),
+        }
+    }
+
+    pub(crate) fn now(&self) -> Timestamp {
+        self.wall.now
+    }
+
+    /// The latest that the time has ever been. It dates ledger entries, slashes and eras, which
+    /// auditors put in order by their dates.
+    pub(crate) fn high_water(&self) -> Timestamp {
+        self.high_water
+    }
+
+    pub(crate) fn lease_time(&self) -> LeaseTime {
+        self.lease_time
+    }
+
+    /// The time at which the lease clock shows `moment`, if both clocks run evenly.
+    pub(crate) fn time_at(&self, moment: LeaseTime) -> Timestamp {
+        let later = self.now() + (moment - self.lease_time);
+        Timestamp(later.0.saturating_sub((self.lease_time - moment).0))
+    }
+
+    /// Whether the time may have stepped back since the two clocks showed this.
+    pub(crate) fn stepped_back_since(&self, time: Timestamp, lease_time: LeaseTime) -> bool {
+        self.last_step_back.is_some_and(|(at, from)| lease_time <= at && time <= from)
+    }
+
+    /// How far a majority's readings have left `member`'s latest behind. It is zero for a majority.
+    pub(crate) fn silence(&self, member: Address) -> Span {
+        self.monotonic - self.coordinator(member).monotonic
+    }
+
+    pub(crate) fn coordinator(&self, address: Address) -> CoordinatorView {
+        self.coordinators.get(&address).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn quorum(&self) -> &Quorum {
+        &self.quorum
+    }
+
+    /// Goes by this quorum from now on.
+    pub(crate) fn heed(&mut self, quorum: Quorum) {
+        self.quorum = quorum;
+    }
+
+    /// Takes a member's next reading, and moves both clocks as far as the majority now allows.
+    pub(crate) fn advance(&mut self, reading: Reading, rules: &Rules) {
+        let Reading { coordinator, boot, serial, time, market_time, monotonic, workload } = reading;
+        self.wall.sample(&reading, self.coordinator(coordinator).boot == Some(boot));
+        let view = self.coordinators.entry(coordinator).or_default();
+        (view.boot, view.next_serial) = (Some(boot), serial + 1);
+        (view.time, view.monotonic, view.workload) = (time, monotonic, workload);
+
+        let reached = self.reached_by_majority(|view| view.monotonic);
+        self.lease_time = self.lease_time + (reached - self.monotonic).min(rules.lease_clock_step);
+        self.monotonic = self.monotonic.max(reached);
+
+        // A silent coordinator's wall clock may have been corrected since its last reading.
+        let recently = MAX_CLOCK_SKEW + rules.reading_interval.scaled(2, 1);
+        let is_recent = |it: &CoordinatorView| self.monotonic - it.monotonic <= recently;
+        let before = self.wall.now;
+        self.wall.update(&self.quorum, |it| self.coordinators.get(&it).is_some_and(is_recent));
+        if self.now() < before {
+            self.last_step_back = Some((self.lease_time, self.high_water));
+        }
+        self.high_water = self.high_water.max(self.now());
+
+        let millis = |span: Span| i64::try_from(span.0).unwrap_or(i64::MAX);
+        let skew = millis(time - self.now()) - millis(market_time.min(self.now()) - time);
+        self.coordinators.entry(coordinator).or_default().skew_ms = skew;
+    }
+
+    /// The highest value of `measure` that a majority's latest readings have reached.
+    pub(crate) fn reached_by_majority<T: Ord + Copy>(
+        &self,
+        measure: impl Fn(CoordinatorView) -> T,
+    ) -> T {
+        self.quorum.reached(|member| measure(self.coordinator(member)))
+    }
+
+    /// Whether a majority stands behind `verdicts`. A verdict vouches for stored bytes, so it counts
+    /// only until it expires or its signer restarts.
+    pub(crate) fn check_majority<'a>(
+        &self,
+        verdicts: impl IntoIterator<Item = &'a Verdict> + Clone,
+    ) -> Result<(), Refusal> {
+        let vouches = |member| {
+            verdicts.clone().into_iter().any(|verdict| {
+                verdict.coordinator == member
+                    && Some(verdict.boot) == self.coordinator(member).boot
+                    && verdict.expires_at > self.lease_time
+            })
+        };
+        match self.quorum.shortfall(0, vouches) {
+            None => Ok(()),
+            Some((live, needed)) => Err(Refusal::TooFewVerdicts { live, needed }),
+        }
+    }
+}
