@@ -10,6 +10,8 @@ tests:
     input_series:
       - { series: 'up{job="coppice-coordinator"}', values: 1x90 }
       - { series: coppice_ready, values: 1x90 }
+      - { series: coppice_clock_skew_seconds, values: 0.05x90 }
+      - { series: coppice_market_time_seconds, values: 0+60x90 }
       - { series: coppice_repairing, values: 1x5 0x85 }
       - { series: coppice_term, values: 1x40 2x50 }
       - { series: coppice_provers, values: 600x90 }
@@ -30,6 +32,8 @@ tests:
     input_series:
       - { series: coppice_repairing, values: 1x90 }
       - { series: coppice_backends_out, values: 1x90 }
+      - { series: coppice_clock_skew_seconds, values: -3x90 }
+      - { series: coppice_market_time_seconds, values: 3600+60x90 }
       - { series: coppice_term, values: 1+1x90 }
       - { series: coppice_slots, values: 600x90 }
       - { series: coppice_busy_slots, values: 500x90 }
@@ -43,6 +47,8 @@ tests:
         exp_samples:
           - { labels: '{alertname="CoppiceRepairStuck"}', value: 1 }
           - { labels: '{alertname="CoppiceBackendOut"}', value: 1 }
+          - { labels: '{alertname="CoppiceClockSkew"}', value: 1 }
+          - { labels: '{alertname="CoppiceMarketTimeWrong"}', value: 1 }
           - { labels: '{alertname="CoppiceLeaderFlapping"}', value: 1 }
           - { labels: '{alertname="CoppiceFleetShort"}', value: 1 }
           - { labels: '{alertname="CoppiceBacklogFilling"}', value: 1 }

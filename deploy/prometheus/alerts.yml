@@ -57,8 +57,24 @@ groups:
         annotations:
           summary: The fleet is over three quarters busy, beyond which deadlines are not promised.
 
+      - alert: CoppiceMarketTimeWrong
+        # When all clocks are wrong together, no node shows a skew. Prometheus has a clock of its own.
+        expr: |
+          min(abs(coppice_market_time_seconds - timestamp(coppice_market_time_seconds))) > 10
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The time by which deadlines are judged is over 10 s from that of Prometheus.
+
   - name: coppice-coordinator
     rules:
+      - alert: CoppiceClockSkew
+        expr: abs(coppice_clock_skew_seconds) > 1
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} has a wall clock that is {{ $value }} s from the majority''s.'
+
       - alert: CoppiceDiskFilling
         expr: |
           coppice_disk_free_bytes < 0.1 * coppice_disk_size_bytes

@@ -74,6 +74,7 @@ function list(members, own, role) {
     ['Condition', described, 'wraps'],
     ['Lag', ({ lag }) => (lag === null ? muted('–') : plural(lag, 'entry', 'entries')), 'number'],
     ['Last in the log', ({ last_reading }) => muted(last_reading === '0' ? 'never' : ago(last_reading, present)), 'number wide'],
+    ['Clock skew', ({ status }) => muted(status ? `${(Number(status.clock_skew_ms) / 1000).toFixed(1)} s` : '–'), 'number wide'],
     ['Version', ({ status }) => muted(status?.version ?? '–'), 'number wide'],
   ]);
 }

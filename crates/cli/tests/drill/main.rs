@@ -89,6 +89,15 @@ fn every_kind_of_prover_and_rollup_takes_part_and_no_promise_breaks() {
 }
 
 #[test]
+fn skew_acts_on_running_nodes_and_is_forgotten_once_it_ends() {
+    let (code, report, _) = Drill::start("skew.toml", "").finish();
+
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!(["before", "after"].map(|name| &report["rollups"][name]["late"]), [1, 0]);
+    assert_eq!(code, Some(0));
+}
+
+#[test]
 fn every_kind_of_fault_costs_time_but_no_right_answer() {
     let (code, report, _) =
         Drill::start("faults.toml", "--speedup 4 --provers-per-process 8").finish();

@@ -122,7 +122,7 @@ fn no_sequence_of_errors_on_a_changing_minority_moves_the_time_by_a_second() {
 
 /// A year is 1,460 looks, six hours apart.
 #[test]
-fn a_year_of_monotonic_drift_moves_neither_the_time_nor_gives_a_liar_a_lead_to_spend() {
+fn a_year_of_monotonic_drift_moves_the_time_by_nothing_and_leaves_a_liar_no_lead() {
     let mut hosts = Hosts::new();
     let drifts = hosts.hosts.iter_mut().zip([500, 400, 300, -200, -500]);
     drifts.for_each(|(host, ppm)| host.drift_ppm = ppm);

@@ -102,6 +102,32 @@ fn a_stepped_clock_moves_nothing() {
     assert!(gap("kind = 'skew'\ntarget = 'all'\noffset = '-1h'") < 0.1);
 }
 
+fn skew(at: u32, duration: u32, target: &str, offset: &str) -> String {
+    let times = format!("at = '{at}s'\nduration = '{duration}s'");
+    format!("[[faults]]\nkind = 'skew'\n{times}\ntarget = {target}\noffset = '{offset}'\n")
+}
+
+#[test]
+fn skew_on_one_node_after_another_makes_no_batch_late() {
+    for offset in ["1h", "-1h"] {
+        let faults = (0..5).map(|node| skew(5 + 5 * node, 5, &format!("[{node}]"), offset));
+        assert_eq!(finishes(&scenario(&faults.collect::<String>())).service.late, 0);
+    }
+}
+
+#[test]
+fn skew_on_a_majority_makes_only_the_batches_of_its_own_time_late() {
+    for offset in ["1h", "-1h"] {
+        // It ends at the moment of the second seal.
+        let mut scenario = scenario(&skew(1, 9, "'all'", offset));
+        scenario.rollups[0].start = Duration::from_secs(5);
+        scenario.rollups[0].every = Duration::from_secs(5);
+        scenario.rollups[0].stop = Some(Duration::from_secs(35));
+        let report = finishes(&scenario);
+        assert_eq!((report.service.late, report.provers["fleet"].slashed), (1, Amount::ZERO));
+    }
+}
+
 #[test]
 fn provers_that_are_cut_off_for_longer_than_a_lease_are_slashed_and_come_back() {
     let cut = "[[faults]]\nat = '21s'\nduration = '5m'\nkind = 'cut_provers'\nshare = 1";
