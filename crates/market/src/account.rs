@@ -3,7 +3,7 @@
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, Market, Refusal};
+use crate::{LeaseTime, Market, Refusal, Timestamp};
 
 /// What the market remembers of an account that has given an order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,7 +11,9 @@ pub(crate) struct Account {
     pub next_nonce: u64,
     pub hot_key: Option<Address>,
     /// Each unbonding restarts the delay for all of the account's unbonding stake.
-    pub withdrawable_at: Option<LeaseTime>,
+    pub withdrawable_at: LeaseTime,
+    /// The time that this was expected to be.
+    pub withdrawable_date: Timestamp,
 }
 
 impl Market {

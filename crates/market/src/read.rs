@@ -55,10 +55,7 @@ impl Market {
             stake: self.ledger.amount(Pot::Stake(address)),
             bonded: self.bonded(address),
             unbonding: self.ledger.amount(Pot::Unbonding(address)),
-            withdrawable_at: account
-                .withdrawable_at
-                .map(|at| self.clock.time_at(at))
-                .unwrap_or_default(),
+            withdrawable_at: self.clock.date(account.withdrawable_at, account.withdrawable_date),
             hot_key: account.hot_key,
         }
     }

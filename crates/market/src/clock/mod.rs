@@ -24,6 +24,9 @@ use crate::{
     Verdict,
 };
 
+/// Longer than the two clocks differ through a slow log or an election.
+const FORECAST_TOLERANCE: Span = Span::seconds(10);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clock {
     quorum: Quorum,
@@ -64,10 +67,17 @@ impl Clock {
         self.lease_time
     }
 
-    /// The time at which the lease clock shows `moment`, if both clocks run evenly.
-    pub(crate) fn time_at(&self, moment: LeaseTime) -> Timestamp {
-        let later = self.now() + (moment - self.lease_time);
-        Timestamp(later.0.saturating_sub((self.lease_time - moment).0))
+    /// The time to tell users for `moment`, which is in the past exactly when `moment` is. The two
+    /// clocks move in different steps, so the `forecast` stands for as long as it is nearly right.
+    pub(crate) fn date(&self, moment: LeaseTime, forecast: Timestamp) -> Timestamp {
+        let (now, expected) = (self.now(), self.now() + (moment - self.lease_time));
+        if expected == now {
+            forecast.min(now)
+        } else if forecast > now && forecast.distance(expected) <= FORECAST_TOLERANCE {
+            forecast
+        } else {
+            expected
+        }
     }
 
     /// Whether the time may have stepped back since the two clocks showed this.
@@ -116,7 +126,9 @@ impl Clock {
         self.high_water = self.high_water.max(self.now());
 
         let millis = |span: Span| i64::try_from(span.0).unwrap_or(i64::MAX);
-        let skew = millis(time - self.now()) - millis(market_time.min(self.now()) - time);
+        // A slow log makes a prompt coordinator seem ahead, and by as much on both of its clocks.
+        let ahead = (time - self.now()) - (monotonic - self.monotonic);
+        let skew = millis(ahead) - millis(market_time.min(self.now()) - time);
         self.coordinators.entry(coordinator).or_default().skew_ms = skew;
     }
 

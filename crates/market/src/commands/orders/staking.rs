@@ -29,8 +29,9 @@ impl Market {
     }
 
     pub(super) fn start_unbonding(&mut self, account: Address) {
-        let withdrawable_at = Some(self.clock.lease_time() + self.rules.unbonding_delay);
-        self.accounts.entry(account).or_default().withdrawable_at = withdrawable_at;
+        let state = self.accounts.entry(account).or_default();
+        state.withdrawable_at = self.clock.lease_time() + self.rules.unbonding_delay;
+        state.withdrawable_date = self.clock.now() + self.rules.unbonding_delay;
         self.stake_changed(account);
     }
 
@@ -45,7 +46,7 @@ impl Market {
         if amount > unbonded {
             return Err(Refusal::NotUnbonded { unbonded });
         }
-        let withdrawable_at = self.account_state(account).withdrawable_at.unwrap_or_default();
+        let withdrawable_at = self.account_state(account).withdrawable_at;
         if self.clock.lease_time() < withdrawable_at {
             return Err(Refusal::StillUnbonding {
                 retry_after: withdrawable_at - self.clock.lease_time(),
