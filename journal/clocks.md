@@ -36,6 +36,8 @@ These were reasoned through, and not built.
 
 ## Wrong guesses
 
+- A clock that was behind first consented to advances only, and not to steps. With a bare majority, one
+  election then stopped the time for good. `one_fast_clock_is_outvoted_and_one_slow_clock_stops_nothing` caught it.
 - `withdrawable_at` was first computed from both clocks at each read. It moved by 10 ms between two reads,
   and a test that a refusal changes nothing caught that.
 - Skew was first a reading less the market's time. On an overloaded machine right clocks showed +1.0 s,
@@ -44,6 +46,6 @@ These were reasoned through, and not built.
 ## What is left
 
 - After a majority was a year ahead, ledger dates stand still for a year. Batches' dates are true.
-- With a bare majority up, a clock that is behind cannot be told from two that are ahead. It consents to
-  small advances, so the time runs on. It can block the step after an outage, until a fourth member returns.
+- With a bare majority up, a slow clock cannot be told from two fast ones. Unless it is behind the market's
+  time, and so known to be wrong, it holds the time back until a fourth member returns.
 - A clock that is wrong exactly when it is read, and right in between, counts as wrong throughout.

@@ -166,7 +166,8 @@ impl Clients {
         }
         // The market rightly offers nothing while a majority says that its checkers are out.
         for coordinator in self.coordinators() {
-            let (signed_at, rates) = (self.market().now(), systems().map(|it| (it, 1_000)).into());
+            let (signed_at, rates) =
+                (self.market().lease_time(), systems().map(|it| (it, 1_000)).into());
             let checkup = Checkup { coordinator, signed_at, rates, abstentions: Vec::new() };
             self.referee.apply(Command::Checkup(checkup));
         }

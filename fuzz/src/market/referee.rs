@@ -163,10 +163,9 @@ fn check_clocks(before: Clocks, market: &Market) {
     };
     let is_counted = most(&|it| it.monotonic.0 >= after.monotonic.0);
     assert!(passed == Span::ZERO || is_counted, "a minority moved the lease clock");
-    // A clock that is behind may consent to a small advance, but not to a step.
-    let is_small = after.time - before.time <= MAX_CLOCK_SKEW;
+    // A clock that is behind consents to any later time.
     let is_agreed = match after.time.cmp(&before.time) {
-        Ordering::Greater => most(&|it| it.time >= after.time || is_small && it.skew_ms < 0),
+        Ordering::Greater => most(&|it| it.time >= after.time || it.skew_ms < 0),
         Ordering::Less => most(&|it| it.time <= after.time),
         Ordering::Equal => true,
     };

@@ -2,8 +2,8 @@
 //!
 //! - It *advances* to the latest time that a majority's recent readings have reached, by at most
 //!   [`MAX_CLOCK_SKEW`] for each reading.
-//! - It *steps* further, forward or back, only if a majority's clocks were off in that direction at
-//!   one and the same place in the log. So errors on one node after another never add up.
+//! - It *steps* further, forward or back, only if a majority's clocks were off at one and the same
+//!   place in the log. So errors on one node after another never add up.
 //!
 //! Stepping apart from advancing is NTP's (RFC 5905), and the search for a moment that a majority's
 //! intervals share is Marzullo's.
@@ -72,48 +72,55 @@ impl WallTime {
 
     /// Moves the time as far as the samples allow.
     pub(super) fn update(&mut self, quorum: &Quorum, is_recent: impl Fn(Address) -> bool) {
-        let ahead = self.moments(Direction::Ahead).map(|moment| {
-            quorum.reached(|member| self.time_if_off(member, Direction::Ahead, moment))
-        });
-        let behind = self.moments(Direction::Behind).map(|moment| {
-            quorum.reached(|it| self.time_if_off(it, Direction::Behind, moment).map(Reverse))
-        });
-        let (ahead, behind) = (ahead.max().flatten(), behind.max().flatten());
-        match behind.filter(|Reverse(time)| *time + MAX_CLOCK_SKEW < self.now) {
-            Some(Reverse(time)) => {
-                self.now = time;
-                self.samples.values_mut().for_each(|sample| sample.off = None);
-            }
-            None => {
-                let advanced = self.advanced(quorum, is_recent);
-                self.now = self.now.max(ahead.max(advanced).unwrap_or_default());
-            }
+        if let Some(time) = self.step_back(quorum) {
+            self.now = time;
+            self.samples.values_mut().for_each(|sample| sample.off = None);
+            return;
         }
+        let recent = |member| self.samples.get(&member).filter(|_| is_recent(member));
+        // Where a majority needs a clock that is behind, that clock consents to any time, or it would
+        // stop the time. It is among the wrong ones, so the majority still has a right one.
+        let needs_behind =
+            !quorum.is_met(|member| recent(member).is_some_and(|it| !it.is_behind()));
+        let vote = |sample: &Sample| match sample.is_behind() {
+            true => needs_behind.then_some(Timestamp::MAX),
+            false => Some(sample.time),
+        };
+
+        let reached = quorum.reached(|member| recent(member).and_then(vote));
+        let votes = quorum.members().into_iter().filter_map(|it| recent(it).and_then(vote));
+        let advance = votes.filter(|time| *time <= self.now + MAX_CLOCK_SKEW).max().min(reached);
+        let steps = self.moments().filter_map(|moment| {
+            quorum.reached(|member| self.off_at(member, moment).and_then(vote))
+        });
+        let step = steps.filter(|time| *time < Timestamp::MAX).max();
+        self.now = self.now.max(advance.max(step).unwrap_or_default());
+    }
+
+    /// The earliest time that a majority, all behind at one moment, has not passed.
+    fn step_back(&self, quorum: &Quorum) -> Option<Timestamp> {
+        let vote = |sample: &Sample| sample.is_behind().then_some(Reverse(sample.time));
+        let steps = self.moments().filter_map(|moment| {
+            quorum.reached(|member| self.off_at(member, moment).and_then(vote))
+        });
+        steps.map(|Reverse(time)| time).min().filter(|time| *time + MAX_CLOCK_SKEW < self.now)
     }
 
     /// If a majority's runs share any moment, they share one at which a run began.
-    fn moments(&self, direction: Direction) -> impl Iterator<Item = u64> {
+    fn moments(&self) -> impl Iterator<Item = u64> {
         let runs = self.samples.values().filter_map(|sample| sample.off);
-        runs.filter(move |off| off.direction == direction && off.from <= off.until)
-            .map(|off| off.from)
+        runs.filter(|off| off.from <= off.until).map(|off| off.from)
     }
 
-    fn time_if_off(&self, member: Address, direction: Direction, moment: u64) -> Option<Timestamp> {
-        let Sample { time, off, .. } = *self.samples.get(&member)?;
-        off.filter(|off| off.direction == direction && (off.from..=off.until).contains(&moment))
-            .map(|_| time)
+    /// The member's sample, if its clock has been off since `moment`.
+    fn off_at(&self, member: Address, moment: u64) -> Option<&Sample> {
+        let covers = |off: Off| (off.from..=off.until).contains(&moment);
+        self.samples.get(&member).filter(|sample| sample.off.is_some_and(covers))
     }
+}
 
-    /// Where a majority needs a clock that is behind, that clock consents to any time. Otherwise it
-    /// would stop the time. It is among the wrong ones, so the majority still has a right one.
-    fn advanced(&self, quorum: &Quorum, is_recent: impl Fn(Address) -> bool) -> Option<Timestamp> {
-        let recent = |member| self.samples.get(&member).filter(|_| is_recent(member));
-        let is_behind = |it: &Sample| it.off.is_some_and(|off| off.direction == Direction::Behind);
-        let usable = |member| recent(member).filter(|it| !is_behind(it)).map(|it| it.time);
-        let reached = quorum.reached(usable).or_else(|| {
-            quorum.reached(|member| usable(member).or(recent(member).and(Some(Timestamp::MAX))))
-        })?;
-        let times = quorum.members().into_iter().filter_map(usable);
-        Some(times.filter(|time| *time <= self.now + MAX_CLOCK_SKEW).max()?.min(reached))
+impl Sample {
+    fn is_behind(&self) -> bool {
+        self.off.is_some_and(|off| off.direction == Direction::Behind)
     }
 }

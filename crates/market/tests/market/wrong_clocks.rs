@@ -105,6 +105,19 @@ fn the_last_readings_of_dead_nodes_make_no_majority_with_a_later_error() {
 }
 
 #[test]
+fn a_wrong_clock_in_a_bare_majority_does_not_keep_the_time_from_catching_up_after_an_outage() {
+    for skew_ms in [HOUR_MS, -HOUR_MS] {
+        let mut hosts = Hosts::new();
+        hosts.hosts[2].skew_ms = skew_ms;
+        hosts.run_true(SECOND);
+        hosts.hosts[..2].iter_mut().for_each(|host| host.is_down = true);
+        hosts.truth = hosts.truth + Span::seconds(30);
+        hosts.run(SECOND);
+        hosts.run_true(Span::seconds(10));
+    }
+}
+
+#[test]
 fn no_sequence_of_errors_on_a_changing_minority_moves_the_time_by_a_second() {
     for seed in 0..20 {
         let (mut hosts, mut draws) = (Hosts::new(), StdRng::seed_from_u64(seed));
