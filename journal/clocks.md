@@ -38,6 +38,8 @@ These were reasoned through, and not built.
 
 - A clock that was behind first consented to advances only, and not to steps. With a bare majority, one
   election then stopped the time for good. `one_fast_clock_is_outvoted_and_one_slow_clock_stops_nothing` caught it.
+- A reading that was in flight during a step back first counted as behind, and so consented to any time.
+  The market's fuzz target caught it.
 - `withdrawable_at` was first computed from both clocks at each read. It moved by 10 ms between two reads,
   and a test that a refusal changes nothing caught that.
 - Skew was first a reading less the market's time. On an overloaded machine right clocks showed +1.0 s,

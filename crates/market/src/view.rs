@@ -6,7 +6,8 @@ use coppice_proof::{Address, BatchId, Epoch, ProofId, Sequence, State, SystemNam
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Assignment, BatchRecord, Blob, BootId, LeaseId, MonotonicTime, Registration, Timestamp, Workload,
+    Amount, Assignment, BatchRecord, Blob, BootId, LeaseId, MonotonicTime, Registration, Timestamp,
+    Workload,
 };
 
 /// An account's money. An account that was never used has none.

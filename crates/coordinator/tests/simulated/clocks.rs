@@ -55,7 +55,7 @@ async fn a_batch_sealed_the_moment_that_the_clocks_are_corrected_gets_its_whole_
 async fn wrong_clocks_neither_shorten_nor_lengthen_retention() {
     for skew_ms in [DAY_MS, -DAY_MS] {
         let mut stage = Stage::new(3, 1, |_| {}).await;
-        stage.retention = 100 * SECOND;
+        stage.retention = 20 * SECOND;
         stage.cut_power(&[0, 1, 2]).await;
         sleep(5 * SECOND).await;
         let (prover, leaves) = stage.lease_leaves("prover").await;
@@ -68,9 +68,9 @@ async fn wrong_clocks_neither_shorten_nor_lengthen_retention() {
         let kept = stage.stored();
 
         stage.clocks.iter().for_each(|clock| clock.set_skew(skew_ms));
-        sleep(90 * SECOND).await;
+        sleep(12 * SECOND).await;
         assert_eq!(stage.stored(), kept);
-        sleep(60 * SECOND).await;
+        sleep(15 * SECOND).await;
         assert!(stage.stored().iter().zip(kept).all(|(now, before)| *now < before));
     }
 }

@@ -59,7 +59,9 @@ impl WallTime {
         let direction = if reading.time > self.now + MAX_CLOCK_SKEW {
             Some(Direction::Ahead)
         } else {
-            (reading.time + MAX_CLOCK_SKEW < reading.market_time).then_some(Direction::Behind)
+            // The time may have stepped back since the signing.
+            let at_signing = reading.market_time.min(self.now);
+            (reading.time + MAX_CLOCK_SKEW < at_signing).then_some(Direction::Behind)
         };
         self.readings += 1;
         let (place, last) = (self.readings, self.samples.entry(reading.coordinator).or_default());
