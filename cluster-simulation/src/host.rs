@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use coppice_consensus::SimulatedDisk;
+use coppice_consensus::{SimulatedDisk, SimulatedMemory};
 use coppice_coordinator::machine::{WallClock, Workers};
 use coppice_coordinator::{Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
@@ -63,11 +63,15 @@ pub(crate) struct Host {
     pub(crate) number: usize,
     pub(crate) duty: Duty,
     pub(crate) disks: Disks,
+    /// Holds the watermark, until the power is cut.
+    tmpfs: SimulatedMemory,
     pub(crate) memory: Memory,
     /// Nothing says when rot has all been found, so such a node is never again counted on.
     pub(crate) has_rot: bool,
     /// It has been in service since it last started.
     has_served: bool,
+    /// It has been in service since the machine last rebooted or was given other disks.
+    has_served_since_reboot: bool,
     /// The members that its operator names to it, since the founders may all have left.
     pub(crate) introductions: BTreeMap<Address, String>,
     ailments: Ailments,
@@ -80,6 +84,7 @@ pub(crate) struct Host {
     /// Asks the process to stop in good order.
     stop: CancellationToken,
     has_to_found: bool,
+    reboots: u64,
     restarts_at: Duration,
 }
 
@@ -93,6 +98,8 @@ impl Host {
             memory: if is_founder { Memory::Whole } else { Memory::Lost },
             has_rot: false,
             has_served: false,
+            has_served_since_reboot: false,
+            tmpfs: SimulatedMemory::default(),
             introductions: BTreeMap::new(),
             ailments: Ailments::default(),
             skew: Arc::default(),
@@ -102,6 +109,7 @@ impl Host {
             process: None,
             stop: CancellationToken::new(),
             has_to_found: is_founder,
+            reboots: 0,
             restarts_at: Duration::ZERO,
         };
         host.ail(|_| {});
@@ -123,8 +131,14 @@ impl Host {
 
     /// Whether it has passed the boot gate, and nothing is holding it back.
     pub(crate) fn is_sound(&self) -> bool {
+        self.has_served && self.should_serve()
+    }
+
+    /// The same, or its process has restarted since, and has its watermark to pass the gate by.
+    pub(crate) fn should_serve(&self) -> bool {
         let Ailments { pauses, full_disks, sync_delay, .. } = self.ailments;
-        self.has_served
+        self.has_served_since_reboot
+            && self.node().is_some()
             && !self.stop.is_cancelled()
             && pauses + full_disks == 0
             && sync_delay.is_zero()
@@ -163,7 +177,7 @@ impl Host {
         self.stop.cancel();
     }
 
-    /// Ends the process. What it wrote to storage without a sync is still in the machine's cache.
+    /// Ends the process. The watermark, and unsynced writes to storage, are still in memory.
     pub(crate) fn kill(&mut self) {
         self.end_process();
         self.network.switch_on(self.place());
@@ -172,11 +186,17 @@ impl Host {
     pub(crate) fn cut_power(&mut self) {
         self.end_process();
         self.disks.storage.with(|disk| disk.cut_power());
+        self.reboots += 1;
+        (self.tmpfs, self.has_served_since_reboot) = (SimulatedMemory::default(), false);
     }
 
-    /// Cuts the power, and puts in other disks.
+    /// Puts in other disks. Half the time the machine stays up, with the last disk's watermark.
     pub(crate) fn swap_disks(&mut self, disks: Disks) {
+        let tmpfs = self.tmpfs.clone();
         self.cut_power();
+        if self.plot.seed.draws("stays up", self.reboots).random() {
+            self.tmpfs = tmpfs;
+        }
         (self.disks, self.memory) = (disks, Memory::Lost);
         self.ail(|_| {});
     }
@@ -193,7 +213,7 @@ impl Host {
             && let Some(status) = self.node().map(|node| node.status())
             && status.ready
         {
-            self.has_served = true;
+            (self.has_served, self.has_served_since_reboot) = (true, true);
             let reached = if status.repairing.is_some() { Memory::LogOnly } else { Memory::Whole };
             self.memory = self.memory.max(reached);
         }
@@ -205,6 +225,7 @@ impl Host {
         let (plot, network, place) = (self.plot.clone(), self.network.clone(), self.place());
         let (key, stop) = (plot.keys[self.number].clone(), self.stop.clone());
         let (log, storage) = (self.disks.log.clone(), self.disks.storage.clone());
+        let tmpfs = self.tmpfs.clone();
         let has_to_found = std::mem::take(&mut self.has_to_found);
         let (time, skew) = (TIMELINE.timestamp(now), self.skew.clone());
         let introductions = self.introductions.clone();
@@ -224,7 +245,7 @@ impl Host {
                     directory,
                     introductions,
                 }),
-                log_disk: log.open(),
+                log_disk: log.open_with_watermark(&tmpfs),
                 disk: storage.open(),
                 wall_clock,
                 heavy_runtime: tokio::runtime::Handle::current(),

@@ -15,6 +15,8 @@ x-coppice: &coppice
   volumes:
     - /var/lib/coppice
     - cards:/cards
+    # A container's own /dev/shm is emptied when it restarts, and the watermark must outlast that.
+    - /dev/shm:/dev/shm
     - ./scripts:/scripts:ro
   restart: on-failure
 

@@ -14,6 +14,9 @@ tests:
       - { series: coppice_market_time_seconds, values: 0+60x90 }
       - { series: coppice_repairing, values: 1x5 0x85 }
       - { series: coppice_term, values: 1x40 2x50 }
+      - { series: 'coppice_member_readings{member="north"}', values: 0+240x90 }
+      - { series: 'coppice_member_readings{member="restarted"}', values: 0+240x84 20160x3 20400+240x2 }
+      - { series: 'coppice_member_readings{member="removed"}', values: 0+240x70 stale }
       - { series: coppice_provers, values: 600x90 }
       - { series: coppice_slots, values: 600x90 }
       - { series: coppice_busy_slots, values: 400x90 }
@@ -34,6 +37,8 @@ tests:
       - { series: coppice_backends_out, values: 1x90 }
       - { series: coppice_clock_skew_seconds, values: -3x90 }
       - { series: coppice_market_time_seconds, values: 3600+60x90 }
+      - { series: 'coppice_member_readings{member="north"}', values: 0+240x90 }
+      - { series: 'coppice_member_readings{member="east"}', values: 0+240x78 18720x12 }
       - { series: coppice_term, values: 1+1x90 }
       - { series: coppice_slots, values: 600x90 }
       - { series: coppice_busy_slots, values: 500x90 }
@@ -49,6 +54,7 @@ tests:
           - { labels: '{alertname="CoppiceBackendOut"}', value: 1 }
           - { labels: '{alertname="CoppiceClockSkew"}', value: 1 }
           - { labels: '{alertname="CoppiceMarketTimeWrong"}', value: 1 }
+          - { labels: '{alertname="CoppiceMemberAway"}', value: 1 }
           - { labels: '{alertname="CoppiceLeaderFlapping"}', value: 1 }
           - { labels: '{alertname="CoppiceFleetShort"}', value: 1 }
           - { labels: '{alertname="CoppiceBacklogFilling"}', value: 1 }

@@ -12,6 +12,14 @@ groups:
         annotations:
           summary: No coordinator is in touch with a majority, so nothing is being acknowledged.
 
+      - alert: CoppiceMemberAway
+        # Any one coordinator knows of every member, even of one that Prometheus does not scrape.
+        expr: max by (member) (changes(coppice_member_readings[2m])) == 0
+        for: 8m
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.member }} has been away for ten minutes. A few reboots could now stop the network.'
+
       - alert: CoppiceNoProvers
         expr: max(coppice_provers) == 0
         for: 30s

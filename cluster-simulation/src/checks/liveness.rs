@@ -43,9 +43,11 @@ impl Liveness {
     }
 }
 
-/// The sets of nodes that are well, have passed the boot gate, and reach each other.
+/// The sets of nodes that are well, have passed the boot gate since their machines last rebooted,
+/// and reach each other.
 fn sound_majorities(world: &World) -> impl Iterator<Item = Vec<usize>> {
-    let sound: Vec<_> = world.hosts().filter(|host| host.is_sound()).map(|it| it.number).collect();
+    let sound: Vec<_> =
+        world.hosts().filter(|host| host.should_serve()).map(|it| it.number).collect();
     let quorum = world.quorum();
     sound.into_iter().powerset().filter(move |nodes| {
         let is_among = |it: Address| nodes.iter().any(|node| world.plot.address(*node) == it);

@@ -1,7 +1,7 @@
 //! Commands per second and their latency: `cargo bench -p coppice-consensus`.
 //!
 //! The replicas share a process and call each other directly, so the figures include encoding,
-//! real files and real syncs, but no sockets.
+//! real files and real syncs, but no sockets. `NO_WATERMARK=1` shows what the watermark costs.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_consensus::{
     BoxError, Committed, Config, Disk, Lane, LogIndex, Member, Members, NodeId, Replica,
-    StateMachine, Transport,
+    StateMachine, Transport, WatermarkPlace,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -62,12 +62,18 @@ impl StateMachine for Ballast {
 
 async fn measure(size: u64, clients: usize, snapshot_mb: usize) -> Result<(), BoxError> {
     let (root, replicas) = (tempfile::tempdir()?, Replicas::default());
+    let memory = tempfile::tempdir_in("/dev/shm")?;
     let members: Members = (1..=size).map(|id| (NodeId(id), String::new())).collect();
     for &id in members.keys() {
         let directory = root.path().join(id.to_string());
         Disk::open(&directory).await?.found(&members).await?;
-        let (config, disk) =
-            (Config::new(id, members.clone(), id.0), Disk::open(&directory).await?);
+        let place = WatermarkPlace {
+            directory: memory.path().into(),
+            owner: id.to_string(),
+            is_enabled: std::env::var_os("NO_WATERMARK").is_none(),
+        };
+        let disk = Disk::open_with_watermark(&directory, place).await?;
+        let config = Config::new(id, members.clone(), id.0);
         let transport = Arc::new(Direct { owner: id, replicas: replicas.clone() });
         let replica = Replica::start(config, disk, transport, Ballast(snapshot_mb << 20)).await?;
         replicas.write().insert(id, Arc::new(replica));

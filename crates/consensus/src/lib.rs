@@ -38,7 +38,7 @@ mod status;
 
 pub use bundler::Haste;
 pub use config::Config;
-pub use disk::{Disk, SimulatedDisk};
+pub use disk::{Disk, SimulatedDisk, SimulatedMemory, WatermarkPlace, sweep_watermarks};
 pub use error::{BoxError, Fatal, Unavailable};
 pub use member::{Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};

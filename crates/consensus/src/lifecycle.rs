@@ -43,10 +43,7 @@ async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
         biased;
         fatal = publish_status(node, raft) => Err(fatal),
         fatal = compact(node, raft) => fatal.map_err(|error| Fatal::Raft(error.to_string())),
-        never = async {
-            gate::catch_up(node, raft).await;
-            std::future::pending().await
-        } => never,
+        Err(fatal) = gate::catch_up(node, raft) => Err(fatal),
     }
 }
 

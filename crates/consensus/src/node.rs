@@ -7,7 +7,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::error::Alarm;
-use crate::gate::{Report, Roster};
+use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
 use crate::peers::wire::{Answer, Peers, Refusal};
 use crate::raft::ballot::Truce;
@@ -23,6 +23,7 @@ pub(crate) struct Node {
     pub(crate) alarm: Alarm,
     /// What the disk held at boot, which stays true until Raft starts.
     pub(crate) found_on_disk: Report,
+    pub(crate) freshness: Freshness,
     /// Unset while the boot gate keeps this node silent.
     pub(crate) raft: OnceLock<Raft>,
     /// While catching up, the least log that a candidate needs for this node's vote.

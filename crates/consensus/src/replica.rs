@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::error::Alarm;
-use crate::gate::{Report, Roster};
+use crate::gate::{Report, Roster, Watermark};
 use crate::member::Boot;
 use crate::node::Node;
 use crate::peers::serve;
@@ -56,10 +56,13 @@ impl<R: Send + 'static> Replica<R> {
             machine.restore(snapshot).await?;
         }
         let found_on_disk = Report::of_disk(Boot(config.seed), &log, snapshots.latest())?;
+        let (watermark, freshness) = Watermark::open(disk.watermark, &found_on_disk).await?;
+        let log = log.with_watermark(watermark);
         let (voters, learners) =
             found_on_disk.roster.as_ref().map(Roster::split).unwrap_or_default();
         let node = Arc::new(Node {
             found_on_disk,
+            freshness,
             peers: Peers(transport),
             raft: OnceLock::new(),
             log_floor: Mutex::default(),

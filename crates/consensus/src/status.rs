@@ -35,7 +35,7 @@ impl Status {
 }
 
 /// An old disk looks like any other, so on every start a replica stays silent until it has learnt
-/// what it may have forgotten. Until its gate is open it counts as a failed node.
+/// what it may have forgotten, or its watermark shows that to be nothing. Until its gate is open it counts as a failed node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Gate {
     /// No leader answers, so every member must, and these have not. The set is empty until the

@@ -37,7 +37,7 @@ mod strain;
 mod vetting;
 
 pub use chores::Divergence;
-pub use config::{Config, ConfigError, Limits, TlsFiles};
+pub use config::{Config, ConfigError, Limits, TlsFiles, sweep_watermarks};
 pub use gateway::{Feed, Reads, Work, Writes};
 pub use machine::Machine;
 pub use node::{Node, NodeError, Settings};

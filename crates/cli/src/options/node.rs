@@ -35,6 +35,13 @@ pub(crate) struct NodeOptions {
     #[arg(long, env = "COPPICE_RETENTION", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
+    /// Whether to keep the latest vote and log position in memory, so that a restart needs only a
+    /// majority. Turn it off if the machine may be restored with its memory [default: true]
+    #[arg(long, env = "COPPICE_WATERMARK", value_name = "BOOL")]
+    watermark: Option<bool>,
+    /// A directory on tmpfs for the watermark, which outlasts the process [default: /dev/shm]
+    #[arg(long, env = "COPPICE_WATERMARK_DIR", value_name = "DIR")]
+    watermark_dir: Option<PathBuf>,
     /// A coordinator to dial at this place; may be repeated. On an empty disk, a node needs one
     /// present member unless a founder is still one
     #[arg(long, value_name = "ADDRESS,HOST:PORT", value_parser = parse_peer)]
@@ -70,6 +77,8 @@ impl NodeOptions {
             listen: self.listen.unwrap_or(base.listen),
             peer_listen: self.peer_listen.unwrap_or(base.peer_listen),
             retention: self.retention.unwrap_or(base.retention),
+            watermark: self.watermark.unwrap_or(base.watermark),
+            watermark_dir: self.watermark_dir.unwrap_or(base.watermark_dir),
             peers: base.peers.into_iter().chain(self.peer).collect(),
             backends: base.backends.into_iter().chain(self.backends.programs()).collect(),
             ..base

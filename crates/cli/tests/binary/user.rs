@@ -28,6 +28,13 @@ pub(crate) struct User {
     variables: BTreeMap<&'static str, String>,
 }
 
+impl Drop for User {
+    fn drop(&mut self) {
+        _ = std::fs::remove_dir_all(&self.home);
+        coppice_coordinator::sweep_watermarks();
+    }
+}
+
 impl User {
     pub(crate) fn new() -> Self {
         let variables = [("COPPICE_PASSWORD", "sesame".into()), ("COPPICE_TIMEOUT", "3m".into())];

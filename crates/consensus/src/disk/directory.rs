@@ -3,6 +3,7 @@
 //! ```text
 //! format-1/log/       the vote and the entries, each record with a checksum
 //! format-1/snapshot   the latest snapshot, with a checksum
+//! watermark-id        ties the directory to its watermark: see `watermark_file`
 //! damaged/            the last contents that failed their checks, kept for a post-mortem
 //! ```
 //!
@@ -59,7 +60,7 @@ fn open_as_found(directory: &Path) -> io::Result<Disk> {
         read => Some(read?),
     };
     check_fit(&log, snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id))?;
-    Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot })
+    Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot, watermark: None })
 }
 
 /// Checksums cannot show that a whole file is missing, or is older than the rest.

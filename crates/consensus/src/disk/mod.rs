@@ -4,6 +4,7 @@ mod directory;
 mod simulated;
 mod snapshot_file;
 mod torn_tail;
+mod watermark_file;
 mod write_ahead_log;
 
 use std::io;
@@ -14,8 +15,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use openraft::{EntryPayload, Membership};
 
-pub use self::simulated::SimulatedDisk;
+pub use self::simulated::{SimulatedDisk, SimulatedMemory};
+use self::watermark_file::WatermarkFile;
+pub use self::watermark_file::{WatermarkPlace, sweep_watermarks};
 use crate::error::Alarm;
+use crate::gate::Floor;
+use crate::member::Boot;
 use crate::raft::{Entry, LeaderId, Log, LogId, SnapshotMeta, Vote};
 use crate::{Fatal, Members, NodeId};
 
@@ -25,6 +30,7 @@ pub struct Disk {
     pub(crate) snapshots: Box<dyn SnapshotStore>,
     /// The snapshot that was read, and checked, when the disk was opened.
     pub(crate) snapshot: Option<SavedSnapshot>,
+    pub(crate) watermark: Option<Box<dyn WatermarkStore>>,
 }
 
 impl Disk {
@@ -33,6 +39,17 @@ impl Disk {
     pub async fn open(directory: &Path) -> Result<Self, Fatal> {
         let directory = directory.to_owned();
         blocking(move || directory::open(&directory)).await
+    }
+
+    /// The same, with a watermark in the machine's memory, by which the next process can tell that
+    /// the directory has not been rolled back. Once used, this must be used for every run.
+    pub async fn open_with_watermark(
+        directory: &Path,
+        place: WatermarkPlace,
+    ) -> Result<Self, Fatal> {
+        let disk = Self::open(directory).await?;
+        let watermark = WatermarkFile::new(place, directory.canonicalize()?);
+        Ok(Self { watermark: Some(Box::new(watermark)), ..disk })
     }
 
     /// Makes this the disk of a founder of a new cluster. Do it once on every founder, each time
@@ -86,6 +103,17 @@ pub(crate) struct Summary {
 pub(crate) trait SnapshotStore: Send + Sync {
     async fn save(&self, snapshot: SavedSnapshot) -> io::Result<()>;
     async fn load(&self) -> io::Result<SavedSnapshot>;
+}
+
+/// Holds the watermark, in memory that outlives the process and is not restored with the disk.
+#[async_trait]
+pub(crate) trait WatermarkStore: Send {
+    /// What the last process saved, unless that is lost or in doubt.
+    fn load(&mut self) -> Option<Floor>;
+    /// Nothing saved before this call is ever loaded after it.
+    async fn erase(&mut self, boot: Boot) -> io::Result<()>;
+    /// Call it only after an `erase`, or a `load` that found something.
+    fn save(&mut self, mark: Floor) -> io::Result<()>;
 }
 
 #[derive(Clone)]

@@ -11,8 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Change, Disk, LogStore, SavedSnapshot, SnapshotStore, Summary, Synced};
+use super::{
+    Change, Disk, LogStore, SavedSnapshot, SnapshotStore, Summary, Synced, WatermarkStore,
+};
 use crate::LogIndex;
+use crate::gate::Floor;
+use crate::member::Boot;
 use crate::raft::Entry;
 
 /// A disk for simulations. It outlives the replicas that run on it, and clones are the same disk.
@@ -43,7 +47,17 @@ impl SimulatedDisk {
         let (syncs, begun) = mpsc::unbounded_channel();
         tokio::spawn(mount.clone().finish_syncs(begun));
         let log = CachedLog { cache: device.log.clone(), unsynced: Vec::new(), syncs };
-        Disk { log: Box::new(log), snapshots: Box::new(mount), snapshot: device.snapshot.clone() }
+        Disk {
+            log: Box::new(log),
+            snapshots: Box::new(mount),
+            snapshot: device.snapshot.clone(),
+            watermark: None,
+        }
+    }
+
+    /// The same, for a replica that keeps a watermark in `memory`.
+    pub fn open_with_watermark(&self, memory: &SimulatedMemory) -> Disk {
+        Disk { watermark: Some(Box::new(memory.clone())), ..self.open() }
     }
 
     /// Loses whatever has not been synced. The replica's syncs never finish from now on.
@@ -75,6 +89,27 @@ impl SimulatedDisk {
     /// Changes how long syncs take.
     pub fn set_sync_time(&self, sync_time: Duration) {
         self.0.lock().sync_time = sync_time;
+    }
+}
+
+/// A machine's memory, which holds the watermark. To reboot the machine, use a new one.
+#[derive(Clone, Default)]
+pub struct SimulatedMemory(Arc<Mutex<Option<Floor>>>);
+
+#[async_trait]
+impl WatermarkStore for SimulatedMemory {
+    fn load(&mut self) -> Option<Floor> {
+        *self.0.lock()
+    }
+
+    async fn erase(&mut self, _: Boot) -> io::Result<()> {
+        *self.0.lock() = None;
+        Ok(())
+    }
+
+    fn save(&mut self, mark: Floor) -> io::Result<()> {
+        *self.0.lock() = Some(mark);
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@
 //!
 //! 1. It stays silent, answering only probes, until it has learnt a [`Floor`]: a vote and a log
 //!    position at least as high as anything it may have promised that could still matter.
+//!    - If the disk reaches the [`Watermark`] in the machine's memory, it has forgotten nothing.
 //!    - If there is a leader, the leader commits a fresh entry. It does so without us, so a
 //!      majority of *others* now stands behind that leader and that entry. They are the floor.
 //!    - If not, the node hears from every member, twice over. See [`survey`].
@@ -18,6 +19,7 @@
 #[cfg(test)]
 mod model;
 mod survey;
+mod watermark;
 
 use std::time::Duration;
 
@@ -26,6 +28,7 @@ use tokio::time::{Instant, sleep};
 
 pub(crate) use self::survey::{Floor, Report, Roster};
 use self::survey::{Round, conclude};
+pub(crate) use self::watermark::{Freshness, Watermark};
 use crate::disk::Change;
 use crate::node::Node;
 use crate::peers::leader;
@@ -39,6 +42,14 @@ const ROUND_PAUSE: Duration = Duration::from_millis(50);
 /// Asks the others, for as long as it takes, what this node may have forgotten.
 pub(crate) async fn learn_floor(node: &Node) -> Floor {
     let config = &node.config;
+    match node.freshness {
+        Freshness::Current => {
+            tracing::info!(node = %config.id, "the disk is as the last process left it");
+            return Floor::default();
+        }
+        Freshness::Old => tracing::warn!(node = %config.id, "the disk is behind its watermark"),
+        Freshness::Unknown => {}
+    }
     if config.trust_disk {
         tracing::warn!(
             node = %config.id,
@@ -75,7 +86,7 @@ pub(crate) async fn adopt(node: &Node, floor: Floor) -> Result<(), Fatal> {
 }
 
 /// Waits for the log to reach the floor, and opens the gate.
-pub(crate) async fn catch_up(node: &Node, raft: &Raft) {
+pub(crate) async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Fatal> {
     loop {
         let floor = *node.log_floor.lock();
         tokio::select! {
@@ -84,10 +95,12 @@ pub(crate) async fn catch_up(node: &Node, raft: &Raft) {
             floor = survey_again(node) => set_log_floor(node, floor.log),
         }
     }
+    node.log.watermark().activate()?;
     *node.log_floor.lock() = None;
     *node.leader_seen.lock() = Instant::now();
     raft.runtime_config().elect(true);
     node.set_gate(Gate::Open);
+    Ok(())
 }
 
 /// A floor may name an entry that only a leader held, and lost in a crash. Nobody could reach it,

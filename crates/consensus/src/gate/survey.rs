@@ -19,10 +19,10 @@ use crate::raft::{LeaderId, Log, LogId, SnapshotMeta, StoredMembership};
 use crate::{Gate, Members, NodeId};
 
 /// What a node must respect in place of the promises that it may have forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Floor {
-    pub(super) vote: Option<LeaderId>,
-    pub(super) log: Option<LogId>,
+    pub(crate) vote: Option<LeaderId>,
+    pub(crate) log: Option<LogId>,
 }
 
 impl Floor {

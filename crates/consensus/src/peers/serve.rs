@@ -60,7 +60,11 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
         Request::InstallSnapshot { vote, meta, length } => {
             let state = node.incoming.lock().take(vote, &meta, length)?;
             let snapshot = Snapshot { meta, snapshot: SnapshotData::InMemory(state) };
-            reply(raft?.install_full_snapshot(vote, snapshot).await.or(Err(Refusal::Stopped)))
+            let installed = raft?.install_full_snapshot(vote, snapshot).await;
+            let saved = node.snapshots.latest().and_then(|meta| meta.last_log_id);
+            let noted = node.log.watermark().note_snapshot(saved);
+            noted.map_err(|error| node.alarm.raise(error)).or(Err(Refusal::Stopped))?;
+            reply(installed.or(Err(Refusal::Stopped)))
         }
     }
 }

@@ -13,6 +13,7 @@ use tokio::sync::{oneshot, watch};
 use super::{Entry, LogId, Types, Vote, weigh};
 use crate::disk::{Change, LogStore, Summary};
 use crate::error::Alarm;
+use crate::gate::Watermark;
 use crate::{LogIndex, Lookout};
 
 /// An append is closed by the entry that takes it to this weight.
@@ -24,6 +25,7 @@ pub(crate) struct Log {
     store: Arc<Mutex<Option<Box<dyn LogStore>>>>,
     written: watch::Sender<Option<LogId>>,
     synced: watch::Sender<Option<LogId>>,
+    watermark: Watermark,
     alarm: Alarm,
     lookout: Option<Arc<dyn Lookout>>,
 }
@@ -35,6 +37,7 @@ impl Log {
             store,
             written: Default::default(),
             synced: Default::default(),
+            watermark: Watermark::default(),
             alarm,
             lookout: None,
         };
@@ -47,6 +50,14 @@ impl Log {
 
     pub(crate) fn watched_by(self, lookout: Option<Arc<dyn Lookout>>) -> Self {
         Self { lookout, ..self }
+    }
+
+    pub(crate) fn with_watermark(self, watermark: Watermark) -> Self {
+        Self { watermark, ..self }
+    }
+
+    pub(crate) fn watermark(&self) -> &Watermark {
+        &self.watermark
     }
 
     pub(crate) fn close(&self) {
@@ -98,12 +109,14 @@ impl Log {
         when_synced: impl FnOnce(io::Result<()>) + Send + 'static,
     ) -> io::Result<()> {
         let (synced, alarm) = (self.synced.clone(), self.alarm.clone());
+        let watermark = self.watermark.clone();
         self.with_store(|store| {
             changes.into_iter().try_for_each(|change| store.write(change))?;
-            let last = store.summary().last;
+            let Summary { vote, last, .. } = store.summary();
+            let vote = vote.map(|vote| vote.leader_id);
             self.written.send_replace(last);
             store.sync(Box::new(move |outcome| {
-                when_synced(match outcome {
+                when_synced(match outcome.and_then(|()| watermark.note_synced(vote, last)) {
                     Ok(()) => {
                         synced.send_replace(last);
                         Ok(())
@@ -178,6 +191,9 @@ impl RaftLogStorage<Types> for Log {
 
     /// Synced, because a snapshot that contradicts the dropped entries may be saved next.
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        // A sync that is still under way would raise the watermark again.
+        self.write_and_sync([]).await?;
+        self.watermark.lower_to(last).map_err(|error| self.alarm.raise(error))?;
         self.write_and_sync([Change::TruncateAfter(last)]).await
     }
 

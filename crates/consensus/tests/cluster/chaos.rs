@@ -20,18 +20,25 @@ struct Chaos {
     backups: BTreeMap<u64, SimulatedDisk>,
     /// Nodes that have lost data and not passed the gate since. Never more than a minority.
     damaged: BTreeSet<u64>,
+    /// Whether a machine keeps its memory, and so its watermark, when its process dies.
+    stays_up: fn(&mut ChaCha8Rng) -> bool,
 }
 
 impl Chaos {
     async fn strike(&mut self) {
-        let Self { cluster, size, chance, backups, damaged } = self;
+        let Self { cluster, size, chance, backups, damaged, stays_up } = self;
         damaged.retain(|id| !cluster.is_open(*id));
         let (id, other) = (chance.random_range(1..=*size), chance.random_range(1..=*size));
+        let kill = |cluster: &mut Cluster, chance: &mut _, id| match stays_up(chance) {
+            true => cluster.kill_process(id),
+            false => cluster.kill(id),
+        };
         match chance.random_range(0..24) {
-            0..3 => cluster.kill(id),
-            3 => (1..=*size).for_each(|id| cluster.kill(id)),
+            0..3 => kill(cluster, chance, id),
+            3 => (1..=*size).for_each(|id| kill(cluster, chance, id)),
             4..8 if damaged.contains(&id) || (damaged.len() as u64) < *size / 2 => {
                 damaged.insert(id);
+                kill(cluster, chance, id);
                 match backups.get(&id).filter(|_| chance.random()) {
                     Some(backup) => cluster.roll_back(id, backup),
                     None => cluster.wipe(id),
@@ -60,14 +67,20 @@ impl Chaos {
 }
 
 /// Returns what was acknowledged.
-async fn endure(seed: u64) -> BTreeMap<usize, u64> {
+async fn endure(seed: u64, stays_up: fn(&mut ChaCha8Rng) -> bool) -> BTreeMap<usize, u64> {
     let mut chance = ChaCha8Rng::seed_from_u64(seed);
     let size = [3, 5][chance.random_range(0..2)];
     let mut cluster = Cluster::new(size, [LAN, WAN / 5, WAN][chance.random_range(0..3)], seed);
     (cluster.load_every, cluster.config.snapshot_after_bytes) = (Some(SECOND / 10), 10_000);
     let cluster = cluster.launch().await;
-    let mut chaos =
-        Chaos { cluster, size, chance, backups: BTreeMap::new(), damaged: BTreeSet::new() };
+    let mut chaos = Chaos {
+        cluster,
+        size,
+        chance,
+        backups: BTreeMap::new(),
+        damaged: BTreeSet::new(),
+        stays_up,
+    };
     for _ in 0..FAULTS {
         chaos.strike().await;
         let longest = [10, 300, 3000][chaos.chance.random_range(0..3)];
@@ -85,14 +98,26 @@ async fn endure(seed: u64) -> BTreeMap<usize, u64> {
 
 fn run(seed: u64) -> BTreeMap<usize, u64> {
     println!("seed {seed}");
-    simulate(endure(seed))
+    simulate(endure(seed, |_| false))
+}
+
+fn seeds() -> std::ops::Range<u64> {
+    let seeds = std::env::var("CHAOS_SEEDS").unwrap_or("0..20".into());
+    let (first, end) = seeds.split_once("..").expect("CHAOS_SEEDS is a range");
+    first.parse().expect("a number")..end.parse().expect("a number")
 }
 
 #[test]
 fn nothing_acknowledged_is_lost_and_the_cluster_always_recovers() {
-    let seeds = std::env::var("CHAOS_SEEDS").unwrap_or("0..20".into());
-    let (first, end) = seeds.split_once("..").expect("CHAOS_SEEDS is a range");
-    (first.parse().unwrap()..end.parse().unwrap()).map(run).for_each(drop);
+    seeds().map(run).for_each(drop);
+}
+
+#[test]
+fn nothing_is_lost_when_most_restarts_keep_their_watermarks() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        simulate(endure(seed, |chance| chance.random_ratio(3, 4)));
+    }
 }
 
 #[test]

@@ -8,3 +8,4 @@ mod files;
 mod harness;
 mod membership;
 mod replication;
+mod restarts;

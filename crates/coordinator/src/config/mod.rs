@@ -40,6 +40,14 @@ pub struct Config {
     /// file, where it would be forgotten.
     #[serde(skip)]
     pub trust_disk: bool,
+    /// Whether to keep a watermark: the latest vote and log position, in the machine's memory. With
+    /// it, a restarted process knows that its disk is current, and need not hear from every member.
+    /// Turn it off if the machine may be restored from a snapshot that includes its memory.
+    #[serde(default = "default_watermark")]
+    pub watermark: bool,
+    /// A directory on tmpfs for the watermark, which must outlast the process.
+    #[serde(default = "default_watermark_dir")]
+    pub watermark_dir: PathBuf,
     /// A file that holds a signed number of milliseconds to add to the wall clock. It is read
     /// every time, so a drill can step one node's clock without being root.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -78,6 +86,19 @@ fn default_snapshot_after_bytes() -> u64 {
     32 << 20
 }
 
+fn default_watermark() -> bool {
+    true
+}
+
+fn default_watermark_dir() -> PathBuf {
+    "/dev/shm".into()
+}
+
+/// Frees the memory of the watermarks, in the default directory, whose data has been deleted.
+pub fn sweep_watermarks() {
+    coppice_consensus::sweep_watermarks(&default_watermark_dir());
+}
+
 /// Why a config file is of no use.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message is its documentation")]
@@ -106,6 +127,8 @@ impl Config {
             retention: default_retention(),
             snapshot_after_bytes: default_snapshot_after_bytes(),
             trust_disk: false,
+            watermark: default_watermark(),
+            watermark_dir: default_watermark_dir(),
             clock_offset_file: None,
             peers: BTreeMap::new(),
             backends: Programs::new(),
@@ -127,6 +150,7 @@ impl Config {
         for path in required.into_iter().chain(&mut config.clock_offset_file).chain(tls) {
             *path = folder.join(&path);
         }
+        config.watermark_dir = folder.join(&config.watermark_dir);
         config.backends.values_mut().for_each(|program| program.anchor(folder));
         Ok(config)
     }

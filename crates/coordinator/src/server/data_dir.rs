@@ -5,27 +5,30 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
+use coppice_consensus::WatermarkPlace;
 use coppice_proof::Address;
 use coppice_protocol::NetworkId;
 use coppice_protocol::tls::Certificate;
 
-use crate::NodeError;
 use crate::layout::LAYOUT;
 use crate::machine::Disk;
+use crate::{Config, NodeError};
 
 /// Opens the log's part of the directory, which also locks out a second process.
 pub(super) async fn open_log(
-    data_dir: &Path,
+    config: &Config,
     network: NetworkId,
     coordinator: Address,
 ) -> Result<coppice_consensus::Disk, NodeError> {
     let owner = format!("coordinator {coordinator} of network {network}");
+    let (data_dir, directory) = (&config.data_dir, config.watermark_dir.clone());
+    let place = WatermarkPlace { directory, owner: owner.clone(), is_enabled: config.watermark };
     let layout = format!("layout {LAYOUT}");
     let note = claim(data_dir, &format!("{owner}\n{layout}")).map_err(NodeError::DataDirectory)?;
     match note.split_once('\n').unwrap_or((&note, "an unnumbered layout")) {
         (_, found) if found != layout => Err(NodeError::ForeignLayout(found.into())),
         (found, _) if found != owner => Err(NodeError::ForeignData(found.into())),
-        _ => Ok(coppice_consensus::Disk::open(&data_dir.join("log")).await?),
+        _ => Ok(coppice_consensus::Disk::open_with_watermark(&data_dir.join("log"), place).await?),
     }
 }
 
@@ -67,7 +70,9 @@ mod tests {
     #[tokio::test]
     async fn a_directory_of_another_layout_is_refused_and_left_alone() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || open_log(folder.path(), NetworkId(Digest::ZERO), Address::from([1; 20]));
+        let unused = "127.0.0.1:0".parse().unwrap();
+        let config = Config::new(folder.path().into(), "".into(), "".into(), unused, unused);
+        let open = || open_log(&config, NetworkId(Digest::ZERO), Address::from([1; 20]));
         drop(open().await.unwrap());
         let note = folder.path().join("owner");
         let ours = fs::read_to_string(&note).unwrap();

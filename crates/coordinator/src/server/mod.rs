@@ -48,7 +48,7 @@ const MAX_CHECK_THREADS: usize = 16;
 pub async fn found(config: &Config, key: &Key) -> Result<(), NodeError> {
     let genesis = GenesisFile::load(&config.genesis)?;
     check_founder(&genesis, key.address())?;
-    let log_disk = data_dir::open_log(&config.data_dir, genesis.id(), key.address()).await?;
+    let log_disk = data_dir::open_log(config, genesis.id(), key.address()).await?;
     Node::found(&genesis, key.address(), log_disk).await
 }
 
@@ -104,7 +104,7 @@ async fn machine(
     let heavy_runtime = heavy.handle().clone();
     let pool = |name, most| Workers::pool(name, cores().clamp(2, most)).map_err(NodeError::Threads);
     let network = Arc::new(Dialler::new(certificate, config.peers.clone(), heavy_runtime.clone())?);
-    let log_disk = data_dir::open_log(&config.data_dir, genesis.id(), address).await?;
+    let log_disk = data_dir::open_log(config, genesis.id(), address).await?;
     Ok(Machine {
         boot: BootId(rand::random()),
         network,

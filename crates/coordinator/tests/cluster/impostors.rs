@@ -59,6 +59,7 @@ async fn a_member_does_not_pass_for_another_by_sitting_at_its_place() {
     let members = cluster.genesis().coordinators.clone();
     cluster.kill(0);
     cluster.config(0).peers.insert(members[1].address, members[2].peer.clone());
+    cluster.config(0).watermark = false;
     cluster.kill(1);
     cluster.restart(0);
 

@@ -11,6 +11,8 @@ use crate::world::World;
 async fn established(size: usize) -> (Cluster, World) {
     let builder = Cluster::builder(size).config(|config| {
         (config.retention, config.snapshot_after_bytes) = (Duration::ZERO, 50_000);
+        // So that every restart needs the members' answers, as after a reboot.
+        config.watermark = false;
     });
     let cluster = builder.start().await;
     let mut world = World::new(&cluster, 3).await;

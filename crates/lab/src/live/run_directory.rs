@@ -7,11 +7,21 @@ use tempfile::TempDir;
 
 /// A fresh directory under `TMPDIR`, deleted when this is dropped unless it is kept.
 #[derive(Debug)]
-pub(crate) struct RunDirectory(TempDir);
+pub(crate) struct RunDirectory(TempDir, Sweep);
+
+/// Deletes the nodes' watermarks. Fields are dropped in order, so their data has gone by then.
+#[derive(Debug)]
+struct Sweep;
+
+impl Drop for Sweep {
+    fn drop(&mut self) {
+        coppice_coordinator::sweep_watermarks();
+    }
+}
 
 impl RunDirectory {
     pub(crate) fn new(purpose: &str) -> io::Result<Self> {
-        TempDir::with_prefix(format!("coppice-{purpose}-")).map(Self)
+        TempDir::with_prefix(format!("coppice-{purpose}-")).map(|directory| Self(directory, Sweep))
     }
 
     pub(crate) fn path(&self) -> &Path {

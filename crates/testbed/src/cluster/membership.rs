@@ -13,6 +13,7 @@ impl Cluster {
         let mut seat = Seat::new(self.folder.path(), self.seats.len());
         let guide = self.seats.iter().rfind(|seat| seat.host.is_some()).expect("a running node");
         seat.config.snapshot_after_bytes = guide.config.snapshot_after_bytes;
+        seat.config.watermark = guide.config.watermark;
         seat.config.retention = guide.config.retention;
         seat.config.peers.insert(guide.key.address(), guide.member().peer);
         self.seats.push(seat);

@@ -215,5 +215,7 @@ impl Drop for Cluster {
             let result = host.kill();
             assert!(result.is_ok() || std::thread::panicking(), "a node failed: {result:?}");
         }
+        _ = fs::remove_dir_all(&self.folder);
+        coppice_coordinator::sweep_watermarks();
     }
 }

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_consensus::{Config, Disk, Gate, Members, NodeId, Replica, SimulatedDisk, Status};
+use coppice_consensus::{
+    Config, Disk, Gate, Members, NodeId, Replica, SimulatedDisk, SimulatedMemory, Status,
+};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -46,6 +48,7 @@ pub(crate) struct Running {
 pub(crate) struct Cluster {
     pub(crate) running: BTreeMap<u64, Running>,
     pub(crate) disks: BTreeMap<u64, SimulatedDisk>,
+    memories: BTreeMap<u64, SimulatedMemory>,
     pub(crate) network: Arc<Mutex<Network>>,
     pub(crate) record: Arc<Mutex<Record>>,
     /// These three apply to nodes started afterwards.
@@ -60,6 +63,7 @@ impl Cluster {
         Self {
             running: BTreeMap::new(),
             disks: BTreeMap::new(),
+            memories: BTreeMap::new(),
             network: Arc::new(Mutex::new(Network::new(seed, round_trip))),
             record: Arc::default(),
             config: Config::new(NodeId(0), members(1..=size), 0),
@@ -90,7 +94,7 @@ impl Cluster {
     }
 
     pub(crate) async fn start(&mut self, id: u64) {
-        let disk = self.disk(id).open();
+        let disk = self.disk(id).open_with_watermark(self.memories.entry(id).or_default());
         self.start_on(id, disk).await;
     }
 
@@ -116,18 +120,24 @@ impl Cluster {
 
     /// Cuts the node's power.
     pub(crate) fn kill(&mut self, id: u64) {
+        self.kill_process(id);
+        self.memories.remove(&id);
+    }
+
+    /// The machine keeps its memory, though not its unsynced writes.
+    pub(crate) fn kill_process(&mut self, id: u64) {
         self.disk(id).cut_power();
         self.network.lock().listening.remove(&NodeId(id));
         self.running.remove(&id);
     }
 
     pub(crate) fn wipe(&mut self, id: u64) {
-        self.kill(id);
+        self.kill_process(id);
         self.disks.remove(&id);
     }
 
     pub(crate) fn roll_back(&mut self, id: u64, backup: &SimulatedDisk) {
-        self.kill(id);
+        self.kill_process(id);
         self.disks.insert(id, backup.backup());
     }
 

@@ -29,6 +29,7 @@ impl Monitored for Node {
             let market = self.core.replica.market();
             let time = seconds(Span(market.now().0));
             scrape.gauge("coppice_market_time_seconds", "Unix time by a majority's clocks", time);
+            measure_members(&market, scrape);
             measure_headroom(&market, scrape);
             deadlines::measure(&market, scrape);
         }
@@ -55,6 +56,14 @@ impl Node {
         scrape.gauge("coppice_term", "Rises with every election", status.term as f64);
         scrape.gauge("coppice_applied_index", "The last log entry applied", status.applied as f64);
     }
+}
+
+/// Seen through the log, so each operator learns of an absent member without scraping its machine.
+fn measure_members(market: &Market, scrape: &mut Scrape) {
+    let members = market.membership().quorum().members().into_iter();
+    let readings = members.filter_map(|it| Some((it, market.coordinator(it)?.next_serial as f64)));
+    let help = "A member's clock readings in the log. It stands still while the member is away";
+    scrape.gauges("coppice_member_readings", help, "member", readings);
 }
 
 fn measure_headroom(market: &Market, scrape: &mut Scrape) {

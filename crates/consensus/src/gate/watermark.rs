@@ -1,0 +1,107 @@
+//! The watermark: how a process that restarts knows that its disk is the one that it left.
+//!
+//! It is a copy of the latest synced vote and log position, in the machine's memory. That outlives
+//! the process, and is not restored with the disk. It is updated after each sync and before the
+//! acknowledgement, so a disk that reaches it has forgotten no promise, and the node is then an
+//! ordinary Raft node after a crash (Ongaro's dissertation, section 3.8).
+//!
+//! That holds only for a node that had forgotten nothing to begin with. So a start that does not
+//! find its disk at the watermark erases it, and writes none until the gate is open.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::{Floor, Report};
+use crate::disk::WatermarkStore;
+use crate::raft::{LeaderId, LogId};
+
+/// What the watermark said of the disk when the node started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Freshness {
+    /// The disk reaches the watermark.
+    Current,
+    /// The disk is behind the watermark.
+    Old,
+    /// There was no watermark, as after a reboot.
+    Unknown,
+}
+
+impl Freshness {
+    pub(super) fn of(disk: Floor, watermark: Option<Floor>) -> Self {
+        match watermark {
+            Some(mark) if disk.vote >= mark.vote && disk.log >= mark.log => Self::Current,
+            Some(_) => Self::Old,
+            None => Self::Unknown,
+        }
+    }
+}
+
+/// The default keeps none.
+#[derive(Clone, Default)]
+pub(crate) struct Watermark(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    store: Option<Box<dyn WatermarkStore>>,
+    /// False while the node may have forgotten something.
+    is_active: bool,
+    vote: Option<LeaderId>,
+    log: Option<LogId>,
+    /// A snapshot from the leader is saved, and acknowledged, before the log accounts for it.
+    snapshot: Option<LogId>,
+}
+
+impl Watermark {
+    /// Judges the `disk` as it was found, which must have been synced since it was opened.
+    pub(crate) async fn open(
+        store: Option<Box<dyn WatermarkStore>>,
+        disk: &Report,
+    ) -> io::Result<(Self, Freshness)> {
+        let Some(mut store) = store else { return Ok((Self::default(), Freshness::Unknown)) };
+        let Report { vote, last: log, boot, .. } = *disk;
+        let freshness = Freshness::of(Floor { vote, log }, store.load());
+        let is_active = freshness == Freshness::Current;
+        if !is_active {
+            store.erase(boot).await?;
+        }
+        let mut state = State { store: Some(store), is_active, vote, log, snapshot: None };
+        state.save()?;
+        Ok((Self(Arc::new(Mutex::new(state))), freshness))
+    }
+
+    /// Call it when the node has caught up, and before it opens the gate.
+    pub(super) fn activate(&self) -> io::Result<()> {
+        self.update(|state| state.is_active = true)
+    }
+
+    /// Call it after a sync of the log, and before anybody hears of that sync.
+    pub(crate) fn note_synced(&self, vote: Option<LeaderId>, log: Option<LogId>) -> io::Result<()> {
+        self.update(|state| (state.vote, state.log) = (vote, log))
+    }
+
+    /// Call it before the log is truncated, or a crash in between would leave an old-looking disk.
+    /// The leader's order to truncate releases this node from its promise to keep those entries.
+    pub(crate) fn lower_to(&self, log: Option<LogId>) -> io::Result<()> {
+        self.update(|state| state.log = state.log.min(log))
+    }
+
+    /// Call it after a snapshot is saved, and before the leader hears of that.
+    pub(crate) fn note_snapshot(&self, last: Option<LogId>) -> io::Result<()> {
+        self.update(|state| state.snapshot = state.snapshot.max(last))
+    }
+
+    fn update(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
+        let mut state = self.0.lock();
+        change(&mut state);
+        state.save()
+    }
+}
+
+impl State {
+    fn save(&mut self) -> io::Result<()> {
+        let mark = Floor { vote: self.vote, log: self.log.max(self.snapshot) };
+        self.store.as_mut().filter(|_| self.is_active).map_or(Ok(()), |store| store.save(mark))
+    }
+}
