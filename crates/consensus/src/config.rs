@@ -16,6 +16,10 @@ pub struct Config {
     /// Passes the boot gate on the word of a bare majority, for when a member is gone for good
     /// and no leader is left. Commands are lost if a disk in that majority is old or empty.
     pub trust_disk: bool,
+    /// How many old disks to allow for at once, if fewer than any minority. Each one fewer lets
+    /// the boot gate do without one more member. Commands may be lost if more disks than this are
+    /// old. It must be the same on every node, for the life of the cluster.
+    pub old_disks: Option<u8>,
     /// Followers give up on a silent leader after three to four times this long.
     pub election_timeout: Duration,
     /// A snapshot is taken when the log has grown by this much, or by the size of the last
@@ -31,6 +35,7 @@ impl Config {
             peers,
             seed,
             trust_disk: false,
+            old_disks: None,
             election_timeout: Duration::from_millis(300),
             snapshot_after_bytes: 32 << 20,
         }

@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, RaftMetrics};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::gate::fence::PartialSurvey;
 use crate::node::Node;
 use crate::raft::{self, Machine, Raft, Types};
 use crate::{Fatal, Members, gate};
@@ -35,15 +36,18 @@ pub(crate) async fn run(node: Arc<Node>, machine: Machine) {
 }
 
 async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
-    let floor = gate::learn_floor(node).await;
+    let mut partial = PartialSurvey::default();
+    let floor = gate::learn_floor(node, &mut partial).await;
+    let voting = node.voting.lock().await;
     gate::adopt(node, floor).await?;
     let started = raft::start(node, machine).await?;
     let raft = node.raft.get_or_init(|| started);
+    drop(voting);
     tokio::select! {
         biased;
         fatal = publish_status(node, raft) => Err(fatal),
         fatal = compact(node, raft) => fatal.map_err(|error| Fatal::Raft(error.to_string())),
-        Err(fatal) = gate::catch_up(node, raft) => Err(fatal),
+        Err(fatal) = gate::catch_up(node, raft, partial) => Err(fatal),
     }
 }
 

@@ -12,7 +12,7 @@ use crate::member::Boot;
 use crate::peers::wire::{Answer, Peers, Refusal};
 use crate::raft::ballot::Truce;
 use crate::raft::transfer::Incoming;
-use crate::raft::{Log, LogId, Raft, Snapshots};
+use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
 use crate::{Config, Gate, LogIndex, Status};
 
 pub(crate) struct Node {
@@ -21,7 +21,7 @@ pub(crate) struct Node {
     pub(crate) log: Log,
     pub(crate) snapshots: Snapshots,
     pub(crate) alarm: Alarm,
-    /// What the disk held at boot, which stays true until Raft starts.
+    /// What the disk held at boot, which stays true until Raft starts, but for a fence.
     pub(crate) found_on_disk: Report,
     pub(crate) freshness: Freshness,
     /// Unset while the boot gate keeps this node silent.
@@ -29,6 +29,8 @@ pub(crate) struct Node {
     /// While catching up, the least log that a candidate needs for this node's vote.
     pub(crate) log_floor: Mutex<Option<LogId>>,
     pub(crate) truce: Truce,
+    /// Keeps a fence from falling between a look at the vote and the change that relies on it.
+    pub(crate) voting: tokio::sync::Mutex<()>,
     pub(crate) status: watch::Sender<Status>,
     /// When `status` last named a leader, or when the gate opened if that is later.
     pub(crate) leader_seen: Mutex<Instant>,
@@ -59,9 +61,19 @@ impl Node {
         }
     }
 
+    /// The vote in the log, which may not be synced yet.
+    pub(crate) fn saved_vote(&self) -> Option<LeaderId> {
+        Some(self.log.summary().ok()?.vote?.leader_id)
+    }
+
     /// Raft's own view includes entries that it has sent to others but not yet synced.
     pub(crate) async fn report(&self) -> Answer<Report> {
-        let Some(raft) = self.raft.get() else { return Ok(self.found_on_disk.clone()) };
+        let began_old = self.freshness == Freshness::Old || self.found_on_disk.roster.is_none();
+        let has_lost_data = began_old && !self.is_open();
+        let Some(raft) = self.raft.get() else {
+            let vote = self.found_on_disk.vote.max(self.saved_vote());
+            return Ok(Report { vote, has_lost_data, ..self.found_on_disk.clone() });
+        };
         let boot = self.boot();
         let report = raft.with_raft_state(move |state| Report {
             boot,
@@ -72,6 +84,7 @@ impl Node {
                 state.membership_state.committed(),
             ),
             leading: state.server_state.is_leader(),
+            has_lost_data,
         });
         report.await.or(Err(Refusal::Stopped))
     }

@@ -67,6 +67,7 @@ impl<R: Send + 'static> Replica<R> {
             raft: OnceLock::new(),
             log_floor: Mutex::default(),
             truce: Truce::default(),
+            voting: Default::default(),
             status: watch::Sender::new(Status {
                 gate: Gate::WaitingFor(BTreeSet::new()),
                 leader: None,

@@ -42,6 +42,11 @@ pub struct GenesisFile {
     /// The proof systems besides the stand-in, each of which is a separate program.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub backends: BTreeMap<SystemName, Pin>,
+    /// How many coordinators may be on an old or empty disk at once, if fewer than any minority.
+    /// For each one fewer, a network whose machines have rebooted resumes without one more member.
+    /// If more disks than this are old, acknowledged writes may be lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub old_disks: Option<u8>,
 }
 
 /// Why a genesis file cannot be used.
@@ -77,6 +82,7 @@ impl GenesisFile {
             stand_in: StandInConfig::default(),
             balances: BTreeMap::new(),
             backends: BTreeMap::new(),
+            old_disks: None,
         }
     }
 

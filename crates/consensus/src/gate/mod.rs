@@ -9,15 +9,19 @@
 //!    - If the disk reaches the [`Watermark`] in the machine's memory, it has forgotten nothing.
 //!    - If there is a leader, the leader commits a fresh entry. It does so without us, so a
 //!      majority of *others* now stands behind that leader and that entry. They are the floor.
-//!    - If not, the node hears from every member, twice over. See [`survey`].
+//!    - If not, the node hears from every member, twice over. See [`survey`]. A cluster that allows
+//!      for fewer old disks needs fewer answers. See [`partial`].
 //! 2. It saves the floor's vote as its own and starts Raft. It takes entries and snapshots, but does
 //!    not campaign, and votes only for candidates whose logs reach the floor.
 //! 3. When its own log reaches the floor, on disk, the gate is open.
 //!
-//! This is safe while the nodes that have lost data and not yet passed the gate are a minority.
+//! This is safe while the nodes that have lost data and not yet passed the gate are a minority,
+//! and no more than [`Config::old_disks`](crate::Config::old_disks) if that is set.
 
+pub(crate) mod fence;
 #[cfg(test)]
 mod model;
+pub(crate) mod partial;
 mod survey;
 mod watermark;
 
@@ -26,6 +30,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
+use self::fence::PartialSurvey;
 pub(crate) use self::survey::{Floor, Report, Roster};
 use self::survey::{Round, conclude};
 pub(crate) use self::watermark::{Freshness, Watermark};
@@ -40,7 +45,7 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 
 /// Asks the others, for as long as it takes, what this node may have forgotten.
-pub(crate) async fn learn_floor(node: &Node) -> Floor {
+pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Floor {
     let config = &node.config;
     match node.freshness {
         Freshness::Current => {
@@ -66,6 +71,9 @@ pub(crate) async fn learn_floor(node: &Node) -> Floor {
         if let Some(floor) = barrier(node, &latest, &contacts).await {
             return floor;
         }
+        if let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await {
+            return floor;
+        }
         // One that has begun to answer need only answer again, which is no news and no reason to wait.
         if latest.keys().all(|id| earlier.contains_key(id)) {
             node.set_gate(waiting);
@@ -77,7 +85,7 @@ pub(crate) async fn learn_floor(node: &Node) -> Floor {
 
 /// Binds this node to the floor. Raft must not start before this returns.
 pub(crate) async fn adopt(node: &Node, floor: Floor) -> Result<(), Fatal> {
-    if let Some(leader_id) = floor.vote.filter(|_| floor.vote > node.found_on_disk.vote) {
+    if let Some(leader_id) = floor.vote.filter(|_| floor.vote > node.saved_vote()) {
         // Uncommitted, or a node could take itself for a leader on hearsay.
         node.log.write_and_sync([Change::Vote(Vote { leader_id, committed: false })]).await?;
     }
@@ -86,13 +94,17 @@ pub(crate) async fn adopt(node: &Node, floor: Floor) -> Result<(), Fatal> {
 }
 
 /// Waits for the log to reach the floor, and opens the gate.
-pub(crate) async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Fatal> {
+pub(crate) async fn catch_up(
+    node: &Node,
+    raft: &Raft,
+    mut partial: PartialSurvey,
+) -> Result<(), Fatal> {
     loop {
         let floor = *node.log_floor.lock();
         tokio::select! {
             biased;
             () = node.log.synced_through(floor) => break,
-            floor = survey_again(node) => set_log_floor(node, floor.log),
+            floor = survey_again(node, &mut partial) => set_log_floor(node, floor.log),
         }
     }
     node.log.watermark().activate()?;
@@ -105,16 +117,19 @@ pub(crate) async fn catch_up(node: &Node, raft: &Raft) -> Result<(), Fatal> {
 
 /// A floor may name an entry that only a leader held, and lost in a crash. Nobody could reach it,
 /// so a node that sits without a leader asks everybody again.
-async fn survey_again(node: &Node) -> Floor {
+async fn survey_again(node: &Node, partial: &mut PartialSurvey) -> Floor {
     let mut earlier = Round::from([(node.config.id, node.found_on_disk.clone())]);
     loop {
         sleep(node.config.election_timeout).await;
         if node.status.borrow().leader.is_none() {
-            let (latest, _) = probe(node, &earlier).await;
-            match conclude(&earlier, &latest, node.config.trust_disk) {
-                Ok(floor) => return floor,
-                Err(_) => earlier = latest,
+            let (latest, contacts) = probe(node, &earlier).await;
+            if let Ok(floor) = conclude(&earlier, &latest, node.config.trust_disk) {
+                return floor;
             }
+            if let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await {
+                return floor;
+            }
+            earlier = latest;
         }
     }
 }

@@ -29,6 +29,18 @@ impl Floor {
     pub(super) fn at_barrier(entry: LogId) -> Self {
         Self { vote: Some(entry.leader_id), log: Some(entry) }
     }
+
+    /// A learner cannot campaign, so a floor that only it reaches would block every election. Its
+    /// log counts only if it was leading, on its way out.
+    pub(super) fn of_survey(earlier: &Round, latest: &Round, newest: &Roster) -> Self {
+        let voters =
+            latest.iter().filter(|(id, _)| newest.is_voter(**id)).map(|(_, report)| report);
+        let leaders = earlier.values().chain(latest.values()).filter(|report| report.leading);
+        Self {
+            vote: earlier.values().chain(latest.values()).filter_map(|report| report.vote).max(),
+            log: voters.chain(leaders).filter_map(|report| report.last).max(),
+        }
+    }
 }
 
 /// A node's answer to a probe.
@@ -40,6 +52,8 @@ pub(crate) struct Report {
     /// The last membership in its log, which only an empty disk lacks.
     pub(crate) roster: Option<Roster>,
     pub(crate) leading: bool,
+    /// It started on an empty disk or one behind its watermark, and has not caught up.
+    pub(crate) has_lost_data: bool,
 }
 
 impl Report {
@@ -70,6 +84,7 @@ impl Report {
             last: summary.last.max(last_log_id),
             roster: Roster::of(&last_membership, &before),
             leading: false,
+            has_lost_data: false,
         })
     }
 }
@@ -118,6 +133,17 @@ impl Roster {
 /// The answers to one round of probes, this node's own among them.
 pub(super) type Round = BTreeMap<NodeId, Report>;
 
+pub(super) fn newest_roster(round: &Round) -> Option<&Roster> {
+    round.values().filter_map(|report| report.roster.as_ref()).max_by_key(|roster| roster.entry)
+}
+
+/// The `latest` answers of those who also answered `earlier`, and have not restarted since.
+pub(super) fn steady(earlier: &Round, latest: &Round) -> Round {
+    let mut steady = latest.clone();
+    steady.retain(|id, report| earlier.get(id).is_some_and(|before| before.boot == report.boot));
+    steady
+}
+
 /// The floor, if two consecutive rounds establish one; otherwise what stands in the way.
 pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Result<Floor, Gate> {
     let rosters = || latest.values().filter_map(|report| report.roster.as_ref());
@@ -125,10 +151,8 @@ pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Res
         let empty = latest.iter().filter(|(_, report)| report.roster.is_none());
         Gate::TooManyEmpty(empty.map(|(id, _)| *id).collect())
     };
-    let newest = rosters().max_by_key(|roster| roster.entry).ok_or_else(empty)?;
-
-    let mut steady = latest.clone();
-    steady.retain(|id, report| earlier.get(id).is_some_and(|before| before.boot == report.boot));
+    let newest = newest_roster(latest).ok_or_else(empty)?;
+    let steady = steady(earlier, latest);
 
     // Until a majority holds the newest membership, a node that it drops could still be elected. One
     // that an earlier, committed membership dropped could not, whoever has yet to hear of that.
@@ -148,13 +172,5 @@ pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Res
     if !trust_disk && !newest.has_majority(latest, |report| report.roster.is_some()) {
         return Err(empty());
     }
-
-    // A learner cannot campaign, so a floor that only it reaches would block every election. Its
-    // log counts only if it was leading, on its way out.
-    let voters = latest.iter().filter(|(id, _)| newest.is_voter(**id)).map(|(_, report)| report);
-    let leaders = earlier.values().chain(latest.values()).filter(|report| report.leading);
-    Ok(Floor {
-        vote: earlier.values().chain(latest.values()).filter_map(|report| report.vote).max(),
-        log: voters.chain(leaders).filter_map(|report| report.last).max(),
-    })
+    Ok(Floor::of_survey(earlier, latest, newest))
 }

@@ -8,6 +8,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError};
 use serde::Serialize;
 
 use crate::NodeId;
+use crate::gate::fence;
 use crate::node::Node;
 use crate::peers::wire::{self, Answer, Appended, Refusal, Request};
 use crate::raft::ballot;
@@ -23,6 +24,7 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
     let raft = node.raft.get().ok_or(Refusal::Gated);
     match request {
         Request::Probe => reply(node.report().await),
+        Request::Fence(vote) => reply(fence::answer(node, vote).await),
         Request::Barrier => reply(barrier(raft?, from).await),
         Request::Propose(bundle) => reply(
             raft?
@@ -46,7 +48,7 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
             reply(append_entries(raft, append).await)
         }
         Request::PreVote(ballot) => reply(ballot::pre_vote(node, raft?, ballot).await),
-        Request::Vote(ballot) => reply(ballot::vote(node, raft?, ballot).await),
+        Request::Vote { ballot, seen } => reply(ballot::vote(node, raft?, ballot, seen).await),
         Request::HandOver(hand_over) => {
             if *hand_over.to_node_id() == node.config.id && !node.is_open() {
                 return Err(Refusal::Gated);
@@ -77,10 +79,10 @@ fn reply(answer: Answer<impl Serialize>) -> Answer<Bytes> {
 fn author(request: &Request) -> Option<NodeId> {
     let named_in = |vote: &Vote| Some(vote.leader_id.node_id);
     match request {
-        Request::Probe | Request::Barrier | Request::ReadIndex => None,
+        Request::Probe | Request::Fence(_) | Request::Barrier | Request::ReadIndex => None,
         Request::Propose(bundle) => Some(bundle.id.origin),
         Request::Append { append, .. } => named_in(&append.vote),
-        Request::PreVote(ballot) | Request::Vote(ballot) => named_in(&ballot.vote),
+        Request::PreVote(ballot) | Request::Vote { ballot, .. } => named_in(&ballot.vote),
         Request::HandOver(hand_over) => named_in(hand_over.from_leader()),
         Request::SnapshotPiece(piece) => named_in(&piece.vote),
         Request::InstallSnapshot { vote, .. } => named_in(vote),

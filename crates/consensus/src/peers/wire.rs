@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::propose::Bundle;
 use crate::raft::transfer::Piece;
-use crate::raft::{LogId, SnapshotMeta, Types, Vote};
+use crate::raft::{LeaderId, LogId, SnapshotMeta, Types, Vote};
 use crate::{Lane, Member, Transport};
 
 const VERSION: u8 = 1;
@@ -18,7 +18,7 @@ const VERSION: u8 = 1;
 /// Each request has one type of answer, named beside it, and travels back as an [`Answer`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// `Report`. The only request that a silent node answers.
+    /// `Report`. A silent node answers only this and `Fence`.
     Probe,
     /// The [`LogId`] of a fresh entry, once it is committed.
     Barrier,
@@ -30,14 +30,16 @@ pub(crate) enum Request {
     Append { append: AppendEntriesRequest<Types>, pipelined: bool },
     /// `VoteResponse`.
     PreVote(VoteRequest<Types>),
-    /// `VoteResponse`.
-    Vote(VoteRequest<Types>),
+    /// `VoteResponse`. The candidate had `seen` the voter hold this vote before it campaigned.
+    Vote { ballot: VoteRequest<Types>, seen: Option<LeaderId> },
     /// `TransferLeaderResponse`.
     HandOver(TransferLeaderRequest<Types>),
     /// Nothing.
     SnapshotPiece(Piece),
     /// `SnapshotResponse`, once the pieces sent before are installed.
     InstallSnapshot { vote: Vote, meta: SnapshotMeta, length: u64 },
+    /// `Report`, once this vote is on disk or has been refused.
+    Fence(LeaderId),
 }
 
 impl Request {

@@ -1,5 +1,6 @@
-//! Two reasons to turn a candidate away that Raft does not know.
+//! Three reasons to turn a candidate away that Raft does not know.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,9 +8,11 @@ use openraft::raft::{VoteRequest, VoteResponse};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::NodeId;
+use crate::gate::partial::may_vote;
 use crate::node::Node;
 use crate::peers::wire::{Answer, Refusal};
-use crate::raft::{Raft, Types};
+use crate::raft::{LeaderId, Raft, Types};
 
 type Ballot = VoteRequest<Types>;
 
@@ -34,8 +37,40 @@ impl Truce {
     }
 }
 
-pub(crate) async fn vote(node: &Node, raft: &Raft, ballot: Ballot) -> Answer<VoteResponse<Types>> {
+/// The votes that the others were seen to hold, in their answers to pre-votes. See [`may_vote`].
+#[derive(Default)]
+pub(super) struct SeenVotes {
+    latest: BTreeMap<NodeId, LeaderId>,
+    campaign: Option<LeaderId>,
+    before_campaign: BTreeMap<NodeId, LeaderId>,
+}
+
+impl SeenVotes {
+    pub(super) fn note(&mut self, voter: NodeId, vote: LeaderId) {
+        self.latest.insert(voter, vote);
+    }
+
+    /// What had been seen of `voter` before the first request of this `campaign` was sent.
+    pub(super) fn before(&mut self, campaign: LeaderId, voter: NodeId) -> Option<LeaderId> {
+        if self.campaign < Some(campaign) {
+            (self.campaign, self.before_campaign) = (Some(campaign), self.latest.clone());
+        }
+        self.before_campaign.get(&voter).copied().filter(|_| self.campaign == Some(campaign))
+    }
+}
+
+pub(crate) async fn vote(
+    node: &Node,
+    raft: &Raft,
+    ballot: Ballot,
+    seen: Option<LeaderId>,
+) -> Answer<VoteResponse<Types>> {
     check_floor(node, &ballot)?;
+    let _voting = node.voting.lock().await;
+    if node.config.old_disks.is_some() {
+        let own = node.report().await?;
+        may_vote(own.vote, own.last, seen).then_some(()).ok_or(Refusal::Electing)?;
+    }
     node.truce.begin(node.config.election_timeout);
     raft.vote(ballot).await.or(Err(Refusal::Stopped))
 }

@@ -55,6 +55,7 @@ pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> 
     let network = network::Network {
         peers: node.peers.clone(),
         truce: node.truce.clone(),
+        seen_votes: Arc::default(),
         silent: Arc::default(),
     };
     let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);

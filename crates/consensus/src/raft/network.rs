@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use super::{Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::gate::Report;
 use crate::peers::wire::{Appended, Peers, Request};
-use crate::raft::ballot::Truce;
+use crate::raft::ballot::{SeenVotes, Truce};
 use crate::{Member, NodeId};
 
 /// Appends in flight to one follower. When all are taken, the next carries everything that has
@@ -35,6 +35,7 @@ type Sent<T> = Result<T, RPCError<Types>>;
 pub(super) struct Network {
     pub(super) peers: Peers,
     pub(super) truce: Truce,
+    pub(super) seen_votes: Arc<Mutex<SeenVotes>>,
     /// Those who left the last append to them unanswered.
     pub(super) silent: Arc<Mutex<BTreeSet<NodeId>>>,
 }
@@ -127,7 +128,8 @@ impl RaftNetworkV2<Types> for Link {
         ballot: VoteRequest<Types>,
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
-        self.ask(Request::Vote(ballot), CONTROL_PATIENCE).await
+        let seen = self.network.seen_votes.lock().before(ballot.vote.leader_id, self.to.id);
+        self.ask(Request::Vote { ballot, seen }, CONTROL_PATIENCE).await
     }
 
     async fn pre_vote(
@@ -135,7 +137,9 @@ impl RaftNetworkV2<Types> for Link {
         ballot: VoteRequest<Types>,
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
-        let response = self.ask(Request::PreVote(ballot), CONTROL_PATIENCE).await?;
+        let response: VoteResponse<Types> =
+            self.ask(Request::PreVote(ballot), CONTROL_PATIENCE).await?;
+        self.network.seen_votes.lock().note(self.to.id, response.vote.leader_id);
         self.network.truce.check().map_err(|refusal| Unreachable::new(&refusal))?;
         Ok(response)
     }

@@ -33,10 +33,11 @@ impl Chaos {
             true => cluster.kill_process(id),
             false => cluster.kill(id),
         };
+        let most_damaged = cluster.config.old_disks.map_or(*size / 2, u64::from);
         match chance.random_range(0..24) {
             0..3 => kill(cluster, chance, id),
             3 => (1..=*size).for_each(|id| kill(cluster, chance, id)),
-            4..8 if damaged.contains(&id) || (damaged.len() as u64) < *size / 2 => {
+            4..8 if damaged.contains(&id) || (damaged.len() as u64) < most_damaged => {
                 damaged.insert(id);
                 kill(cluster, chance, id);
                 match backups.get(&id).filter(|_| chance.random()) {
@@ -67,11 +68,16 @@ impl Chaos {
 }
 
 /// Returns what was acknowledged.
-async fn endure(seed: u64, stays_up: fn(&mut ChaCha8Rng) -> bool) -> BTreeMap<usize, u64> {
+async fn endure(
+    seed: u64,
+    stays_up: fn(&mut ChaCha8Rng) -> bool,
+    allows_fewer: bool,
+) -> BTreeMap<usize, u64> {
     let mut chance = ChaCha8Rng::seed_from_u64(seed);
-    let size = [3, 5][chance.random_range(0..2)];
+    let size = [3, 5][chance.random_range(0..2)] + if allows_fewer { 2 } else { 0 };
     let mut cluster = Cluster::new(size, [LAN, WAN / 5, WAN][chance.random_range(0..3)], seed);
     (cluster.load_every, cluster.config.snapshot_after_bytes) = (Some(SECOND / 10), 10_000);
+    cluster.config.old_disks = allows_fewer.then(|| size as u8 / 2 - 1);
     let cluster = cluster.launch().await;
     let mut chaos = Chaos {
         cluster,
@@ -98,7 +104,7 @@ async fn endure(seed: u64, stays_up: fn(&mut ChaCha8Rng) -> bool) -> BTreeMap<us
 
 fn run(seed: u64) -> BTreeMap<usize, u64> {
     println!("seed {seed}");
-    simulate(endure(seed, |_| false))
+    simulate(endure(seed, |_| false, false))
 }
 
 fn seeds() -> std::ops::Range<u64> {
@@ -116,7 +122,15 @@ fn nothing_acknowledged_is_lost_and_the_cluster_always_recovers() {
 fn nothing_is_lost_when_most_restarts_keep_their_watermarks() {
     for seed in seeds() {
         println!("seed {seed}");
-        simulate(endure(seed, |chance| chance.random_ratio(3, 4)));
+        simulate(endure(seed, |chance| chance.random_ratio(3, 4), false));
+    }
+}
+
+#[test]
+fn nothing_is_lost_with_as_many_old_disks_as_were_allowed_for() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        simulate(endure(seed, |chance| chance.random_ratio(1, 4), true));
     }
 }
 

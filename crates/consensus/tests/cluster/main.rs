@@ -7,5 +7,6 @@ mod failover;
 mod files;
 mod harness;
 mod membership;
+mod old_disks;
 mod replication;
 mod restarts;

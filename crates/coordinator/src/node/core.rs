@@ -64,7 +64,12 @@ impl Core {
         let opener = Arc::new(Opener::new(network));
         let applier = Applier::new(replica.clone(), storage.clone(), opener.clone(), log_workers);
         let config = consensus::Config::new(peers.id, peers.first_contacts.clone(), boot.0);
-        let config = consensus::Config { trust_disk, snapshot_after_bytes, ..config };
+        let config = consensus::Config {
+            old_disks: genesis.old_disks,
+            trust_disk,
+            snapshot_after_bytes,
+            ..config
+        };
         let log = Arc::new(Log::start(config, log_disk, peers.clone(), applier).await?);
 
         let core = Core {

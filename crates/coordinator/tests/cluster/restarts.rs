@@ -119,6 +119,20 @@ async fn with_the_watermark_off_a_restart_waits_for_every_member() {
     cluster.ready().await;
 }
 
+#[tokio::test]
+async fn four_rebooted_nodes_of_five_serve_if_the_genesis_allows_for_one_old_disk() {
+    let builder = Cluster::builder(5).genesis(|genesis| genesis.old_disks = Some(1));
+    let mut cluster = builder.config(|config| config.watermark = false).start().await;
+    let mut world = World::new(&cluster, 4).await;
+    world.submit().await;
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.wipe(4);
+    (1..5).for_each(|node| cluster.restart(node));
+    cluster.ready().await;
+    world.hire(&cluster, 2).await;
+    world.audit(&cluster.client_of(4)).await;
+}
+
 /// Each batch logs several snapshots' worth, so the others compact away what the node missed.
 async fn rejoins_by_snapshot(leave: fn(&mut Cluster, usize)) {
     let builder = Cluster::builder(3).config(|config| config.snapshot_after_bytes = 8 << 10);

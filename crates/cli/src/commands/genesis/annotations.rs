@@ -2,7 +2,8 @@
 
 use coppice_protocol::GenesisFile;
 
-const MEANINGS: [(&str, &str); 24] = [
+const MEANINGS: [(&str, &str); 25] = [
+    ("old_disks", "with more old disks than this at once, acknowledged writes may be lost"),
     ("faucet", "anybody's balance is topped up to this, so the money is worthless"),
     ("policy", "when a job goes to more than one prover: race, timeout or duplicate"),
     ("price", "the reward for one second of work"),

@@ -45,6 +45,11 @@ pub(crate) struct Arguments {
     /// Make a second of work cost a second of this machine's CPU, instead of next to none
     #[arg(long)]
     burn: bool,
+    /// How many old disks to allow for at once. For each one fewer, a network whose machines have
+    /// rebooted resumes without one more member. If more are old, acknowledged writes may be lost
+    /// [default: any minority]
+    #[arg(long, value_name = "COUNT")]
+    old_disks: Option<u8>,
     /// The file to write
     #[arg(long, short, value_name = "FILE", default_value = "genesis.toml")]
     out: PathBuf,
@@ -55,6 +60,7 @@ pub(crate) struct Arguments {
 pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     let mut genesis = GenesisFile::new(arguments.name, arguments.coordinator);
     genesis.faucet = arguments.faucet;
+    genesis.old_disks = arguments.old_disks;
     genesis.balances.extend(arguments.fund);
     genesis.rules.policy = arguments.policy;
     genesis.backends.extend(arguments.backends.greetings()?.iter().map(|it| (it.name, it.pin)));

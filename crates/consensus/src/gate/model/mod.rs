@@ -8,12 +8,14 @@
 //! simulated clusters in `tests/`. Each search stops early unless `WHOLE_MODEL=1` is set; to
 //! finish them all takes minutes and some gigabytes.
 
+mod partial;
 mod raft;
 mod recovery;
+mod restarts;
 
 use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 
-use self::raft::{RaftStep, World};
+use self::raft::{Nodes, RaftStep, World};
 use self::recovery::RecoveryStep;
 
 const QUICK_STATES: usize = 500_000;
@@ -26,6 +28,15 @@ enum Design {
     NoGate,
     NoVoteFloor,
     OneRound,
+    /// These three are weaker watermarks. The last is a machine that is restored with its memory.
+    WatermarkWithoutVote,
+    WatermarkWhileRecovering,
+    WatermarkRestoredWithDisk,
+    /// These two are weaker partial surveys.
+    NoFence,
+    NoCheckOfSeenVote,
+    /// The real gate, with more old disks than it was told to allow for.
+    TooManyOldDisks,
 }
 
 /// How many more times each thing may happen.
@@ -37,6 +48,8 @@ struct Budget {
     lost_disks: u8,
     power_cuts: u8,
     second_surveys: u8,
+    /// Of a process, on a machine that stays up. It may come back on another disk, out of `lost_disks`.
+    restarts: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -44,6 +57,12 @@ enum Shape {
     Fixed(usize),
     /// Three voters, of which node 0 is replaced by node 3.
     Replacing,
+    /// Fixed, with partial surveys. The `absent` nodes answer none of those, but may be running.
+    Partial {
+        size: usize,
+        absent: Nodes,
+        old_disks: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -87,7 +106,7 @@ impl Model for Cluster {
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut next = world.clone();
         match step {
-            Step::Raft(step) => next.take_raft_step(step)?,
+            Step::Raft(step) => next.take_raft_step(step, self.design)?,
             Step::Recovery(step) => next.take_recovery_step(step, self.design)?,
         }
         next.open_gates();
@@ -119,8 +138,15 @@ fn explore(design: Design, shape: Shape, budget: Budget) -> Option<Vec<Step>> {
 }
 
 const THREE: Shape = Shape::Fixed(3);
-const LOST_DISK: Budget =
-    Budget { writes: 1, campaigns: 1, crashes: 0, lost_disks: 1, power_cuts: 0, second_surveys: 0 };
+const LOST_DISK: Budget = Budget {
+    writes: 1,
+    campaigns: 1,
+    crashes: 0,
+    lost_disks: 1,
+    power_cuts: 0,
+    second_surveys: 0,
+    restarts: 0,
+};
 const REPLACING: Budget = Budget { writes: 0, campaigns: 2, ..LOST_DISK };
 const TWO_LOST_DISKS_AND_A_CRASH: Budget = Budget { crashes: 1, lost_disks: 2, ..LOST_DISK };
 

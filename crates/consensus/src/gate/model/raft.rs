@@ -3,8 +3,9 @@
 //! Votes are ordered by term and then by node, so one term may have several leaders. A leader sends
 //! entries before it has synced them. A membership takes effect as soon as it is in the log.
 
-use super::recovery::Phase;
-use super::{Budget, Shape};
+use super::recovery::{Phase, leader_id, log_id};
+use super::{Budget, Design, Shape};
+use crate::gate::partial::may_vote;
 
 /// A term and a node.
 pub(super) type Ballot = (u8, u8);
@@ -42,7 +43,7 @@ impl Membership {
 impl Shape {
     pub(super) fn membership(self, stage: u8) -> Membership {
         match self {
-            Self::Fixed(size) => {
+            Self::Fixed(size) | Self::Partial { size, .. } => {
                 Membership { voters: [(1 << size) - 1; 2], members: (1 << size) - 1 }
             }
             Self::Replacing => REPLACEMENT[usize::from(stage)],
@@ -62,6 +63,8 @@ pub(super) enum Role {
     Follower,
     Candidate {
         votes: Nodes,
+        /// Each node's vote as the campaign began. Only partial surveys need it.
+        seen: Option<[Ballot; MOST_NODES]>,
     },
     /// What it believes each node has synced, itself included.
     Leader {
@@ -170,10 +173,10 @@ impl World {
     }
 
     /// Returns nothing if the step cannot be taken.
-    pub(super) fn take_raft_step(&mut self, step: RaftStep) -> Option<()> {
+    pub(super) fn take_raft_step(&mut self, step: RaftStep, design: Design) -> Option<()> {
         match step {
             RaftStep::Campaign(id) => self.campaign(id),
-            RaftStep::Vote { by, candidate } => self.vote(by, candidate),
+            RaftStep::Vote { by, candidate } => self.vote(by, candidate, design),
             RaftStep::Write(id) => {
                 self.budget.writes = self.budget.writes.checked_sub(1)?;
                 let stage = self.nodes[id].stage();
@@ -187,23 +190,32 @@ impl World {
 
     fn campaign(&mut self, id: usize) -> Option<()> {
         self.budget.campaigns = self.budget.campaigns.checked_sub(1)?;
+        let vote_of = |id| self.nodes.get(id).map_or((0, 0), |node: &Node| node.vote);
+        let seen =
+            matches!(self.shape, Shape::Partial { .. }).then(|| std::array::from_fn(vote_of));
         let node = &mut self.nodes[id];
         // A node that is being removed may campaign until it knows that this is committed.
         let stages = [node.stage(), node.stage().saturating_sub(1)];
         let eligible = stages.iter().any(|stage| self.shape.membership(*stage).is_voter(id));
         (eligible && node.phase == Phase::Open && !node.log.is_empty()).then_some(())?;
-        (node.vote, node.role) = ((node.vote.0 + 1, id as u8), Role::Candidate { votes: 1 << id });
+        (node.vote, node.role) =
+            ((node.vote.0 + 1, id as u8), Role::Candidate { votes: 1 << id, seen });
         Some(())
     }
 
-    fn vote(&mut self, by: usize, candidate: usize) -> Option<()> {
+    fn vote(&mut self, by: usize, candidate: usize, design: Design) -> Option<()> {
         let (ballot, end) = (self.nodes[candidate].vote, self.nodes[candidate].end());
+        let Role::Candidate { seen, .. } = self.nodes[candidate].role else { return None };
         let voter = &mut self.nodes[by];
+        if let Some(seen) = seen.filter(|_| design != Design::NoCheckOfSeenVote) {
+            let (vote, seen) = (leader_id(voter.vote), leader_id(seen[by]));
+            may_vote(Some(vote), log_id(voter.end()), Some(seen)).then_some(())?;
+        }
         (end >= voter.end() && end >= voter.phase.log_floor()).then_some(())?;
         voter.follow(ballot)?;
 
         let node = &mut self.nodes[candidate];
-        let Role::Candidate { votes } = &mut node.role else { return None };
+        let Role::Candidate { votes, .. } = &mut node.role else { return None };
         *votes |= 1 << by;
         let votes = *votes;
         if self.shape.membership(node.stage()).is_majority(votes) {

@@ -14,6 +14,8 @@ pub(super) enum Phase {
         answers: Vec<Option<Answer>>,
         floor: Option<End>,
     },
+    /// Asking those who are present in turn, before the fence and after. Silent.
+    SurveyingSome(Vec<Answer>),
     AwaitingBarrier {
         leader: usize,
         entry: End,
@@ -25,10 +27,15 @@ pub(super) enum Phase {
 }
 
 impl Phase {
-    const BOOTED: Self = Self::Surveying { answers: Vec::new(), floor: None };
+    pub(super) const BOOTED: Self = Self::Surveying { answers: Vec::new(), floor: None };
 
     pub(super) fn is_silent(&self) -> bool {
-        matches!(self, Self::Surveying { floor: None, .. } | Self::AwaitingBarrier { .. })
+        matches!(
+            self,
+            Self::Surveying { floor: None, .. }
+                | Self::SurveyingSome(_)
+                | Self::AwaitingBarrier { .. }
+        )
     }
 
     pub(super) fn log_floor(&self) -> End {
@@ -43,7 +50,7 @@ impl Phase {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Answer {
     boots: u8,
-    vote: Ballot,
+    pub(super) vote: Ballot,
     end: End,
     stage: (u8, End),
     leading: bool,
@@ -58,6 +65,13 @@ pub(super) enum RecoveryStep {
         keep: usize,
     },
     PowerCut,
+    /// The machine stays up. With `keep`, the disk is replaced as by `LoseDisk`.
+    RestartProcess {
+        id: usize,
+        keep: Option<usize>,
+    },
+    /// The next question of a partial survey.
+    AskPresent(usize),
     Probe {
         by: usize,
         answered: bool,
@@ -78,7 +92,12 @@ impl World {
             if self.budget.lost_disks > 0 {
                 steps.extend((0..=node.log.len()).map(|keep| RecoveryStep::LoseDisk { id, keep }));
             }
+            if self.budget.restarts > 0 {
+                let keeps = (0..=node.log.len()).map(Some).chain([None]);
+                steps.extend(keeps.map(|keep| RecoveryStep::RestartProcess { id, keep }));
+            }
             if node.phase == Phase::BOOTED {
+                steps.push(RecoveryStep::AskPresent(id));
                 let leaders = 0..self.nodes.len();
                 steps.extend(leaders.map(|leader| RecoveryStep::AskForBarrier { by: id, leader }));
             }
@@ -88,6 +107,7 @@ impl World {
                         [true, false].map(|answered| RecoveryStep::Probe { by: id, answered }),
                     );
                 }
+                Phase::SurveyingSome(_) => steps.push(RecoveryStep::AskPresent(id)),
                 Phase::AwaitingBarrier { .. } => steps.push(RecoveryStep::HearOfBarrier(id)),
                 Phase::CatchingUp { .. } => steps.push(RecoveryStep::SurveyAgain(id)),
                 Phase::Open => {}
@@ -108,14 +128,11 @@ impl World {
                 (0..self.nodes.len()).for_each(|id| self.restart(id, design));
             }
             RecoveryStep::LoseDisk { id, keep } => {
-                self.budget.lost_disks -= 1;
                 self.restart(id, design);
-                let node = &mut self.nodes[id];
-                node.log.truncate(keep);
-                (node.vote, node.damaged) = (node.end().0, true);
-                let damaged = self.nodes.iter().filter(|node| node.damaged).count();
-                (2 * damaged < self.nodes.len()).then_some(())?;
+                self.lose_disk(id, keep, design)?;
             }
+            RecoveryStep::RestartProcess { id, keep } => self.restart_process(id, keep, design)?,
+            RecoveryStep::AskPresent(by) => self.ask_present(by, design)?,
             RecoveryStep::Probe { by, answered } => self.probe(by, answered, design)?,
             RecoveryStep::AskForBarrier { by, leader } => {
                 let node = &mut self.nodes[leader];
@@ -152,14 +169,31 @@ impl World {
     }
 
     pub(super) fn has_recovered(&self) -> bool {
-        let faults_left = self.budget.crashes + self.budget.lost_disks + self.budget.power_cuts;
+        let faults_left = self.budget.crashes
+            + self.budget.lost_disks
+            + self.budget.power_cuts
+            + self.budget.restarts;
         let leads = |node: &Node| matches!(node.role, Role::Leader { committed: 1.., .. });
         faults_left == 0
             && self.nodes.iter().all(|node| node.phase == Phase::Open)
             && self.nodes.iter().any(leads)
     }
 
-    fn restart(&mut self, id: usize, design: Design) {
+    pub(super) fn lose_disk(&mut self, id: usize, keep: usize, design: Design) -> Option<()> {
+        self.budget.lost_disks = self.budget.lost_disks.checked_sub(1)?;
+        let node = &mut self.nodes[id];
+        node.log.truncate(keep);
+        (node.vote, node.damaged) = (node.end().0, true);
+        let most = match self.shape {
+            Shape::Partial { old_disks, .. } if design != Design::TooManyOldDisks => {
+                old_disks.into()
+            }
+            _ => (self.nodes.len() - 1) / 2,
+        };
+        (self.nodes.iter().filter(|node| node.damaged).count() <= most).then_some(())
+    }
+
+    pub(super) fn restart(&mut self, id: usize, design: Design) {
         let node = &mut self.nodes[id];
         if let Role::Leader { matched, .. } = node.role {
             node.log.truncate(usize::from(matched[id]));
@@ -202,7 +236,7 @@ impl World {
 }
 
 impl Node {
-    fn answer(&self) -> Answer {
+    pub(super) fn answer(&self) -> Answer {
         Answer {
             boots: self.boots,
             vote: self.vote,
@@ -212,7 +246,7 @@ impl Node {
         }
     }
 
-    fn adopt(&mut self, floor: Floor, design: Design) {
+    pub(super) fn adopt(&mut self, floor: Floor, design: Design) {
         let ballot = |id: LeaderId| (id.term as u8, id.node_id.0 as u8);
         if self.phase.is_silent() && design != Design::NoVoteFloor {
             self.vote = self.vote.max(floor.vote.map(ballot).unwrap_or_default());
@@ -223,7 +257,12 @@ impl Node {
 }
 
 impl Answer {
-    fn report(self, shape: Shape) -> Report {
+    /// What a partial survey uses of a follower's first answer.
+    pub(super) fn abridged(self) -> Self {
+        if self.leading { self } else { Self { end: End::default(), ..self } }
+    }
+
+    pub(super) fn report(self, shape: Shape) -> Report {
         let membership = shape.membership(self.stage.0);
         let ids = |nodes: Nodes| (0..8).filter(move |id| nodes & 1 << id != 0).map(NodeId);
         let members = |nodes| ids(nodes).map(|id| (id, String::new())).collect();
@@ -238,14 +277,15 @@ impl Answer {
                 members: members(membership.members),
             }),
             leading: self.leading,
+            has_lost_data: self.stage.1 == End::default(),
         }
     }
 }
 
-fn leader_id((term, node): Ballot) -> LeaderId {
+pub(super) fn leader_id((term, node): Ballot) -> LeaderId {
     LeaderId { term: term.into(), node_id: NodeId(node.into()) }
 }
 
-fn log_id((ballot, length): End) -> Option<LogId> {
+pub(super) fn log_id((ballot, length): End) -> Option<LogId> {
     (length > 0).then(|| LogId::new(leader_id(ballot), length.into()))
 }

@@ -1,0 +1,61 @@
+//! Processes that restart on machines that stay up, judged by the real [`Freshness::of`].
+
+use super::raft::{Node, World};
+use super::recovery::{Phase, leader_id, log_id};
+use super::{Budget, Design, LOST_DISK, REPLACING, Shape, THREE, explore};
+use crate::gate::{Floor, Freshness};
+
+impl World {
+    pub(super) fn restart_process(
+        &mut self,
+        id: usize,
+        keep: Option<usize>,
+        design: Design,
+    ) -> Option<()> {
+        self.budget.restarts -= 1;
+        let position = |node: &Node| Floor {
+            vote: Some(leader_id(node.vote)).filter(|_| design != Design::WatermarkWithoutVote),
+            log: log_id(node.end()),
+        };
+        let is_active =
+            self.nodes[id].phase == Phase::Open || design == Design::WatermarkWhileRecovering;
+        self.restart(id, design);
+        let mut watermark = position(&self.nodes[id]);
+        if let Some(keep) = keep {
+            self.lose_disk(id, keep, design)?;
+        }
+        let disk = position(&self.nodes[id]);
+        if design == Design::WatermarkRestoredWithDisk {
+            watermark = disk;
+        }
+        if Freshness::of(disk, is_active.then_some(watermark)) == Freshness::Current {
+            self.nodes[id].phase = Phase::Open;
+        }
+        Some(())
+    }
+}
+
+const RESTART: Budget = Budget { restarts: 1, ..LOST_DISK };
+
+#[test]
+fn each_weaker_watermark_loses_a_committed_entry() {
+    for design in [
+        Design::WatermarkWithoutVote,
+        Design::WatermarkWhileRecovering,
+        Design::WatermarkRestoredWithDisk,
+    ] {
+        assert!(explore(design, THREE, RESTART).is_some(), "{design:?}");
+    }
+}
+
+#[test]
+fn the_watermark_survives_restarts_and_a_lost_disk() {
+    assert_eq!(explore(Design::Real, THREE, Budget { restarts: 3, ..RESTART }), None);
+    assert_eq!(explore(Design::Real, THREE, Budget { campaigns: 2, crashes: 1, ..RESTART }), None);
+}
+
+#[test]
+fn the_watermark_survives_a_restart_while_a_node_is_replaced() {
+    let budget = Budget { restarts: 1, campaigns: 1, ..REPLACING };
+    assert_eq!(explore(Design::Real, Shape::Replacing, budget), None);
+}
