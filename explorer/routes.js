@@ -12,7 +12,7 @@ import { slashPage } from './pages/slash.js';
 import { slashesPage } from './pages/slashes.js';
 import { empty } from './parts/states.js';
 
-const BATCH = String.raw`(?<rollup>[^/]+)/(?<sequence>\d+)`;
+const BATCH = String.raw`(?<rollup>[^/]+)/(?<sequence>\d+)(?:@(?<epoch>\d+))?`;
 const JOB = String.raw`${BATCH}/(?<level>\d+)\.(?<index>\d+)`;
 
 const ROUTES = [
@@ -34,7 +34,7 @@ export function route(fragment) {
   for (const [pattern, section, page] of ROUTES) {
     const match = path.match(`^${pattern}$`);
     if (!match) continue;
-    const named = Object.entries(match.groups ?? {}).map(([name, text]) => [name, decode(text)]);
+    const named = Object.entries(match.groups ?? {}).filter(([, text]) => text).map(([name, text]) => [name, decode(text)]);
     return { section, page, parameters: Object.fromEntries([...new URLSearchParams(query), ...named]) };
   }
   return { page: nowhere };

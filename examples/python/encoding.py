@@ -33,8 +33,10 @@ def encode_transactions(transactions: list[bytes]) -> bytes:
 
 
 def encode_job(job) -> bytes:
-    numbers = job.batch.sequence, job.position.level, job.position.index
-    return sized(job.batch.rollup.encode()) + b"".join(map(varint, numbers))
+    batch = job.batch
+    rollup = f"{batch.rollup}/{batch.epoch}" if batch.epoch else batch.rollup
+    numbers = batch.sequence, job.position.level, job.position.index
+    return sized(rollup.encode()) + b"".join(map(varint, numbers))
 
 
 def encode_task(task) -> bytes:

@@ -24,7 +24,8 @@ SLOTS = 2
 
 def name(lease) -> str:
     batch, position = lease.job.batch, lease.job.position
-    return f"{batch.rollup}/{batch.sequence}/{position.level}.{position.index}/{lease.attempt}"
+    number = f"{batch.sequence}@{batch.epoch}" if batch.epoch else batch.sequence
+    return f"{batch.rollup}/{number}/{position.level}.{position.index}/{lease.attempt}"
 
 
 class Prover:

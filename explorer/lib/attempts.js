@@ -11,7 +11,7 @@ export const STATES = {
   expiring: ['Expired', 'stalled'],
   lapsed: ['Never claimed', 'idle'],
   won: ['Won', 'proved'],
-  cancelled: ['Outrun', 'idle'],
+  cancelled: ['Cancelled', 'idle'],
   excused: ['Could not be checked', 'idle'],
   given_back: ['Given back', 'stalled'],
   discharged: ['Delivered late', 'stalled'],

@@ -7,18 +7,19 @@ import { sum } from './format.js';
 export function assess({ record, levels, estimate }, now) {
   const [sealedAt, deadline] = [record.sealed_at, record.admission.deadline].map(Number);
   const isFinal = record.finality !== null;
-  const until = Number(isFinal ? record.finality.at : now);
+  const isAbandoned = record.abandonment !== null;
+  const until = Number((record.finality ?? record.abandonment)?.at ?? now);
   const [proved, jobs] = [sum(levels.map(it => it.proved)), sum(levels.map(it => it.jobs))];
   const isAtRisk = !isFinal && (estimate === null || Number(estimate) > deadline);
   const openState = record.failing ? 'failing' : record.late ? 'late' : proved === jobs ? 'waiting' : isAtRisk ? 'at_risk' : 'proving';
   return {
     id: record.admission.batch,
-    state: isFinal ? (record.late ? 'final_late' : 'final') : openState,
+    state: isAbandoned ? 'abandoned' : isFinal ? (record.late ? 'final_late' : 'final') : openState,
     window: deadline - sealedAt,
     taken: until - sealedAt,
     left: deadline - until,
     expectedIn: estimate === null ? null : Math.max(0, Number(estimate) - until),
-    record, levels, isFinal, isAtRisk, proved, jobs,
+    record, levels, isFinal, isAbandoned, isAtRisk, proved, jobs,
   };
 }
 

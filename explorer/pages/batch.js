@@ -13,18 +13,22 @@ import { Crown } from '../tree/crown.js';
 import { Tree } from '../tree/model.js';
 import { criticalPath, incidents, legend } from '../tree/story.js';
 
-export async function batchPage({ rollup, sequence }, { signal, draw }) {
+export async function batchPage({ rollup, sequence, epoch }, { signal, draw }) {
   const tree = new Tree();
   let latest;
   const redraw = () => draw(`${rollup} #${sequence}`, describe(latest, tree, crown));
   const crown = new Crown(tree, redraw);
-  for await (const update of follow('batches/{rollup}/{sequence}/tree', { rollup, sequence }, signal)) {
+  for await (const update of follow('batches/{rollup}/{sequence}/tree', { rollup, sequence, epoch }, signal)) {
     tree.apply(update);
     if (update.more) continue;
     latest = update;
+    // Its number alone is about to mean another batch, to which this page links.
+    const { admission, abandonment } = update.status.record;
+    if (abandonment && epoch === undefined && !signal.aborted) history.replaceState(null, '', to.batch(admission.batch));
     redraw();
   }
-  if (!latest?.status.record.finality) throw Failure.unreachable();
+  const { finality, abandonment } = latest?.status.record ?? {};
+  if (!finality && !abandonment) throw Failure.unreachable();
 }
 
 function describe({ status, time, lease_time }, tree, crown) {
@@ -39,7 +43,7 @@ function describe({ status, time, lease_time }, tree, crown) {
         href: batch.isFinal && urlOf('batches/{rollup}/{sequence}/proof', id),
         download: `${id.rollup}-${id.sequence}.proof`,
         'aria-disabled': !batch.isFinal && 'true',
-      }, batch.isFinal ? 'Download the proof' : 'No proof yet'),
+      }, batch.isFinal ? 'Download the proof' : batch.isAbandoned ? 'No proof' : 'No proof yet'),
     }),
     h('section.card.stage', {},
       h('div.canvas', {}, crown.describe(), legend(tree)),
@@ -47,26 +51,40 @@ function describe({ status, time, lease_time }, tree, crown) {
         ['Transactions', `${count(record.transaction_count)} in ${size(record.data.size)}`],
         ['Sealed', moment(record.sealed_at)],
         ['Deadline', moment(record.admission.deadline)],
-        batch.isFinal
-          ? ['Paid', count(BigInt(record.admission.fee) - BigInt(record.finality.refund))]
-          : ['In escrow', `up to ${count(record.admission.fee)}`],
+        fee(record),
         ['Handling fee', `${count(record.admission.handling_fee)}, burnt`],
-        ['State', [hex(record.admission.start), ' → ', hex(record.admission.end)]]))),
+        ['State', [hex(record.admission.start), ' → ', hex(record.admission.end), rewound(id, record.admission.rewind)]]))),
     h('div.split', {}, criticalPath(tree, Number(lease_time), batch.expectedIn), incidents(tree)),
   ];
 }
 
+function fee({ admission, finality, abandonment }) {
+  if (abandonment) return ['Refunded', `${count(abandonment.refund)} of ${count(admission.fee)}`];
+  if (finality) return ['Paid', count(BigInt(admission.fee) - BigInt(finality.refund))];
+  return ['In escrow', `up to ${count(admission.fee)}`];
+}
+
+function rewound({ rollup }, rewind) {
+  if (!rewind) return null;
+  if (rewind.after === null) return ', rewound to the state at registration';
+  return [', rewound to the state after ', link(to.batch({ rollup, sequence: rewind.after }), `#${rewind.after}`)];
+}
+
 function countdown(batch) {
-  const { isFinal, taken, left, window } = batch;
+  const { isFinal, isAbandoned, taken, left, window } = batch;
   return h('div.countdown', { role: 'timer' },
-    h('p.caption', {}, isFinal ? 'Final after' : left < 0 ? 'Past its deadline by' : 'Time to the deadline'),
-    h('p.digits', {}, clock(isFinal ? taken : left)),
+    h('p.caption', {}, isFinal ? 'Final after' : isAbandoned ? 'Abandoned after' : left < 0 ? 'Past its deadline by' : 'Time to the deadline'),
+    h('p.digits', {}, clock(isFinal || isAbandoned ? taken : left)),
     meter(taken / window, toneOf(batch)),
     h('p.note', {}, forecast(batch)));
 }
 
-function forecast({ isFinal, left, expectedIn, proved, jobs, record }) {
+function forecast({ id, isFinal, isAbandoned, left, expectedIn, proved, jobs, record }) {
   const margin = spare => `${length(Math.round(Math.abs(spare) / 1000) * 1000)} ${spare < 0 ? 'late' : 'to spare'}`;
+  if (isAbandoned) {
+    const latest = link(to.batch({ rollup: id.rollup, sequence: id.sequence }), 'the latest batch with this number');
+    return [`Its operator gave it up at ${timeOfDay(record.abandonment.at)}. See `, latest, '.'];
+  }
   if (isFinal) return `At ${timeOfDay(record.finality.at)}, ${left < 0 ? '' : 'with '}${margin(left)}.`;
   if (record.failing) return failure(record);
   if (proved === jobs) return 'Proved, and waiting for the batch before it.';

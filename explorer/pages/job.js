@@ -17,11 +17,11 @@ const STORIES = {
   raced: 'It was raced, to keep the batch from waiting on one prover. Only the first valid proof is paid.',
 };
 
-export async function jobPage({ rollup, sequence, level, index, from }, { signal, draw }) {
-  const job = { batch: { rollup, sequence }, position: { level: Number(level), index: Number(index) } };
+export async function jobPage({ rollup, sequence, epoch = 0, level, index, from }, { signal, draw }) {
+  const job = { batch: { rollup, sequence, epoch }, position: { level: Number(level), index: Number(index) } };
   const { levels } = await read('batches/{rollup}/{sequence}', job.batch);
   await every(500, signal, async () => {
-    const page = await read('jobs/{rollup}/{sequence}/{level}/{index}', { rollup, sequence, level, index, from });
+    const page = await read('jobs/{rollup}/{sequence}/{level}/{index}', { ...job.batch, level, index, from });
     const attempts = attemptsIn(page).sort((a, b) => a.lease.attempt - b.lease.attempt);
     const now = Number(page.lease_time);
     draw(`${jobName(job.position)} of ${rollup} #${sequence}`,

@@ -3,6 +3,7 @@
 import { read, urlOf } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { count, length, moment, quoted, size } from '../lib/format.js';
+import { numberOf } from '../lib/links.js';
 import { card, command, facts, heading, link } from '../parts/layout.js';
 import { badge } from '../parts/marks.js';
 import { jobLink, longHex, name, proverLink } from '../parts/names.js';
@@ -10,11 +11,11 @@ import { grounds } from '../parts/slashes.js';
 
 const PATH = 'slashes/{rollup}/{sequence}/{level}/{index}/{attempt}';
 
-export async function slashPage({ rollup, sequence, level, index, attempt }, { draw }) {
-  const fields = { rollup, sequence, level, index, attempt };
+export async function slashPage({ rollup, sequence, epoch, level, index, attempt }, { draw }) {
+  const fields = { rollup, sequence, epoch, level, index, attempt };
   const { slash, verdicts } = await read(PATH, fields);
   const { forgery, expiry } = slash.evidence;
-  const lease = `${rollup}/${sequence}/${level}.${index}/${attempt}`;
+  const lease = `${rollup}/${numberOf(fields)}/${level}.${index}/${attempt}`;
   const [offence, evidence] = forgery ? ofForgery(forgery, verdicts) : ofExpiry(expiry);
   draw(`Slash ${lease}`,
     heading({

@@ -13,13 +13,15 @@ export const BATCH_STATES = {
   failing: ['Failing', 'forged'],
   final: ['Final', 'proved'],
   final_late: ['Final, late', 'forged'],
+  abandoned: ['Abandoned', 'idle'],
 };
 
 export const toneOf = batch => BATCH_STATES[batch.state][1];
 
 export const progress = batch => meter(batch.proved / batch.jobs, `${toneOf(batch)}${batch.isFinal ? ' done' : ''}`);
 
-export function timing({ isFinal, taken, left }) {
+export function timing({ isFinal, isAbandoned, taken, left }) {
+  if (isAbandoned) return [muted('after '), length(taken)];
   if (isFinal) return [muted('took '), length(taken)];
   return [clock(left), muted(left < 0 ? ' over' : ' left')];
 }

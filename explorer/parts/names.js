@@ -3,7 +3,7 @@
 import { checksummed, isAddress } from '../lib/address.js';
 import { h } from '../lib/dom.js';
 import { jobName, shorten } from '../lib/format.js';
-import { to } from '../lib/links.js';
+import { numberOf, to } from '../lib/links.js';
 import { link } from './layout.js';
 
 /** Text that a user chose. It is isolated, so that it cannot turn the words around it backwards. */
@@ -17,9 +17,9 @@ export const longHex = text => h('span.hex.long', {}, cased(text));
 
 export const rollupLink = rollup => link(to.rollup(rollup), name(rollup));
 export const proverLink = address => link(to.prover(address), hex(address));
-export const batchName = ({ rollup, sequence }) => [name(rollup), ` #${sequence}`];
+export const batchName = batch => [name(batch.rollup), ` #${numberOf(batch)}`];
 export const batchLink = batch => link(to.batch(batch), batchName(batch));
 export const jobLink = job => link(to.job(job), batchName(job.batch), ` · ${jobName(job.position).toLowerCase()}`);
 
 /** The links that lead to a batch's job. */
-export const trailTo = batch => [link('#/rollups', 'Rollups'), rollupLink(batch.rollup), link(to.batch(batch), `#${batch.sequence}`)];
+export const trailTo = batch => [link('#/rollups', 'Rollups'), rollupLink(batch.rollup), link(to.batch(batch), `#${numberOf(batch)}`)];

@@ -1,5 +1,6 @@
 //! The clients: the drill's own operators, readers, provers and auditor, on the real SDK and daemon.
 
+pub(crate) mod abandons;
 pub(crate) mod administrator;
 pub(crate) mod transfers;
 
@@ -98,9 +99,10 @@ impl Play {
             let batches = 0..*checked.borrow();
             anyhow::Ok(batches.map(batch))
         });
-        let (batches, ()) = futures::try_join!(
+        let (batches, (), ()) = futures::try_join!(
             try_join_all(rollups),
-            transfers::pay_around(plot, readers, recorder)
+            transfers::pay_around(plot, readers, recorder),
+            abandons::operate(plot, readers, recorder.clock)
         )?;
         recorder.record(Fact::ProbeStopped);
         while readers[0].market().await?.headroom.busy_slots > 0 {

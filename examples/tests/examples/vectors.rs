@@ -139,6 +139,24 @@ fn slash(offer: &Assignment) -> Value {
     })
 }
 
+/// The requests that name an epoch, and the same `offer` in epoch 12.
+fn abandoning(offer: &Assignment) -> Result<Value> {
+    let batch: BatchId = "kestrel/300@12".parse()?;
+    let mut offer = offer.clone();
+    (offer.lease.job.batch, offer.task.statement.job.batch) = (batch, batch);
+    let rewind = Some(Rewind { after: Some(Sequence(290)), state: START });
+    let actions: [Action; 2] = [
+        Abandon { rollup: batch.rollup, from: batch.sequence, epoch: Epoch(11) }.into(),
+        Submission { batch, data: Blob::of(b"data"), sealed_at: Timestamp(1), rewind }.into(),
+    ];
+    Ok(json!({
+        "requests": actions.map(request),
+        "assignment": shown("Assignment", &encode::<proto::Assignment>(&offer)),
+        "canonical_task": hex(postcard::to_stdvec(&offer.task)?),
+        "terms": offer.terms(),
+    }))
+}
+
 fn vectors() -> Result<Value> {
     let (id, data) = ("kestrel/300".parse()?, Transactions::new(TRANSACTIONS)?);
     let (batch, task) = batch(id, &data)?;
@@ -163,6 +181,7 @@ fn vectors() -> Result<Value> {
     ];
     let assignment = shown("Assignment", &encode::<proto::Assignment>(&offer));
     Ok(json!({
+        "abandoning": abandoning(&offer)?,
         "network": NETWORK,
         "key": { "secret": hex(key().secret()), "address": key().address() },
         "requests": actions.map(request),

@@ -34,7 +34,7 @@ genesis = {"stand_in": {"hashes_per_second": batch["hashes_per_second"]}}
 
 wallet = Wallet(None, Account.from_key(vectors["key"]["secret"]), network, genesis)
 assert wallet.address == vectors["key"]["address"]
-for request in vectors["requests"]:
+for request in vectors["requests"] + vectors["abandoning"]["requests"]:
     ((field, action),) = Request.FromString(request["payload"]["protobuf"]).action.ListFields()
     assert wallet.sign(**{field.name: action}).SerializeToString() == request["signed"]["protobuf"]
     assert defunct_hash_message(request["message"]) == request["hash"]
@@ -72,6 +72,11 @@ for lie in [
 
 offer = vectors["offer"]
 assert terms(Assignment.FromString(offer["assignment"]["protobuf"])) == offer["terms"]
+
+later = vectors["abandoning"]
+assignment = Assignment.FromString(later["assignment"]["protobuf"])
+assert encode_task(assignment.task) == later["canonical_task"]
+assert terms(assignment) == later["terms"] != offer["terms"]
 
 slash = vectors["slash"]
 report = SlashReport.FromString(slash["report"]["protobuf"])

@@ -41,7 +41,9 @@ const LEDGER: &[(&str, Doctor)] = &[
     ("reason does not allow", |it| it.entry(is_slash).to = Pot::Balance(THIEF)),
     ("reason does not allow", |it| it.entry(is_reward).from = Pot::Mint),
     ("did not pay", |it| it.entry(|it| it.reason == Reason::Refund).to = Pot::Balance(THIEF)),
-    ("was not abandoned", |it| it.split(|it| it.reason == Reason::Refund)),
+    ("was not abandoned", |it| it.batches.values_mut().for_each(|it| it.abandonment = None)),
+    ("was not abandoned", |it| it.split(|it| it.reason == Reason::Refund && is_of_epoch_1(it))),
+    ("in escrow again", |it| it.split(|it| it.reason == Reason::Refund)),
     ("overdraws", |it| it.entry(|it| it.reason == Reason::Stake).amount = Amount(u64::MAX)),
     ("pays for a job again", |it| it.split(is_reward)),
     ("come with its batch's fee", |it| it.split(|it| matches!(it.reason, Reason::HandlingFee(_)))),
@@ -88,6 +90,10 @@ const EVIDENCE: &[(&str, Doctor)] = &[
 
 fn is_reward(entry: &Entry) -> bool {
     matches!(entry.reason, Reason::Reward(_))
+}
+
+fn is_of_epoch_1(entry: &Entry) -> bool {
+    matches!(entry.from, Pot::Escrow(batch) if batch.epoch.0 == 1)
 }
 
 fn is_slash(entry: &Entry) -> bool {

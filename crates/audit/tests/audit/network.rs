@@ -36,7 +36,8 @@ async fn lease(cluster: &Cluster) -> (Signer, Assignment) {
 }
 
 impl Network {
-    /// Two batches are final: one after a forgery and an expiry, and one with a refund.
+    /// Two batches are final: one after a forgery and an expiry, and one with a refund. Another was
+    /// abandoned under a held lease, and so refunded in two parts.
     pub(crate) async fn with_a_past() -> Network {
         let cluster = Cluster::builder(3).genesis(|genesis| {
             let rules = &mut genesis.rules;
@@ -52,6 +53,12 @@ impl Network {
             backlog_limit: 1,
         };
         let mut operator = Operator::register(cluster.signer().await, registration).await.unwrap();
+        operator.submit(&payments()).await.unwrap();
+        let (holder, offer) = lease(&cluster).await;
+        operator.abandon(Sequence(0)).await.unwrap();
+        let is_closed =
+            async || (holder.client().market().await.ok()?.supply.escrowed.0 == 0).then_some(());
+        eventually(&format!("the end of {}", offer.lease), is_closed).await;
         operator.submit(&payments()).await.unwrap();
 
         let (forger, offer) = lease(&cluster).await;

@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::network::Network;
-use crate::user::{BAD_INPUT, FAILED, LATE, REFUSED, UNREACHABLE};
+use crate::user::{ABANDONED, BAD_INPUT, FAILED, LATE, REFUSED, UNREACHABLE};
 
 #[test]
 fn a_file_of_transactions_gets_a_proof_that_anyone_can_check_offline() {
@@ -88,6 +88,41 @@ fn a_late_batch_is_still_proved_and_has_its_own_exit_status() {
     operator.fails("coppice batch submit --sequence 0 --wait batch.txt", LATE, "late");
     assert!(fs::exists(operator.path("demo-0.proof")).unwrap());
     operator.fails("coppice batch watch demo/0", LATE, "late");
+}
+
+#[test]
+fn an_operator_abandons_batches_and_later_rewinds_to_an_earlier_final_state() {
+    let network = Network::start(1);
+    let operator = network.newcomer();
+    operator.run("coppice rollup register demo --depth 1; seq 10 > one.txt; seq 20 > two.txt");
+    operator.run("coppice batch submit one.txt; coppice batch submit two.txt");
+
+    let receipt = operator.json("coppice batch abandon demo/0");
+    assert_eq!((&receipt["count"], &receipt["next"]["epoch"]), (&2.into(), &1.into()));
+    operator.fails("coppice batch watch demo/1", ABANDONED, "abandoned");
+    operator.fails("coppice batch abandon demo/0", REFUSED, "nothing_to_abandon");
+    let accepted = operator.json("coppice batch submit two.txt");
+    assert_eq!(operator.json("coppice batch abandon demo/0 --epoch 0"), receipt);
+    operator.fails("coppice batch abandon demo/0@0", REFUSED, "abandoned");
+
+    let _prover = network.prover();
+    let first = operator.json("coppice batch submit --sequence 0 --wait two.txt");
+    assert_eq!(first["admission"]["batch"], accepted["batch"]);
+    let verify = first["verify"].as_str().unwrap();
+    operator.run(verify);
+    operator.fails(&verify.replace("demo/0@1", "demo/0"), FAILED, "bad_proof");
+    assert!(operator.run("coppice batch status demo/0").contains("on time"));
+    assert!(operator.run("coppice batch status demo/0@0").contains("ABANDONED"));
+    operator.fails("coppice batch abandon demo/0", REFUSED, "already_final");
+
+    operator.run("coppice batch submit --wait one.txt");
+    let rewound = operator.json("coppice batch submit --rewind-to 0 --wait two.txt");
+    assert_eq!(rewound["admission"]["batch"]["sequence"], 2);
+    assert_eq!(rewound["admission"]["start"], first["admission"]["end"]);
+    assert_eq!(operator.json(rewound["verify"].as_str().unwrap())["rewound"], true);
+    assert!(operator.run("coppice batch status demo/2").contains("rewound"));
+    operator.start("coppice batch watch demo --cursor 0").read_until("rewound to the state after");
+    operator.run("coppice audit");
 }
 
 #[test]

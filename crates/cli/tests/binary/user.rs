@@ -21,6 +21,7 @@ pub(crate) const FAILED: i32 = 1;
 pub(crate) const BAD_INPUT: i32 = 2;
 pub(crate) const REFUSED: i32 = 3;
 pub(crate) const LATE: i32 = 4;
+pub(crate) const ABANDONED: i32 = 6;
 pub(crate) const UNREACHABLE: i32 = 5;
 
 pub(crate) struct User {

@@ -4,7 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
-use coppice_market::{Amount, Instruction, LeaseId, LeaseOutcome};
+use coppice_client::Operator;
+use coppice_market::{
+    Abandon, Amount, Instruction, LeaseId, LeaseOutcome, Registration, Span, Timestamp,
+};
+use coppice_proof::{BatchQuery, Depth, Digest, StandInSettings, State, Transactions, Work};
 use coppice_protocol::Notice;
 use coppice_protocol::log::accusers;
 use coppice_testbed::Cluster;
@@ -109,4 +113,38 @@ async fn the_evidence_of_a_forgery_outlives_every_disk_that_first_held_it() {
     let accusers = accusers(&report, cluster.genesis().id());
     let members = cluster.genesis().coordinators.iter();
     assert!(members.filter(|member| accusers.contains(&member.address)).count() >= 2);
+}
+
+#[tokio::test]
+async fn an_abandoned_batch_outlives_every_disk_that_first_held_it() {
+    let mut cluster = forgetful_cluster().await;
+    let signer = cluster.signer().await;
+    let registration = Registration {
+        name: "kestrel".parse().unwrap(),
+        profile: StandInSettings::new(Work(10), Work(10)).profile(Depth::new(5).unwrap()),
+        start: State(Digest::ZERO),
+        window: Span::seconds(600),
+        backlog_limit: 1,
+    };
+    let mut operator = Operator::register(signer.clone(), registration).await.unwrap();
+    let transactions = Transactions::new(["alice pays bob"]).unwrap();
+    let batch = operator.submit(&transactions).await.unwrap().batch;
+    let abandon = Abandon { rollup: batch.rollup, from: batch.sequence, epoch: batch.epoch };
+    let receipt = signer.abandon(abandon).await.unwrap();
+    let abandoned = signer.client().batch(batch).await.unwrap();
+
+    for node in 0..3 {
+        cluster.wipe(node);
+        cluster.restart(node);
+        cluster.whole(node).await;
+    }
+
+    let by_number = BatchQuery::latest(batch.rollup, batch.sequence);
+    assert_eq!(cluster.client().batch(by_number).await.unwrap(), abandoned);
+    signer.submit(receipt.next, &transactions, Timestamp(u64::MAX)).await.unwrap();
+    assert_eq!(signer.abandon(abandon).await, Ok(receipt));
+    for node in 0..3 {
+        assert_eq!(cluster.client_of(node).batch(batch).await.unwrap(), abandoned);
+        assert!(cluster.client_of(node).batch(by_number).await.unwrap().record.is_open());
+    }
 }

@@ -7,8 +7,8 @@ mod browser;
 use std::sync::Arc;
 
 use coppice_client::{Operator, Signer};
-use coppice_market::{Amount, Instruction, LeaseId, Policy, Registration, Span};
-use coppice_proof::{BatchId, Depth, Digest, StandInSettings, State, Transactions, Work};
+use coppice_market::{Amount, Instruction, LeaseId, Policy, Registration, Rewind, Span};
+use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, Transactions, Work};
 use coppice_protocol::{GenesisFile, RpcUrl};
 use coppice_prover::{Config, Daemon, HonestWorker};
 use coppice_testbed::{Cluster, eventually};
@@ -139,6 +139,41 @@ async fn a_tree_fills_in_across_a_restart_and_leads_to_every_other_page() {
     browser.sees(".pager a[href]", "Newest").await;
     browser.follows("#sections a", "Provers").await;
     browser.counts("tbody tr", 2).await;
+    browser.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_abandoned_batch_keeps_its_pages_and_leads_to_its_successor() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let owner = cluster.signer().await;
+    let first = submit(&owner, "kestrel", 0).await;
+    forge_and_go_broke(&cluster).await;
+    browser.go(&first_coordinator(&cluster).explorer_of(first)).await;
+    browser.sees(".countdown", "deadline").await;
+
+    let mut operator = Operator::open(owner, first.rollup).await.unwrap();
+    operator.abandon(Sequence(0)).await.unwrap();
+    browser.sees(".badge", "Abandoned").await;
+    let transactions = Transactions::new(["once more"]).unwrap();
+    let successor = operator.submit(&transactions).await.unwrap().batch;
+    forge_and_go_broke(&cluster).await;
+    prove(&cluster, successor).await;
+
+    browser.follows(".countdown a", "latest batch").await;
+    browser.sees("h1", "kestrel #0@1").await;
+    browser.follows("td a", "Leaf 0.0").await;
+    browser.follows("td a", "−1,000,000").await;
+    browser.sees(".command", "kestrel/0@1/0.0/0").await;
+
+    browser.searches("kestrel/0/0.0").await;
+    browser.follows(".trail a", "#0").await;
+    browser.sees(".badge", "Abandoned").await;
+
+    let rewind = Rewind { after: None, state: State(Digest::ZERO) };
+    operator.submit_from(Some(rewind), &transactions).await.unwrap();
+    browser.searches("kestrel/1").await;
+    browser.sees(".panel", "rewound to the state at registration").await;
     browser.close().await;
 }
 

@@ -81,7 +81,8 @@ impl Stage {
         genesis
     }
 
-    pub(crate) fn registration(&self, rollup: &Rollup) -> Registration {
+    /// The terms on which `rollup` registers.
+    pub fn registration(&self, rollup: &Rollup) -> Registration {
         rollup.registration(self.pace.speedup, self.check_hashes())
     }
 
