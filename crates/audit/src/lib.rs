@@ -141,10 +141,11 @@ impl<S: Source> Auditor<'_, S> {
                 Err(error) if error.is(ErrorCode::NotFound) => None,
                 record => record?.abandonment,
             };
-            if abandonment.map(|it| it.at) != Some(refund.time) {
+            // An entry has the latest time that the market has ever had, which may be ahead of `at`.
+            if abandonment.is_none_or(|it| it.at > refund.time) {
                 let serial = refund.serial;
                 self.object(format!(
-                    "entry {serial} (refund) leaves money in escrow, and {batch} was not abandoned then"
+                    "entry {serial} (refund) leaves money in escrow, and {batch} was not abandoned"
                 ));
             }
         }
