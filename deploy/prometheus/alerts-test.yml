@@ -27,6 +27,9 @@ tests:
       - { series: 'coppice_deadline_slack_seconds{rollup="tern"}', values: 550x90 }
       - { series: coppice_disk_size_bytes, values: 1000000x90 }
       - { series: coppice_disk_free_bytes, values: 400000-10x90 }
+      - { series: coppice_disk_spare_bytes, values: 150000-10x90 }
+      - { series: coppice_no_space_votes_total, values: 0x90 }
+      - { series: coppice_out_of_space, values: 0x90 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 90m, exp_samples: [] }
 
@@ -46,6 +49,8 @@ tests:
       - { series: 'coppice_backlog_limit{rollup="tern"}', values: 20x90 }
       - { series: coppice_disk_size_bytes, values: 1000000x90 }
       - { series: coppice_disk_free_bytes, values: 400000-500x90 }
+      - { series: coppice_no_space_votes_total, values: 0+1x90 }
+      - { series: coppice_out_of_space, values: 1x90 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90m
@@ -59,3 +64,5 @@ tests:
           - { labels: '{alertname="CoppiceFleetShort"}', value: 1 }
           - { labels: '{alertname="CoppiceBacklogFilling"}', value: 1 }
           - { labels: '{alertname="CoppiceDiskFilling"}', value: 1 }
+          - { labels: '{alertname="CoppiceDiskShort"}', value: 1 }
+          - { labels: '{alertname="CoppiceOutOfSpace"}', value: 1 }

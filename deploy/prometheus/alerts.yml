@@ -27,6 +27,13 @@ groups:
         annotations:
           summary: No prover can be offered a job.
 
+      - alert: CoppiceOutOfSpace
+        expr: max(coppice_out_of_space) == 1
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: A majority is short of disk space, so new batches and paid orders are refused.
+
       - alert: CoppiceDeadlineAtRisk
         expr: |
           min by (rollup) (coppice_deadline_slack_seconds)
@@ -92,6 +99,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: '{{ $labels.instance }} has a tenth of its disk left, or will fill it within a day.'
+
+      - alert: CoppiceDiskShort
+        expr: coppice_disk_spare_bytes == 0 or increase(coppice_no_space_votes_total[5m]) > 0
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} has no disk space for some or all new batches.'
 
       - alert: CoppiceCoordinatorDown
         expr: up{job="coppice-coordinator"} == 0 or coppice_ready == 0

@@ -53,6 +53,7 @@ function condition({ status, catching_up }) {
   if (!status.ready) return [['Out of service', 'stalled'], 'not in touch with a majority'];
   const checker = status.backends.find(backend => backend.outage !== null);
   if (checker) return [['Abstaining', 'stalled'], `it cannot check ${checker.system}: ${checker.outage}`];
+  if (!Number(status.spare_bytes)) return [['Short of space', 'stalled'], 'it votes for no new batch'];
   return status.repairing ? [['Repairing', 'working'], status.repairing] : [['Serving', 'proved']];
 }
 

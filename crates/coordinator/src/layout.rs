@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 12; // 75a08b258ca81b4f
+pub(crate) const LAYOUT: u32 = 13; // ca16a7bed5747ac7

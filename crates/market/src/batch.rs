@@ -14,6 +14,8 @@ pub(crate) struct Batch {
     pub manifest: Manifest,
     /// Leases that have not ended, over all its jobs.
     pub open_leases: u32,
+    /// How many of its jobs are not proved yet.
+    pub jobs_left: u32,
     /// The work of the jobs that are not proved yet.
     pub work_left: Work,
     /// The work of all its jobs.
@@ -102,6 +104,7 @@ impl Batch {
         Batch {
             record,
             open_leases: 0,
+            jobs_left: profile.depth.jobs() as u32,
             aim: Aim::default(),
             abandoned_at: None,
             work,
@@ -141,6 +144,7 @@ impl Batch {
         let statement = self.statement(position).expect("a job is leased only once it is ready");
         let earlier = self.job_mut(position).proved.replace(Box::new((statement, proof)));
         assert!(earlier.is_none(), "a job is won once");
+        self.jobs_left -= 1;
         self.work_left = Work(self.work_left.0.saturating_sub(self.manifest.work(position).0));
     }
 

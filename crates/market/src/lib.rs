@@ -64,7 +64,7 @@ mod verdict;
 mod view;
 
 pub use amount::Amount;
-pub use backpressure::Workload;
+pub use backpressure::{Space, Workload};
 pub use clock::{MAX_CLOCK_SKEW, MonotonicClock};
 pub use command::*;
 pub use event::*;

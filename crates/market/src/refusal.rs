@@ -68,6 +68,11 @@ pub enum Refusal {
     TooLarge { size: u64, limit: u64 },
     #[error("the rollup's backlog is at its limit of {limit}; try again in {retry_after}")]
     BacklogFull { limit: u32, retry_after: Span },
+    #[error(
+        "too few coordinators have disk space for this; try again in {retry_after}, and tell those \
+         who run them if it lasts"
+    )]
+    OutOfSpace { retry_after: Span },
 
     #[error("{0} was never offered; claim only what the work stream offers")]
     UnknownLease(LeaseId),
@@ -118,9 +123,9 @@ impl Refusal {
     /// When the same request is likely to succeed, if waiting is all that it needs.
     pub fn retry_after(&self) -> Option<Span> {
         match self {
-            Refusal::BacklogFull { retry_after, .. } | Refusal::StillUnbonding { retry_after } => {
-                Some(*retry_after)
-            }
+            Refusal::BacklogFull { retry_after, .. }
+            | Refusal::OutOfSpace { retry_after }
+            | Refusal::StillUnbonding { retry_after } => Some(*retry_after),
             _ => None,
         }
     }

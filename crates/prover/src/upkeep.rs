@@ -67,6 +67,10 @@ impl Upkeep {
             systems = self.worker.systems();
             match until_answered(|| self.mend()).await {
                 Ok(shortfall) => short = shortfall > Amount::ZERO,
+                Err(error) if error.is(RefusalCode::OutOfSpace) => {
+                    tracing::warn!(%error, "will try again");
+                    short = true;
+                }
                 Err(refusal) => return refusal,
             }
         }
@@ -87,8 +91,15 @@ impl Upkeep {
 
     /// Returns how much stake is still missing.
     async fn mend(&self) -> Result<Amount, Error> {
-        let shortfall = self.top_up().await?;
+        let topped_up = self.top_up().await;
         let prover = self.view().await?;
+        let shortfall = match topped_up {
+            // Only a first announcement needs the stake.
+            Err(error) if error.is(RefusalCode::OutOfSpace) && prover.is_some() => {
+                self.config.stake_target.unwrap_or_default()
+            }
+            answer => answer?,
+        };
         if prover.as_ref().is_some_and(|prover| prover.standing == Standing::ShortOfStake) {
             tracing::info!("no offers will come until there is more free stake");
         }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_coordinator::machine::disk::{Change, Disk, Row, SegmentId, Segments, Table};
+use coppice_coordinator::machine::disk::{Capacity, Change, Disk, Row, SegmentId, Segments, Table};
 use parking_lot::Mutex;
 
 const SYNC_TAKES: Duration = Duration::from_millis(1);
@@ -21,7 +21,11 @@ pub struct Platter {
     synced_rows: BTreeMap<Vec<u8>, Bytes>,
     /// How much longer than usual a sync takes.
     pub sync_delay: Duration,
-    /// Every write fails.
+    /// Its size, if it has a limit. A write that does not fit fails.
+    pub size: Option<u64>,
+    /// How much of that size other programs' files take.
+    pub foreign_bytes: u64,
+    /// Every write fails, with no warning from the free space.
     pub is_full: bool,
     /// Every sync fails.
     pub fails_to_sync: bool,
@@ -100,6 +104,29 @@ impl Platter {
         let room = |segment: &Segment| segment.bytes.len() - segment.holes.values().sum::<usize>();
         self.segments.values().map(room).sum()
     }
+
+    /// The room that segments and rows take.
+    pub fn used_bytes(&self) -> u64 {
+        let rows: usize = self.rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+        (self.segment_bytes() + rows) as u64
+    }
+
+    /// Makes it a disk of `size` bytes, on which other programs' files leave only `free`.
+    pub fn leave_free(&mut self, free: u64, size: u64) {
+        self.size = Some(size);
+        self.foreign_bytes = size.saturating_sub(self.used_bytes() + free);
+    }
+
+    fn capacity(&self) -> Capacity {
+        self.size.map_or(Capacity { size: u64::MAX, free: u64::MAX / 2 }, |size| Capacity {
+            size,
+            free: size.saturating_sub(self.used_bytes() + self.foreign_bytes),
+        })
+    }
+
+    fn check_room_for(&self, bytes: usize) -> io::Result<()> {
+        fail_if(self.is_full || bytes as u64 > self.capacity().free, io::ErrorKind::StorageFull)
+    }
 }
 
 fn fail_if(fault: bool, kind: io::ErrorKind) -> io::Result<()> {
@@ -117,9 +144,13 @@ impl Segments for MemoryDisk {
         Ok(disk.segments.iter().map(|(id, segment)| (*id, segment.bytes.len() as u64)).collect())
     }
 
+    async fn capacity(&self) -> io::Result<Capacity> {
+        Ok(self.0.lock().capacity())
+    }
+
     async fn append(&self, segment: SegmentId, pieces: Vec<Bytes>) -> io::Result<()> {
         let mut disk = self.0.lock();
-        fail_if(disk.is_full, io::ErrorKind::StorageFull)?;
+        disk.check_room_for(pieces.iter().map(Bytes::len).sum())?;
         disk.segments.entry(segment).or_default().bytes.extend_from_slice(&pieces.concat());
         Ok(())
     }
@@ -175,7 +206,7 @@ impl Segments for MemoryDisk {
 impl Table for MemoryDisk {
     async fn write(&self, changes: Vec<Change>) -> io::Result<()> {
         let mut disk = self.0.lock();
-        fail_if(disk.is_full, io::ErrorKind::StorageFull)?;
+        disk.check_room_for(changes.iter().map(Change::size).sum())?;
         fail_if(disk.has_rotten_table, io::ErrorKind::InvalidData)?;
         for change in changes {
             match change {

@@ -72,6 +72,8 @@ impl Clients {
             cleared_until,
             checks_per_second: dice.edge() as u32,
             delay: Span(dice.edge()),
+            space: [Space::Ample, Space::Ample, Space::Short, Space::Full]
+                [cleared_until.0 as usize % 4],
         };
         (0..dice.pick(&[1, 3, 30])).for_each(|_| self.tick_under(workload, Span::seconds(1)));
     }

@@ -54,6 +54,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
         "applied",
         "clock skew",
         "condition",
+        "spare disk",
         "repairing",
     ]);
     let mut coordinators = Vec::new();
@@ -64,13 +65,15 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
         let skew = status
             .as_ref()
             .map_or("-".into(), |node| format!("{:+.1}s", node.clock_skew_ms as f64 / 1000.0));
-        table.row(&[url, &term, &applied, &skew, &condition, &repairing.unwrap_or("-")]);
+        let spare =
+            status.as_ref().map_or("-".into(), |it| format!("{} MiB", it.spare_bytes >> 20));
+        table.row(&[url, &term, &applied, &skew, &condition, &spare, &repairing.unwrap_or("-")]);
         coordinators
             .push(json!({ "url": url, "condition": condition, "status": status.as_ref().ok() }));
     }
     let summary = market.as_ref().map(summary).unwrap_or_default();
     let data = json!({ "coordinators": coordinators, "market": market.as_ref().ok() });
-    output.print(&data, format!("{table}\n{}{summary}", abstentions(&nodes)));
+    output.print(&data, format!("{table}\n{}{}{summary}", abstentions(&nodes), shortages(&nodes)));
     market?;
     if is_overdue {
         let advice = "not every coordinator is whole yet; see its /readyz, or raise --timeout";
@@ -125,6 +128,14 @@ fn abstentions(nodes: &Statuses) -> String {
         None => None,
     };
     backends.filter_map(line).collect()
+}
+
+/// A line for each coordinator that has no disk space to spare.
+fn shortages(nodes: &Statuses) -> String {
+    let short = nodes.iter().filter(|(_, it)| it.as_ref().is_ok_and(|node| node.spare_bytes == 0));
+    short
+        .map(|(url, _)| format!("{url} is short of disk space, and votes for no new batch\n"))
+        .collect()
 }
 
 fn summary(market: &MarketStatus) -> Table {

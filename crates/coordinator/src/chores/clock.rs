@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::Haste;
-use coppice_market::{MAX_CLOCK_SKEW, MonotonicClock, Reading, Span, Timestamp, Workload};
+use coppice_market::{MAX_CLOCK_SKEW, MonotonicClock, Reading, Space, Span, Timestamp, Workload};
 use coppice_protocol::log::Record;
 use tokio::time::{self, Instant, MissedTickBehavior};
 
 use crate::log::{Identity, Log};
 use crate::machine::WallClock;
-use crate::replica::Replica;
+use crate::replica::{Replica, space};
+use crate::storage::Storage;
 use crate::strain::Strain;
 use crate::vetting::Checkers;
 
@@ -53,6 +54,7 @@ pub(crate) struct Timekeeper {
     pub(crate) identity: Arc<Identity>,
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
     pub(crate) checkers: Arc<Checkers>,
     pub(crate) strain: Arc<Strain>,
     pub(crate) wall_clock: Arc<dyn WallClock>,
@@ -108,6 +110,9 @@ impl Timekeeper {
         let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
         let provers = self.replica.switchboard.lock().provers();
         let (delay, bearable) = self.strain.assess(&market, provers);
+        let space = space(&self.storage.gauge, &market);
+        // A proof that cannot be stored cannot be accepted, so its job had better not be offered.
+        let bearable = if space == Space::Full { 0 } else { bearable };
         let workload = Workload {
             cleared_until: self.replica.holdings.lock().cleared_until(&market, coordinator),
             checks_per_second: self
@@ -116,6 +121,7 @@ impl Timekeeper {
                 .checks_per_second(market.rules())
                 .min(bearable),
             delay: delay.into(),
+            space,
         };
         Reading {
             coordinator,

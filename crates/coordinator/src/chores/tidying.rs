@@ -30,5 +30,6 @@ pub(crate) async fn expire_holdings(replica: Arc<Replica>, verdict_lifetime: Spa
         sleep(verdict_lifetime.scaled(1, 10).into()).await;
         let now = replica.market().lease_time();
         replica.holdings.lock().expire(now);
+        replica.reservations.lock().expire(now);
     }
 }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use crate::log::Log;
 use crate::machine::Lane;
 use crate::peers::{Peers, Topic};
-use crate::replica::Replica;
+use crate::replica::{Replica, spare_bytes};
 use crate::storage::Storage;
 use crate::vetting::Checkers;
 
@@ -62,6 +62,7 @@ impl RollCall {
             repairing: (!health.is_whole()).then(|| health.to_string()),
             backends: self.checkers.statuses(),
             clock_skew_ms: own.skew_ms,
+            spare_bytes: spare_bytes(&self.storage.gauge, &self.replica.market()),
         }
     }
 

@@ -1,7 +1,7 @@
 //! How often one place in a rollup's sequence may be vetted.
 //!
-//! A batch is paid for only once it is accepted, and whether its operator can pay is known only
-//! after every coordinator has checked and stored it. One that is always refused would cost its
+//! A batch is paid for only once it is accepted, and whether it can be proved is known only
+//! after every coordinator has checked it. One that is always refused would cost its
 //! sender nothing, and could fill the queue that every other rollup's batches wait in.
 
 use std::collections::BTreeMap;

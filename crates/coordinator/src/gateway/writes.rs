@@ -91,7 +91,8 @@ impl Writes {
             .await
     }
 
-    /// Submits a batch. Its `chunks` are read only if the market has a place for it.
+    /// Submits a batch. Its `chunks` are read only if the market has a place for it, and its
+    /// operator may be able to pay.
     pub async fn submit_batch(
         &self,
         sealed: SignedRequest,
@@ -203,19 +204,33 @@ impl Writes {
         room: Arc<OwnedSemaphorePermit>,
     ) -> Result<Receipt, ApiError> {
         let largest_minority = self.replica.membership.lock().enrolled().count() / 2;
+        let mut failure = Ruling::NoMajority;
         for spare in iter::once(0).chain(0..=largest_minority) {
             match self.queues.vet(case.clone(), spare, room.clone()).await? {
                 Ruling::Applied(Err(Refusal::TooFewVerdicts { .. } | Refusal::VerdictMismatch)) => {
                 }
                 Ruling::Applied(outcome) => return self.conclude(&case.request, outcome).await,
                 Ruling::Unprovable(reason) => return Err(CheckError::Rejected(reason).into()),
-                Ruling::NoMajority => break,
+                ruling @ (Ruling::Unpaid(_) | Ruling::NoSpace | Ruling::NoMajority) => {
+                    failure = ruling;
+                    break;
+                }
             }
         }
         // Most likely the others know something that this node has yet to apply.
         self.log.barrier().await?;
-        let unvouched = || ApiError::unavailable("no majority would vouch for the bytes");
-        self.screen(&case.request).await?.ok_or_else(unvouched)
+        if let Some(receipt) = self.screen(&case.request).await? {
+            return Ok(receipt);
+        }
+        let account = case.request.account();
+        let available = self.replica.look(|market| market.account(account).balance).await;
+        Err(match failure {
+            Ruling::Unpaid(needed) if available < needed => {
+                Refusal::InsufficientFunds { needed, available }.into()
+            }
+            Ruling::NoSpace => Refusal::OUT_OF_SPACE.into(),
+            _ => ApiError::unavailable("no majority would vouch for the bytes"),
+        })
     }
 
     /// Charges an upload to its account before it is read. Gives its docket, and the time.

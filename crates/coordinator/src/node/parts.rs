@@ -50,9 +50,19 @@ impl Core {
     }
 
     pub(super) fn timekeeper(&self) -> Timekeeper {
-        let Core { identity, log, replica, checkers, strain, wall_clock, .. } = self.clone();
+        let Core { identity, log, replica, storage, checkers, strain, wall_clock, .. } =
+            self.clone();
         let reading_interval = self.genesis.rules.reading_interval;
-        Timekeeper { identity, log, replica, checkers, strain, wall_clock, reading_interval }
+        Timekeeper {
+            identity,
+            log,
+            replica,
+            storage,
+            checkers,
+            strain,
+            wall_clock,
+            reading_interval,
+        }
     }
 
     pub(super) fn listener(&self) -> Listener {

@@ -22,6 +22,7 @@ pub(crate) struct Activity {
     offers: Counter,
     rewards: Counter,
     slashed: Counter,
+    no_space_votes: Counter,
     seal_to_final: Histogram,
     commit: Histogram,
 }
@@ -35,6 +36,7 @@ impl Activity {
             offers: Counter::default(),
             rewards: Counter::default(),
             slashed: Counter::default(),
+            no_space_votes: Counter::default(),
             seal_to_final: Histogram::new(BATCH_SECONDS),
             commit: Histogram::new(LOG_SECONDS),
         }
@@ -45,6 +47,10 @@ impl Activity {
         if self.is_counting.swap(true, Ordering::Relaxed) {
             self.commit.observe(took.as_secs_f64());
         }
+    }
+
+    pub(crate) fn note_no_space(&self) {
+        self.no_space_votes.inc();
     }
 
     pub(crate) fn note(&self, events: &[Event]) {
@@ -113,6 +119,8 @@ impl Activity {
         scrape.counter("coppice_offers", "Offers made, races included", self.offers.get() as f64);
         scrape.counter("coppice_rewards", "Money paid to provers", self.rewards.get() as f64);
         scrape.counter("coppice_slashed", "Stake burnt", self.slashed.get() as f64);
+        let help = "Batches for which it had no disk space";
+        scrape.counter("coppice_no_space_votes", help, self.no_space_votes.get() as f64);
         let help = "From a batch's seal to its finality";
         scrape.histogram("coppice_seal_to_final_seconds", help, &self.seal_to_final);
         let help = "From proposing a record to applying it, which includes a majority's fsync";

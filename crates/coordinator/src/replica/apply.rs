@@ -1,7 +1,7 @@
 //! The only two ways in which a replica changes: by an entry of the log, and by a snapshot.
 
 use bytes::Bytes;
-use coppice_market::{Command, Event, Market, Receipt, Refusal};
+use coppice_market::{Command, Event, Market, Receipt, Refusal, Submission, Vetted};
 use coppice_proof::Digest;
 use parking_lot::RwLockWriteGuard;
 
@@ -35,7 +35,11 @@ impl Replica {
             outcomes.push(commands.into_iter().flatten().map(decide).collect());
             events[first..].iter().for_each(|event| chapter.note(event, &encoded));
         }
-        storage.record(index, market.lease_time(), chapter);
+        if self.skips_history(&storage.gauge, &market) {
+            storage.skip_to(index, market.lease_time());
+        } else {
+            storage.record(index, market.lease_time(), chapter);
+        }
         self.publish(index, &market, &events);
         // Readers need not wait for the rest. But no stream may be welcomed to this market before
         // the others have been told of it, or it would be told twice.
@@ -55,9 +59,23 @@ impl Replica {
             Command::Deliver(vetted) => Some((vetted.signed.account, vetted.signed.digest)),
             _ => None,
         };
+        let batch = match &command {
+            Command::Submit(Vetted { signed, finding, .. }) => {
+                let Submission { batch, data, .. } = signed.request;
+                Some((batch, market.rules().space_for_batch(&finding.profile, data.size)))
+            }
+            _ => None,
+        };
+        let earlier_events = events.len();
         let receipt = market.apply(command, events)?;
         if let Some((account, request)) = upload {
-            self.holdings.lock().release(account, request);
+            // A repeat is answered too, but causes no event and pays nothing.
+            let rivals = batch.filter(|_| events.len() > earlier_events).map(|(batch, bytes)| {
+                self.reservations.lock().accept(request, account, batch, bytes)
+            });
+            let mut holdings = self.holdings.lock();
+            holdings.release(account, request);
+            rivals.into_iter().flatten().for_each(|rival| holdings.release(account, rival));
         }
         Ok(receipt)
     }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use coppice_market::LeaseTime;
+use coppice_market::{Amount, LeaseTime};
 use coppice_protocol::log::Finding;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,10 @@ pub(crate) enum Opinion {
     Found(Finding),
     /// The proof system turns this batch down, for this reason. That leaves no trace in the log.
     Unprovable(String),
+    /// The batch costs this much, which is more than its operator has.
+    Unpaid(Amount),
+    /// The disk has no space for the batch.
+    NoSpace,
     Abstain,
 }
 
@@ -48,7 +52,7 @@ impl Docket {
         self.opinion.try_lock()?.clone()
     }
 
-    pub(super) fn is_forgery(&self) -> bool {
+    pub(crate) fn is_forgery(&self) -> bool {
         matches!(self.opinion(), Some(Opinion::Found(Finding::Proof(found))) if found.valid.is_none())
     }
 

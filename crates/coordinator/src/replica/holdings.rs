@@ -4,7 +4,8 @@
 //! sending different bytes again and again.
 //!
 //! A holding is also what keeps those bytes on the disk. It ends when no verdict on its request can
-//! count any more: the verdicts have expired, or the log has accepted the request.
+//! count any more: the verdicts have expired, or the log has accepted the request. Only a new
+//! verdict makes it last longer, and never a request that is merely sent again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -39,7 +40,7 @@ struct Account {
 struct Holding {
     charge: u64,
     expires_at: LeaseTime,
-    /// The digest of its bytes, once they have arrived.
+    /// The digest of its bytes, once this node has set out to store them.
     arrived: Option<Digest>,
     /// How many groups have brought them.
     groups: u32,
@@ -76,8 +77,8 @@ impl Holdings {
         self.hold(request, blob, market)
     }
 
-    /// Charges a request's `blob` to its account for a verdict's lifetime, unless the account is at
-    /// its limit.
+    /// Charges a request's `blob` to its account for a verdict's lifetime, unless it is charged
+    /// already, or the account is at its limit.
     fn hold(&mut self, request: &Request, blob: Blob, market: &Market) -> Option<Arc<Docket>> {
         let expires_at = market.lease_time() + market.rules().verdict_lifetime;
         let holding = Holding::new(blob.size.max(LEAST_CHARGE), expires_at);
@@ -100,7 +101,8 @@ impl Holdings {
         self.accounts.get(&request.account())?.holdings.get(&request.digest())
     }
 
-    /// Holds a request whose bytes have arrived, and are the `blob` that it names.
+    /// Holds a request whose bytes have arrived, and are the `blob` that it names. A proof is kept
+    /// from now on, and a batch only once it has this node's vote.
     pub(crate) fn admit(
         &mut self,
         request: &Request,
@@ -110,7 +112,6 @@ impl Holdings {
         let docket = self.hold(request, blob, market)?;
         let account = self.accounts.get_mut(&request.account())?;
         let holding = account.holdings.get_mut(&request.digest())?;
-        holding.arrived = Some(blob.digest);
         holding.groups = holding.groups.saturating_add(1);
         if let Request::Deliver(signed) = request
             && let Some(Assignment { lease, expires_at: Some(expiry), .. }) =
@@ -118,7 +119,20 @@ impl Holdings {
         {
             holding.punctual_for = Some((lease, expiry));
         }
+        if let Request::Deliver(_) = request {
+            self.keep(request, blob, market)?;
+        }
         Some(docket)
+    }
+
+    /// Keeps a request's `blob` on the disk for as long as a verdict that is signed now could count.
+    pub(crate) fn keep(&mut self, request: &Request, blob: Blob, market: &Market) -> Option<()> {
+        self.hold(request, blob, market)?;
+        let account = self.accounts.get_mut(&request.account())?;
+        let holding = account.holdings.get_mut(&request.digest())?;
+        holding.arrived = Some(blob.digest);
+        holding.expires_at = market.lease_time() + market.rules().verdict_lifetime;
+        Some(())
     }
 
     /// See [`coppice_market::Workload::cleared_until`]. A proof counts until the log has it, and not
@@ -154,7 +168,7 @@ impl Holdings {
         self.accounts.values().flat_map(|account| account.holdings.values())
     }
 
-    /// The log has accepted the request, so the market answers for its bytes from now on.
+    /// The log has accepted the request or a rival, so the market answers for its bytes from now on.
     pub(crate) fn release(&mut self, account: Address, request: Digest) {
         if let Some(account) = self.accounts.get_mut(&account)
             && let Some(held) = account.holdings.remove(&request)
@@ -184,8 +198,7 @@ impl Account {
     }
 
     fn add(&mut self, request: Digest, holding: Holding, limit: u64) -> Option<Arc<Docket>> {
-        if let Some(earlier) = self.holdings.get_mut(&request) {
-            earlier.expires_at = holding.expires_at;
+        if let Some(earlier) = self.holdings.get(&request) {
             return Some(earlier.docket.clone());
         }
         self.charged = self.charged.checked_add(holding.charge).filter(|sum| *sum <= limit)?;
@@ -218,9 +231,11 @@ mod tests {
         holdings.release(OWNER.into(), Digest::of(b"second"));
         assert_eq!(hold(&mut holdings, "third", 5), Some(LeaseTime(5)));
 
-        holdings.expire(LeaseTime(64));
-        assert_eq!(hold(&mut holdings, "fourth", 64), None, "the resend kept the first alive");
-        holdings.expire(LeaseTime(66));
+        holdings.expire(LeaseTime(61));
+        assert_eq!(hold(&mut holdings, "fourth", 61), None);
+        holdings.expire(LeaseTime(62));
+        assert!(hold(&mut holdings, "fourth", 62).is_some(), "the resend renewed nothing");
+        holdings.expire(LeaseTime(123));
         assert!(holdings.accounts.is_empty());
     }
 }

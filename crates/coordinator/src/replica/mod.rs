@@ -7,6 +7,7 @@
 //! | [`switchboard`] | the provers that are connected here, who are told of their offers |
 //! | [`recent_events`] | what rollups' readers have yet to hear |
 //! | [`holdings`] | the bytes that this node has vouched for, until the log takes them on |
+//! | [`reservations`] | the disk space of the batches among them |
 //! | [`trail`] | digests, to be compared with the other replicas' |
 //! | [`activity`] | counts, for Prometheus |
 //!
@@ -17,7 +18,9 @@ mod apply;
 mod docket;
 mod holdings;
 mod recent_events;
+mod reservations;
 mod service;
+mod space;
 mod switchboard;
 mod trail;
 
@@ -34,6 +37,9 @@ pub(crate) use self::apply::{Outcome, Recovered};
 pub(crate) use self::docket::{Docket, Opinion};
 use self::holdings::Holdings;
 use self::recent_events::RecentEvents;
+use self::reservations::Reservations;
+pub(crate) use self::reservations::{Denial, Reservation};
+pub(crate) use self::space::{space, spare_bytes};
 pub(crate) use self::switchboard::Letter;
 use self::switchboard::Switchboard;
 pub(crate) use self::trail::Mark;
@@ -51,6 +57,7 @@ pub(crate) struct Replica {
     pub(crate) membership: Mutex<Membership>,
     pub(crate) switchboard: Mutex<Switchboard>,
     pub(crate) holdings: Mutex<Holdings>,
+    pub(crate) reservations: Mutex<Reservations>,
     pub(crate) trail: Mutex<Trail>,
     pub(crate) recent_events: Mutex<RecentEvents>,
     pub(crate) activity: Activity,
@@ -76,6 +83,7 @@ impl Replica {
             own,
             switchboard: Mutex::new(Switchboard::new(&genesis.rules)),
             holdings: Mutex::new(Holdings::new(&genesis.rules)),
+            reservations: Mutex::default(),
             trail: Mutex::default(),
             recent_events: Mutex::new(RecentEvents::after(&market)),
             activity: Activity::new(),

@@ -7,7 +7,6 @@ mod clients;
 mod data_dir;
 mod door;
 mod peers;
-mod probes;
 mod service;
 mod threads;
 mod trim_memory;
@@ -27,7 +26,6 @@ use tokio::runtime::Handle;
 
 pub use self::clients::serve_connections;
 use self::peers::Dialler;
-use self::probes::Probes;
 use self::threads::Threads;
 use crate::machine::{Backends, SystemClock, Workers};
 use crate::node::check_founder;
@@ -76,8 +74,7 @@ pub async fn run(
     let node = Node::start(genesis, key, settings, machine).await?;
     tracing::info!(clients = %config.listen, peers = %config.peer_listen, limits.connections, "listening");
 
-    let probes = Arc::new(Probes { node: node.clone(), data_dir: config.data_dir });
-    let probes = coppice_telemetry::routes(probes);
+    let probes = coppice_telemetry::routes(node.clone());
     public.handle().spawn(clients::serve(node.clone(), clients, tls, limits, probes));
     [&public, &heavy].into_iter().for_each(|threads| node.mind_queue(threads.handle().clone()));
     let leave = async {

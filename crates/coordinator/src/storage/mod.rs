@@ -6,7 +6,8 @@
 //! | `history` | the ledger, rollups' events, and settled orders, leases and slashes | for good |
 //! | `archive` | final proofs and forgeries | for good |
 //!
-//! `repair` restores what any of them lacks from the other coordinators.
+//! `repair` restores what any of them lacks from the other coordinators. `gauge` says which
+//! writes the disk has space for.
 //!
 //! Four rules hold throughout. Nothing is confirmed before it has been synced.
 //! Nothing is served that fails its checksum. A node that lacks something asks its peers, or says
@@ -16,6 +17,7 @@
 mod archive;
 mod blobs;
 mod corroborate;
+mod gauge;
 mod history;
 mod keepsake;
 mod key_locks;
@@ -31,6 +33,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
+pub(crate) use self::gauge::{Gauge, Watermark};
 pub(crate) use self::history::missing_from_history;
 use self::{
     archive::Pin,
@@ -83,6 +86,7 @@ pub enum Unavailable {
 
 /// One coordinator's blobs, history and archive.
 pub struct Storage {
+    pub(crate) gauge: Gauge,
     settings: Settings,
     workers: Workers,
     peers: Neighbours,
@@ -105,9 +109,11 @@ impl Storage {
         peers: Arc<dyn Peers>,
         workers: Workers,
     ) -> Result<(Arc<Self>, Upkeep), DiskFailure> {
+        let gauge = Gauge::new(disk.segments.clone()).await?;
         let (blobs, [short_writer, long_writer]) = Blobs::open(disk.segments).await?;
         let (history, history_writer) = History::new(disk.table);
         let storage = Arc::new(Self {
+            gauge,
             settings,
             workers,
             peers: Neighbours::new(peers),
@@ -135,6 +141,17 @@ impl Storage {
         self.blobs.put(content, keep_until).await
     }
 
+    /// Does as [`Self::put`] if the disk has space for blobs, and says whether it had.
+    pub(crate) async fn put_if_space(
+        &self,
+        content: Content,
+        keep_until: LeaseTime,
+    ) -> Result<bool, Stopped> {
+        let new_bytes = self.blobs.doubtful(&[content.blob()]).iter().map(|blob| blob.size).sum();
+        let Some(_claim) = self.gauge.claim(new_bytes, Watermark::Blobs) else { return Ok(false) };
+        self.put(content, keep_until).await.map(|()| true)
+    }
+
     /// A blob's bytes, if this node has them without asking anybody.
     pub async fn read_own(&self, blob: Blob) -> Option<Bytes> {
         self.blobs.read(blob.digest, WHOLE).await
@@ -152,9 +169,9 @@ impl Storage {
         self.history.append(index, chapter);
     }
 
-    /// Says that the market's state has come from a snapshot whose last entry is at `index`, and
-    /// whose time is `now`. Call it before anyone can see that state, whether the snapshot is this
-    /// node's own or a peer's.
+    /// Leaves history up to the entry at `index`, whose time is `now`, to repair: the market's state
+    /// has come from a snapshot, or the disk has no space. Call it before anyone can see that state,
+    /// whether the snapshot is this node's own or a peer's.
     pub fn skip_to(&self, index: u64, now: LeaseTime) {
         self.history.skip(index + 1);
         self.lose_track(now);

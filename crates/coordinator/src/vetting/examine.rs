@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    BatchFinding, BatchTask, LeaseTime, Market, Preview, ProofFinding, Refusal, Span,
+    BatchFinding, BatchTask, LeaseTime, Market, Preview, ProofFinding, Refusal, Space, Span,
 };
 use coppice_proof::{CheckError, Systems, Task, Transactions};
 use coppice_protocol::log::{Attestation, Finding, MAX_GROUP, Request, Terms};
@@ -91,14 +91,16 @@ impl Examiner {
     pub(super) async fn examine(&self, cases: &[Arc<Case>], is_on_duty: bool) -> Option<Report> {
         // A verdict counts only once the market knows of this boot.
         timeout(CATCH_UP, self.replica.until_in_service_is(true)).await.ok()?;
-        let (appraisals, now) = self.replica.look(|market| self.appraise(cases, market)).await;
+        let appraise =
+            |market: &Market| (self.appraise(cases, market), self.replica.reported_space(market));
+        let ((appraisals, now), space) = self.replica.look(appraise).await;
         let backend =
             appraisals.iter().find_map(|appraisal| self.checkers.backend_for(appraisal.terms()?));
         let stands_by = !is_on_duty && backend.unwrap_or(&self.checkers.built_in).is_pressed();
         let patience = (backend.is_some() && cases.len() > 1).then_some(COMPANY_PATIENCE);
         let examined = cases.iter().zip(appraisals);
         let examined = examined.map(|(case, appraisal)| {
-            within(patience, self.examine_one(case, appraisal, now, stands_by))
+            within(patience, self.examine_one(case, appraisal, now, stands_by, space))
         });
 
         let (mut opinions, mut subjects) = (Vec::new(), Vec::new());
@@ -140,24 +142,39 @@ impl Examiner {
         appraisal: Appraisal,
         appraised_at: LeaseTime,
         stands_by: bool,
+        space: Space,
     ) -> Option<(Opinion, LeaseTime)> {
-        // A sweep that goes by any later time has seen the holding, or the market's own need.
-        let store = || self.storage.put(case.content.clone(), appraised_at);
+        let store = || self.store(case, appraised_at);
         match appraisal {
             Appraisal::Open(terms, docket, received_at) => {
                 self.storage.check_rewind(&case.request).await.ok()?;
                 let bytes = case.content.bytes().clone();
-                let check = self.check_once(terms, bytes, docket, stands_by);
-                let (opinion, stored) = futures::join!(check, store());
-                stored.ok().and(opinion).map(|opinion| (opinion, received_at))
+                let check = self.check_once(terms, bytes, docket.clone(), stands_by);
+                let opinion = if let Request::Submit(signed) = &case.request {
+                    self.vote(case, signed, check.await).await?
+                } else if space == Space::Ample {
+                    let (opinion, stored) = futures::join!(check, store());
+                    stored.and(opinion)?
+                } else {
+                    // A forgery would be kept for good, in space that valid proofs need.
+                    let opinion = check.await.filter(|_| !docket.is_forgery())?;
+                    store().await.map(|()| opinion)?
+                };
+                Some((opinion, received_at))
             }
             Appraisal::Settled => {
                 // It is too late for a verdict, but keeping the bytes saves fetching them again.
                 self.storage.recall(&case.request).await.ok()?;
-                store().await.ok().and(None)
+                store().await.and(None)
             }
             Appraisal::Unwanted => None,
         }
+    }
+
+    /// Syncs a case's bytes, if there is space. The market wanted them at `wanted_at`, and a sweep
+    /// that goes by any later time has seen the holding, or the market's own need.
+    pub(super) async fn store(&self, case: &Case, wanted_at: LeaseTime) -> Option<()> {
+        self.storage.put_if_space(case.content.clone(), wanted_at).await.ok()?.then_some(())
     }
 
     /// The check is seen through even if its caller gives up, so that a resend finds it done. But

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coppice_market::Amount;
 use coppice_proof::Address;
 use coppice_protocol::ApiError;
 use coppice_protocol::log::{Finding, Record};
@@ -36,6 +37,10 @@ pub(crate) enum Ruling {
     Applied(Outcome),
     /// A majority found that the batch cannot be proved, for this reason.
     Unprovable(String),
+    /// A majority found that the batch costs this much, and that its operator has less.
+    Unpaid(Amount),
+    /// Too few of the coordinators that answered have disk space for the batch.
+    NoSpace,
     NoMajority,
 }
 
@@ -160,7 +165,10 @@ impl Gatherer {
                 |(place, waiting): &mut (_, Waiting)| tally.is_settled(*place, waiting.spare);
             self.settle(open.extract_if(.., is_settled).collect(), &tally);
         }
-        open.into_iter().for_each(|(_, waiting)| waiting.answer(Ok(Ruling::NoMajority)));
+        for (place, waiting) in open {
+            let lacks_space = tally.agreement(place) == Agreement::NoSpace;
+            waiting.answer(Ok(if lacks_space { Ruling::NoSpace } else { Ruling::NoMajority }));
+        }
     }
 
     fn settle(self: &Arc<Self>, cases: Vec<(usize, Waiting)>, tally: &Tally) {
@@ -169,6 +177,8 @@ impl Gatherer {
             match tally.agreement(place) {
                 Agreement::Found(finding) => agreed.push((waiting, finding)),
                 Agreement::Unprovable(reason) => waiting.answer(Ok(Ruling::Unprovable(reason))),
+                Agreement::Unpaid(needed) => waiting.answer(Ok(Ruling::Unpaid(needed))),
+                Agreement::NoSpace => waiting.answer(Ok(Ruling::NoSpace)),
                 Agreement::Undecided => waiting.answer(Ok(Ruling::NoMajority)),
             }
         }

@@ -4,7 +4,8 @@
 //!    [`queues`], and sends the group straight to every coordinator ([`gather`], [`courier`]).
 //! 2. Each one catches up to where the gateway was, and asks its own market whether the request
 //!    could succeed. Only then does it charge the account for a holding, check the bytes and sync
-//!    them to disk. One signature covers all its verdicts on the group ([`examine`]).
+//!    them to disk. One signature covers all its verdicts on the group ([`examine`]). A batch must
+//!    also be paid for, and fit on the disk ([`vote`]).
 //! 3. As soon as a majority agree on a request ([`tally`]), the request, the finding and their
 //!    attestations go into the log. Nobody waits for the rest.
 //!
@@ -26,6 +27,7 @@ mod examine;
 mod gather;
 mod queues;
 mod tally;
+mod vote;
 
 use coppice_proof::Address;
 use coppice_protocol::SignedRequest;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use coppice_market::Quorum;
+use coppice_market::{Amount, Quorum};
 use coppice_proof::Address;
 use coppice_protocol::log::{Attestation, Finding, Sealed};
 
@@ -21,6 +21,9 @@ pub(super) struct Tally {
 pub(super) enum Agreement {
     Found(Finding),
     Unprovable(String),
+    Unpaid(Amount),
+    /// Some have no space for it, and the others who reported are no majority.
+    NoSpace,
     Undecided,
 }
 
@@ -49,8 +52,18 @@ impl Tally {
         match self.opinions(case).find(|opinion| self.is_held(case, opinion, 0)) {
             Some(Opinion::Found(finding)) => Agreement::Found(finding.clone()),
             Some(Opinion::Unprovable(reason)) => Agreement::Unprovable(reason.clone()),
-            Some(Opinion::Abstain) | None => Agreement::Undecided,
+            Some(Opinion::Unpaid(needed)) => Agreement::Unpaid(*needed),
+            _ if self.lacks_space(case) => Agreement::NoSpace,
+            Some(Opinion::NoSpace | Opinion::Abstain) | None => Agreement::Undecided,
         }
+    }
+
+    fn lacks_space(&self, case: usize) -> bool {
+        let may_have_space = |member| {
+            let report = self.reports.get(&member);
+            report.is_some_and(|report| report.opinions.get(case) != Some(&Opinion::NoSpace))
+        };
+        self.is_quorate() && !self.quorum.is_met(may_have_space)
     }
 
     pub(super) fn attestations(&self) -> Vec<Sealed<Attestation>> {

@@ -10,6 +10,7 @@ mod network;
 mod overload;
 mod rogue;
 mod silence;
+mod space;
 mod stage;
 mod standby;
 mod vetting;

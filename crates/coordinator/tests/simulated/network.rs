@@ -32,6 +32,8 @@ pub(crate) enum Manner {
     QuickAndFalse,
     /// Proofs reach it only if it fetches them.
     MissesProofs,
+    /// Batches do not reach it.
+    MissesBatches,
     /// The log reaches it a second and a half late.
     Straggling,
     /// Nothing reaches it, or leaves it.
@@ -118,9 +120,9 @@ impl Plug {
         let own = self.links.nodes.lock().get(&self.owner).map(|(_, manner)| *manner);
         match (manner, lane) {
             _ if own == Some(Manner::CutOff) => Err(Unreachable("we are cut off".into())),
-            (Manner::CutOff, _) | (Manner::MissesProofs, Lane::Proofs) => {
-                Err(Unreachable("it is cut off".into()))
-            }
+            (Manner::CutOff, _)
+            | (Manner::MissesProofs, Lane::Proofs)
+            | (Manner::MissesBatches, Lane::Bulk) => Err(Unreachable("it is cut off".into())),
             (Manner::Frozen, Lane::Proofs | Lane::Bulk) => pending().await,
             (Manner::Slow, Lane::Proofs) => {
                 sleep(Duration::from_secs(2)).await;

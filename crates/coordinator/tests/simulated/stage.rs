@@ -71,6 +71,11 @@ pub(crate) fn transactions() -> Transactions {
     Transactions::new(["alice pays bob"]).unwrap()
 }
 
+/// A sound batch of so many `bytes`.
+pub(crate) fn batch_of(bytes: u64, fill: u8) -> Bytes {
+    Transactions::new([vec![fill; bytes as usize - size_of::<u32>()]]).unwrap().bytes().clone()
+}
+
 pub(crate) fn first_batch() -> BatchId {
     BatchId::new("kestrel".parse().unwrap(), Sequence(0))
 }
@@ -208,7 +213,7 @@ impl Stage {
         self.nodes[0].writes.send(self.sign(key, action)).await.unwrap();
     }
 
-    async fn open_account(&self, key: &Key, instruction: Instruction) {
+    pub(crate) async fn open_account(&self, key: &Key, instruction: Instruction) {
         self.send(key, Order { nonce: 0, instruction: Instruction::Faucet }).await;
         self.send(key, Order { nonce: 1, instruction }).await;
     }
@@ -225,18 +230,46 @@ impl Stage {
         self.submit_as(first_batch(), key, data).await
     }
 
+    pub(crate) fn submission(&self, batch: BatchId, data: &[u8]) -> Submission {
+        Submission {
+            batch,
+            data: Blob::of(data),
+            sealed_at: self.clocks[0].true_time(),
+            rewind: None,
+        }
+    }
+
     pub(crate) async fn submit_as(
         &self,
         batch: BatchId,
         key: &Key,
         data: Bytes,
     ) -> Result<Receipt, ApiError> {
-        let sealed_at = self.clocks[0].true_time();
-        let submission = Submission { batch, data: Blob::of(&data), sealed_at, rewind: None };
+        let submission = self.submission(batch, &data);
         self.nodes[0]
             .writes
             .submit_batch(self.sign(key, submission), stream::iter([Ok(data)]))
             .await
+    }
+
+    /// Has each of `nodes` vote for a batch that the others do not get, so that it never reaches
+    /// the log. Gives the last answer.
+    pub(crate) async fn strand(
+        &self,
+        nodes: &[usize],
+        batch: BatchId,
+        key: &Key,
+        data: &Bytes,
+    ) -> ApiError {
+        let behave = |manner| (0..self.nodes.len()).for_each(|node| self.behave(node, manner));
+        let request = self.sign(key, self.submission(batch, data));
+        let submit = |node: &usize| {
+            self.nodes[*node].writes.submit_batch(request.clone(), stream::iter([Ok(data.clone())]))
+        };
+        behave(Manner::MissesBatches);
+        let answers = join_all(nodes.iter().map(submit)).await;
+        behave(Manner::Sound);
+        answers.into_iter().map(Result::unwrap_err).collect::<Vec<_>>().pop().unwrap()
     }
 
     /// Submits the first batch, and has a new prover claim its every leaf.

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::network::{Manner, Tamper};
-use crate::stage::{PROOF_BYTES, Stage, first_batch, proof_for};
+use crate::stage::{PROOF_BYTES, Stage, batch_of, first_batch, proof_for};
 
 pub(crate) fn has_won(answer: &Result<Receipt, ApiError>) -> bool {
     matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. })))
@@ -152,11 +152,11 @@ async fn an_account_cannot_pile_up_bytes_that_never_commit() {
     })
     .await;
     let junk = async |fill: u8| {
-        let data = vec![fill; MEBIBYTE as usize].into();
-        stage.submit(&stage.operator, data).await.unwrap_err().code
+        let data = batch_of(MEBIBYTE, fill);
+        stage.strand(&[0, 1, 2], first_batch(), &stage.operator, &data).await.code
     };
     for fill in 1..=4 {
-        assert_eq!(junk(fill).await, ErrorCode::Unprovable);
+        assert_eq!(junk(fill).await, ErrorCode::Unavailable);
     }
     assert_eq!(junk(5).await, ErrorCode::Busy);
 
@@ -165,7 +165,7 @@ async fn an_account_cannot_pile_up_bytes_that_never_commit() {
     assert!(stage.stored().iter().all(|bytes| *bytes as u64 > 4 * MEBIBYTE));
     sleep(Duration::from_secs(10)).await;
     assert_eq!(stage.stored(), [0; 3]);
-    assert_eq!(junk(5).await, ErrorCode::Unprovable);
+    assert_eq!(junk(5).await, ErrorCode::Unavailable);
 }
 
 #[tokio::test(start_paused = true)]
@@ -174,11 +174,11 @@ async fn bytes_outlive_their_batch_only_for_a_verdict_that_could_still_count() {
     // Long enough that each node knows why it holds what it does.
     sleep(Duration::from_secs(5)).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
-    let junk = Bytes::from(vec![7; 4 * PROOF_BYTES as usize]);
+    let junk = batch_of(4 * u64::from(PROOF_BYTES), 7);
     assert!(has_won(&stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await));
     let next = BatchId { sequence: Sequence(1), ..first_batch() };
-    let refusal = stage.submit_as(next, &stage.operator, junk.clone()).await.unwrap_err();
-    assert_eq!(refusal.code, ErrorCode::Unprovable);
+    let refusal = stage.strand(&[0, 1, 2], next, &stage.operator, &junk).await;
+    assert_eq!(refusal.code, ErrorCode::Unavailable);
 
     sleep(Duration::from_secs(20)).await;
     let only_the_junk = junk.len()..junk.len() + PROOF_BYTES as usize / 4;
@@ -199,8 +199,8 @@ impl Tamper for Censor {
 #[tokio::test(start_paused = true)]
 async fn a_restarted_node_keeps_what_it_vouched_for_until_the_log_has_voided_its_verdicts() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
-    let junk = Bytes::from(vec![7; 4 * PROOF_BYTES as usize]);
-    stage.submit(&stage.operator, junk.clone()).await.unwrap_err();
+    let junk = batch_of(4 * u64::from(PROOF_BYTES), 7);
+    stage.strand(&[0, 1, 2], first_batch(), &stage.operator, &junk).await;
     sleep(Duration::from_secs(1)).await;
 
     // It catches up with the log, but the log hears nothing of its new boot.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{LeaseId, LeaseTime, Span, Workload};
+use coppice_market::{LeaseId, LeaseTime, Workload};
 
 use super::World;
 
@@ -40,7 +40,7 @@ impl World<'_> {
         Workload {
             cleared_until: expiries.fold(self.market.lease_time(), LeaseTime::min),
             checks_per_second: self.delays.checks_per_second(self.now, backlog_limit),
-            delay: Span::ZERO,
+            ..Workload::default()
         }
     }
 }

@@ -6,16 +6,19 @@
 //! - `workload` paces all offers and slashes by the coordinators' queues.
 //! - `checkers` paces each proof system's offers by its own checkers.
 //! - `congestion` takes proofs past their expiry while everybody struggles to get through.
+//! - `space` refuses new batches and orders while the disks are short.
 //! - `presence` says whose reports count. An absent coordinator checks nothing and answers nobody.
 
 mod checkers;
 mod congestion;
 mod presence;
+mod space;
 mod workload;
 
 pub(crate) use self::checkers::Checkers;
 pub(crate) use self::congestion::Congestion;
 pub(crate) use self::presence::Presence;
+pub use self::space::Space;
 pub(crate) use self::workload::Pacer;
 pub use self::workload::Workload;
 use crate::LeaseTime;

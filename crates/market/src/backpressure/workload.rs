@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{book, can_book};
+use super::{Space, book, can_book};
 use crate::{LeaseTime, Market, Span, Term};
 
 /// The delay of an absent coordinator.
@@ -23,12 +23,14 @@ pub struct Workload {
     pub checks_per_second: u32,
     /// How long a request now waits in its queues.
     pub delay: Span,
+    /// How much disk space it has.
+    pub space: Space,
 }
 
 impl Workload {
     /// That of a coordinator with nothing in hand at `now`, and no limit in sight.
     pub fn idle(now: LeaseTime) -> Workload {
-        Workload { cleared_until: now, checks_per_second: u32::MAX, delay: Span::ZERO }
+        Workload { cleared_until: now, checks_per_second: u32::MAX, ..Workload::default() }
     }
 
     /// The rate to report, for a node that gets through a proof in `each` and has this `backlog`.
@@ -50,7 +52,7 @@ impl Workload {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pacer {
     /// What a majority reports.
-    majority: Workload,
+    pub(super) majority: Workload,
     /// In microseconds of lease time.
     booked_until: u64,
     offers_made: u64,
@@ -66,6 +68,7 @@ impl Market {
         let Market { clock, presence, .. } = &*self;
         let reported = |member| clock.coordinator(member).workload;
         let delay = presence.reached_by_majority(clock, NO_ANSWER, |member| reported(member).delay);
+        let space = presence.reached_by_majority(clock, None, |it| Some(reported(it).space));
         self.pacer.majority = Workload {
             // This is about the past, so it stays true when its coordinator stops.
             cleared_until: clock.reached_by_majority(|view| view.workload.cleared_until),
@@ -73,6 +76,7 @@ impl Market {
                 .reached_by_majority(clock, 0, |member| reported(member).checks_per_second),
             // With a majority absent, as before the first readings, there is no new measurement.
             delay: if delay == NO_ANSWER { self.pacer.majority.delay } else { delay },
+            space: space.unwrap_or(self.pacer.majority.space),
         };
         self.congestion.allow_for(self.pacer.majority.delay, self.clock.lease_time(), &self.rules);
     }

@@ -1,6 +1,6 @@
 //! A prover says how many jobs it can hold, and of which proof systems.
 
-use crate::{Announcement, Market, Pot, Preview, Receipt, Refusal, Signed};
+use crate::{Announcement, Market, Pot, Preview, Receipt, Refusal, Signed, Space};
 
 /// How far a serial may leap past the last one, or past the time in milliseconds. Unbounded, a stolen
 /// hot key could take the last serial there is, and stop its prover for good.
@@ -34,6 +34,8 @@ impl Market {
         let reached = announced.map_or(0, |(latest, _)| latest).max(self.clock.high_water().0);
         Refusal::check_range("the serial", *serial, 0, reached.saturating_add(MAX_SERIAL_LEAP))?;
         Refusal::check_range("slots", (*slots).into(), 0, self.rules.max_slots.into())?;
+        // It leaves no history, but costs nothing, and a flood of them would lengthen the log.
+        self.check_space(Space::Short)?;
         match systems.iter().find(|system| !self.systems.contains(system)) {
             Some(&unknown) => Err(Refusal::UnknownSystem(unknown)),
             None => Ok(Preview::Vet(())),

@@ -1,12 +1,12 @@
 //! An operator submits a sealed batch.
 
-use coppice_proof::{BatchId, RollupName, State};
+use coppice_proof::{Address, BatchId, Profile, RollupName, StandInSettings, State, Work};
 
 use crate::batch::Batch;
 use crate::rollup::Rollup;
 use crate::{
-    Admission, BatchChange, BatchFinding, BatchRecord, BatchTask, Market, Pot, Preview, Reason,
-    Receipt, Refusal, Rewind, Signed, Span, Submission, Timestamp, Vetted,
+    Admission, Amount, BatchChange, BatchFinding, BatchRecord, BatchTask, Market, Pot, Preview,
+    Reason, Receipt, Refusal, Rewind, Signed, Space, Span, Submission, Timestamp, Vetted,
 };
 
 /// Majority time trails the operator's clock a little. A seal further ahead than this is pulled
@@ -20,7 +20,8 @@ impl Market {
             && sealed_at.distance(gateway_time) < sealed_at.distance(self.now())
     }
 
-    /// What this batch's bytes must be vetted against. Its fee is known only afterwards.
+    /// What this batch's bytes must be vetted against. A backend says only then what work
+    /// the batch is, so until then the balance must cover the least that it could be.
     pub fn preview_submission(
         &self,
         signed: &Signed<Submission>,
@@ -50,6 +51,11 @@ impl Market {
                 oldest.unwrap_or(self.rules.lease_allowance).max(self.rules.reading_interval);
             return Err(Refusal::BacklogFull { limit, retry_after });
         }
+        let profile = &rollup.registration.profile;
+        let least_work = StandInSettings::of(profile)
+            .map_or((Work(0), Work(0)), |settings| (settings.leaf_work, settings.merge_work));
+        self.check_fees(signed.account, profile, least_work, data.size)?;
+        self.check_space(Space::Ample)?;
         Ok(Preview::Vet(BatchTask {
             profile: rollup.registration.profile.clone(),
             start: start_of_next_batch(rollup, rewind)?,
@@ -71,6 +77,30 @@ impl Market {
         }
     }
 
+    /// Refuses a batch that was found to be so, unless its operator can pay for it now.
+    pub fn check_batch_funds(
+        &self,
+        signed: &Signed<Submission>,
+        BatchFinding { profile, manifest }: &BatchFinding,
+    ) -> Result<(), Refusal> {
+        let work = (manifest.leaf_work, manifest.merge_work);
+        self.check_fees(signed.account, profile, work, signed.request.data.size).map(drop)
+    }
+
+    /// A batch's escrow and its handling fee, if the operator can pay both.
+    fn check_fees(
+        &self,
+        operator: Address,
+        profile: &Profile,
+        (leaf_work, merge_work): (Work, Work),
+        data_bytes: u64,
+    ) -> Result<(Amount, Amount), Refusal> {
+        let fee = self.rules.fee(profile.depth, leaf_work, merge_work);
+        let handling_fee = self.rules.handling_fee(profile, data_bytes);
+        self.ledger.check_balance_for_both(operator, fee, handling_fee)?;
+        Ok((fee, handling_fee))
+    }
+
     pub(crate) fn submit(
         &mut self,
         vetted: Vetted<Submission, BatchFinding>,
@@ -85,10 +115,9 @@ impl Market {
         if manifest.transaction_count == 0 {
             return Err(Refusal::EmptyBatch);
         }
-        let fee = self.rules.fee(profile.depth, manifest.leaf_work, manifest.merge_work);
         let Submission { batch: id, data, sealed_at, .. } = signed.request;
-        let handling_fee = self.rules.handling_fee(&profile, data.size);
-        self.ledger.check_balance_for_both(signed.account, fee, handling_fee)?;
+        let work = (manifest.leaf_work, manifest.merge_work);
+        let (fee, handling_fee) = self.check_fees(signed.account, &profile, work, data.size)?;
 
         let now = self.clock.now();
         let sealed_at = sealed_at.min(now + MAX_SEAL_LEAD);

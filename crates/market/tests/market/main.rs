@@ -15,6 +15,7 @@ mod money;
 mod names;
 mod reputation;
 mod sabotage;
+mod space;
 mod storms;
 mod systems;
 mod verdicts;

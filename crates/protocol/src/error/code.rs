@@ -75,7 +75,7 @@ impl ErrorCode {
             Self::Unavailable | Self::Refused(TooFewVerdicts | VerdictMismatch) => {
                 Code::Unavailable
             }
-            Self::Busy | Self::Refused(BacklogFull) => Code::ResourceExhausted,
+            Self::Busy | Self::Refused(BacklogFull | OutOfSpace) => Code::ResourceExhausted,
             Self::WrongNetwork | Self::BadSignature => Code::Unauthenticated,
             Self::Refused(NotAuthorized | OwnerOnly | NotYourRollup | NotYourLease) => {
                 Code::PermissionDenied

@@ -29,6 +29,8 @@ pub struct NodeStatus {
     pub backends: Vec<BackendStatus>,
     /// How far its wall clock is ahead of the market's time, in milliseconds. Negative if behind.
     pub clock_skew_ms: i64,
+    /// The disk space that it has left for new batches. At zero it is short of space.
+    pub spare_bytes: u64,
 }
 
 /// How one coordinator's checker for one proof system stands.

@@ -117,7 +117,7 @@ structs! {
     Membership { eras, transition, pledges }
 
     // network.proto
-    NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing, backends, clock_skew_ms }
+    NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing, backends, clock_skew_ms, spare_bytes }
     BackendStatus { system, outage, abstentions }
     Cluster { members, seen_by }
     MemberStatus { member, status, catching_up, lag, last_reading }

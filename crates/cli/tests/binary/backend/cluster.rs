@@ -76,6 +76,19 @@ fn each_prover_does_its_own_system_and_anybody_verifies_offline() {
 }
 
 #[test]
+fn a_batch_whose_work_turns_out_too_dear_is_refused_and_not_stored() {
+    let network = Network::with_backend(1, &[("registration_fee", 9_999_070)]);
+    let operator = network.newcomer();
+    operator.run("coppice rollup register real --system example --depth 1 && seq 10 > batch.txt");
+    // What is left pays for the least work that a batch can be, and this flaw declares more.
+    network.founder.write("flaw-0", "fickle");
+    let refusal = operator.attempt("coppice batch submit --json batch.txt");
+    let refusal = String::from_utf8_lossy(&[refusal.stdout, refusal.stderr].concat()).into_owned();
+    assert!(refusal.contains("insufficient_funds") && !refusal.contains("needs 929"), "{refusal}");
+    assert_eq!(network.founder.run("ls data-0/blobs"), "");
+}
+
+#[test]
 fn a_coordinator_without_the_right_checker_says_so_and_still_serves_final_proofs() {
     let mut network = Network::with_backend(3, &[]);
     let (operator, _prover) = (operator(&network), Prover::start(&network, ""));

@@ -12,9 +12,10 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use lru::LruCache;
+use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 
-use super::{SegmentId, Segments, blocking};
+use super::{Capacity, SegmentId, Segments, blocking};
 
 const SUFFIX: &str = ".segment";
 
@@ -86,6 +87,16 @@ impl Segments for SegmentFiles {
             }
             segments.sort_unstable();
             Ok(segments)
+        })
+        .await
+    }
+
+    async fn capacity(&self) -> io::Result<Capacity> {
+        let directory = self.directory.clone();
+        blocking(move || {
+            let disk = statvfs(&directory)?;
+            let bytes = |blocks| (blocks as u128 * disk.fragment_size() as u128) as u64;
+            Ok(Capacity { size: bytes(disk.blocks()), free: bytes(disk.blocks_available()) })
         })
         .await
     }

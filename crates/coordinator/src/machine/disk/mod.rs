@@ -16,11 +16,23 @@ use bytes::Bytes;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SegmentId(pub u64);
 
+/// The file system that holds the data directory, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capacity {
+    /// Its whole size.
+    pub size: u64,
+    /// What this process could still write to it.
+    pub free: u64,
+}
+
 /// Numbered append-only files.
 #[async_trait]
 pub trait Segments: Send + Sync {
     /// Every segment with its length, in order.
     async fn list(&self) -> io::Result<Vec<(SegmentId, u64)>>;
+
+    /// Measures the file system, which the table, the log and other programs use too.
+    async fn capacity(&self) -> io::Result<Capacity>;
 
     /// Adds `pieces` to the end of a segment, creating it if need be.
     async fn append(&self, segment: SegmentId, pieces: Vec<Bytes>) -> io::Result<()>;
@@ -51,7 +63,8 @@ pub enum Change {
 }
 
 impl Change {
-    fn size(&self) -> usize {
+    /// The bytes of its key and value.
+    pub fn size(&self) -> usize {
         match self {
             Self::Put(key, value) => key.len() + value.len(),
             Self::Delete(key) => key.len(),

@@ -6,10 +6,12 @@
 mod deadlines;
 
 use coppice_consensus::Gate;
-use coppice_market::{Headroom, Market, Span};
+use coppice_market::{Headroom, Market, Space, Span};
 use coppice_telemetry::{Monitored, Scrape};
 
-use super::Node;
+use super::{Core, Node};
+use crate::machine::disk::Capacity;
+use crate::replica::spare_bytes;
 
 impl Monitored for Node {
     fn readiness(&self) -> Result<(), String> {
@@ -22,6 +24,7 @@ impl Monitored for Node {
 
     fn measure(&self, scrape: &mut Scrape) {
         self.measure_condition(scrape);
+        self.measure_disk(scrape);
         self.core.checkers.built_in.measure(&self.genesis().rules, scrape);
         self.core.replica.activity.measure(scrape);
         // A market that is out of date would raise alarms about batches that are long final.
@@ -31,12 +34,33 @@ impl Monitored for Node {
             scrape.gauge("coppice_market_time_seconds", "Unix time by a majority's clocks", time);
             measure_members(&market, scrape);
             measure_headroom(&market, scrape);
+            let is_short = market.space() < Space::Ample;
+            scrape.flag("coppice_out_of_space", "A majority is short of disk space", is_short);
             deadlines::measure(&market, scrape);
         }
     }
 }
 
 impl Node {
+    fn measure_disk(&self, scrape: &mut Scrape) {
+        let Core { storage, replica, .. } = &self.core;
+        let Capacity { size, free } = storage.gauge.capacity();
+        let (reserved, spare) = {
+            let market = replica.market();
+            (market.space_reserved(), spare_bytes(&storage.gauge, &market))
+        };
+        let uncommitted = replica.reservations.lock().bytes();
+        for (name, help, bytes) in [
+            ("coppice_disk_size_bytes", "The data directory's file system", size),
+            ("coppice_disk_free_bytes", "What is left of it", free),
+            ("coppice_disk_reserved_bytes", "What open batches have yet to store", reserved),
+            ("coppice_disk_spare_bytes", "What is left for new batches", spare),
+            ("coppice_disk_uncommitted_bytes", "Reserved by votes not yet in the log", uncommitted),
+        ] {
+            scrape.gauge(name, help, bytes as f64);
+        }
+    }
+
     fn measure_condition(&self, scrape: &mut Scrape) {
         let status = self.status();
         let is_leader = status.leader == Some(status.coordinator);

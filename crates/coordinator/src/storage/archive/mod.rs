@@ -20,7 +20,9 @@ use coppice_protocol::codec::decode;
 use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Stopped, Storage, Unavailable, history::Key, keepsake::Keepsake, peers::Request};
+use super::{
+    Stopped, Storage, Unavailable, Watermark, history::Key, keepsake::Keepsake, peers::Request,
+};
 
 const ROUND: Duration = Duration::from_millis(250);
 const KEEPSAKES_PER_POLL: usize = 256;
@@ -51,6 +53,9 @@ impl Storage {
     pub(super) async fn archive(&self) -> Result<(), Stopped> {
         loop {
             sleep(ROUND).await;
+            if self.gauge.is_below(Watermark::History) {
+                continue;
+            }
             let pinned: Vec<Keepsake> = self.pins.lock().keys().copied().collect();
             for keepsakes in pinned.chunks(KEEPSAKES_PER_POLL) {
                 self.secure(keepsakes.to_vec()).await?;

@@ -12,7 +12,7 @@ use futures::{
 use super::{KEEPSAKES_PER_POLL, Keepsake, OBTAINED_AT_ONCE};
 use crate::machine::disk::Change;
 use crate::storage::{
-    Stopped, Storage,
+    Stopped, Storage, Watermark,
     history::{Key, View},
 };
 
@@ -33,7 +33,11 @@ impl Storage {
         self.history.view().await.ok()?.holdings(keepsakes).await
     }
 
+    /// Without space it keeps nothing, and the keepsake stays pending.
     pub(super) async fn shelve(&self, keepsake: Keepsake, bytes: Bytes) -> Result<(), Stopped> {
+        let Some(_claim) = self.gauge.claim(bytes.len() as u64, Watermark::History) else {
+            return Ok(());
+        };
         let put = Change::Put(Key::Kept(keepsake).encode(), bytes);
         self.history.view().await?.change(vec![put]).await
     }

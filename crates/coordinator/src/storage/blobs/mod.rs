@@ -28,7 +28,7 @@ use self::{
     index::Index,
     writer::{Append, Writer},
 };
-use super::{Needs, Stopped};
+use super::{Gauge, Needs, Stopped, Watermark};
 use crate::machine::disk::{DiskFailure, Segments, is_damage};
 
 /// Longer blobs have a writer of their own, so that no proof waits for a batch to reach the disk.
@@ -186,7 +186,7 @@ impl Blobs {
     }
 
     /// Deletes what is neither needed nor promised for longer, and gives the space back.
-    pub(super) async fn sweep(&self, needs: &Needs) -> Result<(), DiskFailure> {
+    pub(super) async fn sweep(&self, needs: &Needs, gauge: &Gauge) -> Result<(), DiskFailure> {
         let litter = self.index.lock().sweep(needs);
         litter.forgotten.iter().for_each(|digest| self.cache.lock().remove(digest));
         for segment in litter.empty_segments {
@@ -198,7 +198,9 @@ impl Blobs {
             }
         }
         let move_to_new_segment = |digest| async move {
-            if let Some(bytes) = self.read_from_disk(digest, WHOLE).await {
+            if let Some(bytes) = self.read_from_disk(digest, WHOLE).await
+                && let Some(_claim) = gauge.claim(bytes.len() as u64, Watermark::Blobs)
+            {
                 // A writer that fails says so itself, and the blob stays where it was.
                 let content = Content::with_digest(digest, bytes);
                 let _ = self.append(content, LeaseTime::default(), true).await;

@@ -7,7 +7,7 @@ use coppice_market::{Blob, LeaseTime};
 use coppice_proof::Address;
 
 use crate::storage::{
-    Content, Storage, Unavailable,
+    Content, Storage, Unavailable, Watermark,
     blobs::{WHOLE, clamp},
     peers::Request,
 };
@@ -19,7 +19,7 @@ pub(in crate::storage) const DOWNLOAD_BUDGET: u32 = 128 << 20;
 pub(in crate::storage) const MENDING_BUDGET: u32 = 4 << 20;
 
 impl Storage {
-    /// A blob's bytes. If this node lacks them, it fetches and keeps them.
+    /// A blob's bytes. If this node lacks them, it fetches them, and keeps them if it has space.
     pub async fn read(&self, blob: Blob) -> Result<Bytes, Unavailable> {
         self.read_range(blob, WHOLE).await
     }
@@ -34,7 +34,7 @@ impl Storage {
             return Ok(bytes);
         }
         // Only a whole blob can be checked against its digest.
-        let bytes = self.fetch(blob).await?;
+        let (bytes, _) = self.fetch(blob).await?;
         Ok(bytes.slice(clamp(&range, bytes.len())))
     }
 
@@ -47,19 +47,19 @@ impl Storage {
     pub(super) async fn mend(&self, blob: Blob) -> Result<(), Unavailable> {
         let _budget = self.mends.acquire_many(blob.size.min(MENDING_BUDGET.into()) as u32).await;
         let _turn = self.fetching.lock(blob.digest).await;
-        if !self.blobs.verify(blob.digest).await {
-            self.fetch(blob).await?;
-        }
-        Ok(())
+        let has_space = || blob.size <= self.gauge.free_above(Watermark::Blobs);
+        let is_here =
+            self.blobs.verify(blob.digest).await || (has_space() && self.fetch(blob).await?.1);
+        is_here.then_some(()).ok_or(Unavailable::Blob(blob.digest))
     }
 
-    async fn fetch(&self, blob: Blob) -> Result<Bytes, Unavailable> {
+    /// A blob's bytes from a peer, and whether this node had the space to keep them.
+    async fn fetch(&self, blob: Blob) -> Result<(Bytes, bool), Unavailable> {
         let content = self.download(self.peers.all(), &Request::Blob(blob.digest), blob).await;
         let content = content.ok_or(Unavailable::Blob(blob.digest))?;
         let bytes = content.bytes().clone();
         // No verdict vouches for this copy, so it stays only while it is needed.
-        self.blobs.put(content, LeaseTime::default()).await?;
-        Ok(bytes)
+        Ok((bytes, self.put_if_space(content, LeaseTime::default()).await?))
     }
 
     /// The first answer from `peers` that has the expected digest.

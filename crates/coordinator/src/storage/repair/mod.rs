@@ -15,7 +15,7 @@ use std::{collections::BTreeSet, future::pending, sync::Arc};
 
 use coppice_market::{Blob, LeaseTime};
 use coppice_proof::Digest;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use tokio::task::JoinSet;
 
 pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
@@ -99,6 +99,7 @@ impl Upkeep {
         tasks.spawn(async move {
             let chores = async {
                 let _stopped = futures::try_join!(
+                    storage.gauge.run().map(Ok),
                     storage.archive(),
                     storage.reconcile(),
                     storage.mend_missing(),

@@ -7,7 +7,7 @@ use coppice_proof::Digest;
 use tokio::time::sleep;
 
 use super::Stage;
-use crate::storage::{Stopped, Storage, history::Excerpt, peers::Request};
+use crate::storage::{Stopped, Storage, Watermark, history::Excerpt, peers::Request};
 
 const ROUND: Duration = Duration::from_millis(500);
 
@@ -21,7 +21,7 @@ impl Storage {
                 let repair = self.repair.lock();
                 (repair.skips, repair.stage)
             };
-            if stage == Stage::Reconciling {
+            if stage == Stage::Reconciling && !self.gauge.is_below(Watermark::History) {
                 let has_no_gaps = self.fill_gaps().await?;
                 let has_no_backlog = self.work_off_backlog().await?;
                 // This node is about to count as a holder of what it copied.
@@ -52,7 +52,10 @@ impl Storage {
                 }
             }
             // A damaged table may be dropping what it is given.
-            if !has_progressed || self.history.is_damaged() {
+            if !has_progressed
+                || self.history.is_damaged()
+                || self.gauge.is_below(Watermark::History)
+            {
                 return Ok(coverage.gaps.is_empty());
             }
         }

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::{Needs, Stage};
 use crate::machine::disk::DiskFailure;
-use crate::storage::{Stopped, Storage};
+use crate::storage::{Stopped, Storage, Watermark};
 
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const MENDED_AT_ONCE: usize = 64;
@@ -30,7 +30,7 @@ impl Storage {
             self.note_absences(skips, &needs.blobs);
             needs.blobs.extend(self.pins.lock().values().flat_map(|pin| &pin.blobs));
             self.release_inherited(skips);
-            self.blobs.sweep(&needs).await?;
+            self.blobs.sweep(&needs, &self.gauge).await?;
             let health = self.health();
             match (mem::replace(&mut was_whole, health.is_whole()), health.is_whole()) {
                 (false, true) => tracing::info!("this node's data is whole"),
@@ -71,6 +71,9 @@ impl Storage {
     pub(super) async fn mend_missing(&self) -> Result<(), Stopped> {
         loop {
             self.surveyed.notified().await;
+            if self.gauge.is_below(Watermark::Blobs) {
+                continue;
+            }
             let missing = self.repair.lock().missing_blobs.clone();
             let mends = stream::iter(self.blobs.doubtful(&missing)).map(|blob| async move {
                 self.is_wanted(blob) && self.mend(blob).await.is_err() && self.is_wanted(blob)

@@ -7,7 +7,7 @@
 
 use coppice_proof::Address;
 
-use crate::{Amount, Instruction, Market, Pot};
+use crate::{Amount, Instruction, Market, Pot, Space};
 
 /// How many orders an account may give before it pays to stake or to name a hot key.
 const FREE_ORDERS: u64 = 16;
@@ -15,18 +15,28 @@ const FREE_ORDERS: u64 = 16;
 impl Market {
     /// What `instruction` would burn from the account's balance, if it were its next order.
     pub(super) fn order_fee(&self, account: Address, instruction: &Instruction) -> Amount {
-        let is_free = match instruction {
-            // A faucet's money is worthless, and a registration has a fee of its own.
-            Instruction::Faucet | Instruction::Register(_) => true,
-            Instruction::Transfer { .. } => false,
+        // A faucet's money is worthless, and a registration has a fee of its own.
+        let is_free = matches!(instruction, Instruction::Faucet | Instruction::Register(_))
+            || self.is_free_upkeep(account, instruction);
+        if is_free { Amount::ZERO } else { self.rules.order_fee }
+    }
+
+    /// The disk space that a majority must have for `instruction`. Provers need their free orders
+    /// to finish the open batches, and no money buys more of those.
+    pub(super) fn space_for_order(&self, account: Address, instruction: &Instruction) -> Space {
+        if self.is_free_upkeep(account, instruction) { Space::Short } else { Space::Ample }
+    }
+
+    fn is_free_upkeep(&self, account: Address, instruction: &Instruction) -> bool {
+        match instruction {
+            Instruction::Faucet | Instruction::Register(_) | Instruction::Transfer { .. } => false,
             Instruction::Stake(_)
             | Instruction::Unbond(_)
             | Instruction::Withdraw(_)
             | Instruction::Authorize(_) => {
                 self.is_a_way_out(account, instruction) || self.has_a_free_order(account)
             }
-        };
-        if is_free { Amount::ZERO } else { self.rules.order_fee }
+        }
     }
 
     /// An empty balance must never trap stake, or keep a stolen key in power. None of these can be

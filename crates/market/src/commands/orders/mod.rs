@@ -47,7 +47,9 @@ impl Market {
             _ => Amount::ZERO,
         };
         self.ledger.check_balance_for_both(account, spent, fee)?;
-        Ok((fee, self.check_instruction(account, instruction)?))
+        let movement = self.check_instruction(account, instruction)?;
+        self.check_space(self.space_for_order(account, instruction))?;
+        Ok((fee, movement))
     }
 
     fn check_instruction(

@@ -1,0 +1,120 @@
+//! Disk space for the batches that this node has voted for, and that the log has not yet accepted.
+//!
+//! A vote reserves all that its batch would ever store. `capacity` is the space that is neither
+//! used nor reserved by accepted batches, so uncommitted ones do not lower it.
+//!
+//! | a batch of `bytes` gets a vote if | so that |
+//! |---|---|
+//! | its operator's open batches + 2 × `bytes` ≤ `capacity` | no operator takes the last space |
+//! | its operator's other uncommitted ones are none, or with it ≤ `capacity` / 4 | one account leaves room |
+//! | all uncommitted ones, with it, ≤ `capacity` / 2 | many accounts leave room |
+//!
+//! The first rule is the dynamic threshold of shared-memory switches (Choudhury and Hahne, 1998).
+//! Names are cheap, so many accounts may reach the last limit together. The other half of `capacity`
+//! is therefore for accounts with *credit*, which only a batch that was paid for gives, and a batch
+//! that was not takes away.
+
+use std::collections::BTreeMap;
+
+use coppice_market::LeaseTime;
+use coppice_proof::{Address, BatchId, Digest};
+
+/// An account's credit is so many times its largest accepted batch, as in TCP's slow start.
+const CREDIT_FACTOR: u64 = 2;
+
+#[derive(Default)]
+pub(crate) struct Reservations {
+    /// By the digest of the request.
+    votes: BTreeMap<Digest, Reservation>,
+    credits: BTreeMap<Address, u64>,
+}
+
+pub(crate) struct Reservation {
+    pub(crate) account: Address,
+    pub(crate) batch: BatchId,
+    /// See [`coppice_market::Rules::space_for_batch`].
+    pub(crate) bytes: u64,
+    /// How many of them are on the disk already.
+    pub(crate) stored: u64,
+    pub(crate) expires_at: LeaseTime,
+}
+
+/// Why a batch gets no vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Denial {
+    /// It would not fit even if nothing else were uncommitted.
+    NoSpace,
+    /// It has to wait for other uncommitted batches.
+    AtCap,
+}
+
+impl Reservations {
+    /// Reserves space for a request. The disk has `spare` bytes beyond what accepted batches have
+    /// reserved, and those of this account have `taken` so many.
+    pub(crate) fn reserve(
+        &mut self,
+        request: Digest,
+        new: Reservation,
+        spare: u64,
+        taken: u64,
+    ) -> Result<(), Denial> {
+        if let Some(earlier) = self.votes.get_mut(&request) {
+            earlier.expires_at = new.expires_at;
+            return Ok(());
+        }
+        let capacity = spare + self.votes.values().map(|vote| vote.stored).sum::<u64>();
+        if taken.saturating_add(new.bytes.saturating_mul(2)) > capacity {
+            return Err(Denial::NoSpace);
+        }
+        let own = self.votes.values().filter(|vote| vote.account == new.account);
+        let own = own.map(|vote| vote.bytes).sum::<u64>() + new.bytes;
+        let all = self.bytes() + new.bytes;
+        let has_credit = self.credits.get(&new.account).is_some_and(|credit| own <= *credit);
+        let is_within_shares = (own == new.bytes || own <= capacity / 4) && all <= capacity / 2;
+        if !(is_within_shares || has_credit && all <= capacity) {
+            return Err(Denial::AtCap);
+        }
+        self.votes.insert(request, new);
+        Ok(())
+    }
+
+    /// Notes that so many `bytes` of a request are on the disk, and no longer count as free.
+    pub(crate) fn note_stored(&mut self, request: Digest, bytes: u64) {
+        self.votes.entry(request).and_modify(|vote| vote.stored = bytes);
+    }
+
+    /// The bytes of all reservations.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.votes.values().map(|vote| vote.bytes).sum()
+    }
+
+    /// The log has accepted `request` as `batch`, for which the market now reserves `bytes`. Returns
+    /// the other requests for that batch, whose votes can never count.
+    pub(super) fn accept(
+        &mut self,
+        request: Digest,
+        account: Address,
+        batch: BatchId,
+        bytes: u64,
+    ) -> Vec<Digest> {
+        self.votes.remove(&request);
+        let rivals = self.forfeit(|vote| vote.batch == batch);
+        let credit = self.credits.entry(account).or_default();
+        *credit = bytes.saturating_mul(CREDIT_FACTOR).max(*credit);
+        rivals
+    }
+
+    /// Ends the reservations whose votes have expired.
+    pub(crate) fn expire(&mut self, now: LeaseTime) {
+        self.forfeit(|vote| vote.expires_at < now);
+    }
+
+    fn forfeit(&mut self, is_over: impl Fn(&Reservation) -> bool) -> Vec<Digest> {
+        let over = self.votes.extract_if(.., |_, vote| is_over(vote));
+        let charge = |(request, vote): (Digest, Reservation)| {
+            self.credits.entry(vote.account).and_modify(|it| *it = it.saturating_sub(vote.bytes));
+            request
+        };
+        over.map(charge).collect()
+    }
+}

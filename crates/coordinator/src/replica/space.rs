@@ -1,0 +1,37 @@
+//! What this node's disk has space for, given what the market has promised.
+
+use coppice_market::{Market, Space};
+
+use super::Replica;
+use crate::storage::{Gauge, Watermark};
+
+/// The bytes that are left for new batches and orders.
+pub(crate) fn spare_bytes(gauge: &Gauge, market: &Market) -> u64 {
+    gauge.free_above(Watermark::NewWork).saturating_sub(market.space_reserved())
+}
+
+/// The state that this node reports to the market.
+pub(crate) fn space(gauge: &Gauge, market: &Market) -> Space {
+    if gauge.is_below(Watermark::Blobs) {
+        Space::Full
+    } else if spare_bytes(gauge, market) == 0 {
+        Space::Short
+    } else {
+        Space::Ample
+    }
+}
+
+impl Replica {
+    /// The state that the market last heard of from this node.
+    pub(crate) fn reported_space(&self, market: &Market) -> Space {
+        market.coordinator(self.own).unwrap_or_default().workload.space
+    }
+
+    /// Whether to leave an entry's history to the others, and copy it from them later. Those who
+    /// may do so are named by the market's state at that entry, so they are always a minority.
+    pub(super) fn skips_history(&self, gauge: &Gauge, market: &Market) -> bool {
+        gauge.is_below(Watermark::History)
+            && self.reported_space(market) == Space::Full
+            && market.space() > Space::Full
+    }
+}

@@ -1,0 +1,77 @@
+//! Whether a batch that has passed its check gets this node's vote, and with it disk space.
+//!
+//! Nothing of a batch is written before that, so one that is malformed or unpaid costs no disk.
+
+use coppice_market::{BatchFinding, Market, Preview, Refusal, Signed, Submission};
+use coppice_protocol::log::Finding;
+
+use super::{Case, Examiner};
+use crate::replica::{Denial, Opinion, Reservation, spare_bytes};
+
+impl Examiner {
+    /// This node's opinion of a batch, given what its check came to, if anything.
+    pub(super) async fn vote(
+        &self,
+        case: &Case,
+        signed: &Signed<Submission>,
+        checked: Option<Opinion>,
+    ) -> Option<Opinion> {
+        let decide = |market: &Market| {
+            let opinion = match (market.preview_submission(signed), checked) {
+                (Ok(Preview::Vet(_)), Some(Opinion::Found(Finding::Batch(finding)))) => {
+                    self.reserve(case, signed, finding, market)
+                }
+                (Ok(Preview::Vet(_)), checked) => checked,
+                // It is too late for a verdict, but keeping the bytes saves fetching them again.
+                (Ok(Preview::Answered(_)), _) => return (None, Some(market.lease_time())),
+                (Err(_), _) => None,
+            };
+            let keep_until =
+                matches!(opinion, Some(Opinion::Found(_))).then(|| market.lease_time());
+            (opinion, keep_until)
+        };
+        let (opinion, keep_until) = self.replica.look(decide).await;
+        if let Some(keep_until) = keep_until {
+            self.store(case, keep_until).await?;
+            self.replica.reservations.lock().note_stored(signed.digest, signed.request.data.size);
+        }
+        opinion
+    }
+
+    fn reserve(
+        &self,
+        case: &Case,
+        signed: &Signed<Submission>,
+        finding: Box<BatchFinding>,
+        market: &Market,
+    ) -> Option<Opinion> {
+        if let Err(refusal) = market.check_batch_funds(signed, &finding) {
+            let Refusal::InsufficientFunds { needed, .. } = refusal else { return None };
+            return Some(Opinion::Unpaid(needed));
+        }
+        let (Submission { batch, data, .. }, rules) = (signed.request, market.rules());
+        let reservation = Reservation {
+            account: signed.account,
+            batch,
+            bytes: rules.space_for_batch(&finding.profile, data.size),
+            stored: 0,
+            expires_at: market.lease_time() + rules.verdict_lifetime,
+        };
+        let taken = market.space_taken_by(signed.account);
+        let mut reservations = self.replica.reservations.lock();
+        let spare = spare_bytes(&self.storage.gauge, market);
+        let reserved = reservations.reserve(signed.digest, reservation, spare, taken);
+        drop(reservations);
+        match reserved {
+            Ok(()) => {
+                self.replica.holdings.lock().keep(&case.request, data, market)?;
+                Some(Opinion::Found(Finding::Batch(finding)))
+            }
+            Err(Denial::NoSpace) => {
+                self.replica.activity.note_no_space();
+                Some(Opinion::NoSpace)
+            }
+            Err(Denial::AtCap) => None,
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! What the market does while the coordinators are short of disk space.
+
+use coppice_market::Instruction::*;
+use coppice_market::*;
+
+use crate::world::*;
+
+fn report(world: &mut World, coordinators: &[coppice_proof::Address], space: Space) {
+    let workload = Workload { space, ..Workload::idle(LeaseTime(u64::MAX)) };
+    world.workloads = coordinators.iter().map(|it| (*it, workload)).collect();
+    world.wait(Span::seconds(1));
+}
+
+#[test]
+fn it_takes_a_majority_to_refuse_for_lack_of_space() {
+    let mut world = World::new(Policy::Timeout, 1);
+    let transfer = Transfer { to: STRANGER, amount: Amount(1) };
+    report(&mut world, &COORDINATORS[..2], Space::Full);
+    let admitted = world.submit(kestrel(0)).unwrap();
+    world.order(BEN, transfer.clone()).unwrap();
+
+    report(&mut world, &COORDINATORS[..3], Space::Short);
+    assert_eq!(world.submit(kestrel(1)), Err(Refusal::OUT_OF_SPACE));
+    assert_eq!(world.submit(kestrel(0)), Ok(admitted), "a repeat still gets its answer");
+    for instruction in [transfer.clone(), Register(registration("tern".parse().unwrap(), 1))] {
+        assert_eq!(world.order(BEN, instruction), Err(Refusal::OUT_OF_SPACE));
+    }
+    world.join(ADA, 1);
+
+    report(&mut world, &COORDINATORS[..3], Space::Full);
+    assert_eq!(world.order(BEN, Stake(STAKE)), Err(Refusal::OUT_OF_SPACE));
+
+    report(&mut world, &[], Space::Ample);
+    world.submit(kestrel(1)).unwrap();
+    world.order(BEN, transfer).unwrap();
+}
