@@ -192,3 +192,20 @@ async fn a_frozen_peer_does_not_keep_a_reader_from_a_proof_with_one_part_missing
     batch.check_on(&world, 0).await;
     assert!(asked.elapsed() < Duration::from_millis(200));
 }
+
+#[tokio::test(start_paused = true)]
+async fn lost_requests_for_many_short_final_proofs_hold_up_repair_for_one_short_timeout() {
+    let mut world = World::of(3).await;
+    for batch in (0..16).map(Batch::prove) {
+        batch.vet(&world, &[0, 1, 2]).await;
+        world.commit(batch.finality());
+    }
+    wait(RETENTION + 10).await;
+    world.set_conduct(&[0, 1], Conduct::LosesFinalProofs);
+    world.wipe(2).await;
+    wait(3).await;
+    world.set_conduct(&[0, 1], Conduct::Answers);
+
+    wait(12).await;
+    assert!(world.node(2).health().is_whole());
+}

@@ -25,6 +25,8 @@ pub(crate) enum Conduct {
     Answers,
     Unreachable,
     Frozen,
+    /// Never answers a request for the bytes of a final proof.
+    LosesFinalProofs,
     /// Changes the last byte of every answer.
     Garbles,
     /// Has every payment to the first account go to another.
@@ -208,6 +210,8 @@ impl Peers for Link {
             Conduct::Answers => Some(storage.answer_peer(request).await),
             Conduct::Unreachable => None,
             Conduct::Frozen => pending().await,
+            Conduct::LosesFinalProofs if request[0] == 1 => pending().await,
+            Conduct::LosesFinalProofs => Some(storage.answer_peer(request).await),
             Conduct::Embezzles => {
                 let mut answer = storage.answer_peer(request).await.to_vec();
                 while let Some(place) = answer.windows(20).position(|it| it == address(1).0) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_market::{BatchRecord, Blob, ProvedBatch};
-use coppice_proof::{BatchId, CheckError, Digest, Transactions};
+use coppice_proof::{BatchId, CheckError, Part, Transactions};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Keepsake;
@@ -11,11 +11,9 @@ use crate::storage::{
 };
 
 const PARTS_READ_AT_ONCE: usize = 32;
-/// How long a final proof is taken to be when judging whether a peer is slow to send it.
-const TYPICAL_BYTES: u64 = 1 << 20;
 
 impl Storage {
-    /// A keepsake's bytes, of which this node then has a copy. A batch that is not final has none.
+    /// A keepsake's bytes, which this node then keeps if it has space. A batch that is not final has none.
     pub(super) async fn obtain(&self, keepsake: Keepsake) -> Result<Option<Bytes>, Unavailable> {
         let _turn = self.archiving.lock(keepsake).await;
         if let Some(bytes) = self.kept(keepsake).await? {
@@ -52,11 +50,11 @@ impl Storage {
         let blobs = blobs_of(&proved);
         let lacks_most = self.blobs.doubtful(&blobs).len() > blobs.len() / 2;
         let keepsake = Keepsake::FinalProof(batch);
-        let request = Request::KeepsakeDigest(keepsake);
+        let (request, size) = (Request::KeepsakeDigest(keepsake), self.final_proof_bytes(&proved));
         // The first peer to hold a fresh proof may have made it up, so assembly beats a sole copy.
         if lacks_most
             && let Some(Word::Seconded(digest)) = self.peers.corroborate(&request).await
-            && let Some(copy) = self.copy(keepsake, digest).await
+            && let Some(copy) = self.copy(keepsake, Blob { digest, size }).await
         {
             return Ok(Some(copy));
         }
@@ -65,14 +63,24 @@ impl Storage {
             Err(failure) => failure,
         };
         let Some(word) = self.peers.corroborate(&request).await else { return Err(failure) };
-        self.copy(keepsake, word.into_inner()).await.ok_or(failure).map(Some)
+        self.copy(keepsake, Blob { digest: word.into_inner(), size }).await.ok_or(failure).map(Some)
+    }
+
+    /// The length of a batch's final proof, which sets the timeout for a peer to send it.
+    fn final_proof_bytes(&self, ProvedBatch { profile, proofs, .. }: &ProvedBatch) -> u64 {
+        let system = self.settings.systems.get(profile.system);
+        let parts = system.map(|system| system.parts(profile)).unwrap_or_default();
+        let bytes = |part: &Part| {
+            let slot = profile.depth.slot(part.position).expect("a part is in the tree");
+            proofs[slot].blob.size.min(part.prefix as u64)
+        };
+        parts.iter().map(bytes).sum()
     }
 
     /// The batch's data may be gone, and with it the means to check a proof. Assembly is a pure
-    /// function though, so the peers can vouch for its `digest`.
-    async fn copy(&self, keepsake: Keepsake, digest: Digest) -> Option<Bytes> {
-        let (request, expected) =
-            (Request::Keepsake(keepsake), Blob { digest, size: TYPICAL_BYTES });
+    /// function though, so the peers can vouch for its digest.
+    async fn copy(&self, keepsake: Keepsake, expected: Blob) -> Option<Bytes> {
+        let request = Request::Keepsake(keepsake);
         self.download(self.peers.all(), &request, expected).await.map(Content::into_bytes)
     }
 
