@@ -48,6 +48,7 @@ pub(crate) struct Ailments {
     pub(crate) outages: u32,
     pub(crate) pauses: u32,
     pub(crate) full_disks: u32,
+    pub(crate) short_disks: u32,
     pub(crate) sync_delay: Duration,
 }
 
@@ -72,6 +73,8 @@ pub(crate) struct Host {
     has_served: bool,
     /// It has been in service since the machine last rebooted or was given other disks.
     has_served_since_reboot: bool,
+    /// A write may have failed with no warning since it last started.
+    has_had_full_disk: bool,
     /// The members that its operator names to it, since the founders may all have left.
     pub(crate) introductions: BTreeMap<Address, String>,
     ailments: Ailments,
@@ -100,6 +103,7 @@ impl Host {
             has_served: false,
             has_served_since_reboot: false,
             tmpfs: SimulatedMemory::default(),
+            has_had_full_disk: false,
             introductions: BTreeMap::new(),
             ailments: Ailments::default(),
             skew: Arc::default(),
@@ -156,7 +160,8 @@ impl Host {
         let Some(exit) = exit else { return Ok(()) };
         self.kill();
         self.restarts_at = now + RESTART_PAUSE;
-        exit.or_else(|error| is_for_want_of_room(&error).then_some(()).ok_or(error))
+        let is_excused = |error: &_| self.has_had_full_disk && is_for_want_of_room(error);
+        exit.or_else(|error| is_excused(&error).then_some(()).ok_or(error))
     }
 
     /// Starts or ends a fault.
@@ -167,6 +172,10 @@ impl Host {
         log.set_full(is_full);
         log.set_sync_time(sync_time);
         storage.with(|disk| (disk.is_full, disk.sync_delay) = (is_full, sync_time));
+        self.has_had_full_disk |= is_full;
+        if self.ailments.short_disks == 0 {
+            storage.with(|disk| disk.size = None);
+        }
     }
 
     pub(crate) fn step_clock(&self, milliseconds: i64) {
@@ -222,6 +231,7 @@ impl Host {
     fn boot(&mut self, now: Duration) -> Process<Result<(), NodeError>> {
         self.network.switch_on(self.place());
         self.stop = CancellationToken::new();
+        self.has_had_full_disk = self.ailments.full_disks > 0;
         let (plot, network, place) = (self.plot.clone(), self.network.clone(), self.place());
         let (key, stop) = (plot.keys[self.number].clone(), self.stop.clone());
         let (log, storage) = (self.disks.log.clone(), self.disks.storage.clone());

@@ -13,7 +13,7 @@ use coppice_protocol::{GenesisFile, Key, Member};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::clients::{abandons, transfers};
+use crate::clients::{abandons, pauper, transfers};
 
 /// How long rollups seal and faults strike.
 pub(crate) const CHAOS: Duration = Duration::from_secs(60);
@@ -57,6 +57,7 @@ impl Plot {
         let mut genesis = stage.genesis("simulation", rules(draws));
         genesis.coordinators = (0..size as usize).map(|it| member(it, &keys[it])).collect();
         genesis.balances.extend(transfers::funds(seed).chain(abandons::funds(seed)));
+        genesis.balances.extend([pauper::funds(seed, &genesis.rules)]);
 
         let settings = Settings {
             retention: Duration::from_secs(pick(draws, [0, 2, 10])),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use coppice_client::{Client, Signer};
+use coppice_client::{Client, Error, Signer};
 use coppice_lab::cast::{Draws, Seed};
 use coppice_lab::live::Clock;
 use coppice_market::{
@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt};
 use rand::Rng;
 use tokio::time::sleep;
 
-use super::SETTLING_INTERVAL;
+use super::{SETTLING_INTERVAL, until_there_is_space};
 use crate::log_watch;
 use crate::plot::{CHAOS, Plot};
 
@@ -47,7 +47,8 @@ pub(super) async fn operate(plot: &Plot, nodes: &[Client], clock: Clock) -> Resu
     let (next, draws) = (BatchId::new(terms.name, Sequence(0)), plot.seed.draws("abandons", 1));
     let (chain, abandoned, abandons) = Default::default();
     let mut operator = Operator { plot, nodes, terms, draws, next, chain, abandoned, abandons };
-    operator.signer().order(Instruction::Register(operator.terms.clone())).await?;
+    let (signer, register) = (operator.signer(), Instruction::Register(operator.terms.clone()));
+    until_there_is_space(|| signer.order(register.clone())).await?;
     while clock.now() < CHAOS {
         for _ in 0..operator.draws.random_range(1..=2) {
             operator.submit().await?;
@@ -94,7 +95,7 @@ impl<'a> Operator<'a> {
         let (batch, last) = (self.next, self.chain.last().map_or(self.terms.start, |it| it.end));
         let admission = match self.signer().submit_from(rewind, batch, &data(batch)?, NOW).await {
             // A copy of the refused request may yet succeed, so the same one has to be sent again.
-            Err(error) if error.is(RefusalCode::BacklogFull) => self.insist(rewind).await?,
+            Err(error) if says_to_wait(&error) => self.insist(rewind).await?,
             answer => answer.with_context(|| format!("{batch} was refused"))?,
         };
         let start = rewind.map_or(last, |rewind| rewind.state);
@@ -111,7 +112,7 @@ impl<'a> Operator<'a> {
         loop {
             sleep(SETTLING_INTERVAL).await;
             match self.signer().submit_from(rewind, self.next, &data(self.next)?, NOW).await {
-                Err(error) if error.is(RefusalCode::BacklogFull) => {}
+                Err(error) if says_to_wait(&error) => {}
                 answer => return Ok(answer?),
             }
         }
@@ -207,6 +208,10 @@ impl<'a> Operator<'a> {
         }
         Ok(())
     }
+}
+
+fn says_to_wait(error: &Error) -> bool {
+    error.is(RefusalCode::BacklogFull) || error.is(RefusalCode::OutOfSpace)
 }
 
 /// The same in every epoch, so that only the epoch tells a batch from the one that it replaces.

@@ -2,6 +2,7 @@
 
 pub(crate) mod abandons;
 pub(crate) mod administrator;
+pub(crate) mod pauper;
 pub(crate) mod transfers;
 
 use std::convert::Infallible;
@@ -9,12 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use coppice_client::{Client, Dial};
+use coppice_client::{Client, Dial, Error};
 use coppice_lab::drill::Auditor;
 use coppice_lab::history::{Fact, Observation};
 use coppice_lab::live::fleet::life_of;
 use coppice_lab::live::operator::Operator;
 use coppice_lab::live::{Clock, Recorder};
+use coppice_market::RefusalCode;
 use coppice_proof::{BatchId, Digest, Sequence};
 use coppice_protocol::LedgerQuery;
 use futures::TryStreamExt;
@@ -91,18 +93,20 @@ impl Play {
     async fn trade(&self, readers: &[Client]) -> Result<()> {
         let Self { plot, recorder, .. } = self;
         let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
-            let operator =
-                Operator::open(&plot.stage, rollup, connect(plot, &self.network, number)).await?;
+            let client = connect(plot, &self.network, number);
+            let open = || Operator::open(&plot.stage, rollup, client.clone());
+            let operator = until_there_is_space(open).await?;
             let (work, checked) = (operator.operate(recorder), watch::Sender::new(0));
             operator.read_during(work, readers, &checked, recorder).await?;
             let batch = move |number| BatchId::new(rollup.name, Sequence(number));
             let batches = 0..*checked.borrow();
             anyhow::Ok(batches.map(batch))
         });
-        let (batches, (), ()) = futures::try_join!(
+        let (batches, ..) = futures::try_join!(
             try_join_all(rollups),
             transfers::pay_around(plot, readers, recorder),
-            abandons::operate(plot, readers, recorder.clock)
+            abandons::operate(plot, readers, recorder.clock),
+            pauper::submit_unpaid(plot, &readers[0], recorder)
         )?;
         recorder.record(Fact::ProbeStopped);
         while readers[0].market().await?.headroom.busy_slots > 0 {
@@ -122,6 +126,21 @@ impl Play {
             self.recorder.record(Fact::ProofChecked { batch, result });
         }
         Ok(())
+    }
+}
+
+/// Sends a request again for as long as the coordinators have no disk space for it.
+async fn until_there_is_space<T, E: Into<anyhow::Error>, Answer: Future<Output = Result<T, E>>>(
+    send: impl Fn() -> Answer,
+) -> Result<T> {
+    let lacks_space = |refusal: &Error| refusal.is(RefusalCode::OutOfSpace);
+    loop {
+        match send().await.map_err(Into::into) {
+            Err(error) if error.downcast_ref().is_some_and(lacks_space) => {
+                sleep(SETTLING_INTERVAL).await
+            }
+            answer => return answer,
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use rand::Rng;
 use tokio::time::sleep;
 
+use super::until_there_is_space;
 use crate::plot::{CHAOS, Plot};
 
 const PAYERS: u64 = 3;
@@ -38,7 +39,9 @@ async fn pay(payer: u64, plot: &Plot, nodes: &[Client], recorder: &Recorder) -> 
         let [writer, reader] = [(); 2].map(|()| &nodes[draws.random_range(0..nodes.len())]);
         let order = Order { nonce, instruction: Instruction::Transfer { to, amount: Amount(1) } };
         let request = SignedRequest::new(&key, network, account, order);
-        let receipt = writer.send(&request).await.context("a sound payment was refused")?;
+        let receipt = until_there_is_space(|| writer.send(&request))
+            .await
+            .context("a sound payment was refused")?;
         recorder.record(Fact::Probed { account, nonce });
 
         let next = reader.account(account).await?.next_nonce;

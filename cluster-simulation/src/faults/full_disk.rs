@@ -1,4 +1,4 @@
-//! Writes fail. The node must stop without acknowledging them, however often it is restarted.
+//! Writes fail with no warning. The node must stop without acknowledging them, however often it is restarted.
 
 use super::Strike;
 use super::strike::DISTURBANCE;

@@ -15,6 +15,7 @@ mod pause;
 mod restart;
 mod rollback;
 mod rot;
+mod short_disk;
 mod skew;
 mod slow_disk;
 mod strike;
@@ -47,9 +48,9 @@ macro_rules! faults {
 }
 
 /// Those that are listed twice are drawn twice as often.
-const FAULTS: [(&str, Fault); 18] = faults![
+const FAULTS: [(&str, Fault); 19] = faults![
     crash, crash, full_disk, loss, membership, membership, one_way, partition, partition, pause,
-    restart, rollback, rollback, rot, skew, slow_disk, wipe, wipe
+    restart, rollback, rollback, rot, short_disk, skew, slow_disk, wipe, wipe
 ];
 
 /// The faults of one run that have yet to end.
