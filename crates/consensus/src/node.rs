@@ -74,7 +74,7 @@ impl Node {
             let vote = self.found_on_disk.vote.max(self.saved_vote());
             return Ok(Report { vote, has_lost_data, ..self.found_on_disk.clone() });
         };
-        let boot = self.boot();
+        let (boot, log) = (self.boot(), self.log.clone());
         let report = raft.with_raft_state(move |state| Report {
             boot,
             vote: Some(state.vote_ref().leader_id),
@@ -83,6 +83,7 @@ impl Node {
                 state.membership_state.effective(),
                 state.membership_state.committed(),
             ),
+            is_roster_synced: log.has_synced(*state.membership_state.effective().log_id()),
             leading: state.server_state.is_leader(),
             has_lost_data,
         });

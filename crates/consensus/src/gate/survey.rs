@@ -51,6 +51,8 @@ pub(crate) struct Report {
     pub(crate) last: Option<LogId>,
     /// The last membership in its log, which only an empty disk lacks.
     pub(crate) roster: Option<Roster>,
+    /// Whether that membership would outlast a restart of its process.
+    pub(crate) is_roster_synced: bool,
     pub(crate) leading: bool,
     /// It started on an empty disk or one behind its watermark, and has not caught up.
     pub(crate) has_lost_data: bool,
@@ -83,6 +85,7 @@ impl Report {
             vote: summary.vote.map(|vote| vote.leader_id),
             last: summary.last.max(last_log_id),
             roster: Roster::of(&last_membership, &before),
+            is_roster_synced: true,
             leading: false,
             has_lost_data: false,
         })
@@ -154,11 +157,13 @@ pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Res
     let newest = newest_roster(latest).ok_or_else(empty)?;
     let steady = steady(earlier, latest);
 
-    // Until a majority holds the newest membership, a node that it drops could still be elected. One
+    // Until a majority has synced the newest membership, a node that it drops could be elected. One
     // that an earlier, committed membership dropped could not, whoever has yet to hear of that.
     let drops_nobody = newest.former.keys().all(|id| newest.members.contains_key(id));
-    let holds_newest =
-        |report: &Report| report.roster.as_ref().is_some_and(|held| held.entry == newest.entry);
+    let holds_newest = |report: &Report| {
+        report.is_roster_synced
+            && report.roster.as_ref().is_some_and(|held| held.entry == newest.entry)
+    };
     let established = drops_nobody || newest.has_majority(latest, holds_newest);
     let earlier_members = rosters().map(|roster| &roster.members).chain([&newest.former]);
     let in_force = earlier_members.filter(|_| !established).chain([&newest.members]);

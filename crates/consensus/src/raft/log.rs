@@ -72,6 +72,10 @@ impl Log {
         _ = self.written.subscribe().wait_for(|last| *last >= entry).await;
     }
 
+    pub(crate) fn has_synced(&self, entry: Option<LogId>) -> bool {
+        *self.synced.borrow() >= entry
+    }
+
     pub(crate) async fn synced_through(&self, entry: Option<LogId>) {
         _ = self.synced.subscribe().wait_for(|last| *last >= entry).await;
     }

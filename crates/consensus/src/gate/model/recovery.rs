@@ -53,6 +53,7 @@ pub(super) struct Answer {
     pub(super) vote: Ballot,
     end: End,
     stage: (u8, End),
+    is_stage_unsynced: bool,
     leading: bool,
 }
 
@@ -242,6 +243,8 @@ impl Node {
             vote: self.vote,
             end: self.end(),
             stage: (self.stage(), self.stage_start()),
+            is_stage_unsynced: matches!(self.role, Role::Leader { matched, .. }
+                if matched[usize::from(self.vote.1)] < self.stage_start().1),
             leading: matches!(self.role, Role::Leader { .. }),
         }
     }
@@ -276,6 +279,7 @@ impl Answer {
                 voters: membership.voters.map(|voters| ids(voters).collect()).into(),
                 members: members(membership.members),
             }),
+            is_roster_synced: !self.is_stage_unsynced,
             leading: self.leading,
             has_lost_data: self.stage.1 == End::default(),
         }

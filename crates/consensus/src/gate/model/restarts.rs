@@ -1,8 +1,8 @@
 //! Processes that restart on machines that stay up, judged by the real [`Freshness::of`].
 
-use super::raft::{Node, World};
-use super::recovery::{Phase, leader_id, log_id};
-use super::{Budget, Design, LOST_DISK, REPLACING, Shape, THREE, explore};
+use super::raft::{Node, RaftStep, World};
+use super::recovery::{Phase, RecoveryStep, leader_id, log_id};
+use super::{Budget, Cluster, Design, LOST_DISK, Model, REPLACING, Shape, Step, THREE, explore};
 use crate::gate::{Floor, Freshness};
 
 impl World {
@@ -58,4 +58,24 @@ fn the_watermark_survives_restarts_and_a_lost_disk() {
 fn the_watermark_survives_a_restart_while_a_node_is_replaced() {
     let budget = Budget { restarts: 1, campaigns: 1, ..REPLACING };
     assert_eq!(explore(Design::Real, Shape::Replacing, budget), None);
+}
+
+/// The search took 32 million states to find this. If the survey ended, the leader could restart
+/// without the entry that drops node 0, and add its vote for node 0 to the forgotten one.
+#[test]
+fn a_leaver_is_awaited_until_a_majority_has_synced_its_removal() {
+    use Step::{Raft, Recovery};
+    let change = Raft(RaftStep::ChangeMembership(2));
+    let send = |to| Raft(RaftStep::Replicate { leader: 2, to });
+    let probe = |answered| Recovery(RecoveryStep::Probe { by: 1, answered });
+    let steps = [
+        vec![change, send(2), send(1), change, send(2), send(0), Raft(RaftStep::Campaign(0))],
+        // The leader writes the entry that drops node 0, and does not sync it.
+        vec![send(1), change, Raft(RaftStep::Vote { by: 1, candidate: 0 })],
+        vec![Recovery(RecoveryStep::LoseDisk { id: 1, keep: 3 })],
+        vec![probe(false), probe(true), probe(true), probe(false), probe(true), send(3)],
+    ];
+    let cluster = Cluster { design: Design::Real, shape: Shape::Replacing, budget: RESTART };
+    let world = cluster.replay(steps.concat());
+    assert_eq!(cluster.next_state(&world, probe(true)), None, "the survey must not end");
 }
