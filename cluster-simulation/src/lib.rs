@@ -134,6 +134,7 @@ fn note(Observation { at, fact }: &Observation, trace: bool) {
         Fact::Event { reader: 0, event } if event.change == BatchChange::Late => {
             "batch late".into()
         }
+        Fact::Abandoned { answer, .. } if answer.is_ok() => "batches abandoned".into(),
         Fact::Probed { .. } => "payment made".into(),
         _ => return,
     };

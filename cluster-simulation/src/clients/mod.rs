@@ -17,7 +17,7 @@ use coppice_lab::live::fleet::life_of;
 use coppice_lab::live::operator::Operator;
 use coppice_lab::live::{Clock, Recorder};
 use coppice_market::RefusalCode;
-use coppice_proof::{BatchId, Digest, Sequence};
+use coppice_proof::{BatchId, Digest};
 use coppice_protocol::LedgerQuery;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
@@ -98,9 +98,7 @@ impl Play {
             let operator = until_there_is_space(open).await?;
             let (work, checked) = (operator.operate(recorder), watch::Sender::new(0));
             operator.read_during(work, readers, &checked, recorder).await?;
-            let batch = move |number| BatchId::new(rollup.name, Sequence(number));
-            let batches = 0..*checked.borrow();
-            anyhow::Ok(batches.map(batch))
+            anyhow::Ok(operator.final_batches())
         });
         let (batches, ..) = futures::try_join!(
             try_join_all(rollups),

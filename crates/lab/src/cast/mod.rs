@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use outbox::{Outbox, Submission};
 pub use prover::{Prover, Visit};
 pub use rollup::Rollup;
+pub(crate) use rollup::is_poisoned;
 pub use seed::{Draws, Seed};
 
 use crate::scenario::Scenario;

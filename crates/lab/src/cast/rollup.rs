@@ -12,6 +12,14 @@ use serde::{Deserialize, Serialize};
 use super::Seed;
 use crate::scenario::{RollupGroup, Scenario};
 
+/// A transaction that starts with this poisons its leaf: the cast's provers fail it.
+const POISON: &[u8] = b"no prover can prove this";
+
+/// Whether a leaf with this `input` is poisoned.
+pub(crate) fn is_poisoned(input: &[u8]) -> bool {
+    input.windows(POISON.len()).any(|bytes| bytes[0] == POISON[0] && bytes == POISON)
+}
+
 /// A rollup of the cast.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rollup {
@@ -62,6 +70,26 @@ impl Rollup {
         (0..self.group.transactions).map(move |_| {
             let mut transaction = vec![0; draws.random_range(100..=200)];
             draws.fill_bytes(&mut transaction);
+            transaction
+        })
+    }
+
+    /// The index of the transaction that poisons the first batch under this number, if one does.
+    pub(crate) fn poison_in(&self, sequence: Sequence) -> Option<u32> {
+        let mut draws = self.seed.draws(&format!("poison of {}", self.name), sequence.0);
+        draws.random_bool(self.group.poison).then(|| draws.random_range(0..self.group.transactions))
+    }
+
+    /// The same as [`Self::transactions`], with the one at the index `poison` poisoned.
+    pub(crate) fn poisoned_transactions(
+        &self,
+        sequence: Sequence,
+        poison: Option<u32>,
+    ) -> impl Iterator<Item = Vec<u8>> + use<> {
+        (0..).zip(self.transactions(sequence)).map(move |(index, mut transaction)| {
+            if Some(index) == poison {
+                transaction[..POISON.len()].copy_from_slice(POISON);
+            }
             transaction
         })
     }

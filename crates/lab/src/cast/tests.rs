@@ -25,14 +25,38 @@ fn a_staggered_group_spreads_its_bursts_until_it_stops() {
 
 #[test]
 fn a_refused_batch_takes_the_next_seal_under_the_same_number() {
-    let mut outbox = Outbox::new(&Cast::draw(&minimal("")).rollups[0]);
-    let at = |seconds| Submission { sequence: Sequence(0), sealed: Duration::from_secs(seconds) };
+    let batch = "tern/0".parse().unwrap();
+    let mut outbox = Outbox::new(&Cast::draw(&minimal("")).rollups[0], batch);
+    let at = |seconds| Submission { batch, sealed: Duration::from_secs(seconds), poison: None };
     assert_eq!(outbox.pending(), Some(at(0)));
     assert_eq!(outbox.pending(), Some(at(0)), "no answer changes nothing");
     outbox.refused();
     assert_eq!(outbox.pending(), Some(at(30)));
     outbox.accepted();
-    assert_eq!((outbox.pending(), outbox.batches_accepted()), (None, 1));
+    assert_eq!((outbox.pending(), outbox.batches_kept()), (None, 1));
+}
+
+#[test]
+fn a_failing_batch_and_those_after_it_are_replaced_at_once_by_sound_ones() {
+    let mut rollup = Cast::draw(&minimal("")).rollups.remove(0);
+    (rollup.group.poison, rollup.group.burst) = (1.0, 3);
+    let id = |text: &str| format!("tern/{text}").parse().unwrap();
+    let mut outbox = Outbox::new(&rollup, id("0"));
+    (0..3).for_each(|_| outbox.accepted());
+    outbox.told_failing(id("2"));
+    outbox.told_failing(id("1"));
+
+    let (request, now) = (outbox.pending_abandon().unwrap(), Duration::from_secs(7));
+    assert_eq!(request.from, Sequence(1));
+    let (refund, reserved) = Default::default();
+    let receipt = coppice_market::AbandonReceipt { next: id("1@1"), count: 2, refund, reserved };
+    outbox.abandon_answered(request, Some(&receipt), now);
+    for batch in ["1@1", "2@1"].map(id) {
+        assert_eq!(outbox.pending(), Some(Submission { batch, sealed: now, poison: None }));
+        outbox.accepted();
+    }
+    assert_eq!(outbox.pending_abandon(), None, "the old batch's news does not touch the new");
+    assert!(outbox.pending().is_some_and(|next| next.poison.is_some() && next.sealed > now));
 }
 
 #[test]

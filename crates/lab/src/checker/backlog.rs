@@ -12,7 +12,7 @@ use crate::history::{Fact, Observation, Submitted};
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    finalized: BTreeMap<RollupName, Watermark>,
+    finalized: BTreeMap<RollupName, Watermark<Sequence>>,
     /// How many batches each reader of each rollup has seen final.
     readers: BTreeMap<(RollupName, u32), Sequence>,
 }

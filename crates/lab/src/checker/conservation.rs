@@ -70,6 +70,14 @@ impl Promise for Conservation {
             {
                 found.add(format!("{id} is final, but {left} is still in its escrow"));
             }
+            // Only the rewards of held leases stay, until the last of those leases has ended.
+            let reserved = record.abandonment.map(|abandonment| abandonment.reserved);
+            if let Some((&left, reserved)) = self.pots.get(&Pot::Escrow(id)).zip(reserved)
+                && left > reserved
+                && batch.seen_abandoned.is_some_and(|at| story.is_audited(at))
+            {
+                found.add(format!("{id} is abandoned, but {left} is still in its escrow"));
+            }
         }
     }
 }

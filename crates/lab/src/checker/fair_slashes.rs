@@ -1,6 +1,6 @@
 //! Only a bad proof or an expired held lease is slashed: never an unclaimed offer, a cancelled
 //! lease, a valid proof delivered before expiry, or time lost to an outage of the market. A lease
-//! that was given back is slashed only if its job was proved.
+//! that was given back is slashed only if its job was proved, and none for outlasting an abandon.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -64,6 +64,11 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
     require(!accused, "for a forgery that it never sent")?;
 
     let Some(expiry) = earliest_expiry(lease, story) else { return Ok(()) };
+    let abandoned = story.batches.get(&lease.id.job.batch).and_then(|batch| batch.seen_abandoned);
+    require(
+        abandoned.is_none_or(|seen| expiry <= seen),
+        "whose batch was abandoned before expiry",
+    )?;
     let step = story.run.timeline.length(story.run.rules.lease_clock_step);
     let outages = story.faults.outages(claimed..slashed_by.max(claimed));
     let lost: Duration = outages.map(|outage| outage.saturating_sub(step)).sum();

@@ -30,7 +30,8 @@ fn objection(
     story: &Story,
 ) -> Option<String> {
     let Story { faults, run, .. } = story;
-    let overran = record.finality.is_some_and(|finality| finality.at > record.admission.deadline);
+    let ended = record.finality.map(|it| it.at).or(record.abandonment.map(|it| it.at));
+    let overran = ended.is_some_and(|ended| ended > record.admission.deadline);
     if (overran || record.late) && batch.seen_late.is_none() {
         return Some("missed its deadline, and readers were not told".to_owned());
     }
@@ -41,7 +42,7 @@ fn objection(
     // An unanswered submission may have got in with an earlier seal than the one that was answered.
     let sealed = run.timeline.moment(record.sealed_at);
     let sealed = batch.accepted.as_ref().map_or(sealed, |(_, it)| sealed.min(it.sealed));
-    let told = batch.seen_late.or(batch.seen_final).unwrap_or(story.now);
+    let told = batch.seen_late.or(batch.seen_over()).unwrap_or(story.now);
     if !faults.time_was_true(sealed..told) {
         return None;
     }

@@ -3,6 +3,7 @@
 //! It never looks inside a coordinator, and allows either outcome for an unanswered request. One
 //! event is taken to precede another only if it was answered before the other was sent.
 
+mod abandons;
 mod backlog;
 mod conservation;
 mod coverage;
@@ -81,6 +82,7 @@ impl Checker {
             ("one_holder", Box::new(one_holder::OneHolder)),
             ("never_redone", Box::new(never_redone::NeverRedone)),
             ("never_dropped", Box::new(never_dropped::NeverDropped)),
+            ("abandons", Box::<abandons::Abandons>::default()),
             ("late_marks", Box::new(late_marks::LateMarks)),
             ("backlog", Box::<backlog::Backlog>::default()),
         ];

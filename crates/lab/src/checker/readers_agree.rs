@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{BatchChange, RollupEvent};
-use coppice_proof::{Digest, RollupName, Sequence};
+use coppice_market::{AbandonReceipt, BatchChange, RollupEvent};
+use coppice_proof::{Digest, Epoch, RollupName, Sequence};
 
 use super::{Findings, Promise};
 use crate::history::story::Story;
@@ -22,24 +22,25 @@ struct Known {
     cursors: BTreeMap<u32, u64>,
     /// The digest of the event at each cursor.
     events: BTreeMap<u64, Digest>,
-    accepted: Watermark,
-    finalized: Watermark,
+    /// An abandon lowers the count of accepted batches, and raises the epoch.
+    accepted: Watermark<(Epoch, Sequence)>,
+    finalized: Watermark<Sequence>,
 }
 
 /// A count that only grows, with the time at which some client first knew of each value.
 #[derive(Default)]
-pub(super) struct Watermark(Vec<(Duration, Sequence)>);
+pub(super) struct Watermark<T>(Vec<(Duration, T)>);
 
-impl Watermark {
-    pub(super) fn reached(&mut self, at: Duration, count: Sequence) {
+impl<T: Copy + Default + Ord> Watermark<T> {
+    pub(super) fn reached(&mut self, at: Duration, count: T) {
         if self.0.last().is_none_or(|&(_, known)| known < count) {
             self.0.push((at, count));
         }
     }
 
-    pub(super) fn known_before(&self, moment: Duration) -> Sequence {
+    pub(super) fn known_before(&self, moment: Duration) -> T {
         let earlier = &self.0[..self.0.partition_point(|&(at, _)| at < moment)];
-        earlier.last().map_or(Sequence(0), |&(_, count)| count)
+        earlier.last().map_or(T::default(), |&(_, count)| count)
     }
 }
 
@@ -53,27 +54,37 @@ impl Promise for ReadersAgree {
         match fact {
             Fact::Submitted(submitted) if submitted.answer.is_ok() => {
                 let known = self.rollups.entry(submitted.batch.rollup).or_default();
-                known.accepted.reached(at, submitted.batch.sequence.next());
+                known
+                    .accepted
+                    .reached(at, (submitted.batch.epoch, submitted.batch.sequence.next()));
+            }
+            Fact::Abandoned { from, answer } => {
+                if let Ok(AbandonReceipt { next, .. }) = **answer {
+                    let known = self.rollups.entry(from.rollup).or_default();
+                    known.accepted.reached(at, (next.epoch, next.sequence));
+                }
             }
             Fact::Event { reader, event } => {
                 let known = self.rollups.entry(event.batch.admission.batch.rollup).or_default();
                 known.streamed(at, *reader, event, found);
             }
-            &Fact::Polled { sent, rollup, next_sequence, next_final } => {
-                let known = self.rollups.entry(rollup).or_default();
-                for (watermark, told, what) in [
-                    (&mut known.accepted, next_sequence, "accepted"),
-                    (&mut known.finalized, next_final, "final"),
-                ] {
-                    let least = watermark.known_before(sent);
-                    if told < least {
-                        found.add(format!(
-                            "a read sent at {sent:.3?} found {told} of {rollup}'s batches {what}, \
-                             after a client knew of {least}"
-                        ));
-                    }
-                    watermark.reached(at, told);
+            &Fact::Polled { sent, rollup, epoch, next_sequence, next_final } => {
+                let Known { accepted, finalized, .. } = self.rollups.entry(rollup).or_default();
+                let mut stale = |told, what, least| {
+                    found.add(format!(
+                        "a read sent at {sent:.3?} found {told} of {rollup}'s batches {what}, \
+                         after a client knew of {least}"
+                    ));
+                };
+                let (known_epoch, least) = accepted.known_before(sent);
+                if (epoch, next_sequence) < (known_epoch, least) {
+                    stale(next_sequence, "accepted", format!("{least} in epoch {known_epoch}"));
                 }
+                if next_final < finalized.known_before(sent) {
+                    stale(next_final, "final", finalized.known_before(sent).to_string());
+                }
+                accepted.reached(at, (epoch, next_sequence));
+                finalized.reached(at, next_final);
             }
             _ => {}
         }
@@ -91,7 +102,11 @@ impl Known {
         if *self.events.entry(cursor).or_insert(digest) != digest {
             found.add(format!("readers differ on {rollup}'s event {cursor}; one got {event:?}"));
         }
-        self.accepted.reached(at, event.sequence().next());
+        let batch = event.batch.admission.batch;
+        self.accepted.reached(at, (batch.epoch, batch.sequence.next()));
+        if let Some(abandonment) = event.batch.abandonment {
+            self.accepted.reached(at, (abandonment.next_epoch, Sequence(0)));
+        }
         if event.change == BatchChange::Final {
             self.finalized.reached(at, event.sequence().next());
         }

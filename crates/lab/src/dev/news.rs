@@ -65,7 +65,7 @@ pub(super) async fn follow(
     while let Some(event) = events.try_next().await? {
         if event.change == BatchChange::Final {
             let admission = event.batch.admission;
-            let checked = operator.check(client, event.sequence(), admission.start, clock).await;
+            let checked = operator.check(client, admission.batch, admission.start, clock).await;
             checked.with_context(|| format!("the proof of {} fails its check", admission.batch))?;
         }
         tell(News::Batch(Box::new(event)));

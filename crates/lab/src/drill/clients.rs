@@ -12,7 +12,8 @@ use tokio::time::{sleep, timeout};
 use super::Probe;
 use crate::live::network::Uplink;
 use crate::live::operator::Operator;
-use crate::live::{Recorder, Stage};
+
+use crate::live::{Recorder, Stage, prover_key};
 
 const SETUP_TIMEOUT: Duration = Duration::from_mins(2);
 const SETTLING_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,10 +57,22 @@ impl Clients {
         Ok(())
     }
 
-    /// An overdue lease stays binding past finality, and its slash belongs in the report.
-    pub(super) async fn wait_for_last_lease(&self) -> Result<()> {
+    /// An overdue lease stays binding past finality, and its slash belongs in the report. So does
+    /// the slash of a lease that was given back, which holds no slot.
+    pub(super) async fn wait_for_last_lease(&self, stage: &Stage) -> Result<()> {
         while self.readers[0].market().await?.headroom.busy_slots > 0 {
             sleep(SETTLING_INTERVAL).await;
+        }
+        let (provers, has_poison) = (stage.cast.provers.iter(), stage.scenario.has_poison());
+        for prover in provers.filter(|prover| has_poison || prover.group.give_back > 0.0) {
+            let account = prover_key(stage.cast.seed, prover.number).address();
+            while self.readers[0]
+                .prover(account)
+                .await?
+                .is_some_and(|it| !it.waiting_bonds.is_empty())
+            {
+                sleep(SETTLING_INTERVAL).await;
+            }
         }
         Ok(())
     }

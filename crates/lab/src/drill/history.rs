@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use coppice_market::LeaseOutcome;
+use coppice_market::{BatchChange, LeaseOutcome};
 
 use crate::history::{Fact, Observation, Step};
 use crate::live::Recorder;
@@ -23,6 +23,7 @@ pub struct Progress {
     accepted: u64,
     refused: u64,
     checked: u64,
+    abandoned: u64,
     jobs_won: u64,
     faults_in_force: u64,
 }
@@ -36,6 +37,9 @@ impl Progress {
     fn count(&mut self, observation: &Observation) {
         let count = match &observation.fact {
             Fact::Submitted(submitted) if submitted.answer.is_ok() => &mut self.accepted,
+            Fact::Event { reader: 0, event } if event.change == BatchChange::Abandoned => {
+                &mut self.abandoned
+            }
             Fact::ProofChecked { .. } => &mut self.checked,
             Fact::Lease { step: Step::Ended(LeaseOutcome::Won { .. }), .. } => &mut self.jobs_won,
             Fact::Submitted(_) => return self.refused += 1,
@@ -50,12 +54,13 @@ impl Progress {
 
 impl fmt::Display for Progress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { accepted, refused, checked, jobs_won, faults_in_force, .. } = self;
+        let Self { accepted, refused, checked, abandoned, jobs_won, faults_in_force, .. } = self;
         let (minutes, seconds) = (self.now.as_secs() / 60, self.now.as_secs() % 60);
         write!(
             formatter,
             "{minutes:3}m{seconds:02}s  batches: {accepted} accepted, {checked} final, \
-             {refused} refused  jobs won: {jobs_won}  faults in force: {faults_in_force}"
+             {abandoned} abandoned, {refused} refused  jobs won: {jobs_won}  \
+             faults in force: {faults_in_force}"
         )
     }
 }

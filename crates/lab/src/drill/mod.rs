@@ -172,6 +172,6 @@ impl Drill {
             self.clients.probe.write_during(faults.inflict_until(&drained), &self.recorder).await
         };
         tokio::try_join!(rollups, faults)?;
-        self.clients.wait_for_last_lease().await
+        self.clients.wait_for_last_lease(&self.stage).await
     }
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use coppice_market::{
-    AccountView, Admission, Entry, LeaseId, LeaseOutcome, LeaseTime, RollupEvent, Slash, Span,
-    Timestamp,
+    AbandonReceipt, AccountView, Admission, Entry, LeaseId, LeaseOutcome, LeaseTime, RollupEvent,
+    Slash, Span, Timestamp,
 };
-use coppice_proof::{Address, BatchId, Digest, RollupName, Sequence, SystemName};
+use coppice_proof::{Address, BatchId, Digest, Epoch, RollupName, Sequence, SystemName};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,18 @@ pub struct Observation {
 pub enum Fact {
     /// An operator got the answer to a submission.
     Submitted(Box<Submitted>),
+    /// An operator is about to abandon its batches from a number on.
+    Abandoning {
+        /// The rollup, that number, and the epoch that the request ends.
+        from: BatchId,
+    },
+    /// An operator got the answer to that.
+    Abandoned {
+        /// As in the request.
+        from: BatchId,
+        /// The receipt, or the refusal's code.
+        answer: Box<Result<AbandonReceipt, String>>,
+    },
     /// A reader's stream of a rollup gave its next event. A reader starts from cursor 0, and keeps
     /// its number when it hops to another node.
     Event {
@@ -66,6 +78,8 @@ pub enum Fact {
         sent: Duration,
         /// The rollup.
         rollup: RollupName,
+        /// How often it was said to have abandoned batches.
+        epoch: Epoch,
         /// How many batches were said to be accepted.
         next_sequence: Sequence,
         /// How many were said to be final.
@@ -154,6 +168,8 @@ pub struct Submitted {
     pub sent: Duration,
     /// The digest of its transactions.
     pub data: Digest,
+    /// Whether it has a leaf that nobody can prove.
+    pub is_poisoned: bool,
     /// The terms, or the refusal's code.
     pub answer: Result<Admission, String>,
 }

@@ -14,25 +14,38 @@ pub struct Service {
     pub accepted: u64,
     /// Those that a reader saw final.
     pub finalized: u64,
+    /// Those that a reader saw abandoned by their operator.
+    pub abandoned: u64,
     /// Those that the network marked late.
     pub late: u64,
     /// Refused submissions, so a batch refused twice counts twice.
     pub refused: u64,
-    /// The share of accepted batches that a reader saw final inside the window.
+    /// The share of accepted batches that a reader saw final inside the window. One that was
+    /// abandoned inside its window is not counted.
     pub on_time: f64,
     /// From the seal until a reader saw the batch final.
     pub seal_to_final_s: Latency,
+    /// From the seal until a reader saw the batch abandoned.
+    pub seal_to_abandoned_s: Latency,
+    /// The batches that `on_time` is a share of.
+    #[serde(skip)]
+    counted: u64,
 }
 
 impl Service {
     pub(super) fn of<'a>(rollups: impl IntoIterator<Item = &'a Rollup>, story: &Story) -> Self {
         let mut service = Self::default();
-        let (mut on_time, mut seconds) = (0, Vec::new());
+        let (mut on_time, mut seconds, mut until_abandoned) = (0, Vec::new(), Vec::new());
         for rollup in rollups {
             for batch in batches_of(rollup, story) {
                 service.refused += batch.refusals;
                 service.accepted += u64::from(batch.accepted.is_some());
                 service.late += u64::from(batch.accepted.is_some() && batch.seen_late.is_some());
+                let abandoned = batch.seal_to_abandoned();
+                let is_excused = abandoned.is_some_and(|taken| taken <= rollup.group.window);
+                service.abandoned += u64::from(abandoned.is_some());
+                service.counted += u64::from(batch.accepted.is_some() && !is_excused);
+                until_abandoned.extend(abandoned.map(|taken| taken.as_millis() as f64 / 1000.0));
                 if let Some(taken) = batch.seal_to_final() {
                     service.finalized += 1;
                     on_time += u64::from(taken <= rollup.group.window);
@@ -40,13 +53,14 @@ impl Service {
                 }
             }
         }
-        let on_time = share(on_time as f64, service.accepted);
-        Self { on_time, seal_to_final_s: Latency::of(seconds), ..service }
+        let on_time = share(on_time as f64, service.counted);
+        let [seal_to_final_s, seal_to_abandoned_s] = [seconds, until_abandoned].map(Latency::of);
+        Self { on_time, seal_to_final_s, seal_to_abandoned_s, ..service }
     }
 
     /// The share on time, with refusals counted as misses.
     pub(super) fn on_time_of_sealed(&self) -> f64 {
-        share((self.on_time * self.accepted as f64).round(), self.accepted + self.refused)
+        share((self.on_time * self.counted as f64).round(), self.counted + self.refused)
     }
 }
 

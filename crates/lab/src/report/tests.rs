@@ -32,7 +32,7 @@ impl Transcript {
     fn submit(&mut self, sealed: u64, number: u64, answer: Result<Admission, String>) {
         let at = Duration::from_secs(sealed);
         let (batch, data) = (batch(number), Digest::ZERO);
-        let submitted = Submitted { batch, sealed: at, sent: at, data, answer };
+        let submitted = Submitted { batch, sealed: at, sent: at, data, is_poisoned: false, answer };
         self.at(sealed as f64, Fact::Submitted(Box::new(submitted)));
     }
 
@@ -81,6 +81,18 @@ fn admission(number: u64) -> Admission {
 }
 
 #[test]
+fn a_batch_abandoned_inside_its_window_is_not_counted_and_one_abandoned_later_is_late() {
+    let mut run = Transcript::new("", 1);
+    (0..3).for_each(|number| run.submit(0, number, Ok(admission(number))));
+    run.tell(20.0, 0, BatchChange::Final);
+    run.tell(30.0, 2, BatchChange::Abandoned);
+    run.tell(700.0, 1, BatchChange::Abandoned);
+    let Report { service, on_time_worst, .. } = run.0.finish();
+    assert_eq!((service.accepted, service.finalized, service.abandoned), (3, 1, 2));
+    assert_eq!((service.on_time, on_time_worst), (0.5, 0.5));
+}
+
+#[test]
 fn refusals_count_against_the_worst_rollup_only() {
     let limits = "[expect]\non_time = 1\nrefused = 2\nstretch_p99 = 50\nlate_at_least = 2";
     let mut run = Transcript::new(limits, 1);
@@ -97,6 +109,7 @@ fn refusals_count_against_the_worst_rollup_only() {
     let service = json!({
         "accepted": 2, "finalized": 2, "late": 1, "refused": 2, "on_time": 0.5,
         "seal_to_final_s": { "p50": 20.0, "p99": 700.0, "max": 700.0 },
+        "abandoned": 0, "seal_to_abandoned_s": { "p50": 0.0, "p99": 0.0, "max": 0.0 },
     });
     assert_eq!(json["rollups"]["tern"], service);
     assert!(service.as_object().unwrap().iter().all(|(key, value)| json[key] == *value));

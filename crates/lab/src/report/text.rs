@@ -72,14 +72,25 @@ impl Report {
             heading = "worst rollups";
         }
         let rows = rollups.into_iter().chain([("all", &self.service)]).map(|(name, service)| {
-            let Service { accepted, finalized, late, refused, on_time, seal_to_final_s } = *service;
-            let Latency { p50, p99, max } = seal_to_final_s;
-            let counts = [accepted, finalized, late, refused].map(|count| count.to_string());
+            let Service { accepted, finalized, abandoned, late, refused, on_time, .. } = *service;
+            let Latency { p50, p99, max } = service.seal_to_final_s;
+            let counts =
+                [accepted, finalized, abandoned, late, refused].map(|count| count.to_string());
             let times = [p50, p99, max].map(|seconds| format!("{seconds:.1} s"));
             [&[name.to_owned()][..], &counts, &[percent(on_time)], &times].concat()
         });
-        let headings =
-            [heading, "accepted", "final", "late", "refused", "on time", "p50", "p99", "max"];
+        let headings = [
+            heading,
+            "accepted",
+            "final",
+            "abandoned",
+            "late",
+            "refused",
+            "on time",
+            "p50",
+            "p99",
+            "max",
+        ];
         Table::new(headings, rows)
     }
 

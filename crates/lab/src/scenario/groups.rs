@@ -41,6 +41,9 @@ pub struct RollupGroup {
     /// Multiplies proving times, and so the fee.
     #[serde(default = "one")]
     pub weight: f64,
+    /// The chance per batch that one leaf fails, halfway, on every prover.
+    #[serde(default)]
+    pub poison: f64,
     /// The levels of merges in each batch's tree.
     #[serde(default = "full")]
     pub depth: Depth,

@@ -60,7 +60,7 @@ pub struct Scenario {
     /// Seeds every draw, the transactions included.
     #[serde(default = "one")]
     pub seed: u64,
-    /// How long rollups seal. The run then drains until every accepted batch is final.
+    /// How long rollups seal. The run then drains until every accepted batch is final or abandoned.
     #[serde(with = "humantime_serde")]
     pub duration: Duration,
     /// How many coordinators there are.
@@ -140,6 +140,11 @@ impl Scenario {
         scenario.duration = overrides.duration.unwrap_or(scenario.duration);
         scenario.validate()?;
         Ok(scenario)
+    }
+
+    /// Whether some batch may have a leaf that nobody can prove.
+    pub(crate) fn has_poison(&self) -> bool {
+        self.rollups.iter().any(|group| group.poison > 0.0)
     }
 
     /// The last moment at which the scenario itself gives the network something it lacked: a

@@ -148,6 +148,7 @@ fn rollups(section: &Section, group: &RollupGroup, names: &mut BTreeSet<Digest>)
     section.span("window", group.window)?;
     section.require(group.window <= LONGEST_WINDOW, "window", "must be at most 30 days")?;
     section.require(group.backlog_limit >= 1, "backlog_limit", "must be at least 1")?;
+    section.within("poison", group.poison, SHARE)?;
     section.within("weight", group.weight, FACTOR)
 }
 

@@ -1,6 +1,6 @@
 //! Everything that can be on the agenda, and who deals with it.
 
-use coppice_market::LeaseId;
+use coppice_market::{AbandonReceipt, LeaseId, Refusal};
 
 use super::connections::Line;
 use super::leases::{Notice, Request};
@@ -28,9 +28,12 @@ pub(super) enum Happening {
     /// News reaches a prover.
     Notice(Line, Notice),
     Proved(usize, LeaseId),
-    Seals(usize),
+    /// A rollup's operator may have something to send.
+    Operates(usize),
     Submission(Line),
     Answer(Line, operators::Answer),
+    Abandon(Line),
+    AbandonAnswer(Line, Box<Result<AbandonReceipt, Refusal>>),
     /// A rollup's reader gets the events before this cursor.
     Read(Line, u64),
     ProbeWrites,
@@ -49,11 +52,13 @@ impl World<'_> {
             | Notice(line, _)
             | Submission(line)
             | Answer(line, _)
+            | Abandon(line)
+            | AbandonAnswer(line, _)
             | Read(line, _)
             | ProbeOrder(line)
             | ProbeAnswer(line, _)
                 if !self.connections.is_current(line) => {}
-            Reading(_) | Hint(_) | Request(..) | Submission(_) | ProbeOrder(_)
+            Reading(_) | Hint(_) | Request(..) | Submission(_) | Abandon(_) | ProbeOrder(_)
                 if self.cluster.leader().is_none() =>
             {
                 self.unordered.push(happening)
@@ -73,7 +78,9 @@ impl World<'_> {
             Request(line, request) => self.commit_request(line, request),
             Notice(line, notice) => self.hear(line.client.number(), notice),
             Proved(prover, lease) => self.finish_proving(prover, lease),
-            Seals(rollup) => self.seal(rollup),
+            Operates(rollup) => self.operate(rollup),
+            Abandon(line) => self.commit_abandon(line),
+            AbandonAnswer(line, answer) => self.hear_of_abandon(line.client.number(), *answer),
             Submission(line) => self.commit_submission(line),
             Answer(line, answer) => self.hear_answer(line.client.number(), *answer),
             Read(line, cursor) => self.read(line.client.number(), cursor),

@@ -141,7 +141,9 @@ impl World<'_> {
         let time_left = expires_at.map_or(time_allowed, |at| at - self.market.lease_time());
         let work = self.true_work(id.job, Duration::from_millis(work.0));
         let expires_in = Duration::from(time_left).saturating_sub(fetching);
-        let (due_in, is_poisoned) = (self.time_to_due(id).saturating_sub(fetching), false);
+        let due_in = self.time_to_due(id).saturating_sub(fetching);
+        let is_poisoned =
+            self.rollups[self.rollup_numbers[&id.job.batch.rollup]].is_poisoned(id.job);
         let opportunity =
             Opportunity { now: self.now, level, work, expires_in, due_in, is_poisoned };
         let plan = self.provers[prover].character.plan(opportunity);

@@ -1,19 +1,25 @@
-//! A rollup's operator, which seals and submits, and its reader, which checks each final proof.
+//! A rollup's operator, which seals, submits and abandons, and its reader, which checks each final proof.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use coppice_market::{
-    Admission, Amount, BatchChange, BatchFinding, Blob, Command, Instruction, Preview, ProvedBatch,
-    Receipt, Refusal, Registration, RollupEvent, Rules, Signed, Submission, Vetted,
+    Abandon, AbandonReceipt, Admission, Amount, BatchChange, BatchFinding, Blob, Command,
+    Instruction, Preview, ProvedBatch, Receipt, Refusal, Registration, RollupEvent, Rules, Signed,
+    Submission, Vetted,
 };
-use coppice_proof::{Address, BatchId, Digest, Manifest, Sequence, StandInSettings, State};
+use coppice_proof::{
+    Address, BatchId, Digest, JobId, Manifest, Position, Sequence, StandInSettings, State,
+};
+
+use rustc_hash::FxHashSet;
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
 use super::{Happening, TIMELINE, World, address, proofs};
-use crate::cast::{Outbox, Rollup, Seed};
+use crate::cast::{self, Outbox, Rollup, Seed};
 use crate::history::{Fact, Submitted};
+use crate::scenario::RollupGroup;
 
 /// A transaction's mean size, with its length in front.
 const TRANSACTION_BYTES: u64 = 154;
@@ -35,6 +41,9 @@ pub(super) struct SimulatedRollup {
     held_since: Option<Duration>,
     /// The latest admission, as a gateway would find it in history.
     admitted: Option<Admission>,
+    /// The abandon that has been sent and not answered, with its receipt once it has been applied.
+    abandoning: Option<(Abandon, Option<AbandonReceipt>)>,
+    poisoned_leaves: FxHashSet<JobId>,
     /// The events that the reader has yet to get, and the results of its checks to come.
     unread: VecDeque<RollupEvent>,
     checks: VecDeque<Result<Digest, String>>,
@@ -50,7 +59,9 @@ impl SimulatedRollup {
             account: address(seed, "operator", number),
             settings: rollup.settings(),
             rollup: rollup.clone(),
-            outbox: Outbox::new(rollup),
+            outbox: Outbox::new(rollup, BatchId::new(rollup.name, Sequence(0))),
+            abandoning: None,
+            poisoned_leaves: FxHashSet::default(),
             sent: None,
             held_since: None,
             admitted: None,
@@ -67,11 +78,21 @@ impl SimulatedRollup {
         let fee =
             rules.fee(self.rollup.group.depth, self.settings.leaf_work, self.settings.merge_work);
         let handling_fee = rules.handling_fee(&self.registration.profile, self.batch_bytes());
-        rules.registration_fee + (fee + handling_fee).scaled(self.rollup.seals().count() as u64, 1)
+        // Each poisoned batch can have a whole backlog submitted again.
+        let group = &self.rollup.group;
+        let copies = if group.poison > 0.0 { 1 + u64::from(group.backlog_limit) } else { 1 };
+        let batches = copies * self.rollup.seals().count() as u64;
+        rules.registration_fee + (fee + handling_fee).scaled(batches, 1)
     }
 
     pub(super) fn is_drained(&mut self) -> bool {
-        self.outbox.pending().is_none() && self.seen_final >= self.outbox.batches_accepted()
+        self.outbox.pending().is_none()
+            && self.abandoning.is_none()
+            && self.seen_final >= self.outbox.batches_kept()
+    }
+
+    pub(super) fn is_poisoned(&self, job: JobId) -> bool {
+        self.poisoned_leaves.contains(&job)
     }
 
     pub(super) fn batch_bytes(&self) -> u64 {
@@ -82,21 +103,21 @@ impl SimulatedRollup {
         self.batch_bytes() / u64::from(self.rollup.group.depth.leaves())
     }
 
-    fn data(&self, sequence: Sequence) -> Blob {
-        let digest = Digest::of_value("transactions", &(self.account, sequence));
+    fn data(&self, batch: BatchId) -> Blob {
+        let digest = Digest::of_value("transactions", &(self.account, batch));
         Blob { digest, size: self.batch_bytes() }
     }
 
-    fn describe(&self, sequence: Sequence, start: State) -> Manifest {
+    fn describe(&self, batch: BatchId, start: State) -> Manifest {
         let (depth, count) = (self.rollup.group.depth, self.rollup.group.transactions);
-        proofs::describe(&self.settings, depth, start, self.data(sequence).digest, count)
+        proofs::describe(&self.settings, depth, start, self.data(batch).digest, count)
     }
 
-    fn pending(&mut self) -> (Duration, Submission) {
+    fn pending(&mut self) -> (cast::Submission, Submission) {
         let pending = self.outbox.pending().expect("only a sealed batch is sent");
-        let batch = BatchId::new(self.rollup.name, pending.sequence);
-        let (data, sealed_at) = (self.data(pending.sequence), TIMELINE.timestamp(pending.sealed));
-        (pending.sealed, Submission { batch, data, sealed_at, rewind: None })
+        let batch = pending.batch;
+        let (data, sealed_at) = (self.data(batch), TIMELINE.timestamp(pending.sealed));
+        (pending, Submission { batch, data, sealed_at, rewind: None })
     }
 }
 
@@ -110,24 +131,76 @@ impl World<'_> {
     }
 
     fn await_seal(&mut self, rollup: usize) {
-        if let Some(pending) = self.rollups[rollup].outbox.pending() {
-            self.agenda.add(pending.sealed.max(self.now), Happening::Seals(rollup));
+        let outbox = &mut self.rollups[rollup].outbox;
+        let abandon = outbox.pending_abandon().map(|_| self.now);
+        if let Some(moment) = abandon.or(outbox.pending().map(|pending| pending.sealed)) {
+            self.agenda.add(moment.max(self.now), Happening::Operates(rollup));
         }
     }
 
-    pub(super) fn seal(&mut self, rollup: usize) {
-        self.rollups[rollup].sent = Some(self.now);
+    /// Sends the abandon or the batch whose time has come, unless a request is still unanswered.
+    pub(super) fn operate(&mut self, rollup: usize) {
+        let SimulatedRollup { outbox, sent, abandoning, .. } = &mut self.rollups[rollup];
+        if sent.is_some() || abandoning.is_some() {
+            return;
+        }
+        if let Some(request @ Abandon { rollup: name, from, epoch }) = outbox.pending_abandon() {
+            *abandoning = Some((request, None));
+            self.observe(Fact::Abandoning {
+                from: BatchId { rollup: name, sequence: from, epoch },
+            });
+        } else if outbox.pending().is_some_and(|pending| pending.sealed <= self.now) {
+            *sent = Some(self.now);
+        }
         if let Some(line) = self.connections.line(Client::Rollup(rollup)) {
+            self.send_unanswered(line);
+        }
+    }
+
+    fn send_unanswered(&mut self, line: Line) {
+        let SimulatedRollup { sent, abandoning, .. } = self.rollups[line.client.number()];
+        if abandoning.is_some() {
+            // The SDK reads the rollup before it signs.
+            let delay = self.delays.round_trip() + self.delays.hop() + self.ordering(line.gateway);
+            self.after(delay, Happening::Abandon(line));
+        } else if sent.is_some() {
             self.submit(line);
         }
+    }
+
+    pub(super) fn commit_abandon(&mut self, line: Line) {
+        let number = line.client.number();
+        let SimulatedRollup { account, abandoning, .. } = self.rollups[number];
+        let (request, known) = abandoning.expect("only what was sent is committed");
+        let answer = match (self.apply(Command::Abandon(signed(account, 0, request))), known) {
+            (Ok(Receipt::Abandoned(receipt)), _) | (Err(Refusal::Forgotten), Some(receipt)) => {
+                self.rollups[number].abandoning = Some((request, Some(receipt)));
+                Ok(receipt)
+            }
+            (answer, _) => Err(answer.expect_err("an abandon has only one kind of receipt")),
+        };
+        let way_back = self.way_back(line);
+        self.after(way_back, Happening::AbandonAnswer(line, Box::new(answer)));
+    }
+
+    pub(super) fn hear_of_abandon(
+        &mut self,
+        number: usize,
+        answer: Result<AbandonReceipt, Refusal>,
+    ) {
+        let rollup = &mut self.rollups[number];
+        let (request, _) = rollup.abandoning.take().expect("only what was sent is answered");
+        rollup.outbox.abandon_answered(request, answer.as_ref().ok(), self.now);
+        let from = BatchId { rollup: request.rollup, sequence: request.from, epoch: request.epoch };
+        self.observe(Fact::Abandoned { from, answer: Box::new(answer.map_err(code)) });
+        self.last_progress = self.last_progress.max(self.now);
+        self.await_seal(number);
     }
 
     /// On a new connection, the reader resumes from its cursor and the operator sends again.
     pub(super) fn resume_rollup(&mut self, line: Line) {
         self.read(line.client.number(), u64::MAX);
-        if self.rollups[line.client.number()].sent.is_some() {
-            self.submit(line);
-        }
+        self.send_unanswered(line);
     }
 
     fn submit(&mut self, line: Line) {
@@ -138,7 +211,7 @@ impl World<'_> {
     }
 
     pub(super) fn commit_submission(&mut self, line: Line) {
-        let (_, submission) = self.rollups[line.client.number()].pending();
+        let (pending, submission) = self.rollups[line.client.number()].pending();
         // A gateway holds a batch back while the time is about to step.
         let gateway_time = self.wall_clock(line.gateway, self.now);
         let expects_step = self.market.expects_step(submission.sealed_at, gateway_time);
@@ -147,6 +220,11 @@ impl World<'_> {
             return self.after(STEP_POLL_INTERVAL, Happening::Submission(line));
         }
         rollup.held_since = None;
+        let RollupGroup { depth, transactions, .. } = rollup.rollup.group;
+        rollup.poisoned_leaves.extend(pending.poison.map(|index| {
+            let leaf = u64::from(index) * u64::from(depth.leaves()) / u64::from(transactions);
+            pending.batch.job(Position::leaf(leaf as u16))
+        }));
         let answer = match rollup.admitted.filter(|known| known.batch == submission.batch) {
             Some(known) => Ok(known),
             None => {
@@ -160,7 +238,7 @@ impl World<'_> {
 
     fn admit(&mut self, rollup: usize, signed: Signed<Submission>) -> Result<Admission, Refusal> {
         if let Preview::Vet(task) = self.market.preview_submission(&signed)? {
-            let manifest = self.rollups[rollup].describe(signed.request.batch.sequence, task.start);
+            let manifest = self.rollups[rollup].describe(signed.request.batch, task.start);
             let finding = BatchFinding { profile: task.profile, manifest };
             let vetted = Vetted { signed, finding, verdicts: self.verdicts(self.now) };
             if let Receipt::Admitted(admission) = self.apply(Command::Submit(vetted))? {
@@ -172,21 +250,23 @@ impl World<'_> {
 
     pub(super) fn hear_answer(&mut self, number: usize, answer: Result<Admission, Refusal>) {
         let rollup = &mut self.rollups[number];
-        let (sealed, Submission { batch, data, .. }) = rollup.pending();
+        let (cast::Submission { sealed, poison, .. }, Submission { batch, data, .. }) =
+            rollup.pending();
         let sent = rollup.sent.take().expect("only what was sent is answered");
         match answer {
             Ok(_) => rollup.outbox.accepted(),
             Err(_) => rollup.outbox.refused(),
         }
-        let answer = answer.map_err(|refusal| <&str>::from(refusal.code()).to_owned());
-        let submitted = Submitted { batch, sealed, sent, data: data.digest, answer };
+        let answer = answer.map_err(code);
+        let (data, is_poisoned) = (data.digest, poison.is_some());
+        let submitted = Submitted { batch, sealed, sent, data, is_poisoned, answer };
         self.observe(Fact::Submitted(Box::new(submitted)));
         self.await_seal(number);
     }
 
     pub(super) fn assemble(&mut self, proved: &ProvedBatch) {
         let rollup = &mut self.rollups[self.rollup_numbers[&proved.batch.rollup]];
-        let manifest = rollup.describe(proved.batch.sequence, rollup.checked_state);
+        let manifest = rollup.describe(proved.batch, rollup.checked_state);
         rollup.checks.push_back(proofs::check_final(
             &rollup.registration.profile,
             &manifest,
@@ -207,6 +287,10 @@ impl World<'_> {
         while let Some(event) = self.rollups[rollup].unread.pop_front_if(|it| it.cursor < until) {
             let (batch, change) = (event.batch.admission.batch, event.change);
             self.observe(Fact::Event { reader: 0, event: Box::new(event) });
+            if change == BatchChange::Failing {
+                self.rollups[rollup].outbox.told_failing(batch);
+                self.after(Duration::ZERO, Happening::Operates(rollup));
+            }
             if change == BatchChange::Final {
                 self.rollups[rollup].seen_final += 1;
                 if let Some(result) = self.rollups[rollup].checks.pop_front() {
@@ -215,4 +299,8 @@ impl World<'_> {
             }
         }
     }
+}
+
+fn code(refusal: Refusal) -> String {
+    <&str>::from(refusal.code()).to_owned()
 }

@@ -101,7 +101,7 @@ pub(super) struct WorkOptions {
     /// Keep the stake topped up to this amount, out of the balance
     #[arg(long, env = "COPPICE_STAKE", value_name = "AMOUNT")]
     stake: Option<Amount>,
-    /// Take no job that would bring the bonds in hand, plus losses not yet earned back, above this
+    /// Take no job that would bring its locked bonds, plus losses not yet earned back, above this
     #[arg(long, env = "COPPICE_MAX_AT_RISK", value_name = "AMOUNT")]
     max_at_risk: Option<Amount>,
     /// Serve /healthz, /readyz and /metrics here, such as 127.0.0.1:7600

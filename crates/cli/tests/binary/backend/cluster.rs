@@ -179,7 +179,7 @@ fn a_prover_whose_backend_is_broken_stops_claiming_and_resumes() {
 }
 
 #[test]
-fn a_job_that_runs_out_of_memory_everywhere_is_shown_as_failing_and_stops_no_prover() {
+fn a_job_that_runs_out_of_memory_everywhere_is_reported_and_abandoned_and_costs_no_stake() {
     let network = Network::with_backend(3, &[BRISK]);
     let operator = operator(&network);
     operator.run("coppice rollup register bad --system example --depth 0 && echo poison > bad.txt");
@@ -195,6 +195,13 @@ fn a_job_that_runs_out_of_memory_everywhere_is_shown_as_failing_and_stops_no_pro
 
     // The job that failed was the first that either backend had.
     prove(&operator, "real");
+
+    operator.run("coppice batch abandon bad/0");
+    events.read_until("ABANDONED");
+    assert_eq!(prove(&operator, "bad")["admission"]["batch"]["sequence"], 0);
+    for prover in &provers {
+        eventually("no bond waits", || prover.view()["waiting_bonds"] == json!([]));
+    }
     assert_eq!(slashes(&operator), 0);
 }
 

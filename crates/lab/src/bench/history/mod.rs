@@ -191,7 +191,7 @@ async fn read_back(cluster: &Cluster, operators: &[Operator], each: u64) -> Resu
         let chains = operators.iter().map(async |operator| {
             let mut state = State(Digest::ZERO);
             for sequence in (0..each).map(Sequence) {
-                let checked = operator.check(&client, sequence, state, clock).await;
+                let checked = operator.check(&client, operator.batch(sequence), state, clock).await;
                 state = checked.with_context(|| format!("{url} gave a bad proof"))?.end;
             }
             anyhow::Ok(())

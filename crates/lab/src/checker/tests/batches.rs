@@ -19,7 +19,13 @@ impl History {
     /// A read that is sent at `sent`, and is told that nothing is final.
     fn poll(&mut self, sent: Duration) {
         let (rollup, next_sequence) = ("tern".parse().unwrap(), Sequence(2));
-        let fact = Fact::Polled { sent, rollup, next_sequence, next_final: Sequence(0) };
+        let fact = Fact::Polled {
+            sent,
+            rollup,
+            epoch: Default::default(),
+            next_sequence,
+            next_final: Sequence(0),
+        };
         self.add(sent + seconds(5), fact);
     }
 }

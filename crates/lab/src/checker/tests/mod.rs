@@ -1,6 +1,7 @@
 //! The checker must pass a true history, and fail it once any one lie is told in it.
 
 mod batches;
+mod giving_up;
 mod leases;
 mod money;
 

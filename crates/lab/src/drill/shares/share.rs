@@ -99,7 +99,7 @@ impl Share {
         let rollups = async {
             self.clients.operate(&self.hand, &self.recorder).await?;
             self.meetings.attend(Occasion::Drained).await?;
-            self.clients.wait_for_last_lease().await
+            self.clients.wait_for_last_lease(&self.hand).await
         };
         if self.is_first {
             self.clients.probe.write_during(rollups, &self.recorder).await

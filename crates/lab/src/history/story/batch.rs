@@ -7,7 +7,7 @@ use coppice_proof::{Depth, Position};
 
 use crate::history::Submitted;
 
-/// One batch number's story. Each time is the first at which any client knew.
+/// The story of one batch number in one epoch. Each time is the first at which any client knew.
 #[derive(Default)]
 pub(crate) struct BatchStory {
     /// The submission that its operator was told was accepted, and when it was told.
@@ -20,6 +20,7 @@ pub(crate) struct BatchStory {
     pub(crate) seen_late: Option<Duration>,
     pub(crate) seen_failing: Option<Duration>,
     pub(crate) seen_final: Option<Duration>,
+    pub(crate) seen_abandoned: Option<Duration>,
     /// A bit for each job whose story was settled and forgotten.
     closed: [u64; Depth::FULL.jobs().div_ceil(64)],
 }
@@ -38,7 +39,7 @@ impl BatchStory {
             BatchChange::Late => &mut self.seen_late,
             BatchChange::Failing => &mut self.seen_failing,
             BatchChange::Final => &mut self.seen_final,
-            BatchChange::Abandoned => return self.record = Some(event.batch),
+            BatchChange::Abandoned => &mut self.seen_abandoned,
         };
         if seen.is_none() {
             *seen = Some(at);
@@ -50,6 +51,17 @@ impl BatchStory {
     pub(crate) fn seal_to_final(&self) -> Option<Duration> {
         let (_, submitted) = self.accepted.as_ref()?;
         Some(self.seen_final?.saturating_sub(submitted.sealed))
+    }
+
+    /// From the seal until a reader saw it abandoned.
+    pub(crate) fn seal_to_abandoned(&self) -> Option<Duration> {
+        let (_, submitted) = self.accepted.as_ref()?;
+        Some(self.seen_abandoned?.saturating_sub(submitted.sealed))
+    }
+
+    /// When a reader saw it final or abandoned.
+    pub(crate) fn seen_over(&self) -> Option<Duration> {
+        self.seen_final.or(self.seen_abandoned)
     }
 
     pub(super) fn close(&mut self, job: Position) {

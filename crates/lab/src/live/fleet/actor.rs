@@ -10,13 +10,14 @@ use bytes::Bytes;
 use coppice_backend::Purpose;
 use coppice_market::{FailureCause, LeaseId};
 use coppice_proof::{Address, Digest, ProofSystem, StandIn, SystemName, Systems};
+use coppice_protocol::JobInputs;
 use coppice_prover::{GaveUp, HonestWorker, Job, Observer, Worker};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::channel::Troupe;
 use crate::adversary::{Character, Conduct, Forgery, Opportunity, Plan};
-use crate::cast::Prover;
+use crate::cast::{Prover, is_poisoned};
 use crate::history::{Fact, Step};
 use crate::live::Recorder;
 
@@ -25,6 +26,7 @@ pub(super) struct Actor {
     address: Address,
     speed: f64,
     burn: bool,
+    expects_poison: bool,
     character: Mutex<Character>,
     honest: HonestWorker,
     stand_in: StandIn,
@@ -53,6 +55,7 @@ impl Actor {
             address,
             speed: prover.speed,
             burn: troupe.burn,
+            expects_poison: troupe.has_poison,
             character: Character::new(prover, &troupe.costs).into(),
             honest: if recorder.clock.is_simulated() { honest.inline() } else { honest },
             stand_in,
@@ -121,7 +124,7 @@ impl Worker for Actor {
         let (clock, assignment) = (self.recorder.clock, job.assignment());
         let expires = clock.now() + clock.0.length(assignment.time_allowed);
         // No real prover could start before its inputs came, so fetching them is not proving time.
-        job.inputs().await?;
+        let inputs = job.inputs().await?;
         let heeds_due_times = self.character.lock().heeds_due_times();
         let times = if heeds_due_times { job.times().await } else { None };
         let start = clock.now();
@@ -131,7 +134,8 @@ impl Worker for Actor {
             work: Duration::from_millis(assignment.work.0),
             expires_in: expires.saturating_sub(start),
             due_in: times.map_or(Duration::ZERO, |it| clock.0.length(it.due_at - it.now)),
-            is_poisoned: false,
+            is_poisoned: self.expects_poison
+                && matches!(&inputs, JobInputs::Leaf(it) if is_poisoned(it)),
         });
         if let Some(delay) = plan.gives_back_after {
             let _effort = Effort { actor: self, lease: assignment.lease, plan, start };

@@ -42,6 +42,8 @@ pub(super) struct Troupe {
     pub(super) seed: Seed,
     pub(super) costs: ProvingCosts,
     pub(super) burn: bool,
+    /// Whether any leaf can be poisoned. If not, no input needs to be searched.
+    pub(super) has_poison: bool,
     pub(super) conditions: Option<Conditions>,
     pub(super) network: NetworkId,
     pub(super) urls: Vec<String>,
@@ -57,6 +59,7 @@ impl Troupe {
             seed: stage.cast.seed,
             costs: stage.scenario.work,
             burn: stage.pace.burn,
+            has_poison: stage.scenario.has_poison(),
             conditions: stage.network(),
             network: genesis.id(),
             urls: genesis.urls(),

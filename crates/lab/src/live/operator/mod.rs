@@ -8,12 +8,16 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use coppice_backend::Purpose;
 use coppice_client::{Client, Error, Signer};
-use coppice_market::{Blob, Instruction, RefusalCode, Registration, RollupEvent};
-use coppice_proof::{BatchId, ProofSystem, Sequence, State, Transactions};
+use coppice_market::{
+    Abandon, BatchChange, Blob, Instruction, RefusalCode, Registration, RollupEvent,
+};
+use coppice_proof::{BatchId, Digest, ProofSystem, Sequence, State, Transactions};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::watch;
 
-use crate::cast::{Outbox, Rollup};
+use crate::cast::{Outbox, Rollup, Submission};
 use crate::history::{Fact, Submitted};
 use crate::live::{Clock, Recorder, Stage};
 
@@ -23,10 +27,25 @@ pub struct Operator {
     registration: Registration,
     system: Arc<dyn ProofSystem>,
     signer: Signer,
-    /// The first number that earlier runs on this network left unused.
-    first: Sequence,
+    /// The first name that earlier runs on this network left unused.
+    first: BatchId,
     /// The first of its events that those runs did not cause.
     first_cursor: u64,
+    news: watch::Sender<News>,
+}
+
+/// What the operator's own reader has been told since the rollup was opened.
+#[derive(Default)]
+struct News {
+    failing: Vec<BatchId>,
+    finalized: Vec<BatchId>,
+}
+
+/// A batch that is ready to be sent.
+struct Prepared {
+    submission: Submission,
+    transactions: Transactions,
+    data: Digest,
 }
 
 /// A final proof that passed.
@@ -52,11 +71,19 @@ impl Operator {
             Err(error) if error.is(RefusalCode::UnknownRollup) => {
                 let order = signer.order(Instruction::Register(registration.clone())).await;
                 order.with_context(|| format!("cannot register {}", rollup.name))?;
-                (Sequence(0), 0)
+                (BatchId::new(rollup.name, Sequence(0)), 0)
             }
-            known => known.map(|view| (view.next_sequence, view.next_cursor))?,
+            known => known.map(|view| (view.next_batch(), view.next_cursor))?,
         };
-        Ok(Self { rollup: rollup.clone(), registration, system, signer, first, first_cursor })
+        Ok(Self {
+            rollup: rollup.clone(),
+            registration,
+            system,
+            signer,
+            first,
+            first_cursor,
+            news: Default::default(),
+        })
     }
 
     /// Opens every rollup of the cast, each through the `client` of its number.
@@ -69,50 +96,110 @@ impl Operator {
             .await
     }
 
-    /// The rollup's events since it was opened.
+    /// The rollup's events since it was opened. The operator acts on those that are read from here.
     pub(crate) fn watch(&self) -> BoxStream<'static, Result<RollupEvent, Error>> {
-        self.signer.client().watch_rollup(self.rollup.name, self.first_cursor)
+        self.watch_from(self.first_cursor)
     }
 
-    /// Seals and submits on the scenario's schedule, and returns how many batches were accepted.
-    pub async fn operate(&self, recorder: &Recorder) -> Result<u64> {
-        let mut outbox = Outbox::new(&self.rollup);
-        while let Some(pending) = outbox.pending() {
-            let sequence = Sequence(self.first.0 + pending.sequence.0);
-            if self.submit(sequence, pending.sealed, recorder).await? {
-                outbox.accepted();
-            } else {
-                outbox.refused();
+    fn watch_from(&self, cursor: u64) -> BoxStream<'static, Result<RollupEvent, Error>> {
+        let (news, first) = (self.news.clone(), self.first.sequence);
+        let note = move |event: &RollupEvent| {
+            let batch = event.batch.admission.batch;
+            match event.change {
+                _ if batch.sequence < first => {}
+                BatchChange::Failing => news.send_modify(|news| news.failing.push(batch)),
+                BatchChange::Final => news.send_modify(|news| news.finalized.push(batch)),
+                _ => {}
             }
-        }
-        Ok(outbox.batches_accepted())
+        };
+        self.signer.client().watch_rollup(self.rollup.name, cursor).inspect_ok(note).boxed()
     }
 
-    /// Submits a batch as it is `sealed`, and says whether it was accepted. The SDK sends it again
-    /// for as long as there is no answer.
+    /// The batches that it has seen final.
+    pub fn final_batches(&self) -> Vec<BatchId> {
+        self.news.borrow().finalized.clone()
+    }
+
+    /// Seals and submits on the scenario's schedule, and replaces the batches that are failing,
+    /// until all are final. Returns how many those are. A reader must be running meanwhile.
+    pub async fn operate(&self, recorder: &Recorder) -> Result<u64> {
+        let (mut outbox, mut failures_heard) = (Outbox::new(&self.rollup, self.first), 0);
+        let mut news = self.news.subscribe();
+        loop {
+            for &batch in &news.borrow().failing[failures_heard..] {
+                outbox.told_failing(batch);
+                failures_heard += 1;
+            }
+            if let Some(request) = outbox.pending_abandon() {
+                self.abandon(request, &mut outbox, recorder).await?;
+                continue;
+            }
+            let (pending, kept) = (outbox.pending(), outbox.batches_kept());
+            let is_done = |news: &News| pending.is_none() && news.finalized.len() as u64 >= kept;
+            if is_done(&news.borrow()) {
+                return Ok(kept);
+            }
+            let prepared = async {
+                let Some(pending) = pending else { return std::future::pending().await };
+                self.prepare(pending, recorder.clock).await
+            };
+            let has_news = |news: &News| news.failing.len() > failures_heard || is_done(news);
+            let prepared = tokio::select! {
+                biased;
+                _ = news.wait_for(has_news) => continue,
+                prepared = prepared => prepared?,
+            };
+            if self.send(prepared, recorder).await? { outbox.accepted() } else { outbox.refused() }
+        }
+    }
+
+    async fn abandon(
+        &self,
+        request: Abandon,
+        outbox: &mut Outbox,
+        recorder: &Recorder,
+    ) -> Result<()> {
+        let from = BatchId { rollup: request.rollup, sequence: request.from, epoch: request.epoch };
+        recorder.record(Fact::Abandoning { from });
+        let answer = answer(self.signer.abandon(request).await)?;
+        outbox.abandon_answered(request, answer.as_ref().ok(), recorder.clock.now());
+        recorder.record(Fact::Abandoned { from, answer: Box::new(answer) });
+        Ok(())
+    }
+
+    /// Submits a sound batch as it is `sealed`, and says whether it was accepted.
     pub(crate) async fn submit(
         &self,
         sequence: Sequence,
         sealed: Duration,
         recorder: &Recorder,
     ) -> Result<bool> {
-        let (clock, batch, rollup) = (recorder.clock, self.batch(sequence), self.rollup.clone());
-        let (data, transactions) = clock
-            .compute(move || {
-                let transactions = transactions(&rollup, sequence)?;
-                anyhow::Ok((transactions.digest(), transactions))
-            })
-            .await?;
-        clock.sleep_until(sealed).await;
+        let submission = Submission { batch: self.batch(sequence), sealed, poison: None };
+        self.send(self.prepare(submission, recorder.clock).await?, recorder).await
+    }
 
-        let sent = clock.now();
-        let answer = match self.signer.submit(batch, &transactions, clock.0.timestamp(sealed)).await
-        {
-            Err(Error::Api(refusal)) => Err(refusal.code.as_str().to_owned()),
-            answer => Ok(answer?),
+    /// Makes a batch's transactions, and waits for its seal.
+    async fn prepare(&self, submission: Submission, clock: Clock) -> Result<Prepared> {
+        let (Submission { batch, sealed, poison }, rollup) = (submission, self.rollup.clone());
+        let make = move || {
+            let transactions =
+                Transactions::new(rollup.poisoned_transactions(batch.sequence, poison))?;
+            anyhow::Ok(Prepared { submission, data: transactions.digest(), transactions })
         };
-        let accepted = answer.is_ok();
-        recorder.record(Fact::Submitted(Box::new(Submitted { batch, sealed, sent, data, answer })));
+        let prepared = clock.compute(make).await?;
+        clock.sleep_until(sealed).await;
+        Ok(prepared)
+    }
+
+    /// Says whether the batch was accepted. The SDK sends it again for as long as there is no answer.
+    async fn send(&self, prepared: Prepared, recorder: &Recorder) -> Result<bool> {
+        let Prepared { submission: Submission { batch, sealed, poison }, transactions, data } =
+            prepared;
+        let (sent, sealed_at) = (recorder.clock.now(), recorder.clock.0.timestamp(sealed));
+        let answer = answer(self.signer.submit(batch, &transactions, sealed_at).await)?;
+        let (accepted, is_poisoned) = (answer.is_ok(), poison.is_some());
+        let submitted = Submitted { batch, sealed, sent, data, is_poisoned, answer };
+        recorder.record(Fact::Submitted(Box::new(submitted)));
         Ok(accepted)
     }
 
@@ -121,17 +208,16 @@ impl Operator {
     pub(crate) async fn check(
         &self,
         client: &Client,
-        sequence: Sequence,
+        batch: BatchId,
         start: State,
         clock: Clock,
     ) -> Result<Checked> {
-        let batch = self.batch(sequence);
         let proof = client.final_proof(batch).await?;
         let (system, rollup) = (Arc::clone(&self.system), self.rollup.clone());
         let profile = self.registration.profile.clone();
         clock
             .compute(move || {
-                let transactions = transactions(&rollup, sequence)?;
+                let transactions = Transactions::new(rollup.transactions(batch.sequence))?;
                 system.wait_until_started();
                 let began = clock.now();
                 let end = system.check_final(&profile, batch, start, &transactions, &proof)?;
@@ -141,11 +227,16 @@ impl Operator {
             .await
     }
 
-    fn batch(&self, sequence: Sequence) -> BatchId {
-        BatchId::new(self.rollup.name, sequence)
+    /// The name of the batch with this number, as long as nothing has been abandoned in this run.
+    pub(crate) fn batch(&self, sequence: Sequence) -> BatchId {
+        BatchId { sequence, ..self.first }
     }
 }
 
-fn transactions(rollup: &Rollup, sequence: Sequence) -> Result<Transactions> {
-    Ok(Transactions::new(rollup.transactions(sequence))?)
+/// A request's result, or the code of its refusal. Any other error ends the run.
+fn answer<T>(result: Result<T, Error>) -> Result<Result<T, String>> {
+    match result {
+        Err(Error::Api(refusal)) => Ok(Err(refusal.code.as_str().to_owned())),
+        answer => Ok(Ok(answer?)),
+    }
 }

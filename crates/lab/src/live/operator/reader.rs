@@ -27,7 +27,7 @@ const LONGEST_STAY: Duration = Duration::from_secs(3);
 const MOST_EVENTS_PER_STAY: usize = 16;
 
 impl Operator {
-    /// Runs `work`, which returns how many batches it had accepted, with both readers looking on,
+    /// Runs `work`, which returns how many batches are to be final, with both readers looking on,
     /// until that many proofs have been checked. `nodes` has a client that prefers each node, and
     /// `checked` counts the proofs.
     pub async fn read_during(
@@ -50,7 +50,7 @@ impl Operator {
     }
 
     async fn read_steadily(&self, recorder: &Recorder) -> Result<Infallible> {
-        let mut events = self.signer.client().watch_rollup(self.rollup.name, 0);
+        let mut events = self.watch_from(0);
         while let Some(event) = events.next().await {
             recorder.record(Fact::Event { reader: STEADY, event: Box::new(event?) });
         }
@@ -66,8 +66,8 @@ impl Operator {
         let (rollup, mut cursor, mut state) = (self.rollup.name, 0, self.registration.start);
         for client in nodes.iter().cycle() {
             let sent = recorder.clock.now();
-            let RollupView { next_sequence, next_final, .. } = client.rollup(rollup).await?;
-            recorder.record(Fact::Polled { sent, rollup, next_sequence, next_final });
+            let RollupView { epoch, next_sequence, next_final, .. } = client.rollup(rollup).await?;
+            recorder.record(Fact::Polled { sent, rollup, epoch, next_sequence, next_final });
 
             let mut stream = client.watch_rollup(rollup, cursor).ready_chunks(MOST_EVENTS_PER_STAY);
             let news = timeout(LONGEST_STAY, stream.next()).await.ok().flatten();
@@ -93,8 +93,7 @@ impl Operator {
         recorder: &Recorder,
     ) -> State {
         let admission = event.batch.admission;
-        let (result, end) = match self.check(client, event.sequence(), start, recorder.clock).await
-        {
+        let (result, end) = match self.check(client, admission.batch, start, recorder.clock).await {
             Ok(Checked { proof, end, took }) => {
                 let system = self.registration.profile.system;
                 recorder.record(Fact::ProofMeasured { system, bytes: proof.size, check: took });

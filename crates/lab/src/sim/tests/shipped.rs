@@ -19,6 +19,14 @@ macro_rules! meets_its_expectations {
 meets_its_expectations!(calm, stragglers, heavy, sabotage, storm, bare_majority, overload);
 
 #[test]
+fn poison_costs_no_stake_and_no_other_batch_its_deadline() {
+    let report = simulate(&shipped("poison"), &Rules::default());
+    let (service, slashed) = (report.service, report.provers["fleet"].slashed);
+    assert!(report.passed() && service.abandoned > 0 && slashed.0 == 0, "{report}");
+    assert_eq!(service.accepted, service.finalized + service.abandoned);
+}
+
+#[test]
 fn a_flooding_rollup_makes_only_itself_late() {
     (1..=10).into_par_iter().for_each(only_the_flood_is_late);
 }
