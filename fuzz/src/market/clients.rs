@@ -158,8 +158,11 @@ impl Clients {
         const IDLE_SECONDS: usize = 5;
         const LONGEST_WAIT_SECONDS: usize = 60;
         let members = self.coordinators().into_iter();
-        let views = members.filter_map(|member| self.market().coordinator(member));
-        let times = views.map(|view| view.time.0.max(view.monotonic.0));
+        // A new member has no reading yet, and its first starts from the market's monotonic clock.
+        let times = members.filter_map(|member| {
+            let view = self.market().coordinator(member)?;
+            Some(view.time.0.max((view.monotonic + self.market().silence(member)).0))
+        });
         // No lease clock runs beyond the end of time.
         if times.chain([self.market().now().0]).max() > Some(u64::MAX / 2) {
             return;
