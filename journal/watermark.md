@@ -81,6 +81,9 @@ replacement. A survey stopped waiting for a leaving node once a majority *report
 reports entries that it has not synced. That was covered as long as a leader that lost the entry had to survey too.
 With a watermark it voted at once, for the leaving node. Now only a synced entry counts.
 
+Three searches found nothing more, but did not finish in 5 to 8 minutes on a busy machine: that one after the fix,
+two elections among four of five, and two elections with a crash and a restart among three.
+
 The model has no partial survey during a change of members, and none with `k = 2`. The real code meets `k = 1` on five
 nodes and `k = 2` on seven in `tests/cluster/chaos.rs`. The seeded simulation of whole coordinators leaves `old_disks`
 unset. It keeps a watermark when a process dies and drops it with the power, and demands progress from any
