@@ -61,8 +61,8 @@ membership changes. 2,000 seeds pass (`CHAOS_SEEDS=0..2000`). With the gate take
 first 20 fail.
 
 **What it does not cover.** A node rolled back to a time when it was the only voter, or whose old
-membership is mostly retired machines that were also rolled back and left running, can believe
-that old membership. Shut retired nodes down. And once a majority has been down together, the
+membership is mostly retired machines that were also rolled back and left running, could believe
+that old membership, until [the trust anchor](trust-anchor.md). And once a majority has been down together, the
 cluster waits for every member, or for an operator. ([Later](watermark.md), only after reboots.)
 
 ## Torn is not corrupt

@@ -56,7 +56,7 @@ The history was a few batches. Learning grows with it, and we have not measured 
 - **A newcomer must know its Raft id before it has heard from anyone**, so the id is the first eight
   bytes of its address, and no longer a place in the genesis file. A removed key never returns.
 - A node that is cut off while a newcomer takes the lead refuses that leader's certificate. It
-  borrows its peers' rosters. Without that, its test waits for ever.
+  learns of the newcomer from its peers, now by [signed consents](trust-anchor.md). Without that, its test waits for ever.
 
 ## Unknown formats against garbage
 

@@ -1,18 +1,18 @@
 //! The machine of one coordinator: its disks, its clock, and a supervisor that restarts it.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
-use coppice_coordinator::machine::{WallClock, Workers};
+use coppice_coordinator::machine::{AnchorStore, WallClock, Workers};
 use coppice_coordinator::{Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
 use coppice_market::{BootId, Span, Timestamp};
-use coppice_proof::Address;
+use coppice_protocol::Anchor;
 use coppice_testbed::MemoryDisk;
+use parking_lot::Mutex;
 use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -75,8 +75,8 @@ pub(crate) struct Host {
     has_served_since_reboot: bool,
     /// A write may have failed with no warning since it last started.
     has_had_full_disk: bool,
-    /// The members that its operator names to it, since the founders may all have left.
-    pub(crate) introductions: BTreeMap<Address, String>,
+    /// It is on neither of the disks.
+    pub(crate) anchor: Arc<dyn AnchorStore>,
     ailments: Ailments,
     /// Added to the wall clock, in milliseconds.
     skew: Arc<AtomicI64>,
@@ -104,7 +104,7 @@ impl Host {
             has_served_since_reboot: false,
             tmpfs: SimulatedMemory::default(),
             has_had_full_disk: false,
-            introductions: BTreeMap::new(),
+            anchor: Arc::new(Mutex::new(Anchor::of_founders(&plot.genesis))),
             ailments: Ailments::default(),
             skew: Arc::default(),
             plot: plot.clone(),
@@ -238,7 +238,7 @@ impl Host {
         let tmpfs = self.tmpfs.clone();
         let has_to_found = std::mem::take(&mut self.has_to_found);
         let (time, skew) = (TIMELINE.timestamp(now), self.skew.clone());
-        let introductions = self.introductions.clone();
+        let anchor = self.anchor.clone();
         let boot = BootId(self.draws.random());
         Process::start(now, boot.0, async move {
             let wall_clock = Arc::new(MachineClock { said: time, at: Instant::now(), skew });
@@ -253,10 +253,10 @@ impl Host {
                     place,
                     address: key.address(),
                     directory,
-                    introductions,
                 }),
                 log_disk: log.open_with_watermark(&tmpfs),
                 disk: storage.open(),
+                anchor,
                 wall_clock,
                 heavy_runtime: tokio::runtime::Handle::current(),
                 log_workers: Workers::inline(),

@@ -10,12 +10,15 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use coppice_coordinator::NodeError;
 use coppice_market::Quorum;
+use coppice_proof::Address;
+use parking_lot::Mutex;
 
 use crate::clients::administrator::Change;
-use crate::host::{Disks, Duty, Host};
+use crate::faults::theft;
+use crate::host::{Duty, Host};
 use crate::log_watch;
 use crate::network::{Network, Place, SITES};
-use crate::plot::{Plot, member};
+use crate::plot::Plot;
 use crate::process::Process;
 
 pub(crate) struct World {
@@ -26,6 +29,7 @@ pub(crate) struct World {
     members: RefCell<Vec<BTreeSet<usize>>>,
     administrator: RefCell<Option<Process<Result<()>>>>,
     departed: RefCell<Vec<Process<Result<()>>>>,
+    thieves: RefCell<Vec<Process<()>>>,
     now: Cell<Duration>,
 }
 
@@ -39,6 +43,7 @@ impl World {
             members: vec![(0..plot.size()).collect()].into(),
             administrator: RefCell::default(),
             departed: RefCell::default(),
+            thieves: RefCell::default(),
             plot,
             network,
             now: Cell::default(),
@@ -58,11 +63,16 @@ impl World {
             let is_to_stay =
                 self.members.borrow().last().is_some_and(|it| it.contains(&host.number));
             match host.run(now) {
-                Err(NodeError::Removed(_)) if !is_to_stay => host.duty = Duty::Retired,
+                Err(NodeError::Removed(_)) if !is_to_stay => {
+                    host.duty = Duty::Retired;
+                    let thief = theft::start(host.number, &self.plot, &self.network, now);
+                    self.thieves.borrow_mut().push(thief);
+                }
                 exit => exit.with_context(|| format!("node {} stopped", host.number))?,
             }
         }
         log_watch::turn_to(now, None);
+        self.thieves.borrow_mut().iter_mut().for_each(|thief| _ = thief.run(now, tick));
         self.run_administrator()?;
         self.now.set(now + tick);
         Ok(())
@@ -103,13 +113,10 @@ impl World {
         self.quorum().is_met(|member| others.contains(&member))
     }
 
-    /// Gives a node other disks, and tells it who the members are, as its operator would.
-    pub(crate) fn swap_disks(&self, node: usize, disks: Disks) {
-        let members = self.members.borrow();
-        let members = members[0].iter().map(|&it| member(it, &self.plot.keys[it]));
-        let mut host = self.host(node);
-        host.introductions = members.map(|member| (member.address, member.peer)).collect();
-        host.swap_disks(disks);
+    /// The keys that thieves hold.
+    pub(crate) fn stolen_keys(&self) -> Vec<Address> {
+        let retired = self.hosts.iter().map(RefCell::borrow).filter(|it| it.duty == Duty::Retired);
+        retired.map(|host| self.plot.address(host.number)).collect()
     }
 
     pub(crate) fn spare(&self) -> Option<usize> {
@@ -120,9 +127,16 @@ impl World {
         self.spare() == Some(self.plot.size())
     }
 
-    /// Starts the newcomers, and an administrator to see the change through.
+    /// Starts the newcomers, each with a copy of the latest trust anchor, and an administrator to
+    /// see the change through.
     pub(crate) fn change_members(&self, change: Change) {
-        change.members.iter().for_each(|member| self.host(*member).duty = Duty::Enlisted);
+        let anchors = self.hosts().map(|host| host.anchor.saved());
+        let anchor = anchors.max_by_key(|it| it.present().serial).expect("there are members");
+        for mut host in change.members.iter().map(|member| self.host(*member)) {
+            if host.duty == Duty::Spare {
+                (host.duty, host.anchor) = (Duty::Enlisted, Arc::new(Mutex::new(anchor.clone())));
+            }
+        }
         self.members.borrow_mut().push(change.members.clone());
         let work = change.carry_out(self.plot.clone(), self.network.clone());
         self.administrator.replace(Some(Process::start(self.now(), self.plot.seed.0, work)));
@@ -162,6 +176,7 @@ impl Drop for World {
         self.hosts.clear();
         self.administrator.take();
         self.departed.take();
+        self.thieves.take();
         self.network.clear();
     }
 }

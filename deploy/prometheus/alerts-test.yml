@@ -13,6 +13,9 @@ tests:
       - { series: coppice_clock_skew_seconds, values: 0.05x90 }
       - { series: coppice_market_time_seconds, values: 0+60x90 }
       - { series: coppice_repairing, values: 1x5 0x85 }
+      - { series: coppice_fork, values: 0x90 }
+      - { series: 'coppice_anchor{instance="a"}', values: 0x40 1x50 }
+      - { series: 'coppice_anchor{instance="b"}', values: 0x41 1x49 }
       - { series: coppice_term, values: 1x40 2x50 }
       - { series: 'coppice_member_readings{member="north"}', values: 0+240x90 }
       - { series: 'coppice_member_readings{member="restarted"}', values: 0+240x84 20160x3 20400+240x2 }
@@ -42,6 +45,9 @@ tests:
       - { series: coppice_market_time_seconds, values: 3600+60x90 }
       - { series: 'coppice_member_readings{member="north"}', values: 0+240x90 }
       - { series: 'coppice_member_readings{member="east"}', values: 0+240x78 18720x12 }
+      - { series: coppice_fork, values: 0x85 1x5 }
+      - { series: 'coppice_anchor{instance="a"}', values: 1x90 }
+      - { series: 'coppice_anchor{instance="b"}', values: 0x90 }
       - { series: coppice_term, values: 1+1x90 }
       - { series: coppice_slots, values: 600x90 }
       - { series: coppice_busy_slots, values: 500x90 }
@@ -56,6 +62,8 @@ tests:
         eval_time: 90m
         exp_samples:
           - { labels: '{alertname="CoppiceRepairStuck"}', value: 1 }
+          - { labels: '{alertname="CoppiceFork"}', value: 1 }
+          - { labels: '{alertname="CoppiceAnchorStale"}', value: 1 }
           - { labels: '{alertname="CoppiceBackendOut"}', value: 1 }
           - { labels: '{alertname="CoppiceClockSkew"}', value: 1 }
           - { labels: '{alertname="CoppiceMarketTimeWrong"}', value: 1 }

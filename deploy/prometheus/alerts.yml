@@ -90,6 +90,19 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has a wall clock that is {{ $value }} s from the majority''s.'
 
+      - alert: CoppiceFork
+        expr: coppice_fork == 1
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.instance }} has refused a fork: a peer contradicts committed history.'
+
+      - alert: CoppiceAnchorStale
+        expr: coppice_anchor < scalar(max(coppice_anchor))
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} has not renewed its trust anchor since the members changed.'
+
       - alert: CoppiceDiskFilling
         expr: |
           coppice_disk_free_bytes < 0.1 * coppice_disk_size_bytes

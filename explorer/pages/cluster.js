@@ -49,6 +49,7 @@ function verdict(serving, majority, size) {
 
 function condition({ status, catching_up }) {
   if (!status) return [['Not answering', 'forged']];
+  if (status.fork) return [['Fork refused', 'forged'], status.fork];
   if (catching_up) return [['Catching up', 'working'], catching_up];
   if (!status.ready) return [['Out of service', 'stalled'], 'not in touch with a majority'];
   const checker = status.backends.find(backend => backend.outage !== null);

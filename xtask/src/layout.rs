@@ -16,9 +16,10 @@ use syn::{Attribute, Ident, Item, PathSegment, Visibility};
 const FILE: &str = "crates/coordinator/src/layout.rs";
 const CRATES: [&str; 5] = ["coordinator", "consensus", "protocol", "market", "proof"];
 /// What is encoded whole, by crate and name. Every other stored type is a part of one of these.
-const ROOTS: [(&str, &str); 6] = [
+const ROOTS: [(&str, &str); 7] = [
     ("market", "Market"),
     ("consensus", "Bundle"),
+    ("consensus", "Lineage"),
     ("protocol", "Record"),
     ("coordinator", "Chapter"),
     ("coordinator", "Coverage"),

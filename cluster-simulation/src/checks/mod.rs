@@ -4,6 +4,7 @@
 //! right crashes happened to follow.
 
 mod agreement;
+mod forks;
 mod liveness;
 mod recovery;
 mod redundancy;
@@ -29,6 +30,7 @@ impl Inspector {
         let nodes: Vec<_> =
             world.hosts().filter_map(|host| Some((host.number, host.node()?))).collect();
         for (number, node) in nodes {
+            forks::inspect(world, number, &node).map_err(broke("one_history"))?;
             node.inspect(|market, applied| {
                 self.agreement.inspect(number, market, applied).map_err(broke("replicas_agree"))?;
                 self.redundancy.inspect(world, market, applied).map_err(broke("on_a_majority"))

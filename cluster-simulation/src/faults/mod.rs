@@ -19,6 +19,7 @@ mod short_disk;
 mod skew;
 mod slow_disk;
 mod strike;
+pub(crate) mod theft;
 mod wipe;
 
 use std::cell::RefCell;

@@ -21,6 +21,6 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
     world.sleep(age.min(CHAOS.saturating_sub(world.now() + strike.length))).await;
 
     let node = strike.spare_node();
-    world.swap_disks(node, backups.remove(&node).unwrap_or_default());
+    world.host(node).swap_disks(backups.remove(&node).unwrap_or_default());
     strike.keep_down(FaultKind::Rollback, &[node]).await;
 }

@@ -15,6 +15,6 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
         world.until(|| all_are_whole() || world.now() >= last_chance).await;
     }
     let node = strike.spare_node();
-    world.swap_disks(node, Disks::default());
+    world.host(node).swap_disks(Disks::default());
     strike.keep_down(FaultKind::Wipe, &[node]).await;
 }

@@ -3,7 +3,6 @@
 //! This is as bad as the seam allows. Calls overtake each other even within a lane, one that is
 //! lost stays silent for ever, and a caller that gives up may cancel its handler half way.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -25,8 +24,6 @@ pub(crate) struct Caller {
     pub(crate) address: Address,
     /// The address of the node at each place.
     pub(crate) directory: Arc<[Address]>,
-    /// The `peers` of its configuration.
-    pub(crate) introductions: BTreeMap<Address, String>,
 }
 
 #[async_trait]
@@ -45,10 +42,6 @@ impl machine::Network for Caller {
         waiting.call = None;
         answer
     }
-
-    fn introductions(&self) -> BTreeMap<Address, String> {
-        self.introductions.clone()
-    }
 }
 
 #[derive(Clone)]
@@ -60,6 +53,13 @@ struct Call {
 
 impl Call {
     fn arrive(self, network: &Network, sender: Address, message: Bytes) {
+        let thief = network.0.lock().thieves.get(&self.link.1).cloned();
+        if let Some((Some(thief), runtime)) = thief.map(|(it, runtime)| (it.upgrade(), runtime)) {
+            let network = network.clone();
+            let answer =
+                async move { self.answer(&network, thief.answer_peer(sender, message).await) };
+            return drop(runtime.spawn(answer));
+        }
         let Some(listener) = network.listener(self.link.1) else {
             return self.answer(network, Err(Unreachable("connection refused".into())));
         };

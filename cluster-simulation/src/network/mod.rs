@@ -8,11 +8,12 @@ mod calls;
 mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coppice_coordinator::Node;
 use coppice_lab::cast::Draws;
+use coppice_testbed::Thief;
 use parking_lot::Mutex;
 use rand::Rng;
 use tokio::runtime::Handle;
@@ -80,6 +81,7 @@ struct Wires {
     sent: u64,
     impairments: BTreeMap<usize, Impairment>,
     listeners: BTreeMap<Place, Listener>,
+    thieves: BTreeMap<Place, (Weak<Thief>, Handle)>,
     /// Machines that are off. Where only the process has died, callers are refused at once.
     dark: BTreeSet<Place>,
     /// Has seen the time, the ends and the length of every message between coordinators.
@@ -96,6 +98,7 @@ impl Network {
             sent: 0,
             impairments: BTreeMap::new(),
             listeners: BTreeMap::new(),
+            thieves: BTreeMap::new(),
             dark: BTreeSet::new(),
             trace: blake3::Hasher::new(),
         })))
@@ -150,6 +153,11 @@ impl Network {
 
     pub(crate) fn listen(&self, place: Place, listener: Listener) {
         self.0.lock().listeners.insert(place, listener);
+    }
+
+    /// Has a thief answer the coordinators' calls to `place`.
+    pub(crate) fn lurk(&self, place: Place, thief: Weak<Thief>, runtime: Handle) {
+        self.0.lock().thieves.insert(place, (thief, runtime));
     }
 
     pub(crate) fn listener(&self, place: Place) -> Option<Listener> {

@@ -16,6 +16,7 @@
 //! - `propose` takes a command to the log and back, and `read` is the barrier. Both gather what is
 //!   waiting into *bundles*, with `bundler`. One bundle of commands is one entry of the log.
 //! - `gate/` is the boot gate, with a model of it for the tests to explore.
+//! - `fork/` refuses every message that would replace committed history.
 //! - `peers/` is what replicas say to each other, and `membership` changes who they are.
 //! - `raft/` fits openraft to those, and to `disk/`.
 
@@ -23,6 +24,7 @@ mod bundler;
 mod config;
 mod disk;
 mod error;
+mod fork;
 mod gate;
 mod lifecycle;
 mod member;
@@ -40,9 +42,10 @@ pub use bundler::Haste;
 pub use config::Config;
 pub use disk::{Disk, SimulatedDisk, SimulatedMemory, WatermarkPlace, sweep_watermarks};
 pub use error::{BoxError, Fatal, Unavailable};
+pub use fork::Fork;
 pub use member::{Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
 pub use propose::MAX_COMMAND_BYTES;
 pub use replica::Replica;
-pub use state_machine::{Committed, LogIndex, Lookout, StateMachine};
+pub use state_machine::{Committed, LogIndex, Lookout, SnapshotCheck, StateMachine};
 pub use status::{Gate, Status};

@@ -1,19 +1,20 @@
 //! The state that a replica's tasks share.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::error::Alarm;
+use crate::fork::{Forks, Lineage};
 use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
 use crate::peers::wire::{Answer, Peers, Refusal};
 use crate::raft::ballot::Truce;
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
-use crate::{Config, Gate, LogIndex, Status};
+use crate::{Config, Gate, LogIndex, SnapshotCheck, Status};
 
 pub(crate) struct Node {
     pub(crate) config: Config,
@@ -35,6 +36,9 @@ pub(crate) struct Node {
     /// When `status` last named a leader, or when the gate opened if that is later.
     pub(crate) leader_seen: Mutex<Instant>,
     pub(crate) applied: watch::Receiver<LogIndex>,
+    pub(crate) lineage: Arc<Mutex<Lineage>>,
+    pub(crate) snapshot_check: Option<Arc<dyn SnapshotCheck>>,
+    pub(crate) forks: Forks,
     pub(crate) incoming: Mutex<Incoming>,
 }
 

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::error::Alarm;
+use crate::fork::{Fork, Forks};
 use crate::gate::{Report, Roster, Watermark};
 use crate::member::Boot;
 use crate::node::Node;
@@ -50,6 +51,7 @@ impl<R: Send + 'static> Replica<R> {
         let awaited = Arc::new(Awaited::new());
         let log = Log::open(disk.log, alarm.clone()).await?.watched_by(state_machine.lookout());
         let snapshots = Snapshots::new(disk.snapshots, config.snapshot_after_bytes, alarm.clone());
+        let snapshot_check = state_machine.snapshot_check();
         let mut machine =
             Machine::new(state_machine, awaited.clone(), snapshots.clone(), alarm.clone());
         if let Some(snapshot) = disk.snapshot {
@@ -78,6 +80,9 @@ impl<R: Send + 'static> Replica<R> {
             }),
             leader_seen: Mutex::new(Instant::now()),
             applied: machine.applied(),
+            lineage: machine.lineage(),
+            snapshot_check,
+            forks: Forks::default(),
             incoming: Mutex::default(),
             config,
             log,
@@ -135,6 +140,11 @@ impl<R: Send + 'static> Replica<R> {
     /// The last entry that this replica has applied.
     pub fn applied(&self) -> LogIndex {
         *self.node.applied.borrow()
+    }
+
+    /// The forks that this replica has refused in the last ten minutes.
+    pub fn forks(&self) -> Vec<Fork> {
+        self.node.forks.recent()
     }
 
     /// If this replica leads, passes the lead to another: call it before a planned stop.

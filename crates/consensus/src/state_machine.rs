@@ -32,6 +32,14 @@ pub trait Lookout: Send + Sync {
     fn sight(&self, index: LogIndex, commands: &[Bytes]);
 }
 
+/// Judges a snapshot from a peer, before it replaces anything.
+#[async_trait]
+pub trait SnapshotCheck: Send + Sync {
+    /// Whether further entries could turn the present state into `state`. An error means that it
+    /// cannot be read. The replica refuses the snapshot in both cases, and carries on.
+    async fn continues(&self, state: Bytes) -> Result<bool, BoxError>;
+}
+
 /// A deterministic function of the log. Any error that it returns stops the replica.
 ///
 /// The machine lives in memory. After a restart it is given the last snapshot, if there is one,
@@ -43,6 +51,11 @@ pub trait StateMachine: Send + Sync + 'static {
 
     /// What gets a head start on entries, if anything does.
     fn lookout(&self) -> Option<Arc<dyn Lookout>> {
+        None
+    }
+
+    /// What judges the state in peers' snapshots, if anything does.
+    fn snapshot_check(&self) -> Option<Arc<dyn SnapshotCheck>> {
         None
     }
 

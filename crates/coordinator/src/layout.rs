@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 13; // ca16a7bed5747ac7
+pub(crate) const LAYOUT: u32 = 14; // 36ffcb0cb5fc307e

@@ -155,6 +155,21 @@ impl Market {
         }
     }
 
+    /// Whether this market keeps all that `earlier` has settled: its ledger entries, orders, final
+    /// batches and changes of members. Any market that further commands make of `earlier` does.
+    pub fn could_follow(&self, earlier: &Market) -> bool {
+        let keeps_batches = |then: &Rollup| {
+            self.rollups.find(then.registration.name).is_ok_and(|now| {
+                now.next_final >= then.next_final && now.next_cursor >= then.next_cursor
+            })
+        };
+        let mut accounts = earlier.accounts.iter();
+        self.supply().next_serial >= earlier.supply().next_serial
+            && self.membership.eras.starts_with(&earlier.membership.eras)
+            && earlier.rollups.iter().all(keeps_batches)
+            && accounts.all(|(it, then)| self.account_state(*it).next_nonce >= then.next_nonce)
+    }
+
     /// The ledger's totals.
     pub fn supply(&self) -> Supply {
         self.ledger.supply()

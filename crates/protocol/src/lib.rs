@@ -5,6 +5,7 @@
 //! at the last moment. A write travels as a [`SignedRequest`], made with a [`Key`] for the one
 //! network that a [`GenesisFile`] describes. Whatever goes wrong comes back as an [`ApiError`].
 
+mod anchor;
 pub mod codec;
 mod error;
 mod genesis;
@@ -23,6 +24,7 @@ mod work;
 
 use std::time::Duration;
 
+pub use self::anchor::Anchor;
 pub use coppice_market::Member;
 pub use error::{ApiError, ErrorCode};
 pub use genesis::{GenesisFile, GenesisFileError, UnlistedBackend};

@@ -14,16 +14,23 @@ impl GenesisFile {
         if membership.eras.first() != founded.eras.first() {
             return Err(Malformed::new("the membership does not start with the founders"));
         }
-        let network = self.id();
-        let mut steps = membership.agreements().zip(membership.agreements().skip(1));
-        match steps.find(|(before, after)| !follows(&before.proposal, after, network)) {
+        match first_unsigned(membership.agreements(), self.id()) {
             None => Ok(()),
-            Some((_, unsigned)) => Err(Malformed::new(format!(
+            Some(unsigned) => Err(Malformed::new(format!(
                 "no majority signed for change {} of the membership",
                 unsigned.proposal.serial
             ))),
         }
     }
+}
+
+/// The first link of `chain` for which no majority of the link before it signed.
+pub(crate) fn first_unsigned<'a>(
+    chain: impl Iterator<Item = &'a Agreement>,
+    network: NetworkId,
+) -> Option<&'a Agreement> {
+    let chain: Vec<_> = chain.collect();
+    chain.windows(2).find(|step| !follows(&step[0].proposal, step[1], network)).map(|step| step[1])
 }
 
 fn follows(before: &Proposal, after: &Agreement, network: NetworkId) -> bool {

@@ -1,11 +1,12 @@
 //! What other crates' tests share: a [`Cluster`] in their own process, [`Links`] and a
-//! [`MemoryDisk`] that they can break, and a [`Flood`] to set on the open ports.
+//! [`MemoryDisk`] that they can break, a [`Flood`] to set on the open ports, and a [`Thief`].
 
 mod cluster;
 mod flood;
 mod links;
 mod memory_disk;
 mod python;
+mod thief;
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ pub use self::flood::{Attack, Flood, JUNK};
 pub use self::links::{Links, Way};
 pub use self::memory_disk::{MemoryDisk, Platter};
 pub use self::python::python;
+pub use self::thief::{THIEF_TERM, Thief};
 
 /// Only a test that has failed waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -129,6 +129,7 @@ async fn boot(
         network,
         log_disk: log_disk.open(),
         disk: disk.open(),
+        anchor: Arc::new(parking_lot::Mutex::new(coppice_protocol::Anchor::of_founders(genesis))),
         wall_clock: Arc::new(Noon(tokio::time::Instant::now())),
         heavy_runtime: tokio::runtime::Handle::current(),
         log_workers: Workers::inline(),

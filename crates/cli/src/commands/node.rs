@@ -44,12 +44,6 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         return Ok(());
     }
     let config = Config { trust_disk: arguments.trust_disk, ..config };
-    if config.genesis.exists() && !config.data_dir.exists() {
-        tracing::warn!(
-            "there is no data yet, so this node waits to copy the others'. Only if the network has \
-             never run, stop it and run `coppice genesis found` first"
-        );
-    }
     let mut signals = StopSignals::listen()?;
     match coppice_coordinator::run(config, key, signals.next()).await {
         // That is no failure, and a supervisor should not start the node again.

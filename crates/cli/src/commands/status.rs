@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coppice_client::Client;
-use coppice_market::{Headroom, Supply};
+use coppice_market::{Headroom, Membership, Supply};
 use coppice_protocol::{ApiError, BackendStatus, MarketStatus, NodeStatus};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -52,6 +52,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
         "coordinator",
         "term",
         "applied",
+        "anchor",
         "clock skew",
         "condition",
         "spare disk",
@@ -59,7 +60,8 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     ]);
     let mut coordinators = Vec::new();
     for (url, status) in &nodes {
-        let (term, applied) = status.as_ref().map_or((0, 0), |node| (node.term, node.applied));
+        let (term, applied, anchor) =
+            status.as_ref().map_or((0, 0, 0), |node| (node.term, node.applied, node.anchor));
         let condition = condition(status);
         let repairing = status.as_ref().ok().and_then(|node| node.repairing.as_deref());
         let skew = status
@@ -67,13 +69,23 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
             .map_or("-".into(), |node| format!("{:+.1}s", node.clock_skew_ms as f64 / 1000.0));
         let spare =
             status.as_ref().map_or("-".into(), |it| format!("{} MiB", it.spare_bytes >> 20));
-        table.row(&[url, &term, &applied, &skew, &condition, &spare, &repairing.unwrap_or("-")]);
+        table.row(&[
+            url,
+            &term,
+            &applied,
+            &anchor,
+            &skew,
+            &condition,
+            &spare,
+            &repairing.unwrap_or("-"),
+        ]);
         coordinators
             .push(json!({ "url": url, "condition": condition, "status": status.as_ref().ok() }));
     }
     let summary = market.as_ref().map(summary).unwrap_or_default();
     let data = json!({ "coordinators": coordinators, "market": market.as_ref().ok() });
-    output.print(&data, format!("{table}\n{}{}{summary}", abstentions(&nodes), shortages(&nodes)));
+    let notes = [forks(&nodes), abstentions(&nodes), shortages(&nodes)].concat();
+    output.print(&data, format!("{table}\n{notes}{summary}"));
     market?;
     if is_overdue {
         let advice = "not every coordinator is whole yet; see its /readyz, or raise --timeout";
@@ -90,21 +102,24 @@ fn each_once(mut nodes: Statuses) -> Statuses {
 }
 
 async fn until_whole(client: &Client) {
-    let is_whole = |node: &NodeStatus| node.ready && node.repairing.is_none();
     loop {
         // Only a majority knows for sure who the members are.
-        if client.market().await.is_ok()
+        if let Ok(membership) = client.membership().await
             && client.discover().await.is_ok()
             && client
                 .node_statuses()
                 .await
                 .iter()
-                .all(|(_, node)| node.as_ref().is_ok_and(is_whole))
+                .all(|(_, node)| node.as_ref().is_ok_and(|node| is_whole(node, &membership)))
         {
             return;
         }
         sleep(POLL).await;
     }
+}
+
+fn is_whole(node: &NodeStatus, membership: &Membership) -> bool {
+    node.ready && node.repairing.is_none() && node.anchor >= membership.present().serial
 }
 
 fn condition(status: &Result<NodeStatus, ApiError>) -> &'static str {
@@ -114,6 +129,14 @@ fn condition(status: &Result<NodeStatus, ApiError>) -> &'static str {
         Ok(node) if node.leader == Some(node.coordinator) => "leader",
         Ok(_) => "follower",
     }
+}
+
+/// A line for each coordinator that has refused a fork.
+fn forks(nodes: &Statuses) -> String {
+    let line = |(url, status): &(String, Result<NodeStatus, _>)| {
+        Some(format!("{url} has refused a fork: {}\n", status.as_ref().ok()?.fork.as_ref()?))
+    };
+    nodes.iter().filter_map(line).collect()
 }
 
 /// A line for each checker that is out, or has been.

@@ -25,6 +25,9 @@ pub(crate) struct NodeOptions {
     #[arg(long, env = "COPPICE_DATA_DIR", value_name = "DIR")]
     #[arg(required_unless_present = "config")]
     data_dir: Option<PathBuf>,
+    /// The trust anchor's file, outside the data directory [default: DIR.anchor.toml]
+    #[arg(long, env = "COPPICE_ANCHOR", value_name = "FILE")]
+    anchor: Option<PathBuf>,
     /// Where clients connect [default: as the genesis file says]
     #[arg(long, env = "COPPICE_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -42,8 +45,7 @@ pub(crate) struct NodeOptions {
     /// A directory on tmpfs for the watermark, which outlasts the process [default: /dev/shm]
     #[arg(long, env = "COPPICE_WATERMARK_DIR", value_name = "DIR")]
     watermark_dir: Option<PathBuf>,
-    /// A coordinator to dial at this place; may be repeated. On an empty disk, a node needs one
-    /// present member unless a founder is still one
+    /// A coordinator to dial at this place, and not where the membership says; may be repeated
     #[arg(long, value_name = "ADDRESS,HOST:PORT", value_parser = parse_peer)]
     peer: Vec<(Address, String)>,
     /// An authority's certificate chain, in PEM, to serve besides the coordinator's own
@@ -74,6 +76,7 @@ impl NodeOptions {
             key: keystore,
             genesis: self.genesis.unwrap_or(base.genesis),
             data_dir: self.data_dir.unwrap_or(base.data_dir),
+            anchor: self.anchor.or(base.anchor),
             listen: self.listen.unwrap_or(base.listen),
             peer_listen: self.peer_listen.unwrap_or(base.peer_listen),
             retention: self.retention.unwrap_or(base.retention),

@@ -46,7 +46,10 @@ fn a_lone_founder_takes_in_two_coordinators_who_then_let_it_go() {
         admin.run(&format!("coppice wallet new node-{number}"));
         let node = format!("coppice node {}", flags(number.into()));
         admin.fails(&node, BAD_INPUT, "not_coordinator");
-        let line = format!("{node} --listen {rpc} --peer-listen {peer} --peer {address},{place}");
+        let places = format!("--listen {rpc} --peer-listen {peer}");
+        let line = format!("{node} {places} --peer {address},{place}");
+        admin.fails(&line, BAD_INPUT, "bad_config");
+        admin.run(&format!("coppice coordinator anchor {} {places}", flags(number.into())));
         network.nodes.push(admin.start(&line));
         newcomers += &format!(" $(coppice wallet address node-{number}),{rpc},{peer}");
     }

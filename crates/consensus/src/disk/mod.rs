@@ -19,6 +19,7 @@ pub use self::simulated::{SimulatedDisk, SimulatedMemory};
 use self::watermark_file::WatermarkFile;
 pub use self::watermark_file::{WatermarkPlace, sweep_watermarks};
 use crate::error::Alarm;
+use crate::fork::Lineage;
 use crate::gate::Floor;
 use crate::member::Boot;
 use crate::raft::{Entry, LeaderId, Log, LogId, SnapshotMeta, Vote};
@@ -119,6 +120,7 @@ pub(crate) trait WatermarkStore: Send {
 #[derive(Clone)]
 pub(crate) struct SavedSnapshot {
     pub(crate) meta: SnapshotMeta,
+    pub(crate) lineage: Lineage,
     pub(crate) state: Bytes,
 }
 

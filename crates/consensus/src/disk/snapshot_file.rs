@@ -1,5 +1,5 @@
 //! A snapshot on disk: the BLAKE3 hash of all that follows, a version byte, Raft's description of
-//! the snapshot in postcard, and then the application's bytes.
+//! the snapshot and its lineage in postcard, and then the application's bytes.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -26,13 +26,13 @@ impl SnapshotFile {
         let Some((&VERSION, contents)) = contents.split_first() else {
             return Err(io::ErrorKind::Unsupported.into());
         };
-        let (meta, state) = postcard::take_from_bytes(contents).map_err(damaged)?;
-        Ok(SavedSnapshot { meta, state: bytes.slice_ref(state) })
+        let ((meta, lineage), state) = postcard::take_from_bytes(contents).map_err(damaged)?;
+        Ok(SavedSnapshot { meta, lineage, state: bytes.slice_ref(state) })
     }
 
     fn write(&self, snapshot: &SavedSnapshot) -> io::Result<()> {
-        let header =
-            postcard::to_extend(&snapshot.meta, vec![VERSION]).map_err(io::Error::other)?;
+        let header = postcard::to_extend(&(&snapshot.meta, &snapshot.lineage), vec![VERSION])
+            .map_err(io::Error::other)?;
         let hash = blake3::Hasher::new().update(&header).update(&snapshot.state).finalize();
         let draft = self.0.with_extension("draft");
         let mut file = File::create(&draft)?;

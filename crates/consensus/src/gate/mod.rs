@@ -25,6 +25,7 @@ pub(crate) mod partial;
 mod survey;
 mod watermark;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -39,7 +40,7 @@ use crate::node::Node;
 use crate::peers::leader;
 use crate::peers::wire::Request;
 use crate::raft::{LogId, Raft, Vote};
-use crate::{Fatal, Gate, LogIndex, Member, Members};
+use crate::{Fatal, Gate, LogIndex, Member, Members, NodeId};
 
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
@@ -49,6 +50,10 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
     let config = &node.config;
     match node.freshness {
         Freshness::Current => {
+            while let Some(awaited) = unconfirmed(node) {
+                node.set_gate(Gate::WaitingFor(awaited));
+                sleep(ROUND_PAUSE).await;
+            }
             tracing::info!(node = %config.id, "the disk is as the last process left it");
             return Floor::default();
         }
@@ -63,6 +68,12 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
     }
     let mut earlier = Round::from([(config.id, node.found_on_disk.clone())]);
     loop {
+        if let Some(awaited) = unconfirmed(node) {
+            node.set_gate(Gate::WaitingFor(awaited));
+            earlier.retain(|id, _| *id == config.id);
+            sleep(ROUND_PAUSE).await;
+            continue;
+        }
         let (latest, contacts) = probe(node, &earlier).await;
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
             Ok(floor) => return floor,
@@ -81,6 +92,16 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
         }
         earlier = latest;
     }
+}
+
+/// Whose word the transport still needs before it knows who the members are. This node's own counts
+/// only where the gate settles for a bare majority, so that the transport waits for nobody new.
+pub(crate) fn unconfirmed(node: &Node) -> Option<BTreeSet<NodeId>> {
+    let has_data = node.freshness != Freshness::Old && node.found_on_disk.roster.is_some();
+    let counts_itself = node.config.trust_disk
+        || node.freshness == Freshness::Current
+        || node.config.old_disks == Some(0) && has_data;
+    node.peers.0.unconfirmed(counts_itself)
 }
 
 /// Binds this node to the floor. Raft must not start before this returns.

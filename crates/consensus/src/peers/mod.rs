@@ -7,12 +7,13 @@ pub(crate) mod leader;
 pub(crate) mod serve;
 pub(crate) mod wire;
 
+use std::collections::BTreeSet;
 use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::Member;
+use crate::{Member, NodeId};
 
 /// No request or response is larger than this.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -38,4 +39,11 @@ pub enum Lane {
 pub trait Transport: Send + Sync + 'static {
     /// Sends one request and waits for its response.
     async fn call(&self, to: &Member, lane: Lane, request: Bytes) -> io::Result<Bytes>;
+
+    /// While the transport cannot tell members from keys that were removed, the nodes whose word
+    /// it waits for. The boot gate believes nobody until this is `None`. A node `counts_itself`
+    /// only where the gate, too, settles for a majority that includes it.
+    fn unconfirmed(&self, _counts_itself: bool) -> Option<BTreeSet<NodeId>> {
+        None
+    }
 }

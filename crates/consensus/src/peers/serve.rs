@@ -7,12 +7,13 @@ use openraft::ReadPolicy;
 use openraft::raft::{AppendEntriesRequest, AppendError};
 use serde::Serialize;
 
-use crate::NodeId;
-use crate::gate::fence;
+use crate::disk::SavedSnapshot;
+use crate::gate::{self, fence};
 use crate::node::Node;
 use crate::peers::wire::{self, Answer, Appended, Refusal, Request};
 use crate::raft::ballot;
 use crate::raft::{LogId, Raft, Snapshot, SnapshotData, Types, Vote};
+use crate::{NodeId, fork};
 
 /// How long an append waits for one that it has overtaken.
 const OVERTAKING_PATIENCE: Duration = Duration::from_millis(500);
@@ -24,6 +25,9 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
     let raft = node.raft.get().ok_or(Refusal::Gated);
     match request {
         Request::Probe => reply(node.report().await),
+        Request::Fence(_) if raft.is_err() && gate::unconfirmed(node).is_some() => {
+            Err(Refusal::Gated)
+        }
         Request::Fence(vote) => reply(fence::answer(node, vote).await),
         Request::Barrier => reply(barrier(raft?, from).await),
         Request::Propose(bundle) => reply(
@@ -37,7 +41,7 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
             let confirmed = raft?.get_read_linearizer(ReadPolicy::ReadIndex).await;
             reply(confirmed.map(|read| *read.read_log_id().log_id()).or(Err(Refusal::NotLeader)))
         }
-        Request::Append { append, pipelined } => {
+        Request::Append { mut append, pipelined } => {
             let raft = raft?;
             if pipelined {
                 let in_turn = node.log.written_through(append.prev_log_id);
@@ -45,10 +49,17 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
                     .await
                     .or(Err(Refusal::OutOfOrder))?;
             }
+            fork::check_append(node, raft, &mut append).await?;
             reply(append_entries(raft, append).await)
         }
-        Request::PreVote(ballot) => reply(ballot::pre_vote(node, raft?, ballot).await),
-        Request::Vote { ballot, seen } => reply(ballot::vote(node, raft?, ballot, seen).await),
+        Request::PreVote(ballot, applied) => {
+            fork::check_candidate(node, raft?, &ballot, &applied).await?;
+            reply(ballot::pre_vote(node, raft?, ballot).await)
+        }
+        Request::Vote { ballot, seen, applied } => {
+            fork::check_candidate(node, raft?, &ballot, &applied).await?;
+            reply(ballot::vote(node, raft?, ballot, seen).await)
+        }
         Request::HandOver(hand_over) => {
             if *hand_over.to_node_id() == node.config.id && !node.is_open() {
                 return Err(Refusal::Gated);
@@ -59,9 +70,11 @@ pub(crate) async fn answer(node: &Node, from: NodeId, request: Request) -> Answe
             raft?;
             reply(node.incoming.lock().add(piece))
         }
-        Request::InstallSnapshot { vote, meta, length } => {
+        Request::InstallSnapshot { vote, meta, lineage, length } => {
             let state = node.incoming.lock().take(vote, &meta, length)?;
-            let snapshot = Snapshot { meta, snapshot: SnapshotData::InMemory(state) };
+            let saved = SavedSnapshot { meta: meta.clone(), lineage, state };
+            fork::check_snapshot(node, raft?, vote, &saved).await?;
+            let snapshot = Snapshot { meta, snapshot: SnapshotData::InMemory(saved) };
             let installed = raft?.install_full_snapshot(vote, snapshot).await;
             let saved = node.snapshots.latest().and_then(|meta| meta.last_log_id);
             let noted = node.log.watermark().note_snapshot(saved);
@@ -82,7 +95,7 @@ fn author(request: &Request) -> Option<NodeId> {
         Request::Probe | Request::Fence(_) | Request::Barrier | Request::ReadIndex => None,
         Request::Propose(bundle) => Some(bundle.id.origin),
         Request::Append { append, .. } => named_in(&append.vote),
-        Request::PreVote(ballot) | Request::Vote { ballot, .. } => named_in(&ballot.vote),
+        Request::PreVote(ballot, _) | Request::Vote { ballot, .. } => named_in(&ballot.vote),
         Request::HandOver(hand_over) => named_in(hand_over.from_leader()),
         Request::SnapshotPiece(piece) => named_in(&piece.vote),
         Request::InstallSnapshot { vote, .. } => named_in(vote),

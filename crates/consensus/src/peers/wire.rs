@@ -8,6 +8,7 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::fork::Lineage;
 use crate::propose::Bundle;
 use crate::raft::transfer::Piece;
 use crate::raft::{LeaderId, LogId, SnapshotMeta, Types, Vote};
@@ -28,16 +29,17 @@ pub(crate) enum Request {
     ReadIndex,
     /// [`Appended`]. A `pipelined` request was sent without waiting for the one before it.
     Append { append: AppendEntriesRequest<Types>, pipelined: bool },
+    /// `VoteResponse`. The lineage is of what the candidate has applied.
+    PreVote(VoteRequest<Types>, Lineage),
     /// `VoteResponse`.
-    PreVote(VoteRequest<Types>),
     /// `VoteResponse`. The candidate had `seen` the voter hold this vote before it campaigned.
-    Vote { ballot: VoteRequest<Types>, seen: Option<LeaderId> },
+    Vote { ballot: VoteRequest<Types>, seen: Option<LeaderId>, applied: Lineage },
     /// `TransferLeaderResponse`.
     HandOver(TransferLeaderRequest<Types>),
     /// Nothing.
     SnapshotPiece(Piece),
     /// `SnapshotResponse`, once the pieces sent before are installed.
-    InstallSnapshot { vote: Vote, meta: SnapshotMeta, length: u64 },
+    InstallSnapshot { vote: Vote, meta: SnapshotMeta, lineage: Lineage, length: u64 },
     /// `Report`, once this vote is on disk or has been refused.
     Fence(LeaderId),
 }
@@ -74,6 +76,8 @@ pub(crate) enum Refusal {
     Electing,
     #[error("the peer has stopped")]
     Stopped,
+    #[error("the peer has committed another history")]
+    Fork,
 }
 
 /// A follower's answer to an append.

@@ -17,6 +17,7 @@ use super::{
 };
 use crate::disk::SavedSnapshot;
 use crate::error::Alarm;
+use crate::fork::Lineage;
 use crate::propose::{Awaited, Bundle};
 use crate::{BoxError, Committed, Fatal, LogIndex, StateMachine};
 
@@ -71,6 +72,7 @@ pub(crate) struct Machine {
     application: Box<dyn Application>,
     /// Describes the present state, as it would a snapshot of it.
     meta: SnapshotMeta,
+    lineage: Arc<Mutex<Lineage>>,
     applied: watch::Sender<LogIndex>,
     snapshots: Snapshots,
     alarm: Alarm,
@@ -87,6 +89,7 @@ impl Machine {
         Self {
             application,
             meta: SnapshotMeta::default(),
+            lineage: Arc::default(),
             applied: Default::default(),
             snapshots,
             alarm,
@@ -97,10 +100,16 @@ impl Machine {
         self.applied.subscribe()
     }
 
+    /// That of the applied entries.
+    pub(crate) fn lineage(&self) -> Arc<Mutex<Lineage>> {
+        self.lineage.clone()
+    }
+
     /// Takes up a snapshot that is already on the disk.
     pub(crate) async fn restore(&mut self, snapshot: SavedSnapshot) -> Result<(), Fatal> {
         self.snapshots.note_saved(&snapshot);
         self.meta = snapshot.meta;
+        *self.lineage.lock() = snapshot.lineage;
         self.application.install(self.index(), snapshot.state).await?;
         self.applied.send_replace(self.index());
         Ok(())
@@ -131,6 +140,7 @@ impl RaftStateMachine<Types> for Machine {
                 responders.extend(responder);
                 self.snapshots.note_applied(weigh(&entry));
                 self.meta.last_log_id = Some(entry.log_id);
+                self.lineage.lock().push(entry.log_id);
                 match entry.payload {
                     EntryPayload::Blank => {}
                     EntryPayload::Normal(bundle) => bundles.push((self.index(), bundle)),
@@ -153,6 +163,7 @@ impl RaftStateMachine<Types> for Machine {
         Builder {
             capture: Mutex::new(Some(self.application.capture())),
             meta: self.meta.clone(),
+            lineage: self.lineage.lock().clone(),
             snapshots: self.snapshots.clone(),
             alarm: self.alarm.clone(),
         }
@@ -163,8 +174,7 @@ impl RaftStateMachine<Types> for Machine {
         meta: &SnapshotMeta,
         data: SnapshotData,
     ) -> io::Result<()> {
-        let state = data.read(meta).await?;
-        let snapshot = SavedSnapshot { meta: meta.clone(), state };
+        let snapshot = data.read(meta).await?;
         self.snapshots.save(&snapshot).await?;
         self.restore(snapshot).await.map_err(|error| self.alarm.raise(error))
     }
@@ -180,6 +190,7 @@ pub(crate) struct Builder {
     /// Behind a lock only because Raft wants a builder to be `Sync`.
     capture: Mutex<Option<Capture>>,
     meta: SnapshotMeta,
+    lineage: Lineage,
     snapshots: Snapshots,
     alarm: Alarm,
 }
@@ -190,8 +201,8 @@ impl RaftSnapshotBuilder<Types> for Builder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let capture = self.capture.get_mut().take().expect("a builder is used once");
         let state = capture.await.map_err(|error| self.alarm.raise(error))?;
-        let saved = SavedSnapshot { meta: self.meta.clone(), state };
+        let saved = SavedSnapshot { meta: self.meta.clone(), lineage: self.lineage.clone(), state };
         self.snapshots.save(&saved).await?;
-        Ok(Snapshot { meta: saved.meta, snapshot: SnapshotData::InMemory(saved.state) })
+        Ok(Snapshot { meta: self.meta.clone(), snapshot: SnapshotData::InMemory(saved) })
     }
 }

@@ -56,6 +56,7 @@ pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> 
         peers: node.peers.clone(),
         truce: node.truce.clone(),
         seen_votes: Arc::default(),
+        lineage: node.lineage.clone(),
         silent: Arc::default(),
     };
     let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::{Snapshot, SnapshotData, Types, Vote, transfer};
+use crate::fork::Lineage;
 use crate::gate::Report;
 use crate::peers::wire::{Appended, Peers, Request};
 use crate::raft::ballot::{SeenVotes, Truce};
@@ -36,6 +37,7 @@ pub(super) struct Network {
     pub(super) peers: Peers,
     pub(super) truce: Truce,
     pub(super) seen_votes: Arc<Mutex<SeenVotes>>,
+    pub(super) lineage: Arc<Mutex<Lineage>>,
     /// Those who left the last append to them unanswered.
     pub(super) silent: Arc<Mutex<BTreeSet<NodeId>>>,
 }
@@ -128,8 +130,9 @@ impl RaftNetworkV2<Types> for Link {
         ballot: VoteRequest<Types>,
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
+        let applied = self.network.lineage.lock().clone();
         let seen = self.network.seen_votes.lock().before(ballot.vote.leader_id, self.to.id);
-        self.ask(Request::Vote { ballot, seen }, CONTROL_PATIENCE).await
+        self.ask(Request::Vote { ballot, seen, applied }, CONTROL_PATIENCE).await
     }
 
     async fn pre_vote(
@@ -137,8 +140,9 @@ impl RaftNetworkV2<Types> for Link {
         ballot: VoteRequest<Types>,
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
+        let applied = self.network.lineage.lock().clone();
         let response: VoteResponse<Types> =
-            self.ask(Request::PreVote(ballot), CONTROL_PATIENCE).await?;
+            self.ask(Request::PreVote(ballot, applied), CONTROL_PATIENCE).await?;
         self.network.seen_votes.lock().note(self.to.id, response.vote.leader_id);
         self.network.truce.check().map_err(|refusal| Unreachable::new(&refusal))?;
         Ok(response)
@@ -160,8 +164,8 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let send = async {
-            let state = snapshot.read(&meta).await.map_err(|error| Unreachable::new(&error))?;
-            let installed = transfer::send(&self.network.peers, &self.to, vote, meta, state).await;
+            let saved = snapshot.read(&meta).await.map_err(|error| Unreachable::new(&error))?;
+            let installed = transfer::send(&self.network.peers, &self.to, vote, saved).await;
             Ok(installed.map_err(|refusal| Unreachable::new(&refusal))?)
         };
         tokio::select! {

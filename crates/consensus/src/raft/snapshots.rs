@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -17,14 +16,14 @@ const REPLAY_COST: u64 = 8;
 /// Raft asks for the current snapshot between two applies, which is no time to read a large file.
 pub(crate) enum SnapshotData {
     OnDisk(Snapshots),
-    InMemory(Bytes),
+    InMemory(SavedSnapshot),
 }
 
 impl SnapshotData {
-    pub(super) async fn read(self, meta: &SnapshotMeta) -> io::Result<Bytes> {
+    pub(super) async fn read(self, meta: &SnapshotMeta) -> io::Result<SavedSnapshot> {
         match self {
             Self::OnDisk(snapshots) => snapshots.load(meta).await,
-            Self::InMemory(state) => Ok(state),
+            Self::InMemory(snapshot) => Ok(snapshot),
         }
     }
 }
@@ -105,9 +104,9 @@ impl Snapshots {
     }
 
     /// Fails if the snapshot has been replaced, or is damaged; then a new one is asked for.
-    async fn load(&self, meta: &SnapshotMeta) -> io::Result<Bytes> {
+    async fn load(&self, meta: &SnapshotMeta) -> io::Result<SavedSnapshot> {
         match self.0.store.lock().await.as_ref().ok_or_else(closed)?.load().await {
-            Ok(saved) if saved.meta == *meta => Ok(saved.state),
+            Ok(saved) if saved.meta == *meta => Ok(saved),
             Ok(_) => Err(io::Error::other("the snapshot has been replaced")),
             Err(error) => {
                 tracing::warn!("the snapshot cannot be read, and will be taken again: {error}");

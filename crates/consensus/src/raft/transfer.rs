@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{LogId, SnapshotMeta, Types, Vote};
 use crate::Member;
+use crate::disk::SavedSnapshot;
 use crate::peers::wire::{Answer, Peers, Refusal, Request};
 
 const PIECE_BYTES: usize = 1 << 20;
@@ -22,17 +23,16 @@ const PIECE_ATTEMPTS: usize = 3;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub(crate) vote: Vote,
-    snapshot: Option<LogId>,
-    number: u32,
-    bytes: Bytes,
+    pub(crate) snapshot: Option<LogId>,
+    pub(crate) number: u32,
+    pub(crate) bytes: Bytes,
 }
 
 pub(super) async fn send(
     peers: &Peers,
     to: &Member,
     vote: Vote,
-    meta: SnapshotMeta,
-    state: Bytes,
+    SavedSnapshot { meta, lineage, state }: SavedSnapshot,
 ) -> Answer<SnapshotResponse<Types>> {
     let pieces = state.len().div_ceil(PIECE_BYTES).max(1);
     let sent = futures::stream::iter(0..pieces).map(|number| {
@@ -47,7 +47,11 @@ pub(super) async fn send(
     // The receiver must save and decode it all: allow for as little as 10 MB a second.
     let patience = PIECE_PATIENCE + Duration::from_millis(100) * pieces as u32;
     peers
-        .ask(to, &Request::InstallSnapshot { vote, meta, length: state.len() as u64 }, patience)
+        .ask(
+            to,
+            &Request::InstallSnapshot { vote, meta, lineage, length: state.len() as u64 },
+            patience,
+        )
         .await
 }
 

@@ -9,7 +9,6 @@ use std::time::Duration;
 use std::{fs, io};
 
 use coppice_backend::Programs;
-use coppice_market::Member;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +24,10 @@ pub struct Config {
     pub key: PathBuf,
     /// The network's genesis file.
     pub genesis: PathBuf,
+    /// The file of the trust anchor, which must be outside `data_dir`. By default it is beside
+    /// that, with `.anchor.toml` added to its name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub anchor: Option<PathBuf>,
     /// Where clients connect.
     pub listen: SocketAddr,
     /// Where the other coordinators connect.
@@ -52,8 +55,7 @@ pub struct Config {
     /// every time, so a drill can step one node's clock without being root.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_offset_file: Option<PathBuf>,
-    /// The `host:port` at which to dial a peer, where that is not what the membership says. On an
-    /// empty disk, a node needs one live member here unless another founder is still one.
+    /// The `host:port` at which to dial a peer, where that is not what the membership says.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<Address, String>,
     /// The program for each backend that the genesis file lists. Without one, this coordinator
@@ -122,6 +124,7 @@ impl Config {
             data_dir,
             key,
             genesis,
+            anchor: None,
             listen,
             peer_listen,
             retention: default_retention(),
@@ -147,7 +150,8 @@ impl Config {
         let folder = path.parent().unwrap_or(Path::new(""));
         let required = [&mut config.data_dir, &mut config.key, &mut config.genesis];
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for path in required.into_iter().chain(&mut config.clock_offset_file).chain(tls) {
+        let optional = [&mut config.anchor, &mut config.clock_offset_file].into_iter().flatten();
+        for path in required.into_iter().chain(optional).chain(tls) {
             *path = folder.join(&path);
         }
         config.watermark_dir = folder.join(&config.watermark_dir);
@@ -157,12 +161,10 @@ impl Config {
 
     /// The text of a new coordinator's file, in which every setting is explained. It expects the
     /// keystore at `key.json` and the genesis file at `genesis.toml`, beside it.
-    pub fn template(listen: SocketAddr, peer_listen: SocketAddr, peers: &[Member]) -> String {
-        let text = include_str!("node.toml")
+    pub fn template(listen: SocketAddr, peer_listen: SocketAddr) -> String {
+        include_str!("node.toml")
             .replace("{listen}", &listen.to_string())
-            .replace("{peer_listen}", &peer_listen.to_string());
-        let lines = peers.iter().map(|it| format!("\"{}\" = \"{}\"\n", it.address, it.peer));
-        text + &lines.collect::<String>()
+            .replace("{peer_listen}", &peer_listen.to_string())
     }
 
     /// The text of the config file. Panics if a path is not UTF-8.
@@ -198,7 +200,7 @@ mod tests {
     }
 
     fn template() -> String {
-        Config::template(example().listen, example().peer_listen, &[])
+        Config::template(example().listen, example().peer_listen)
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_consensus::{Gate, Status};
+use coppice_consensus::{Fork, Gate, Status};
 use coppice_market::Member;
 use coppice_protocol::{Cluster, MemberStatus, NetworkId, NodeStatus, codec};
 use futures::future::join_all;
@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::log::Log;
-use crate::machine::Lane;
+use crate::machine::{AnchorStore, Lane};
 use crate::peers::{Peers, Topic};
 use crate::replica::{Replica, spare_bytes};
 use crate::storage::Storage;
@@ -36,6 +36,7 @@ struct Answer {
 /// Says how this coordinator is doing, and asks the others.
 pub(crate) struct RollCall {
     pub(crate) network: NetworkId,
+    pub(crate) anchor: Arc<dyn AnchorStore>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
@@ -60,10 +61,21 @@ impl RollCall {
             applied: self.log.consensus.applied().0,
             version: env!("CARGO_PKG_VERSION").into(),
             repairing: (!health.is_whole()).then(|| health.to_string()),
+            anchor: self.anchor.saved().present().serial,
+            fork: self.describe_forks(),
             backends: self.checkers.statuses(),
             clock_skew_ms: own.skew_ms,
             spare_bytes: spare_bytes(&self.storage.gauge, &self.replica.market()),
         }
+    }
+
+    fn describe_forks(&self) -> Option<String> {
+        let describe = |Fork { peer, index }| {
+            let peer = self.peers.known_address(peer).map_or(peer.to_string(), |it| it.to_string());
+            format!("{peer} contradicts committed entry {index}")
+        };
+        let forks: Vec<_> = self.log.consensus.forks().into_iter().map(describe).collect();
+        (!forks.is_empty()).then(|| forks.join("; "))
     }
 
     /// Every member's condition, which needs no majority.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_consensus::{BoxError, Committed, LogIndex, Lookout, StateMachine};
+use coppice_consensus::{BoxError, Committed, LogIndex, Lookout, SnapshotCheck, StateMachine};
 use coppice_market::{Market, VERSION};
-use coppice_proof::Address;
+use coppice_proof::{Address, Digest};
 use coppice_protocol::{Opener, codec};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -27,6 +27,7 @@ pub(crate) struct Applier {
     storage: Arc<Storage>,
     recovery: Arc<Recovery>,
     workers: Workers,
+    snapshot_check: Option<Arc<dyn SnapshotCheck>>,
     /// The first entry that the last snapshot does not stand for.
     uncaptured: u64,
 }
@@ -40,8 +41,18 @@ impl Applier {
         workers: Workers,
     ) -> Applier {
         let recovery = Arc::new(Recovery::new(opener, workers.clone()));
-        Applier { replica, storage, recovery, workers, uncaptured: 0 }
+        Applier { replica, storage, recovery, workers, snapshot_check: None, uncaptured: 0 }
     }
+
+    pub(crate) fn checked_by(self, check: impl SnapshotCheck + 'static) -> Applier {
+        Applier { snapshot_check: Some(Arc::new(check)), ..self }
+    }
+}
+
+/// The last entry that the market saw, the running digest, and the market.
+pub(super) fn decode_snapshot(state: &[u8]) -> Result<(u64, Digest, Market), BoxError> {
+    let decoded = codec::decode_after(SNAPSHOT_FORMAT, state);
+    Ok(decoded.ok_or("the snapshot is from another version; run that version")?)
 }
 
 /// Under rules that it does not know, a node would skip good records as garbage, and diverge.
@@ -61,6 +72,10 @@ impl StateMachine for Applier {
 
     fn lookout(&self) -> Option<Arc<dyn Lookout>> {
         Some(self.recovery.clone())
+    }
+
+    fn snapshot_check(&self) -> Option<Arc<dyn SnapshotCheck>> {
+        self.snapshot_check.clone()
     }
 
     async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<Vec<Outcome>>, BoxError> {
@@ -102,9 +117,7 @@ impl StateMachine for Applier {
     /// The snapshot's own index may be that of an entry which Raft kept to itself. No node's history
     /// need reach that far, so the state carries the index of the last entry that the market saw.
     async fn install(&mut self, _: LogIndex, state: Bytes) -> Result<(), BoxError> {
-        let state = self.workers.run(move || codec::decode_after(SNAPSHOT_FORMAT, &state)).await;
-        let (index, running, market) =
-            state.ok_or("the snapshot is from another version; run that version")?;
+        let (index, running, market) = self.workers.run(move || decode_snapshot(&state)).await?;
         check_version(&market)?;
         tracing::info!(index, "took up a snapshot");
         self.uncaptured = index + 1;

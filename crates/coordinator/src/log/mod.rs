@@ -6,6 +6,7 @@
 mod applier;
 mod identity;
 mod recovery;
+mod snapshot_check;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::applier::Applier;
 pub(crate) use self::identity::Identity;
+pub(crate) use self::snapshot_check::SnapshotCheck;
 use crate::peers::Peers;
 use crate::replica::{Outcome, Replica};
 

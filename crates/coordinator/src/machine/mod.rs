@@ -3,6 +3,7 @@
 //! Nothing above them opens a socket or a file, starts a thread, reads the time of day or draws a
 //! random number, so whole coordinators can run in a seeded simulation.
 
+mod anchor_store;
 mod backends;
 pub mod disk;
 mod network;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use coppice_market::BootId;
 use tokio::runtime::Handle;
 
+pub use self::anchor_store::AnchorStore;
 pub use self::backends::Backends;
 pub use self::disk::Disk;
 pub use self::network::{Lane, Network, Unreachable};
@@ -33,6 +35,8 @@ pub struct Machine {
     pub log_disk: coppice_consensus::Disk,
     /// Holds blobs and history.
     pub disk: Disk,
+    /// Holds the trust anchor, apart from both.
+    pub anchor: Arc<dyn AnchorStore>,
     /// Tells the time of day.
     pub wall_clock: Arc<dyn WallClock>,
     /// Vets, stores and repairs. The runtime that starts the node is left to the log and the clock,

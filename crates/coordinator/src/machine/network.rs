@@ -40,7 +40,7 @@ pub trait Network: Send + Sync {
     /// Learns a peer's `host:port`, which a network without sockets has no use for.
     fn locate(&self, _peer: Address, _place: &str) {}
 
-    /// The coordinators that this one was told of besides the founders, who may all have left.
+    /// The coordinators that this one was told of besides those of its trust anchor.
     fn introductions(&self) -> BTreeMap<Address, String> {
         BTreeMap::new()
     }

@@ -9,9 +9,10 @@
 //! | joint | makes the proposed members the voters | sees that, fetches the rest, and says so |
 //! | a new era | drops those who left, who then stop ([`retirement`]) | |
 //!
-//! A node that has slept through a change finds its way back by [`hearsay`].
+//! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
+//! its way back.
 
-mod hearsay;
+mod anchor;
 mod readiness;
 mod retirement;
 mod steer;
@@ -20,11 +21,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::Membership;
-use coppice_protocol::GenesisFile;
 use tokio::time::sleep;
 
 use crate::log::{Identity, Log};
-use crate::machine::Tasks;
+use crate::machine::{AnchorStore, Tasks};
 use crate::peers::Peers;
 use crate::replica::Replica;
 use crate::storage::Storage;
@@ -34,7 +34,7 @@ const GLANCE: Duration = Duration::from_millis(200);
 
 /// Does this node's part in every change of members.
 pub(crate) struct Steward {
-    pub(crate) genesis: Arc<GenesisFile>,
+    pub(crate) anchor: Arc<dyn AnchorStore>,
     pub(crate) identity: Arc<Identity>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) log: Arc<Log>,
@@ -45,7 +45,9 @@ pub(crate) struct Steward {
 impl Steward {
     pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks) {
         tasks.spawn(self.peers.clone().follow_log(self.log.status()));
-        tasks.spawn(self.clone().ask_for_rosters());
+        // The boot gate waits for this, and the log must never wait behind proofs.
+        tasks.spawn_urgent(self.clone().confirm_anchor());
+        tasks.spawn(self.clone().renew_anchor());
         tasks.spawn(self.clone().brief_peers());
         tasks.spawn(self.clone().steer());
         tasks.spawn(self.clone().report_readiness());

@@ -7,8 +7,8 @@ use coppice_consensus as consensus;
 use coppice_protocol::{GenesisFile, Key, Opener};
 
 use super::NodeError;
-use crate::log::{Applier, Identity, Log};
-use crate::machine::{Machine, Tasks, WallClock, Workers};
+use crate::log::{Applier, Identity, Log, SnapshotCheck};
+use crate::machine::{AnchorStore, Machine, Tasks, WallClock, Workers};
 use crate::peers::Peers;
 use crate::replica::Replica;
 use crate::storage::{self, Storage, Upkeep};
@@ -30,6 +30,7 @@ pub struct Settings {
 #[derive(Clone)]
 pub(crate) struct Core {
     pub(crate) genesis: Arc<GenesisFile>,
+    pub(crate) anchor: Arc<dyn AnchorStore>,
     pub(crate) identity: Arc<Identity>,
     pub(crate) opener: Arc<Opener>,
     pub(crate) peers: Arc<Peers>,
@@ -54,7 +55,7 @@ impl Core {
         let Settings { retention, snapshot_after_bytes, trust_disk } = settings;
         let Machine { boot, disk, log_disk, log_workers, check_workers, backends, .. } = machine;
         let (own, network, systems) = (key.address(), genesis.id(), backends.systems(&genesis));
-        let peers = Arc::new(Peers::new(&genesis, own, machine.network));
+        let peers = Arc::new(Peers::new(network, &machine.anchor.saved(), own, machine.network));
 
         let settings = storage::Settings { systems: systems.clone(), retention: retention.into() };
         let (storage, upkeep) =
@@ -62,7 +63,10 @@ impl Core {
         let replica = Arc::new(Replica::new(own, &genesis.market(), &storage));
 
         let opener = Arc::new(Opener::new(network));
-        let applier = Applier::new(replica.clone(), storage.clone(), opener.clone(), log_workers);
+        let (genesis, workers) = (Arc::new(genesis), log_workers.clone());
+        let check = SnapshotCheck { genesis: genesis.clone(), replica: replica.clone(), workers };
+        let applier = Applier::new(replica.clone(), storage.clone(), opener.clone(), log_workers)
+            .checked_by(check);
         let config = consensus::Config::new(peers.id, peers.first_contacts.clone(), boot.0);
         let config = consensus::Config {
             old_disks: genesis.old_disks,
@@ -73,7 +77,8 @@ impl Core {
         let log = Arc::new(Log::start(config, log_disk, peers.clone(), applier).await?);
 
         let core = Core {
-            genesis: Arc::new(genesis),
+            genesis,
+            anchor: machine.anchor,
             identity: Arc::new(Identity::new(key, network, boot)),
             opener,
             peers,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use coppice_consensus::Fatal;
 use coppice_proof::Address;
@@ -37,6 +38,23 @@ pub enum NodeError {
          changed. Run the version that wrote it, as the other coordinators do"
     )]
     ForeignLayout(String),
+    #[error(
+        "there is no trust anchor at {}. On a new machine, fetch one with `coppice coordinator \
+         anchor`, or copy a present member's file. Only if the network has never run, use \
+         `coppice genesis found`", .0.display()
+    )]
+    NoAnchor(PathBuf),
+    #[error(
+        "cannot use the trust anchor {}: {reason}. Set `anchor` to a writable place outside the \
+         data directory; if the file is damaged, delete it and run `coppice coordinator anchor`",
+        path.display()
+    )]
+    UnusableAnchor { path: PathBuf, reason: String },
+    #[error(
+        "the trust anchor {} has changes of members that the new one lacks, and was kept; ask a \
+         present member, and never found a node twice", .0.display()
+    )]
+    AnchorConflict(PathBuf),
     #[error("cannot start threads: {0}; raise the limits on processes and files")]
     Threads(io::Error),
     #[error("cannot serve {certificate} with the key {key}: {1}; give two PEM files that match",
@@ -63,6 +81,9 @@ impl NodeError {
                 | NodeError::NotCoordinator(_)
                 | NodeError::BadPeerAddress { .. }
                 | NodeError::Certificate(..)
+                | NodeError::NoAnchor(_)
+                | NodeError::UnusableAnchor { .. }
+                | NodeError::AnchorConflict(_)
                 | NodeError::ForeignData(_)
                 | NodeError::ForeignLayout(_)
                 | NodeError::Consensus(Fatal::AlreadyFounded)

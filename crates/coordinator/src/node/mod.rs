@@ -104,7 +104,14 @@ impl Node {
     }
 
     async fn halt_on_divergence(self: Arc<Self>) {
-        let divergence = self.core.comparer().run().await;
+        // A node that cannot follow the leader differs by a fork, not by a fault of its own. It
+        // serves nothing, and stays up to report that. Its history may be the true one.
+        let divergence = loop {
+            let divergence = self.core.comparer().run().await;
+            if self.core.log.barrier().await.is_ok() {
+                break divergence;
+            }
+        };
         self.core.replica.withdraw();
         self.divergence.set(divergence).expect("a node diverges only once");
     }
@@ -124,8 +131,7 @@ impl Node {
         drop(message);
         let answer = match topic {
             _ if !peers.may_connect(sender) => return Err(outsider()),
-            Topic::Roster => Some(peers.answer_roster()),
-            Topic::Standing => Some(self.steward.answer_standing(sender)),
+            Topic::Standing => Some(self.steward.answer_standing()),
             Topic::RollCall => Some(self.roll_call.answer()),
             _ if peers.id_of(sender).is_none() => return Err(outsider()),
             Topic::Consensus => Some(log.consensus.handle(node_id(sender), body).await),

@@ -28,9 +28,9 @@ impl Core {
     }
 
     pub(super) fn roll_call(&self) -> RollCall {
-        let Core { peers, log, replica, storage, checkers, .. } = self.clone();
+        let Core { anchor, peers, log, replica, storage, checkers, .. } = self.clone();
         let (network, last) = (self.opener.network(), Mutex::default());
-        RollCall { network, peers, log, replica, storage, checkers, last }
+        RollCall { network, anchor, peers, log, replica, storage, checkers, last }
     }
 
     pub(super) fn examiner(&self) -> Examiner {
@@ -45,8 +45,8 @@ impl Core {
     }
 
     pub(super) fn steward(&self) -> Steward {
-        let Core { genesis, identity, peers, log, replica, storage, .. } = self.clone();
-        Steward { genesis, identity, peers, log, replica, storage }
+        let Core { anchor, identity, peers, log, replica, storage, .. } = self.clone();
+        Steward { anchor, identity, peers, log, replica, storage }
     }
 
     pub(super) fn timekeeper(&self) -> Timekeeper {

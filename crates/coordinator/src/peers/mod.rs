@@ -16,7 +16,7 @@ use bytes::Bytes;
 use coppice_consensus::{self as consensus, Members, NodeId};
 use coppice_market::{Member, Membership};
 use coppice_proof::Address;
-use coppice_protocol::{GenesisFile, NetworkId, codec};
+use coppice_protocol::{Anchor, NetworkId, codec};
 use futures::future::join_all;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
@@ -24,7 +24,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use self::roster::Roster;
-pub(crate) use self::roster::read_contact;
 use crate::machine::{Lane, Network, Unreachable};
 use crate::storage;
 
@@ -37,9 +36,18 @@ pub(crate) enum Topic {
     Hearing,
     Storage,
     Digest,
-    Roster,
     Standing,
     RollCall,
+}
+
+/// Whether a majority of the trust anchor's members know of no later change.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Confirmation {
+    ByOthers,
+    /// Only if this node counts itself. These members have not confirmed it.
+    WithSelf(BTreeSet<NodeId>),
+    /// No, for want of these members.
+    Lacks(BTreeSet<NodeId>),
 }
 
 /// The coordinators, as one of them sees them.
@@ -49,10 +57,13 @@ pub(crate) struct Peers {
     roster: RwLock<Roster>,
     pub(crate) id: NodeId,
     address: Address,
-    /// Whom to ask before the log says who the members are.
+    /// Whom to ask before the log says who the members are: the anchor's, and any introduced.
     pub(crate) first_contacts: Members,
     /// The others whose copies of the data count.
     holders: RwLock<Vec<Address>>,
+    confirmation: RwLock<Confirmation>,
+    /// Storage asks nobody before this: a key that was removed unnoticed could give it false history.
+    was_confirmed: AtomicBool,
     has_met_other_version: AtomicBool,
 }
 
@@ -68,23 +79,31 @@ pub(crate) fn contacts<'a>(members: impl IntoIterator<Item = &'a Member>) -> Mem
 }
 
 impl Peers {
-    pub(crate) fn new(genesis: &GenesisFile, address: Address, links: Arc<dyn Network>) -> Peers {
-        let mut first_contacts = contacts(&genesis.coordinators);
+    pub(crate) fn new(
+        network: NetworkId,
+        anchor: &Anchor,
+        address: Address,
+        links: Arc<dyn Network>,
+    ) -> Peers {
+        let mut first_contacts = contacts(&anchor.present().members);
         for (peer, place) in links.introductions() {
             first_contacts.insert(node_id(peer), roster::contact(peer, &place));
         }
         let peers = Peers {
-            network: genesis.id(),
+            network,
             links,
-            roster: RwLock::new(Roster::new(first_contacts.clone())),
+            roster: RwLock::default(),
             id: node_id(address),
             address,
             first_contacts,
             holders: RwLock::default(),
+            confirmation: RwLock::new(Confirmation::Lacks(BTreeSet::new())),
+            was_confirmed: AtomicBool::new(false),
             has_met_other_version: AtomicBool::new(false),
         };
         peers.first_contacts.values().for_each(|contact| _ = peers.locate(contact));
-        peers.note(&Membership::founded_by(genesis.coordinators.clone()));
+        peers.trust(anchor);
+        peers.note(&anchor.membership());
         peers
     }
 
@@ -95,6 +114,11 @@ impl Peers {
         self.roster.write().note(membership);
     }
 
+    pub(crate) fn set_confirmation(&self, confirmation: Confirmation) {
+        self.was_confirmed.fetch_or(confirmation == Confirmation::ByOthers, Ordering::Relaxed);
+        *self.confirmation.write() = confirmation;
+    }
+
     /// Makes sure that the network can dial `member`.
     pub(crate) fn introduce(&self, member: &Member) {
         self.links.locate(member.address, &member.peer);
@@ -102,14 +126,20 @@ impl Peers {
 
     /// Everybody else that this node has reason to think a member.
     pub(crate) fn acquaintances(&self) -> BTreeSet<Address> {
-        let own = self.roster.read().own.clone();
-        let contacts = self.first_contacts.values().chain(own.values());
-        let peers = contacts.filter_map(|contact| Some(roster::read_contact(contact)?.0));
-        peers.filter(|peer| *peer != self.address).collect()
+        let roster = self.roster.read();
+        let first = self.first_contacts.values().filter_map(|it| Some(roster::read_contact(it)?.0));
+        let peers = first.chain(roster.admitted().map(|member| member.1));
+        peers.filter(|peer| *peer != self.address && !roster.removed.contains(peer)).collect()
     }
 
     pub(crate) fn may_connect(&self, address: Address) -> bool {
-        self.id_of(address).is_some() || self.roster.read().bystanders.contains(&address)
+        self.id_of(address).is_some() || self.roster.read().is_bystander(address)
+    }
+
+    /// The address of a member, or of one that has been removed.
+    pub(crate) fn known_address(&self, id: NodeId) -> Option<Address> {
+        let removed = || self.roster.read().removed.iter().copied().find(|it| node_id(*it) == id);
+        self.address(id).or_else(removed)
     }
 
     pub(crate) fn address(&self, id: NodeId) -> Option<Address> {
@@ -162,13 +192,20 @@ impl Peers {
         self.links.unsent_limit()
     }
 
+    /// Every call passes here, so no part of the node ever hears from a removed key.
     pub(crate) async fn call(
         &self,
         peer: Address,
         lane: Lane,
         message: Bytes,
     ) -> Result<Bytes, Unreachable> {
-        self.links.call(peer, lane, message).await
+        let check = || match self.roster.read().removed.contains(&peer) {
+            true => Err(Unreachable(format!("{peer} has been removed"))),
+            false => Ok(()),
+        };
+        check()?;
+        let answer = self.links.call(peer, lane, message).await?;
+        check().map(|()| answer)
     }
 
     /// A peer's answer to a short `question`, if it gives one that can be read within `patience`.
@@ -209,7 +246,15 @@ impl consensus::Transport for Peers {
             consensus::Lane::Snapshot => Lane::Bulk,
         };
         let message = self.message_of_bytes(Topic::Consensus, &request);
-        self.links.call(peer, lane, message).await.map_err(io::Error::other)
+        Peers::call(self, peer, lane, message).await.map_err(io::Error::other)
+    }
+
+    fn unconfirmed(&self, counts_itself: bool) -> Option<BTreeSet<NodeId>> {
+        match &*self.confirmation.read() {
+            Confirmation::ByOthers => None,
+            Confirmation::WithSelf(_) if counts_itself => None,
+            Confirmation::WithSelf(missing) | Confirmation::Lacks(missing) => Some(missing.clone()),
+        }
     }
 }
 
@@ -220,9 +265,9 @@ impl storage::Peers for Peers {
     }
 
     async fn ask(&self, peer: Address, request: Bytes) -> Option<Bytes> {
-        self.links
-            .call(peer, Lane::Bulk, self.message_of_bytes(Topic::Storage, &request))
-            .await
-            .ok()
+        if !self.was_confirmed.load(Ordering::Relaxed) {
+            return None;
+        }
+        self.call(peer, Lane::Bulk, self.message_of_bytes(Topic::Storage, &request)).await.ok()
     }
 }

@@ -1,19 +1,19 @@
 //! Who may speak to this node as a coordinator.
 //!
-//! That is the membership in its own log, or its first contacts while it has none. A node that
-//! is behind also believes hearsay, until its own roster is current again.
+//! That is the members of its trust anchor, those in its own log, and the newcomers of whom it has
+//! heard while it is behind. A key that the anchor shows as removed is never among them, whatever
+//! an old log says.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use coppice_consensus::{Members, NodeId, Status};
-use coppice_market::Membership;
+use coppice_market::{Member, Membership};
 use coppice_proof::Address;
-use coppice_protocol::codec;
+use coppice_protocol::Anchor;
 use tokio::sync::watch;
 
-use super::{Peers, node_id};
+use super::{Peers, contacts};
 
 /// A member's contact, as consensus carries it: `address@host:port`. It holds the address because a
 /// node must know a member's certificate before its market has heard of that member.
@@ -29,23 +29,26 @@ pub(crate) fn read_contact(contact: &str) -> Option<(Address, &str)> {
 
 #[derive(Default)]
 pub(super) struct Roster {
-    pub(super) own: Members,
-    hearsay: Members,
-    /// Both of the above. It is read for every message.
+    /// The serial of the anchor from which `anchored` and `removed` come.
+    serial: u64,
+    anchored: Members,
+    logged: Members,
+    expected: Members,
+    /// All of the above, but for those removed. It is read for every message.
     admitted: Vec<(NodeId, Address)>,
-    /// Those on their way in and those who have left, who may only ask where they stand.
-    pub(super) bystanders: BTreeSet<Address>,
+    pub(super) removed: BTreeSet<Address>,
+    /// Those whom the market has named, and who are not members at present.
+    bystanders: BTreeSet<Address>,
 }
 
 impl Roster {
-    pub(super) fn new(founders: Members) -> Roster {
-        let mut roster = Roster::default();
-        roster.update(founders, Members::new());
-        roster
-    }
-
     pub(super) fn admitted(&self) -> impl Iterator<Item = (NodeId, Address)> {
         self.admitted.iter().copied()
+    }
+
+    /// Those on their way in and those who have left may only ask where they stand.
+    pub(super) fn is_bystander(&self, address: Address) -> bool {
+        self.bystanders.contains(&address) || self.removed.contains(&address)
     }
 
     pub(super) fn note(&mut self, membership: &Membership) {
@@ -53,17 +56,18 @@ impl Roster {
         self.bystanders = named.filter(|it| !membership.present().includes(*it)).collect();
     }
 
-    /// Hearsay may add a member, but never take the number or the address of one that is known.
-    fn update(&mut self, own: Members, hearsay: Members) {
+    /// A later list may add a member, but never take the number or the address of one that is known.
+    fn update(&mut self, change: impl FnOnce(&mut Roster)) {
+        change(self);
         self.admitted.clear();
-        for (id, contact) in own.iter().chain(&hearsay) {
+        for (id, contact) in self.anchored.iter().chain(&self.logged).chain(&self.expected) {
             if let Some((address, _)) = read_contact(contact)
-                && self.admitted().all(|known| known.0 != *id && known.1 != address)
+                && !self.removed.contains(&address)
+                && self.admitted.iter().all(|known| known.0 != *id && known.1 != address)
             {
                 self.admitted.push((*id, address));
             }
         }
-        (self.own, self.hearsay) = (own, hearsay);
     }
 }
 
@@ -73,31 +77,29 @@ impl Peers {
         loop {
             let latest = status.borrow_and_update().clone();
             let members: Members = latest.voters.into_iter().chain(latest.learners).collect();
-            if !members.is_empty() {
-                members.values().for_each(|contact| _ = self.locate(contact));
-                let mut roster = self.roster.write();
-                let hearsay = std::mem::take(&mut roster.hearsay);
-                roster.update(members, hearsay);
-            }
+            members.values().for_each(|contact| _ = self.locate(contact));
+            self.roster.write().update(|roster| roster.logged = members);
             if status.changed().await.is_err() {
                 return;
             }
         }
     }
 
-    pub(crate) fn is_in_own_roster(&self, peer: Address) -> bool {
-        self.roster.read().own.contains_key(&node_id(peer))
+    /// Admits the members of `anchor`, and shuts out those whom it shows as removed, unless a later
+    /// anchor is trusted already.
+    pub(crate) fn trust(&self, anchor: &Anchor) {
+        self.roster.write().update(|roster| {
+            if anchor.present().serial >= roster.serial {
+                roster.serial = anchor.present().serial;
+                roster.anchored = contacts(&anchor.present().members);
+                roster.removed = anchor.removed();
+            }
+        });
     }
 
-    /// Admits those whom `hearsay` names, in place of any earlier hearsay.
-    pub(crate) fn believe(&self, hearsay: Members) {
-        let mut roster = self.roster.write();
-        let own = std::mem::take(&mut roster.own);
-        roster.update(own, hearsay);
-    }
-
-    pub(crate) fn answer_roster(&self) -> Bytes {
-        codec::encode(&self.roster.read().own)
+    /// Admits `members`, in place of any who were expected before.
+    pub(crate) fn expect(&self, members: &[Member]) {
+        self.roster.write().update(|roster| roster.expected = contacts(members));
     }
 }
 
@@ -114,16 +116,17 @@ mod tests {
     }
 
     #[test]
-    fn hearsay_adds_a_newcomer_but_lets_nobody_pass_as_a_known_member() {
-        let mut roster = Roster::default();
-        roster.update(members(&[(0, 10), (1, 11)]), members(&[(1, 66), (2, 12), (3, 10)]));
+    fn a_newcomer_is_added_but_nobody_passes_as_a_known_member() {
+        let mut roster = Roster { logged: members(&[(0, 10), (1, 11)]), ..Roster::default() };
+        roster.update(|roster| roster.expected = members(&[(1, 66), (2, 12), (3, 10)]));
         assert_eq!(admitted(&roster), [(0, 10), (1, 11), (2, 12)]);
     }
 
     #[test]
-    fn a_founder_that_the_log_has_dropped_is_no_longer_admitted() {
-        let mut roster = Roster::new(members(&[(0, 10), (1, 11)]));
-        roster.update(members(&[(1, 11), (2, 12)]), Members::new());
+    fn a_removed_founder_is_not_admitted_though_an_old_log_names_it() {
+        let mut roster = Roster { logged: members(&[(0, 10), (1, 11)]), ..Roster::default() };
+        roster.removed.insert([10; 20].into());
+        roster.update(|roster| roster.anchored = members(&[(1, 11), (2, 12)]));
         assert_eq!(admitted(&roster), [(1, 11), (2, 12)]);
     }
 }

@@ -3,6 +3,7 @@
 //! A connection comes in by the [`door`], on the port for [`clients`] or that for [`peers`]. A
 //! client's call then goes to the gRPC [`service`], by way of the [`web`] if it is plain HTTP.
 
+mod anchor_file;
 mod clients;
 mod data_dir;
 mod door;
@@ -20,10 +21,12 @@ use coppice_backend::{Programs, Purpose};
 use coppice_market::BootId;
 use coppice_proof::Address;
 use coppice_protocol::tls::Certificate;
-use coppice_protocol::{GenesisFile, Key};
+use coppice_protocol::{Anchor, GenesisFile, Key};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 
+use self::anchor_file::AnchorFile;
+pub use self::anchor_file::set_anchor;
 pub use self::clients::serve_connections;
 use self::peers::Dialler;
 use self::threads::Threads;
@@ -47,6 +50,7 @@ pub async fn found(config: &Config, key: &Key) -> Result<(), NodeError> {
     let genesis = GenesisFile::load(&config.genesis)?;
     check_founder(&genesis, key.address())?;
     let log_disk = data_dir::open_log(config, genesis.id(), key.address()).await?;
+    set_anchor(config, &Anchor::of_founders(&genesis))?;
     Node::found(&genesis, key.address(), log_disk).await
 }
 
@@ -102,10 +106,12 @@ async fn machine(
     let pool = |name, most| Workers::pool(name, cores().clamp(2, most)).map_err(NodeError::Threads);
     let network = Arc::new(Dialler::new(certificate, config.peers.clone(), heavy_runtime.clone())?);
     let log_disk = data_dir::open_log(config, genesis.id(), address).await?;
+    let anchor = Arc::new(AnchorFile::open(config, genesis)?);
     Ok(Machine {
         boot: BootId(rand::random()),
         network,
         log_disk,
+        anchor,
         disk: data_dir::open_storage(&config.data_dir).await?,
         wall_clock: Arc::new(SystemClock { offset_file: config.clock_offset_file.clone() }),
         heavy_runtime,

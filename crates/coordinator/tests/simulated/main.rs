@@ -8,6 +8,7 @@ mod guises;
 mod membership;
 mod network;
 mod overload;
+mod removed_keys;
 mod rogue;
 mod silence;
 mod space;

@@ -4,13 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_consensus::{Members, NodeId};
 use coppice_coordinator::Node;
 use coppice_coordinator::machine::Lane;
 use coppice_market::Stage::Learning;
-use coppice_market::{Blob, Consent, Member};
-use coppice_proof::Address;
-use coppice_protocol::Key;
+use coppice_market::{Blob, Consent, Membership};
+use coppice_protocol::{Key, codec};
 use coppice_testbed::eventually;
 use memchr::memmem;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,12 +28,16 @@ impl Stage {
 
     /// Nodes 0 and 1 consent to these `members`.
     async fn agree(&self, members: &[usize]) {
-        let node = &self.nodes[0];
+        self.agree_by(&[0, 1], members).await;
+    }
+
+    pub(crate) async fn agree_by(&self, signers: &[usize], members: &[usize]) {
+        let node = &self.nodes[signers[0]];
         let proposal =
             node.reads.local_membership().propose(members.iter().copied().map(member).collect());
         let market = node.reads.market().await.unwrap();
         let consent = Consent { proposal, signed_at: market.time, lease_time: market.lease_time };
-        for founder in [0, 1] {
+        for &founder in signers {
             node.writes.send(self.sign(&key(founder), consent.clone())).await.unwrap();
         }
     }
@@ -174,17 +176,14 @@ async fn a_peer_of_another_version_is_refused_and_so_is_a_stranger() {
     assert!(node.answer_peer(Key::random().address(), to_consensus(1)).await.is_err());
 }
 
-/// Says that these are the members, to whoever asks for its roster.
-struct FalseRoster(Vec<Address>);
+/// Gives this as its anchor and its market's membership, to whoever asks.
+struct FalseStanding(Membership);
 
-impl Tamper for FalseRoster {
+impl Tamper for FalseStanding {
     fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {
-        const ROSTER: u8 = 5;
-        let entry = |it: &Address| (NodeId(Member::number(*it)), format!("{it}@somewhere:1"));
+        const STANDING: u8 = 5;
         match message[32..] {
-            [_, ROSTER] => {
-                postcard::to_stdvec(&self.0.iter().map(entry).collect::<Members>()).unwrap().into()
-            }
+            [_, STANDING] => codec::encode(&(&self.0, &self.0)),
             _ => answer,
         }
     }
@@ -193,13 +192,19 @@ impl Tamper for FalseRoster {
 #[tokio::test(start_paused = true)]
 async fn a_founder_that_was_removed_gets_nobody_back_into_consensus() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
+    let founders = stage.nodes[0].reads.local_membership();
     stage.start(NEWCOMER).await;
     stage.agree(&[0, 1, NEWCOMER]).await;
     stage.nodes[2].failed().await;
-    let (removed, accomplice) = (key(2).address(), Key::from_seed(b"accomplice").address());
-    stage.tamper(2, Arc::new(FalseRoster(vec![removed, accomplice])));
+    let (removed, accomplice) = (key(2).address(), key(9).address());
+    let mut forged = stage.nodes[0].reads.local_membership();
+    let mut era = forged.eras[1].clone();
+    era.agreement.proposal = forged.propose([2, 9].map(member).into());
+    forged.eras.push(era);
+    stage.tamper(2, Arc::new(FalseStanding(forged.clone())));
+    stage.tamper(NEWCOMER, Arc::new(FalseStanding(forged)));
     // A member on an empty disk names the founders in good faith.
-    stage.tamper(1, Arc::new(FalseRoster(vec![removed])));
+    stage.tamper(1, Arc::new(FalseStanding(founders)));
 
     // Node 0 goes out of service, and so asks around.
     stage.nodes[0].leave().await;

@@ -9,8 +9,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::Node;
 use coppice_coordinator::machine::{Lane, Network, Unreachable};
+use coppice_market::Membership;
 use coppice_proof::Address;
 use coppice_protocol::NetworkId;
+use coppice_testbed::Thief;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -65,12 +67,27 @@ pub(crate) type Traffic = BTreeMap<Lane, (usize, usize)>;
 pub(crate) struct Links {
     nodes: Mutex<BTreeMap<Address, (Arc<Node>, Manner)>>,
     pub(crate) tampers: Mutex<BTreeMap<Address, Arc<dyn Tamper>>>,
+    thieves: Mutex<BTreeMap<Address, Arc<Thief>>>,
     traffic: Mutex<Traffic>,
 }
 
 impl Links {
     pub(crate) fn attach(&self, node: &Arc<Node>, manner: Manner) {
         self.nodes.lock().insert(node.address(), (node.clone(), manner));
+    }
+
+    /// Puts a thief in the place of the node whose key is `stolen`.
+    pub(crate) async fn steal(
+        self: &Arc<Self>,
+        network: NetworkId,
+        stolen: Address,
+        victims: &[Address],
+        membership: Membership,
+    ) {
+        self.nodes.lock().remove(&stolen);
+        let plug = Arc::new(Plug { links: self.clone(), owner: stolen });
+        let thief = Thief::start(network, stolen, victims, membership, plug).await;
+        self.thieves.lock().insert(stolen, Arc::new(thief));
     }
 
     /// The traffic since this was last asked.
@@ -115,6 +132,11 @@ impl Network for Plug {
 
 impl Plug {
     async fn carry(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
+        let thief = self.links.thieves.lock().get(&peer).cloned();
+        if let Some(thief) = thief {
+            sleep(ONE_WAY).await;
+            return thief.answer_peer(self.owner, message).await;
+        }
         let attached = self.links.nodes.lock().get(&peer).cloned();
         let (node, manner) = attached.ok_or(Unreachable("it has not started".into()))?;
         let own = self.links.nodes.lock().get(&self.owner).map(|(_, manner)| *manner);

@@ -6,17 +6,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_consensus::SimulatedDisk;
-use coppice_coordinator::machine::{WallClock, Workers};
+use coppice_coordinator::machine::{AnchorStore, WallClock, Workers};
 use coppice_coordinator::{Machine, Node, Settings};
 use coppice_market::*;
 use coppice_proof::{
     BatchId, Depth, Digest, Sequence, StandIn, StandInConfig, StandInSettings, State, Transactions,
     Work,
 };
-use coppice_protocol::{Action, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest};
+use coppice_protocol::{
+    Action, Anchor, ApiError, GenesisFile, Key, Member, ProofUpload, SignedRequest,
+};
 use coppice_testbed::{FUNDS, MemoryDisk, eventually};
 use futures::future::join_all;
 use futures::stream;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
@@ -57,8 +60,11 @@ pub(crate) struct Stage {
     /// That of the nodes that boot from now on.
     pub(crate) heavy_runtime: Handle,
     pub(crate) retention: Duration,
+    /// Whether they are told to trust their disks.
+    pub(crate) trusts_disks: bool,
     genesis: GenesisFile,
     log_disks: Vec<SimulatedDisk>,
+    anchors: Vec<Arc<dyn AnchorStore>>,
     boots: u64,
     check_time: Duration,
 }
@@ -113,6 +119,8 @@ impl Stage {
             operator: Key::from_seed(b"operator"),
             genesis,
             log_disks: Vec::new(),
+            anchors: Vec::new(),
+            trusts_disks: false,
             boots: 0,
             check_time,
             heavy_runtime: Handle::current(),
@@ -146,6 +154,7 @@ impl Stage {
         let noon = self.clocks.first().map_or_else(Instant::now, |clock| clock.noon);
         self.clocks.push(Arc::new(StageClock { noon, skew_ms: AtomicI64::new(0) }));
         self.log_disks.push(log_disk);
+        self.anchors.push(Arc::new(Mutex::new(Anchor::of_founders(&self.genesis))));
         self.disks.push(MemoryDisk::default());
         let node = self.boot(number).await;
         self.nodes.push(node);
@@ -164,6 +173,19 @@ impl Stage {
         }
     }
 
+    /// A copy of a node's log.
+    pub(crate) fn back_up(&self, number: usize) -> SimulatedDisk {
+        self.log_disks[number].backup()
+    }
+
+    /// The node starts again with empty storage, and the log of a `backup` or none.
+    pub(crate) async fn swap_disks(&mut self, number: usize, backup: Option<SimulatedDisk>) {
+        self.nodes[number].stop().await;
+        self.log_disks[number] = backup.unwrap_or_default();
+        self.disks[number] = MemoryDisk::default();
+        self.nodes[number] = self.boot(number).await;
+    }
+
     async fn boot(&mut self, number: usize) -> Arc<Node> {
         let key = key(number);
         let machine = Machine {
@@ -171,6 +193,7 @@ impl Stage {
             network: Arc::new(Plug { links: self.network.clone(), owner: key.address() }),
             log_disk: self.log_disks[number].open(),
             disk: self.disks[number].open(),
+            anchor: self.anchors[number].clone(),
             wall_clock: self.clocks[number].clone(),
             heavy_runtime: self.heavy_runtime.clone(),
             log_workers: Workers::inline(),
@@ -182,7 +205,7 @@ impl Stage {
         let settings = Settings {
             retention: self.retention,
             snapshot_after_bytes: 1 << 20,
-            trust_disk: false,
+            trust_disk: self.trusts_disks,
         };
         let node = Node::start(self.genesis.clone(), key, settings, machine).await.unwrap();
         self.network.attach(&node, Manner::Sound);

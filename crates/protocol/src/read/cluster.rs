@@ -31,6 +31,10 @@ pub struct NodeStatus {
     pub clock_skew_ms: i64,
     /// The disk space that it has left for new batches. At zero it is short of space.
     pub spare_bytes: u64,
+    /// The serial of the last change of members in its trust anchor.
+    pub anchor: u64,
+    /// Whose forks of the committed history it has refused in the last ten minutes, if any.
+    pub fork: Option<String>,
 }
 
 /// How one coordinator's checker for one proof system stands.

@@ -117,7 +117,10 @@ structs! {
     Membership { eras, transition, pledges }
 
     // network.proto
-    NodeStatus { network, coordinator, ready, leader, term, applied, version, repairing, backends, clock_skew_ms, spare_bytes }
+    NodeStatus {
+        network, coordinator, ready, leader, term, applied, version, repairing, backends, anchor,
+        fork, clock_skew_ms, spare_bytes
+    }
     BackendStatus { system, outage, abstentions }
     Cluster { members, seen_by }
     MemberStatus { member, status, catching_up, lag, last_reading }

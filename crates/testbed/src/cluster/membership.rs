@@ -8,14 +8,15 @@ use super::{Cluster, Seat};
 use crate::eventually;
 
 impl Cluster {
-    /// Makes a seat for a newcomer, who is told of one running node. It is not started.
+    /// Makes a seat for a newcomer, who is given the trust anchor of a running node. It is not started.
     pub fn recruit(&mut self) -> usize {
         let mut seat = Seat::new(self.folder.path(), self.seats.len());
         let guide = self.seats.iter().rfind(|seat| seat.host.is_some()).expect("a running node");
         seat.config.snapshot_after_bytes = guide.config.snapshot_after_bytes;
         seat.config.watermark = guide.config.watermark;
         seat.config.retention = guide.config.retention;
-        seat.config.peers.insert(guide.key.address(), guide.member().peer);
+        let anchor = |seat: &Seat| seat.config.data_dir.with_added_extension("anchor.toml");
+        std::fs::copy(anchor(guide), anchor(&seat)).expect("a running node has an anchor");
         self.seats.push(seat);
         self.seats.len() - 1
     }

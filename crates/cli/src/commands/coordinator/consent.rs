@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_client::{Client, Signer};
-use coppice_market::{Member, Membership, Proposal};
+use coppice_market::{Member, Membership, Proposal, Quorum};
 use coppice_proof::Address;
 use tokio::time::sleep;
 
@@ -77,6 +77,7 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
     loop {
         let membership = client.membership().await?;
         if membership.eras.iter().any(|era| era.agreement.proposal == *proposal) {
+            anchoring(client, proposal).await?;
             return Ok(());
         }
         if membership.latest().serial >= proposal.serial && membership.latest() != proposal {
@@ -86,6 +87,21 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
         let news = progress(&membership);
         news.iter().filter(|line| !said.contains(*line)).for_each(|line| tracing::info!("{line}"));
         said = news;
+        sleep(POLL).await;
+    }
+}
+
+/// A removed key is shut out once a majority of the new members has renewed its trust anchor.
+async fn anchoring(client: &Client, proposal: &Proposal) -> Outcome {
+    loop {
+        client.discover().await?;
+        let statuses = client.node_statuses().await;
+        let nodes = || statuses.iter().filter_map(|(_, status)| status.as_ref().ok());
+        let has_renewed =
+            |it| nodes().any(|node| node.coordinator == it && node.anchor >= proposal.serial);
+        if Quorum::of([proposal.addresses()]).is_met(has_renewed) {
+            return Ok(());
+        }
         sleep(POLL).await;
     }
 }

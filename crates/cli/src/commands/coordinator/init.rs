@@ -6,6 +6,7 @@ use coppice_coordinator::Config;
 use coppice_protocol::{Key, Member};
 use serde_json::json;
 
+use super::anchor;
 use crate::failure::{Failure, Outcome};
 use crate::files;
 use crate::options::{NetworkOptions, PasswordOptions, bind_address};
@@ -21,7 +22,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    /// The folder to make, for key.json, node.toml, genesis.toml and the data
+    /// The folder to make, for key.json, node.toml, genesis.toml, anchor.toml and the data
     #[arg(value_name = "DIR")]
     folder: PathBuf,
     /// The name or IP address at which everyone else reaches this machine
@@ -33,7 +34,7 @@ pub(crate) struct Arguments {
     /// The port for the other coordinators
     #[arg(long, value_name = "PORT", default_value_t = 7500)]
     peer_port: u16,
-    /// Prepare to join a running network: fetch its genesis file and its members
+    /// Prepare to join a running network: fetch its genesis file and a trust anchor
     #[arg(long)]
     join: bool,
     #[command(flatten)]
@@ -53,21 +54,21 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     })?;
 
     // Whatever may fail for want of an answer comes first, so that the command can be run again.
-    let (mut genesis, mut members) = (None, Vec::new());
+    let mut fetched = None;
     if join {
         let client = network.client()?;
-        genesis = Some(client.genesis().await?);
-        members = client.membership().await?.present().members.clone();
+        fetched = Some((client.genesis().await?, anchor::fetch(&client).await?));
     }
     files::create_folder(&folder)?;
     password.lock(&folder.join("key.json"), &key)?;
     let (config, copy) = (folder.join("node.toml"), folder.join("genesis.toml"));
-    files::create(
-        &config,
-        &Config::template(bind_address(&public), bind_address(&peer), &members),
-    )?;
-    if let Some(genesis) = genesis {
+    files::create(&config, &Config::template(bind_address(&public), bind_address(&peer)))?;
+    if let Some((genesis, anchor)) = fetched {
         files::create(&copy, &genesis.to_toml())?;
+        coppice_coordinator::set_anchor(&Config::load(&config)?, &anchor)?;
+        if !output.json {
+            output.note(&(), anchor::describe(&anchor));
+        }
     }
 
     let (card, config, copy) =

@@ -1,6 +1,7 @@
 //! `coppice coordinator`
 
 mod add;
+mod anchor;
 mod cancel;
 mod consent;
 mod init;
@@ -26,6 +27,8 @@ command, with the key of its own node, within a day of the others. To replace we
 pub(crate) enum Command {
     /// Make a new coordinator's key and commented config file
     Init(init::Arguments),
+    /// Give a new machine its trust anchor: who the members are
+    Anchor(anchor::Arguments),
     /// Show the coordinators, and any change that is proposed or under way
     List(list::Arguments),
     /// Consent to adding coordinators
@@ -42,6 +45,7 @@ impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
             Self::Init(arguments) => init::run(arguments, output).await,
+            Self::Anchor(arguments) => anchor::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
             Self::Add(arguments) => add::run(arguments, output).await,
             Self::Remove(arguments) => remove::run(arguments, output).await,

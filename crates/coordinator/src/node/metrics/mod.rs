@@ -71,6 +71,12 @@ impl Node {
             "It lacks a copy of something",
             status.repairing.is_some(),
         );
+        scrape.flag("coppice_fork", "It has lately refused a fork", status.fork.is_some());
+        scrape.gauge(
+            "coppice_anchor",
+            "The last change of members in its trust anchor",
+            status.anchor as f64,
+        );
         let delay = self.core.strain.delay().as_secs_f64();
         scrape.gauge("coppice_queue_delay_seconds", "Above 0.3 it asks for fewer offers", delay);
         let out = status.backends.iter().filter(|backend| backend.outage.is_some()).count();

@@ -1,0 +1,188 @@
+//! A peer with a high term offers a node every kind of message that would replace its history.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{BoxFuture, pending};
+use openraft::EntryPayload;
+
+use super::*;
+use crate::peers::wire::Request;
+use crate::raft::transfer::Piece;
+use crate::raft::{Entry, LeaderId, SnapshotMeta};
+use crate::*;
+
+const OWN: LeaderId = LeaderId { term: 1, node_id: NodeId(1) };
+const LIAR: LeaderId = LeaderId { term: 9, node_id: NodeId(2) };
+const LEADING: Vote = Vote { leader_id: LIAR, committed: true };
+/// The last entry that the node has committed.
+const END: u64 = 5;
+
+/// Stands in for the state machine, its check of snapshots and the transport.
+struct Stub;
+
+#[async_trait]
+impl StateMachine for Stub {
+    type Response = ();
+
+    fn snapshot_check(&self) -> Option<Arc<dyn SnapshotCheck>> {
+        Some(Arc::new(Stub))
+    }
+
+    async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<()>, BoxError> {
+        Ok(entries.into_iter().flat_map(|entry| entry.commands).map(drop).collect())
+    }
+
+    fn capture(&mut self) -> BoxFuture<'static, Result<Bytes, BoxError>> {
+        Box::pin(pending())
+    }
+
+    async fn install(&mut self, _: LogIndex, _: Bytes) -> Result<(), BoxError> {
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl SnapshotCheck for Stub {
+    async fn continues(&self, state: Bytes) -> Result<bool, BoxError> {
+        if state == "garbage" { Err("unreadable".into()) } else { Ok(state == "later") }
+    }
+}
+
+#[async_trait]
+impl Transport for Stub {
+    async fn call(&self, _: &Member, _: Lane, _: Bytes) -> io::Result<Bytes> {
+        pending().await
+    }
+}
+
+async fn node() -> Replica<()> {
+    let (own, disk) = (Members::from([(OWN.node_id, String::new())]), SimulatedDisk::default());
+    disk.open().found(&own).await.unwrap();
+    let config = Config::new(OWN.node_id, own, 0);
+    let node = Replica::start(config, disk.open(), Arc::new(Stub), Stub).await.unwrap();
+    node.ready().await;
+    while node.applied().0 < END {
+        node.propose("paid".into()).await.unwrap();
+    }
+    assert_eq!((node.applied().0, node.status().borrow().term), (END, OWN.term));
+    node
+}
+
+fn id(leader: LeaderId, index: u64) -> LogId {
+    LogId::new(leader, index)
+}
+
+/// That of a log which leaves the node's after the entry at `shared`.
+fn lineage(shared: u64, last: u64) -> Lineage {
+    let mut lineage = Lineage::default();
+    lineage.push(id(LeaderId { term: 0, node_id: NodeId(0) }, 0));
+    (1..=last).for_each(|index| lineage.push(id(if index <= shared { OWN } else { LIAR }, index)));
+    lineage
+}
+
+fn append(previous: LogId, entries: &[LogId], leader_commit: Option<LogId>) -> Vec<Request> {
+    let entries = entries.iter().map(|&log_id| Entry { log_id, payload: EntryPayload::Blank });
+    let (prev_log_id, entries) = (Some(previous), entries.collect());
+    let append = AppendEntriesRequest { vote: LEADING, prev_log_id, entries, leader_commit };
+    vec![Request::Append { append, pipelined: false }]
+}
+
+fn snapshot(lineage: Lineage, state: &'static str) -> Vec<Request> {
+    let (vote, last_log_id, length) = (LEADING, lineage.last(), state.len() as u64);
+    let piece = Piece { vote, snapshot: last_log_id, number: 0, bytes: state.into() };
+    let meta = SnapshotMeta { last_log_id, ..Default::default() };
+    vec![Request::SnapshotPiece(piece), Request::InstallSnapshot { vote, meta, lineage, length }]
+}
+
+fn ballot(last: LogId, applied: Lineage) -> Vec<Request> {
+    let ballot = VoteRequest::new(Vote { leader_id: LIAR, committed: false }, Some(last));
+    vec![
+        Request::PreVote(ballot.clone(), applied.clone()),
+        Request::Vote { ballot, seen: Some(OWN), applied },
+    ]
+}
+
+/// The refusal of the last request, if it is refused.
+async fn send(node: &Replica<()>, requests: Vec<Request>) -> Option<Refusal> {
+    let mut refusal = None;
+    for request in requests {
+        let answer = node.handle(LIAR.node_id, wire::encode(&request)).await;
+        refusal = wire::decode::<Answer<()>>(&answer).unwrap().err();
+    }
+    refusal
+}
+
+async fn assert_unharmed(node: &Replica<()>) {
+    node.propose("paid".into()).await.unwrap();
+    assert_eq!((node.applied().0, node.status().borrow().term), (END + 1, OWN.term));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_kind_of_fork_is_refused_and_reported_and_the_node_carries_on() {
+    let forks = [
+        ("truncates", append(id(OWN, 2), &[id(LIAR, 3), id(LIAR, 4)], None)),
+        ("starts from another entry", append(id(LIAR, END), &[id(LIAR, END + 1)], None)),
+        ("has the same id and other contents", append(id(OWN, 2), &[id(OWN, 3)], None)),
+        ("moves the commit point back", append(id(OWN, 2), &[], Some(id(LIAR, 3)))),
+        ("ends among committed entries", snapshot(lineage(2, 4), "later")),
+        ("passes them by", snapshot(lineage(2, 100), "later")),
+        ("has the right ids and undoes the state", snapshot(lineage(END, 100), "earlier")),
+        ("has applied a longer fork", ballot(id(LIAR, 100), lineage(2, 100))),
+        ("has applied a shorter fork", ballot(id(LIAR, 100), lineage(2, 3))),
+        ("has written over committed entries", ballot(id(LIAR, 4), lineage(2, 2))),
+    ];
+    for (name, requests) in forks {
+        let node = node().await;
+        assert!(matches!(send(&node, requests).await, Some(Refusal::Fork)), "one that {name}");
+        assert!(matches!(node.forks()[..], [Fork { peer: NodeId(2), .. }]), "one that {name}");
+        assert_unharmed(&node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_no_log_could_hold_is_refused_before_it_reaches_the_disk() {
+    for requests in [
+        append(id(OWN, END), &[id(LIAR, END + 2)], None),
+        append(id(OWN, END), &[id(LIAR, END + 1), id(OWN, END + 2)], None),
+        append(id(OWN, END), &[id(LIAR, END + 1)], Some(id(OWN, 1_000))),
+        append(id(LIAR, u64::MAX), &[id(LIAR, 0)], None),
+        snapshot(Lineage::default(), "later"),
+        snapshot(lineage(END, 100), "garbage"),
+    ] {
+        let node = node().await;
+        assert!(matches!(send(&node, requests).await, Some(Refusal::Malformed)));
+        assert_unharmed(&node).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_continues_the_committed_history_is_no_fork() {
+    for requests in [
+        append(id(OWN, END), &[id(LIAR, END + 1)], Some(id(OWN, 3))),
+        snapshot(lineage(END, 100), "later"),
+        snapshot(lineage(END, 3), "earlier"),
+        ballot(id(LIAR, 100), lineage(END, 50)),
+        ballot(id(OWN, 3), lineage(END, 2)),
+    ] {
+        let node = node().await;
+        assert!(send(&node, requests).await.is_none());
+        assert_eq!(node.forks(), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_sender_of_a_fork_is_shut_out_for_a_while_and_the_report_ends_later() {
+    let node = node().await;
+    let sound = || ballot(id(LIAR, 100), lineage(END, 50));
+    send(&node, append(id(OWN, 2), &[id(LIAR, 3)], None)).await;
+    assert!(send(&node, sound()).await.is_some());
+    assert!(send(&node, append(id(OWN, 2), &[], None)).await.is_some());
+    tokio::time::sleep(Duration::from_mins(1)).await;
+    assert!(send(&node, sound()).await.is_none() && node.forks().len() == 1);
+    tokio::time::sleep(Duration::from_mins(10)).await;
+    assert_eq!(node.forks(), []);
+}

@@ -1,0 +1,32 @@
+//! Refusing a peer's snapshot that would undo what this node has applied.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_consensus::{self as consensus, BoxError};
+use coppice_protocol::GenesisFile;
+
+use super::applier::decode_snapshot;
+use crate::machine::Workers;
+use crate::replica::Replica;
+
+pub(crate) struct SnapshotCheck {
+    pub(crate) genesis: Arc<GenesisFile>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) workers: Workers,
+}
+
+#[async_trait]
+impl consensus::SnapshotCheck for SnapshotCheck {
+    async fn continues(&self, state: Bytes) -> Result<bool, BoxError> {
+        let (applied, ours) = self.replica.look(|it| (self.replica.applied(), it.clone())).await;
+        let genesis = self.genesis.clone();
+        let check = move || {
+            let (index, _, theirs) = decode_snapshot(&state)?;
+            genesis.check_membership(theirs.membership())?;
+            Ok(index >= applied && theirs.could_follow(&ours))
+        };
+        self.workers.run(check).await
+    }
+}

@@ -1,0 +1,99 @@
+//! The trust anchor's file, which is outside the data directory.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use async_trait::async_trait;
+use coppice_protocol::{Anchor, GenesisFile};
+use parking_lot::Mutex;
+
+use crate::machine::AnchorStore;
+use crate::{Config, NodeError};
+
+pub(super) struct AnchorFile {
+    path: PathBuf,
+    saved: Mutex<Anchor>,
+}
+
+impl AnchorFile {
+    /// A missing file is never taken to mean the founders, whose keys may all have been stolen.
+    pub(super) fn open(config: &Config, genesis: &GenesisFile) -> Result<AnchorFile, NodeError> {
+        let path = locate(config)?;
+        let anchor = read(&path, genesis)?.ok_or_else(|| NodeError::NoAnchor(path.clone()))?;
+        // A folder that cannot be written is better found now than at the next change of members.
+        let draft = draft(&path);
+        match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
+            Err(error) if error.kind() != ErrorKind::StorageFull => Err(unusable(&path, error)),
+            _ => Ok(AnchorFile { path, saved: Mutex::new(anchor) }),
+        }
+    }
+}
+
+#[async_trait]
+impl AnchorStore for AnchorFile {
+    fn saved(&self) -> Anchor {
+        self.saved.lock().clone()
+    }
+
+    async fn save(&self, anchor: &Anchor) -> io::Result<()> {
+        let (path, text) = (self.path.clone(), anchor.to_toml());
+        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
+        self.saved.lock().clone_from(anchor);
+        Ok(())
+    }
+}
+
+/// Gives the node with this `config` its trust anchor, and says where the file is. An anchor that
+/// is there already is replaced only by one that continues it.
+pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError> {
+    let (path, genesis) = (locate(config)?, GenesisFile::load(&config.genesis)?);
+    let text = anchor.to_toml();
+    Anchor::from_toml(&text, &genesis).map_err(|flaw| unusable(&path, flaw))?;
+    if read(&path, &genesis)?.is_some_and(|held| held.advanced_to(&anchor.membership()).is_none()) {
+        return Err(NodeError::AnchorConflict(path));
+    }
+    write(&path, &text).map_err(|error| unusable(&path, error))?;
+    Ok(path)
+}
+
+fn locate(config: &Config) -> Result<PathBuf, NodeError> {
+    let absolute = |path: &Path| std::path::absolute(path).map_err(|error| unusable(path, error));
+    let data_dir: PathBuf = absolute(&config.data_dir)?.components().collect();
+    let path = match &config.anchor {
+        Some(path) => absolute(path)?,
+        None => data_dir.with_added_extension("anchor.toml"),
+    };
+    match path.starts_with(&data_dir) {
+        true => Err(unusable(&path, "it is in the data directory, and would be lost with it")),
+        false => Ok(path),
+    }
+}
+
+fn read(path: &Path, genesis: &GenesisFile) -> Result<Option<Anchor>, NodeError> {
+    match fs::read_to_string(path) {
+        Ok(text) => {
+            Anchor::from_toml(&text, genesis).map(Some).map_err(|flaw| unusable(path, flaw))
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(unusable(path, error)),
+    }
+}
+
+fn write(path: &Path, text: &str) -> io::Result<()> {
+    let folder = path.parent().expect("an absolute path to a file has a folder");
+    fs::create_dir_all(folder)?;
+    let mut file = File::create(draft(path))?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft(path), path)?;
+    File::open(folder)?.sync_all()
+}
+
+fn draft(path: &Path) -> PathBuf {
+    path.with_added_extension("new")
+}
+
+fn unusable(path: &Path, reason: impl ToString) -> NodeError {
+    NodeError::UnusableAnchor { path: path.into(), reason: reason.to_string() }
+}

@@ -1,0 +1,143 @@
+//! The keys of removed members are stolen, and offer a forged log to a node that has lost its own.
+
+use std::time::Duration;
+
+use coppice_market::{Instruction, Membership, Order};
+use coppice_protocol::Key;
+use coppice_testbed::{FUNDS, THIEF_TERM, eventually};
+use tokio::time::{sleep, timeout};
+
+use crate::network::Manner;
+use crate::stage::{Stage, key};
+
+const VICTIM: usize = 0;
+
+#[derive(Clone, Copy)]
+enum Disk {
+    Empty,
+    /// As it was before the removal.
+    Old,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Victim {
+    SawTheRemoval,
+    WasCutOff,
+}
+
+/// Five founders become `members`. The victim then starts on `disk`, and at first hears only the
+/// thieves of the other founders' keys.
+async fn attack(members: &[usize], disk: Disk, victim: Victim) {
+    let mut stage = Stage::new(5, 0, |_| {}).await;
+    let (backup, founders) = (stage.back_up(VICTIM), stage.nodes[1].reads.local_membership());
+    if victim == Victim::WasCutOff {
+        stage.behave(VICTIM, Manner::CutOff);
+    }
+    for &newcomer in members.iter().filter(|node| **node >= 5) {
+        stage.start(newcomer).await;
+    }
+    let removed: Vec<_> = (0..5).filter(|founder| !members.contains(founder)).collect();
+    stage.change_members(members, &removed).await;
+    let payee = Key::from_seed(b"payee");
+    let order = stage.sign(&payee, Order { nonce: 0, instruction: Instruction::Faucet });
+    eventually("a payment", async || stage.nodes[1].writes.send(order.clone()).await.ok()).await;
+
+    let others = &members[1..];
+    others.iter().for_each(|node| stage.behave(*node, Manner::CutOff));
+    stage.swap_disks(VICTIM, matches!(disk, Disk::Old).then_some(backup)).await;
+    for thief in removed {
+        stage.steal(thief, &[VICTIM], founders.clone()).await;
+    }
+    for _ in 0..100 {
+        sleep(Duration::from_millis(100)).await;
+        let status = stage.nodes[VICTIM].status();
+        assert!(status.leader.is_none() && status.term < THIEF_TERM, "it follows: {status:?}");
+    }
+
+    others.iter().for_each(|node| stage.behave(*node, Manner::Sound));
+    for &node in members {
+        let read = async || stage.nodes[node].reads.account(payee.address()).await.ok();
+        assert_eq!(eventually("every member to serve", read).await.balance, FUNDS);
+        assert!(stage.nodes[node].status().term < THIEF_TERM);
+    }
+}
+
+impl Stage {
+    /// Returns once those who are `removed` have stopped.
+    async fn change_members(&self, members: &[usize], removed: &[usize]) {
+        self.agree_by(&[1, 2, 3], members).await;
+        for &node in removed {
+            assert!(self.nodes[node].failed().await.to_string().contains("has been removed"));
+            self.nodes[node].stop().await;
+        }
+    }
+
+    async fn steal(&self, node: usize, victims: &[usize], membership: Membership) {
+        let victims: Vec<_> = victims.iter().map(|victim| key(*victim).address()).collect();
+        let network = self.nodes[0].genesis().id();
+        self.network.steal(network, key(node).address(), &victims, membership).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_founder_cannot_lead_a_node_on_an_empty_disk() {
+    attack(&[0, 1, 2, 3], Disk::Empty, Victim::SawTheRemoval).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_founder_cannot_lead_a_node_on_an_old_disk() {
+    attack(&[0, 1, 2, 3], Disk::Old, Victim::SawTheRemoval).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_majority_of_the_founders_cannot_lead_a_node_on_an_empty_disk() {
+    attack(&[0, 1, 5], Disk::Empty, Victim::SawTheRemoval).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_majority_of_the_founders_cannot_lead_a_node_on_an_old_disk() {
+    attack(&[0, 1, 5], Disk::Old, Victim::SawTheRemoval).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn removed_founders_cannot_lead_a_node_that_missed_their_removal() {
+    attack(&[0, 1, 2, 5, 6], Disk::Empty, Victim::WasCutOff).await;
+    attack(&[0, 1, 2, 5, 6], Disk::Old, Victim::WasCutOff).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_from_a_present_member_is_refused_and_reported_by_nodes_that_stay_up() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let before = stage.nodes[0].inspect(|market, _| market.clone());
+    let prover = stage.hire("prover", 1).await;
+    stage.nodes[2].stop().await;
+    stage.steal(2, &[0, 1], stage.nodes[0].reads.local_membership()).await;
+
+    for node in &stage.nodes[..2] {
+        let fork = eventually("a report", async || node.status().fork).await;
+        assert!(fork.contains(&key(2).address().to_string()), "{fork}");
+        let read = async || node.reads.account(prover.address()).await.ok();
+        assert_eq!(eventually("it to serve", read).await.stake, FUNDS);
+        assert!(node.inspect(|now, _| now.could_follow(&before) && !before.could_follow(now)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_keeps_its_history_and_stays_up_when_the_majority_has_another() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = [1, 2].map(|node| (node, stage.back_up(node)));
+    let prover = stage.hire("prover", 1).await;
+    stage.behave(0, Manner::CutOff);
+    stage.trusts_disks = true;
+    backups.iter().for_each(|(node, _)| stage.behave(*node, Manner::CutOff));
+    for (node, backup) in backups {
+        stage.swap_disks(node, Some(backup)).await;
+    }
+    eventually("the fork to serve", async || stage.nodes[1].reads.market().await.ok()).await;
+
+    stage.behave(0, Manner::Sound);
+    let node = &stage.nodes[0];
+    assert!(timeout(Duration::from_secs(15), node.failed()).await.is_err());
+    assert!(node.status().fork.is_some() && node.reads.market().await.is_err());
+    assert_eq!(node.inspect(|market, _| market.account(prover.address()).stake), FUNDS);
+}

@@ -1,0 +1,86 @@
+//! The trust anchor: the latest set of coordinators that a node knows to be in force.
+//!
+//! Removed keys can sign any chain of changes that starts from an era in which they were a
+//! majority, so the genesis file alone cannot say who the members are. This is the long-range
+//! attack on proof of stake, and the anchor is its usual remedy, a weak subjectivity checkpoint
+//! (Buterin, 2014): only chains that pass through the anchor count.
+
+use std::collections::BTreeSet;
+
+use coppice_market::{Era, Membership, Proposal};
+use coppice_proof::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::membership::first_unsigned;
+use crate::{GenesisFile, Malformed, NetworkId};
+
+const HEADER: &str = "\
+# A Coppice coordinator's trust anchor: every set of members so far, and the consents to each.
+# The node renews this file at each change of members. It is public, and the same on every member.
+# Keep it outside the data directory, and never put an older copy in its place.
+";
+
+/// The completed changes of members, from the founders on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Anchor {
+    network: NetworkId,
+    eras: Vec<Era>,
+}
+
+impl Anchor {
+    /// The anchor of a network whose members have never changed.
+    pub fn of_founders(genesis: &GenesisFile) -> Anchor {
+        let Membership { eras, .. } = Membership::founded_by(genesis.coordinators.clone());
+        Anchor { network: genesis.id(), eras }
+    }
+
+    /// The anchor at the present era of `membership`, if that continues this one.
+    pub fn advanced_to(&self, membership: &Membership) -> Option<Anchor> {
+        let is_ours =
+            |(ours, theirs): (&Era, &Era)| ours.agreement.proposal == theirs.agreement.proposal;
+        let later = membership.eras.get(self.eras.len()..)?;
+        let continues = self.eras.iter().zip(&membership.eras).all(is_ours)
+            && first_unsigned(membership.agreements().skip(self.eras.len() - 1), self.network)
+                .is_none();
+        let eras = self.eras.iter().chain(later).cloned();
+        continues.then(|| Anchor { network: self.network, eras: eras.collect() })
+    }
+
+    /// Whether `membership` ends at this anchor's last era, or at one before it.
+    pub fn covers(&self, membership: &Membership) -> bool {
+        let proposal = |era: &Era| era.agreement.proposal.clone();
+        let ours = self.eras.iter().take(membership.eras.len());
+        ours.map(proposal).eq(membership.eras.iter().map(proposal))
+    }
+
+    /// The same eras as the market has them.
+    pub fn membership(&self) -> Membership {
+        Membership { eras: self.eras.clone(), transition: None, pledges: Vec::new() }
+    }
+
+    /// The members of the last era.
+    pub fn present(&self) -> &Proposal {
+        &self.eras.last().expect("the founders' era is always there").agreement.proposal
+    }
+
+    /// Every key that was a member's, and is not in the last era.
+    pub fn removed(&self) -> BTreeSet<Address> {
+        let ever = self.eras.iter().flat_map(|era| era.agreement.proposal.addresses());
+        ever.filter(|member| !self.present().includes(*member)).collect()
+    }
+
+    /// The text of the anchor's file.
+    pub fn to_toml(&self) -> String {
+        format!("{HEADER}\n{}", toml::to_string(self).expect("an anchor has a TOML form"))
+    }
+
+    /// Reads an anchor's file, and checks its consents back to the founders.
+    pub fn from_toml(text: &str, genesis: &GenesisFile) -> Result<Anchor, Malformed> {
+        let read: Anchor = toml::from_str(text).map_err(|error| Malformed::new(error.message()))?;
+        if read.network != genesis.id() {
+            return Err(Malformed::new(format!("it is of network {}", read.network)));
+        }
+        genesis.check_membership(&read.membership()).map(|()| read)
+    }
+}
