@@ -40,6 +40,8 @@ pub(crate) struct Offer {
     pub(crate) plan: Plan,
     /// How long from now the lease would expire.
     pub(crate) expires_in: Duration,
+    /// How long from now it falls due.
+    pub(crate) due_in: Duration,
     /// A fresh draw between 0 and 1.
     pub(crate) chance: f64,
 }
@@ -52,6 +54,13 @@ impl Offer {
     /// The plan, with its proof sent so long after the work starts.
     pub(super) fn delivered_after(&self, delay: Duration) -> Plan {
         Plan { delivers_after: Some(delay.max(self.plan.proving)), ..self.plan }
+    }
+
+    /// Does no work, and gives the job back just inside this `share` of the time to due.
+    pub(super) fn given_back(&self, share: f64) -> Plan {
+        let round_trips = Duration::from_millis(300);
+        let delay = self.due_in.mul_f64(share).saturating_sub(round_trips);
+        self.idle().given_back_after(Conduct::GiveBack, delay)
     }
 
     /// Reports progress, and does no work at all.

@@ -77,6 +77,32 @@ fn loafing_does_not_pay_even_when_the_reserve_has_no_races_to_run() {
     assert!((hostile.attacker.profit() as f64) < honest.attacker.profit() as f64 * (1.0 + LUCK));
 }
 
+/// False reports must get no sound batch abandoned, and buy no more money or delay than declining.
+#[track_caller]
+fn does_no_better_than_declining(reporting: Attack, declining: Attack) {
+    let (reports, lapses) = rayon::join(|| does_not_pay(reporting), || does_not_pay(declining));
+    assert_eq!(reports.report.service.abandoned, 0);
+    let [gain, yardstick] = [&reports, &lapses].map(|run| run.attacker.profit() as f64);
+    assert!(gain <= yardstick + LUCK * yardstick.abs(), "{gain} against {yardstick}");
+    assert!(reports.mean_s < lapses.mean_s * (1.0 + LUCK), "{} s", reports.mean_s);
+}
+
+#[test]
+fn false_reports_near_the_root_do_no_better_than_declining() {
+    does_no_better_than_declining(Attack::EarlyReports, Attack::DecliningNearRoot);
+    does_no_better_than_declining(Attack::LateReports, Attack::DecliningNearRoot);
+}
+
+#[test]
+fn false_reports_under_throwaway_names_do_no_better_than_declining() {
+    does_no_better_than_declining(Attack::ThrowawaysReporting, Attack::ThrowawaysDeclining);
+}
+
+#[test]
+fn half_of_the_stake_gets_no_sound_batch_abandoned() {
+    assert_eq!(does_not_pay(Attack::HalfTheStake).report.service.abandoned, 0);
+}
+
 #[test]
 fn a_sandbagger_is_never_slashed_but_soon_not_chosen() {
     let outcome = does_not_pay(Attack::LastInstant);

@@ -72,7 +72,8 @@ impl World<'_> {
             return Some((plan, Duration::ZERO));
         };
         let chance = self.provers[prover].character.chance();
-        match scheme.answer(&Offer { lease, plan, expires_in, chance }) {
+        let due_in = self.time_to_due(lease);
+        match scheme.answer(&Offer { lease, plan, expires_in, due_in, chance }) {
             Answer::Take(plan) => Some((plan, Duration::ZERO)),
             Answer::TakeLate(plan, delay) => Some((plan, delay)),
             Answer::TakeAndFlee(plan) => {

@@ -52,7 +52,7 @@ impl Market {
                 self.end_lease(id, LeaseOutcome::GivenBack, None);
             }
             _ => {
-                if !self.panels.has_seat(id.job, prover) && !self.is_failing(id.job) {
+                if !self.is_failing(id.job) {
                     self.learn_from_lapse(id);
                 }
                 self.end_lease(id, LeaseOutcome::GivenBack, None);

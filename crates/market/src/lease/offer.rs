@@ -58,6 +58,7 @@ impl Market {
         self.update_prover(prover, |prover| prover.paused_by = Some(id));
         self.enter_phase(id, Phase::Lapsed);
         self.learn_from_lapse(id);
+        self.rollups.contest_mut(id.job).note_failure(prover);
         self.events.push(Event::Lapsed { lease: id, prover });
 
         let leases = &self.rollups.contest_mut(id.job).leases;

@@ -58,11 +58,6 @@ struct Seat {
 }
 
 impl Panels {
-    pub(crate) fn has_seat(&self, job: JobId, prover: Address) -> bool {
-        let panel = self.open.get(&job.batch).filter(|panel| panel.position == job.position);
-        panel.is_some_and(|panel| panel.seats.iter().any(|seat| seat.prover == prover))
-    }
-
     /// Notes that something has happened to one of the job's leases.
     pub(crate) fn job_changed(&mut self, job: JobId) {
         let panel = self.open.get(&job.batch).filter(|panel| panel.position == job.position);

@@ -7,6 +7,7 @@ mod dust;
 mod every_copy;
 mod fake_progress;
 mod false_alarms;
+mod false_reports;
 mod hoarding;
 mod last_instant;
 mod laundering;
@@ -38,6 +39,8 @@ pub enum Attack {
     ThrowawaysClaiming,
     /// New names that let a trial lapse.
     ThrowawaysDeclining,
+    /// New names that give a trial back.
+    ThrowawaysReporting,
     /// Farms that claim hundreds of leases and prove none.
     Hoarding,
     /// Letting every offer lapse.
@@ -48,6 +51,14 @@ pub enum Attack {
     Sleepers,
     /// Sleepers that try to wash their records.
     Laundering,
+    /// Letting every offer from level 7 up lapse.
+    DecliningNearRoot,
+    /// Giving those jobs back while that is still free.
+    EarlyReports,
+    /// Giving them back just before they are due.
+    LateReports,
+    /// Half of all stake, giving every job back.
+    HalfTheStake,
     /// Heartbeats with no work behind them.
     FakeProgress,
     /// Valid proofs just before expiry.
@@ -86,11 +97,16 @@ impl Attack {
         match self {
             Self::ThrowawaysClaiming => &throwaways::Throwaways::Claiming,
             Self::ThrowawaysDeclining => &throwaways::Throwaways::Declining,
+            Self::ThrowawaysReporting => &throwaways::Throwaways::Reporting,
             Self::Hoarding => &hoarding::Hoarding,
             Self::Declining => &declining::Declining,
             Self::CherryPicking => &cherry_picking::CherryPicking,
             Self::Sleepers => &sleepers::Sleepers,
             Self::Laundering => &laundering::Laundering,
+            Self::DecliningNearRoot => &false_reports::NearRoot::Declining,
+            Self::EarlyReports => &false_reports::NearRoot::EarlyReports,
+            Self::LateReports => &false_reports::NearRoot::LateReports,
+            Self::HalfTheStake => &false_reports::HalfTheStake,
             Self::FakeProgress => &fake_progress::FakeProgress,
             Self::LastInstant => &last_instant::LastInstant,
             Self::EveryCopy => &every_copy::EveryCopy,

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use super::false_reports::STILL_FREE;
 use super::{Answer, Arena, Offer, ProverGroup, Scheme};
 
 const BETWEEN_WAVES: Duration = Duration::from_secs(15);
@@ -13,6 +14,8 @@ pub(super) enum Throwaways {
     Claiming,
     /// They never claim, which is free.
     Declining,
+    /// They give the job back while that is still free.
+    Reporting,
 }
 
 impl Scheme for Throwaways {
@@ -29,6 +32,7 @@ impl Scheme for Throwaways {
         match self {
             Self::Claiming => Answer::Take(offer.idle()),
             Self::Declining => Answer::Decline,
+            Self::Reporting => Answer::Take(offer.given_back(STILL_FREE)),
         }
     }
 }
