@@ -1,0 +1,130 @@
+//! Judges a scheduler on random scenarios that it was not tuned for.
+//!
+//! [`draw`] makes a scenario from a seed, and [`reference`] decides whether it is feasible. Any
+//! `coppice` binary then plays the feasible ones, so two commits can be compared on the same seeds.
+
+mod deadlines;
+mod dice;
+mod draw;
+mod properties;
+mod reference;
+mod scenario;
+mod simulator;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use clap::Parser;
+use rayon::prelude::*;
+
+use crate::draw::Theme;
+use crate::properties::Property;
+use crate::scenario::Scenario;
+
+/// Play random feasible scenarios with `coppice sim`, and list those with a late batch
+#[derive(Parser)]
+struct Options {
+    /// The first seed
+    #[arg(default_value_t = 1)]
+    first: u32,
+    /// The last seed
+    #[arg(default_value_t = 140)]
+    last: u32,
+    /// The coppice program to judge
+    #[arg(long, value_name = "PATH", default_value = "target/release/coppice")]
+    binary: PathBuf,
+    /// Also draw the keys `leaf_spread`, `hurry` and `machines`
+    #[arg(long)]
+    new_keys: bool,
+    /// Take only the seeds of these themes
+    #[arg(long, value_delimiter = ',')]
+    theme: Vec<Theme>,
+    /// Compare each scenario with its variant for these properties, or for all three
+    #[arg(long, num_args = 0..=1, value_delimiter = ',')]
+    #[arg(default_missing_value = "scale,slow-provers,tiny-rollup")]
+    properties: Vec<Property>,
+    /// A property compares means over `coppice sim --seed 1` to this
+    #[arg(long, value_name = "N", default_value_t = 10)]
+    repeats: u32,
+    /// Only print this seed's scenario, or with --properties its variant
+    #[arg(long, value_name = "SEED")]
+    print: Option<u32>,
+    /// Only write each feasible scenario into this directory, as SEED-THEME.toml
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["print", "properties"])]
+    write: Option<PathBuf>,
+    /// How many scenarios to play at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    jobs: Option<usize>,
+}
+
+/// A scenario, and how the reference scheduler did on it.
+struct Case {
+    scenario: Scenario,
+    reference: reference::Outcome,
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    rayon::ThreadPoolBuilder::new().num_threads(options.jobs.unwrap_or(0)).build_global()?;
+    if let Some(seed) = options.print {
+        let scenario = draw::scenario(seed, options.new_keys);
+        let variant = options.properties.iter().fold(scenario, |it, change| change.variant(&it));
+        print!("{}", Case::new(variant).file());
+        return Ok(());
+    }
+    let cases: Vec<_> = (options.first..=options.last)
+        .into_par_iter()
+        .filter(|&seed| options.theme.is_empty() || options.theme.contains(&Theme::of(seed)))
+        .map(|seed| Case::new(draw::scenario(seed, options.new_keys)))
+        .collect();
+    match &options.write {
+        Some(directory) => write(directory, &cases),
+        None if options.properties.is_empty() => deadlines::survey(&options.binary, &cases),
+        None => properties::check(&options.binary, &cases, &options.properties, options.repeats),
+    }
+}
+
+fn write(directory: &Path, cases: &[Case]) -> Result<()> {
+    std::fs::create_dir_all(directory)?;
+    let (feasible, others): (Vec<_>, Vec<_>) =
+        cases.iter().partition(|case| case.reference.is_feasible());
+    for case in &feasible {
+        let name = format!("{}-{}.toml", case.scenario.seed, case.theme().name());
+        std::fs::write(directory.join(name), case.file())?;
+    }
+    for case in others {
+        let used = 100.0 * case.reference.window_used;
+        println!("{} infeasible: the reference used {used:.0}% of a window", case.label());
+    }
+    println!("{} of {} scenarios are feasible, and were written", feasible.len(), cases.len());
+    Ok(())
+}
+
+impl Case {
+    fn new(scenario: Scenario) -> Case {
+        Case { reference: reference::play(&scenario), scenario }
+    }
+
+    fn theme(&self) -> Theme {
+        Theme::of(self.scenario.seed)
+    }
+
+    fn label(&self) -> String {
+        format!("{:6} {:15}", self.scenario.seed, self.theme().name())
+    }
+
+    fn file(&self) -> String {
+        format!(
+            "# Theme: {}. The reference scheduler used {:.0}% of a window, at {:.1}% extra work.\n{}",
+            self.theme().name(),
+            100.0 * self.reference.window_used,
+            100.0 * self.reference.extra_work,
+            self.scenario.file(),
+        )
+    }
+}
+
+fn mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {
+    let count = values.len() as f64;
+    values.sum::<f64>() / count
+}
