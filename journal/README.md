@@ -9,6 +9,7 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 
 - [Racing: a last call for each job, inside a budget](racing.md) · `cf865f3`
 - [Random scenarios found what the tuned ones hid](survey.md) · `8ad212d`
+- [A survey of feasible scenarios, with a separate reference scheduler](feasible-survey.md)
 - [Attacking the market's money and records](economics.md) · `56f0070`
 - [A prover gives a job back, and a panel says whether the job is failing](give-back.md) · `d5db04a`
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`

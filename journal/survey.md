@@ -1,5 +1,7 @@
 # Random scenarios found what the tuned ones hid
 
+[A later survey](feasible-survey.md) replaced this one. The commands and seeds below work at commit 0c25fbc.
+
 **The problem.** The race policy was tuned on even loads and fleets of like speeds. Users will write
 uneven ones. `crates/lab/examples/survey` draws scenarios that mix nearly every key, with windows
 from 1.3 to 15 times a rough estimate of the need. Some 600 of them broke no promise, and none

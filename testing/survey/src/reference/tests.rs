@@ -1,5 +1,6 @@
 use super::*;
 use crate::draw;
+use crate::properties::Property;
 use crate::scenario::{Fault, Provers, Rollups, Work};
 
 /// One batch with a critical path of 42 s and a window of 100 s, on 256 perfect provers.
@@ -105,6 +106,13 @@ fn speeds_are_learnt_so_slow_machines_cost_time_and_work() {
 fn the_longest_leaf_sets_the_time_of_an_uneven_batch() {
     let outcome = changed(|it| it.work.leaf_spread = Some(0.5));
     assert!(outcome.window_used > 0.52 && outcome.extra_work.abs() < 1e-9, "{outcome:?}");
+}
+
+#[test]
+fn rescaling_work_and_speeds_changes_nothing() {
+    let mut scenario = one_batch();
+    (scenario.work.spread, scenario.provers[0].drag) = (0.1, 0.03);
+    assert_takes(play(&Property::Scale.variant(&scenario)), 100.0 * play(&scenario).window_used);
 }
 
 #[test]
