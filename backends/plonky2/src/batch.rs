@@ -29,7 +29,7 @@ pub(crate) fn describe(
         state = after;
         commitments.push(commitment);
         let (transactions, after) = (to_digest(commitment), State(to_digest(after)));
-        leaves.push(Leaf { transactions, after, input_end });
+        leaves.push(Leaf { transactions, after, input_end, work: LEAF_WORK });
     }
     // Listed level by level, the children of the nth merge are the nth pair.
     for merge in 0..leaves.len() - 1 {
@@ -41,7 +41,6 @@ pub(crate) fn describe(
         merges: commitments[leaves.len()..].iter().copied().map(to_digest).collect(),
         leaves,
         transaction_count: transactions.count(),
-        leaf_work: LEAF_WORK,
         merge_work: MERGE_WORK,
     })
 }

@@ -168,13 +168,14 @@ fn check_shape(
     transactions: &Transactions,
 ) -> Result<(), CheckError> {
     let ends = || manifest.leaves.iter().map(|leaf| leaf.input_end as usize);
+    let mut works = manifest.leaves.iter().map(|leaf| leaf.work).chain([manifest.merge_work]);
     let requirements = [
         (manifest.start == start, "start where the batch does"),
         (manifest.fits(profile.depth), "have the tree's number of leaves and merges"),
         (manifest.transaction_count == transactions.count(), "count the batch's transactions"),
         (ends().is_sorted(), "have its leaves in order"),
         (ends().next_back() == Some(transactions.bytes().len()), "end where the batch does"),
-        (manifest.leaf_work.min(manifest.merge_work).0 > 0, "give each job some work"),
+        (works.all(|work| work.0 > 0), "give each job some work"),
     ];
     match requirements.into_iter().find(|(is_met, _)| !is_met) {
         Some((_, requirement)) => Err(nonsense(format!("a manifest must {requirement}"))),

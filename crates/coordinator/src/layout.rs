@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 14; // 36ffcb0cb5fc307e
+pub(crate) const LAYOUT: u32 = 15; // 67db80d258b54dec

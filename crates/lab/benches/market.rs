@@ -139,13 +139,17 @@ impl World {
 
     fn seal(&mut self, name: RollupName) {
         let rollup = self.market.rollup(name).expect("it is registered");
-        let leaf = Leaf { transactions: Digest::ZERO, after: rollup.state, input_end: 0 };
+        let leaf = Leaf {
+            transactions: Digest::ZERO,
+            after: rollup.state,
+            input_end: 0,
+            work: Work(10_000),
+        };
         let manifest = Manifest {
             start: rollup.state,
             leaves: vec![leaf; 256],
             merges: Vec::new(),
             transaction_count: 1,
-            leaf_work: Work(10_000),
             merge_work: Work(4_000),
         };
         let batch = BatchId::new(name, rollup.next_sequence);

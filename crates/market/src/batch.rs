@@ -124,7 +124,7 @@ impl Batch {
     }
 
     pub(crate) fn leaf_length(&self) -> Length {
-        Length::of(self.manifest.leaf_work)
+        Length::of(self.manifest.work(Position::leaf(0)))
     }
 
     pub(crate) fn contest(&self, position: Position) -> Option<&Contest> {
@@ -163,7 +163,7 @@ impl Batch {
     pub(crate) fn task(&self, position: Position, prover: Address) -> Task {
         let id = |child| self.proof(child).expect("the job is ready").id;
         Task {
-            profile: self.profile.clone(),
+            profile: self.profile.for_job(&self.manifest, position),
             statement: self.statement(position).expect("the job is ready"),
             children: position.children().map(|children| children.map(id)),
             prover,

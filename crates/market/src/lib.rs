@@ -79,7 +79,7 @@ pub use receipt::{AbandonReceipt, Admission, Receipt};
 pub use refusal::{Refusal, RefusalCode};
 pub use risk::AtRiskPage;
 pub use rollup::look_of;
-pub use rules::{Policy, Rules};
+pub use rules::{BatchFees, Policy, Rules};
 pub use schedule::{Outlook, Performance, ProverPage, ProverReport, ProverSummary};
 pub use settled::*;
 pub use time::{LeaseTime, MonotonicTime, Span, Timestamp};

@@ -1,10 +1,9 @@
 //! The constants of one network, and the prices and times that follow from them.
 
-use coppice_proof::{Depth, Manifest, Position, Profile, Work};
+use coppice_proof::{Manifest, Position, Profile, Work};
 use serde::{Deserialize, Serialize};
 use strum::{Display, EnumString};
 
-use crate::time::scale;
 use crate::{Amount, Span};
 
 /// When the market gives a job to more than one prover.
@@ -96,6 +95,15 @@ impl Default for Rules {
     }
 }
 
+/// What an operator pays for one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchFees {
+    /// The escrow: every job's reward and premium. Premiums not earned are refunded.
+    pub fee: Amount,
+    /// What is burnt: see [`Rules::handling_fee`].
+    pub handling_fee: Amount,
+}
+
 /// The share of a job's reward that is escrowed on top of it, in case it earns the premium.
 const PREMIUM_DIVISOR: u64 = 2;
 /// The least work that a job is billed as. However small, it holds a slot for a few round trips.
@@ -155,12 +163,16 @@ impl Rules {
         self.reward(work).scaled(1, PREMIUM_DIVISOR)
     }
 
-    /// What a batch escrows: every job's reward and premium. Premiums not earned are refunded.
-    pub fn fee(&self, depth: Depth, leaf: Work, merge: Work) -> Amount {
-        let most =
-            |work, jobs| scale(self.reward(work).0.saturating_add(self.premium(work).0), jobs, 1);
-        let leaves = u64::from(depth.leaves());
-        Amount(most(leaf, leaves).saturating_add(most(merge, leaves - 1)))
+    /// What a batch of `data_bytes` costs, given its own `profile` and the `work` of each job.
+    pub fn fees(
+        &self,
+        profile: &Profile,
+        work: impl Fn(Position) -> Work,
+        data_bytes: u64,
+    ) -> BatchFees {
+        let most = |work| self.reward(work).0.saturating_add(self.premium(work).0);
+        let escrow = profile.depth.positions().map(work).map(most).fold(0, u64::saturating_add);
+        BatchFees { fee: Amount(escrow), handling_fee: self.handling_fee(profile, data_bytes) }
     }
 
     /// What a batch of `data_bytes` burns, for what it costs the coordinators to store and check.
@@ -179,10 +191,11 @@ impl Rules {
         self.minimum_stake.scaled(1, 2)
     }
 
-    /// The bond for a lease: the batch's dearest reward at a leaf, five times that at level 8, and
-    /// never more than the working stake covers.
+    /// The bond for a lease: the greatest reward among a merge and the leaves that the job covers.
+    /// It is that at a leaf, five times that at level 8, and at most what the working stake covers.
     pub fn bond(&self, manifest: &Manifest, position: Position) -> Amount {
-        let dearest = self.reward(manifest.leaf_work.max(manifest.merge_work));
+        let leaves = position.leaves().map(|index| manifest.work(Position::leaf(index)));
+        let dearest = self.reward(leaves.fold(manifest.merge_work, Work::max));
         let base = dearest.min(self.largest_leaf_bond());
         base.scaled(u64::from(position.level) + 2, 2)
     }

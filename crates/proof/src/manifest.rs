@@ -18,9 +18,7 @@ pub struct Manifest {
     pub merges: Vec<Digest>,
     /// How many transactions the batch has.
     pub transaction_count: u32,
-    /// What one leaf takes to prove.
-    pub leaf_work: Work,
-    /// What one merge takes to prove.
+    /// What each merge takes to prove. Ask [`Manifest::work`].
     pub merge_work: Work,
 }
 
@@ -33,6 +31,8 @@ pub struct Leaf {
     pub after: State,
     /// Where they end in the batch's encoding, and the next leaf's begin.
     pub input_end: u32,
+    /// What it takes to prove. Ask [`Manifest::work`].
+    pub work: Work,
 }
 
 impl Manifest {
@@ -80,9 +80,13 @@ impl Manifest {
         Digest::of_value("manifest", self)
     }
 
-    /// What the job at `position` takes to prove.
+    /// What the job at `position` takes to prove. Panics if there is no such leaf.
     pub fn work(&self, position: Position) -> Work {
-        if position.is_leaf() { self.leaf_work } else { self.merge_work }
+        if position.is_leaf() {
+            self.leaves[usize::from(position.index)].work
+        } else {
+            self.merge_work
+        }
     }
 
     fn commitment(&self, merge: Position) -> Option<Digest> {
@@ -102,12 +106,12 @@ mod tests {
     #[test]
     fn a_merge_takes_the_systems_own_commitment_if_there_is_one() {
         let (batch, start) = ("kestrel/0".parse().unwrap(), State(Digest::ZERO));
+        let leaf = Leaf { transactions: Digest::ZERO, after: start, input_end: 0, work: Work(1) };
         let mut manifest = Manifest {
             start,
-            leaves: vec![Leaf { transactions: Digest::ZERO, after: start, input_end: 0 }; 4],
+            leaves: vec![leaf; 4],
             merges: Vec::new(),
             transaction_count: 1,
-            leaf_work: Work(1),
             merge_work: Work(1),
         };
         let [a, b, c, d] = [0, 1, 2, 3].map(|index| manifest.leaf_statement(batch, index));

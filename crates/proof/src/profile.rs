@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::{Depth, StandInSettings, SystemName, text};
+use crate::{Depth, Manifest, Position, StandInSettings, SystemName, text};
 
 /// A rollup's choice of proof system and tree.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -18,6 +18,19 @@ pub struct Profile {
 }
 
 impl Profile {
+    /// The profile in the task of one job of a batch. For a stand-in leaf its settings hold that
+    /// leaf's own work, which is how provers and checkers learn the difficulty.
+    #[must_use]
+    pub fn for_job(&self, manifest: &Manifest, position: Position) -> Self {
+        let work = manifest.work(position);
+        match StandInSettings::of(self) {
+            Ok(settings) if settings.work(position) != work && position.is_leaf() => {
+                StandInSettings { leaf_work: work, ..settings }.profile(self.depth)
+            }
+            _ => self.clone(),
+        }
+    }
+
     /// What the rollup has chosen to add to each job. Only the stand-in has such settings.
     pub fn padding(&self) -> Padding {
         StandInSettings::of(self).map_or_else(

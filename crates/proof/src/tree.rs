@@ -1,6 +1,6 @@
 //! The shape of a batch's tree: leaves at level 0, merged in pairs up to one root.
 
-use std::str::FromStr;
+use std::{ops::Range, str::FromStr};
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,13 @@ impl Position {
     #[must_use]
     pub const fn sibling(self) -> Self {
         Self { level: self.level, index: self.index ^ 1 }
+    }
+
+    /// The indices of the leaves that the job here covers.
+    pub fn leaves(self) -> Range<u16> {
+        let width = 2_u16.saturating_pow(self.level.into());
+        let first = self.index.saturating_mul(width);
+        first..first.saturating_add(width)
     }
 
     /// The left and right child, unless this is a leaf.

@@ -4,7 +4,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use coppice_proof::{
-    Address, BatchId, Digest, Profile, ProofSystem, ProveError, Sequence, State, Task, Transactions,
+    Address, BatchId, Digest, Position, Profile, ProofSystem, ProveError, Sequence, State, Task,
+    Transactions,
 };
 
 /// A machine that needs longer for the least of jobs is of no use.
@@ -40,5 +41,5 @@ pub fn calibrate(
             Ok::<_, ProveError>(slowest.max(time?))
         })
     })?;
-    Ok(slowest.div_duration_f64(Duration::from_millis(manifest.leaf_work.0.max(1))))
+    Ok(slowest.div_duration_f64(Duration::from_millis(manifest.work(Position::leaf(0)).0.max(1))))
 }

@@ -106,14 +106,18 @@ impl Clients {
     ) -> Vetted<Submission, BatchFinding> {
         let (batch, profile) = (rollup.next_batch(), rollup.registration.profile);
         let data = Blob::of(batch.to_string().as_bytes());
-        let leaf = Leaf { transactions: data.digest, after: State(data.digest), input_end: 0 };
+        let leaf = Leaf {
+            transactions: data.digest,
+            after: State(data.digest),
+            input_end: 0,
+            work: leaf_work,
+        };
         let leaves = vec![leaf; profile.depth.leaves().into()];
         let manifest = Manifest {
             start: rollup.state,
             leaves,
             merges: Vec::new(),
             transaction_count: 1,
-            leaf_work,
             merge_work,
         };
         let submission = Submission { batch, data, sealed_at: self.market().now(), rewind: None };

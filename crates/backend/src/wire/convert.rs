@@ -114,13 +114,14 @@ impl From<Manifest> for wire::Manifest {
             transactions: leaf.transactions.into(),
             after: leaf.after.0.into(),
             input_end: leaf.input_end,
+            work_ms: leaf.work.0,
         };
         Self {
             start: manifest.start.0.into(),
             leaves: manifest.leaves.into_iter().map(leaf).collect(),
             merges: manifest.merges.into_iter().map(Bytes::from).collect(),
             transaction_count: manifest.transaction_count,
-            leaf_work_ms: manifest.leaf_work.0,
+            leaf_work_ms: 0,
             merge_work_ms: manifest.merge_work.0,
         }
     }
@@ -135,6 +136,7 @@ impl TryFrom<wire::Manifest> for Manifest {
                 transactions: fixed("transactions", &leaf.transactions)?,
                 after: State(fixed("after", &leaf.after)?),
                 input_end: leaf.input_end,
+                work: Work(if leaf.work_ms > 0 { leaf.work_ms } else { manifest.leaf_work_ms }),
             })
         };
         Ok(Self {
@@ -146,7 +148,6 @@ impl TryFrom<wire::Manifest> for Manifest {
                 .map(|it| fixed("merges", it))
                 .collect::<Result<_, _>>()?,
             transaction_count: manifest.transaction_count,
-            leaf_work: Work(manifest.leaf_work_ms),
             merge_work: Work(manifest.merge_work_ms),
         })
     }

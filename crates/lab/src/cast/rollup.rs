@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use coppice_market::Registration;
+use coppice_market::{Amount, BatchFees, Registration, Rules};
 use coppice_proof::{
-    Digest, Profile, RollupName, Sequence, Settings, StandInSettings, State, Work,
+    Digest, Position, Profile, RollupName, Sequence, Settings, StandIn, StandInSettings, State,
+    Transactions, Work, leaf_work_declaration,
 };
 use rand::{Rng, RngCore};
+use rand_distr::LogNormal;
 use serde::{Deserialize, Serialize};
 
 use super::Seed;
@@ -31,6 +33,7 @@ pub struct Rollup {
     pub leaf: Duration,
     /// A merge's mean proving time at speed 1, with the rollup's weight.
     pub merge: Duration,
+    leaf_spread: f64,
     proof_bytes: u32,
     first_seal: Duration,
     stop: Duration,
@@ -46,6 +49,7 @@ impl Rollup {
                 group: group.clone(),
                 leaf: scenario.work.leaf.mul_f64(group.weight),
                 merge: scenario.work.merge.mul_f64(group.weight),
+                leaf_spread: scenario.work.leaf_spread,
                 proof_bytes: scenario.work.proof_bytes,
                 first_seal: group.start + group.every * turn / group.count,
                 stop: group.stop.map_or(scenario.duration, |stop| stop.min(scenario.duration)),
@@ -74,24 +78,62 @@ impl Rollup {
         })
     }
 
+    /// The work of each leaf of one batch, from the left. It is drawn as the transactions are.
+    pub(crate) fn leaf_work(&self, sequence: Sequence) -> Vec<Work> {
+        let (mean, leaves) = (self.settings().leaf_work, self.group.depth.leaves().into());
+        if self.leaf_spread == 0.0 {
+            return vec![mean; leaves];
+        }
+        let factors = LogNormal::from_mean_cv(1.0, self.leaf_spread);
+        let factors = factors.expect("the scenario's validation bounds the spread");
+        let draws = self.seed.draws(&format!("leaf work of {}", self.name), sequence.0);
+        let work = |factor: f64| Work((mean.0 as f64 * factor).round() as u64);
+        let allowed = |work: Work| work.clamp(Work(1), StandInSettings::MOST_WORK);
+        draws.sample_iter(factors).take(leaves).map(work).map(allowed).collect()
+    }
+
+    /// The balance that is enough for one batch of `data_bytes`: its fee and its handling fee, with
+    /// no leaf counted below the registered work.
+    pub(crate) fn funds_for(
+        &self,
+        rules: &Rules,
+        profile: &Profile,
+        sequence: Sequence,
+        data_bytes: u64,
+    ) -> Amount {
+        let (leaves, settings) = (self.leaf_work(sequence), self.settings());
+        let work = |job: Position| match job.level {
+            0 => leaves[usize::from(job.index)].max(settings.leaf_work),
+            _ => settings.merge_work,
+        };
+        let BatchFees { fee, handling_fee } = rules.fees(profile, work, data_bytes);
+        fee + handling_fee
+    }
+
     /// The index of the transaction that poisons the first batch under this number, if one does.
     pub(crate) fn poison_in(&self, sequence: Sequence) -> Option<u32> {
         let mut draws = self.seed.draws(&format!("poison of {}", self.name), sequence.0);
         draws.random_bool(self.group.poison).then(|| draws.random_range(0..self.group.transactions))
     }
 
-    /// The same as [`Self::transactions`], with the one at the index `poison` poisoned.
-    pub(crate) fn poisoned_transactions(
+    /// One batch as it is submitted: the declaration of its leaves' work if they differ, and then
+    /// its [transactions](Self::transactions), with the one at the index `poison` poisoned.
+    pub(crate) fn batch(
         &self,
         sequence: Sequence,
         poison: Option<u32>,
-    ) -> impl Iterator<Item = Vec<u8>> + use<> {
-        (0..).zip(self.transactions(sequence)).map(move |(index, mut transaction)| {
-            if Some(index) == poison {
-                transaction[..POISON.len()].copy_from_slice(POISON);
-            }
-            transaction
-        })
+    ) -> anyhow::Result<Transactions> {
+        // A backend finds the work for itself.
+        let is_declared = self.leaf_spread > 0.0 && self.group.system.as_str() == StandIn::NAME;
+        let declaration = is_declared.then(|| leaf_work_declaration(&self.leaf_work(sequence)));
+        let transactions =
+            (0..).zip(self.transactions(sequence)).map(move |(index, mut transaction)| {
+                if Some(index) == poison {
+                    transaction[..POISON.len()].copy_from_slice(POISON);
+                }
+                transaction
+            });
+        Ok(Transactions::new(declaration.into_iter().chain(transactions))?)
     }
 
     /// Its jobs' work, in scenario time, and its proofs' size.

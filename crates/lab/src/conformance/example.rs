@@ -103,7 +103,7 @@ impl ProofSystem for Example {
     ) -> Result<Manifest, CheckError> {
         let mut manifest = self.stand_in.describe(&self.inner(profile)?, start, transactions)?;
         if self.flaw() == Some(Flaw::Fickle) {
-            manifest.leaf_work += Work(process::id().into());
+            manifest.merge_work += Work(process::id().into());
         }
         Ok(manifest)
     }

@@ -96,6 +96,9 @@ pub struct ProvingCosts {
     /// The standard deviation of one attempt's time, over its mean.
     #[serde(default)]
     pub spread: f64,
+    /// The standard deviation of the work in a batch's leaves, over its mean.
+    #[serde(default)]
+    pub leaf_spread: f64,
     /// Each proof is padded to this size.
     #[serde(default)]
     pub proof_bytes: u32,

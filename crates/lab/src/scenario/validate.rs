@@ -69,6 +69,7 @@ impl Scenario {
         work.span("leaf", self.work.leaf)?;
         work.span("merge", self.work.merge)?;
         work.within("spread", self.work.spread, 0.0..=10.0)?;
+        work.within("leaf_spread", self.work.leaf_spread, 0.0..=10.0)?;
         work.moment("check", self.work.check)?;
 
         let network = Section::named("network");

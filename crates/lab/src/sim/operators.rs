@@ -75,14 +75,14 @@ impl SimulatedRollup {
 
     /// Enough to register, and to pay for every batch.
     pub(super) fn funds(&self, rules: &Rules) -> Amount {
-        let fee =
-            rules.fee(self.rollup.group.depth, self.settings.leaf_work, self.settings.merge_work);
-        let handling_fee = rules.handling_fee(&self.registration.profile, self.batch_bytes());
+        let (profile, bytes) = (&self.registration.profile, self.batch_bytes());
+        let sequences = (0..).map(Sequence).zip(self.rollup.seals());
+        let costs =
+            sequences.map(|(sequence, _)| self.rollup.funds_for(rules, profile, sequence, bytes));
         // Each poisoned batch can have a whole backlog submitted again.
         let group = &self.rollup.group;
         let copies = if group.poison > 0.0 { 1 + u64::from(group.backlog_limit) } else { 1 };
-        let batches = copies * self.rollup.seals().count() as u64;
-        rules.registration_fee + (fee + handling_fee).scaled(batches, 1)
+        rules.registration_fee + costs.sum::<Amount>().scaled(copies, 1)
     }
 
     pub(super) fn is_drained(&mut self) -> bool {
@@ -109,8 +109,15 @@ impl SimulatedRollup {
     }
 
     fn describe(&self, batch: BatchId, start: State) -> Manifest {
-        let (depth, count) = (self.rollup.group.depth, self.rollup.group.transactions);
-        proofs::describe(&self.settings, depth, start, self.data(batch).digest, count)
+        let (leaf_work, count) =
+            (self.rollup.leaf_work(batch.sequence), self.rollup.group.transactions);
+        proofs::describe(
+            &leaf_work,
+            self.settings.merge_work,
+            start,
+            self.data(batch).digest,
+            count,
+        )
     }
 
     fn pending(&mut self) -> (cast::Submission, Submission) {

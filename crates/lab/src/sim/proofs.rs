@@ -3,34 +3,26 @@
 
 use coppice_market::ProvedBatch;
 use coppice_proof::{
-    Depth, Digest, JobId, Leaf, Manifest, Profile, ProofId, StandInSettings, State, Statement, Task,
+    Digest, JobId, Leaf, Manifest, Profile, ProofId, State, Statement, Task, Work,
 };
 
 use super::World;
 
 /// Describes the batch whose transactions have the digest `data`.
 pub(super) fn describe(
-    settings: &StandInSettings,
-    depth: Depth,
+    leaf_work: &[Work],
+    merge_work: Work,
     start: State,
     data: Digest,
     transaction_count: u32,
 ) -> Manifest {
     let mut state = start;
-    let leaves = (0..depth.leaves()).map(|index| {
+    let leaves = (0_u16..).zip(leaf_work).map(|(index, &work)| {
         let transactions = Digest::of_value("leaf", &(data, index));
         state = State(Digest::of_value("state", &(state, transactions)));
-        Leaf { transactions, after: state, input_end: index.into() }
+        Leaf { transactions, after: state, input_end: index.into(), work }
     });
-    let StandInSettings { leaf_work, merge_work, .. } = *settings;
-    Manifest {
-        start,
-        leaves: leaves.collect(),
-        merges: Vec::new(),
-        transaction_count,
-        leaf_work,
-        merge_work,
-    }
+    Manifest { start, leaves: leaves.collect(), merges: Vec::new(), transaction_count, merge_work }
 }
 
 /// Checks every accepted proof against the checker's own `manifest`, and returns the root's id.
@@ -50,7 +42,8 @@ pub(super) fn check_final(
                 Some([left_id, right_id]),
             ),
         };
-        let task = Task { profile: profile.clone(), statement, children, prover: proof.prover };
+        let profile = profile.for_job(manifest, position);
+        let task = Task { profile, statement, children, prover: proof.prover };
         if ProofId(task.digest()) != proof.id {
             return Err(format!("job {position} proves something else"));
         }

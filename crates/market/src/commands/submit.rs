@@ -1,11 +1,13 @@
 //! An operator submits a sealed batch.
 
-use coppice_proof::{Address, BatchId, Profile, RollupName, StandInSettings, State, Work};
+use coppice_proof::{
+    Address, BatchId, Position, Profile, RollupName, StandInSettings, State, Work,
+};
 
 use crate::batch::Batch;
 use crate::rollup::Rollup;
 use crate::{
-    Admission, Amount, BatchChange, BatchFinding, BatchRecord, BatchTask, Market, Pot, Preview,
+    Admission, BatchChange, BatchFees, BatchFinding, BatchRecord, BatchTask, Market, Pot, Preview,
     Reason, Receipt, Refusal, Rewind, Signed, Space, Span, Submission, Timestamp, Vetted,
 };
 
@@ -20,8 +22,8 @@ impl Market {
             && sealed_at.distance(gateway_time) < sealed_at.distance(self.now())
     }
 
-    /// What this batch's bytes must be vetted against. A backend says only then what work
-    /// the batch is, so until then the balance must cover the least that it could be.
+    /// What this batch's bytes must be vetted against. Only they say what work the batch is. Until
+    /// then the balance must cover the work that the rollup registered, which for a backend is none.
     pub fn preview_submission(
         &self,
         signed: &Signed<Submission>,
@@ -52,9 +54,9 @@ impl Market {
             return Err(Refusal::BacklogFull { limit, retry_after });
         }
         let profile = &rollup.registration.profile;
-        let least_work = StandInSettings::of(profile)
-            .map_or((Work(0), Work(0)), |settings| (settings.leaf_work, settings.merge_work));
-        self.check_fees(signed.account, profile, least_work, data.size)?;
+        let settings = StandInSettings::of(profile).ok();
+        let registered_work = |position| settings.map_or(Work(0), |it| it.work(position));
+        self.check_fees(signed.account, profile, registered_work, data.size)?;
         self.check_space(Space::Ample)?;
         Ok(Preview::Vet(BatchTask {
             profile: rollup.registration.profile.clone(),
@@ -83,7 +85,7 @@ impl Market {
         signed: &Signed<Submission>,
         BatchFinding { profile, manifest }: &BatchFinding,
     ) -> Result<(), Refusal> {
-        let work = (manifest.leaf_work, manifest.merge_work);
+        let work = |position| manifest.work(position);
         self.check_fees(signed.account, profile, work, signed.request.data.size).map(drop)
     }
 
@@ -92,13 +94,12 @@ impl Market {
         &self,
         operator: Address,
         profile: &Profile,
-        (leaf_work, merge_work): (Work, Work),
+        work: impl Fn(Position) -> Work,
         data_bytes: u64,
-    ) -> Result<(Amount, Amount), Refusal> {
-        let fee = self.rules.fee(profile.depth, leaf_work, merge_work);
-        let handling_fee = self.rules.handling_fee(profile, data_bytes);
-        self.ledger.check_balance_for_both(operator, fee, handling_fee)?;
-        Ok((fee, handling_fee))
+    ) -> Result<BatchFees, Refusal> {
+        let fees = self.rules.fees(profile, work, data_bytes);
+        self.ledger.check_balance_for_both(operator, fees.fee, fees.handling_fee)?;
+        Ok(fees)
     }
 
     pub(crate) fn submit(
@@ -116,8 +117,9 @@ impl Market {
             return Err(Refusal::EmptyBatch);
         }
         let Submission { batch: id, data, sealed_at, .. } = signed.request;
-        let work = (manifest.leaf_work, manifest.merge_work);
-        let (fee, handling_fee) = self.check_fees(signed.account, &profile, work, data.size)?;
+        let work = |position| manifest.work(position);
+        let BatchFees { fee, handling_fee } =
+            self.check_fees(signed.account, &profile, work, data.size)?;
 
         let now = self.clock.now();
         let sealed_at = sealed_at.min(now + MAX_SEAL_LEAD);

@@ -86,8 +86,12 @@ impl Market {
         let stands = self.clock.lease_time().before(self.sprint(batch, job.position.level));
         let target = if is_first_leaf {
             let timing = self.timing(batch);
-            let longest =
-                self.rules.time_for(batch.manifest.leaf_work.max(batch.manifest.merge_work));
+            let longest = self.rules.time_for(
+                batch
+                    .manifest
+                    .work(coppice_proof::Position::leaf(0))
+                    .max(batch.manifest.merge_work),
+            );
             let one_stall =
                 timing.with_margin(timing.expected(timing.usual, longest), job.position);
             stands + one_stall + share(CUSHION)
@@ -125,7 +129,7 @@ impl Market {
         // A job in a hurry has twins, and the first of them to finish beats the mean.
         let time = |work| timing.expected(timing.brisk, self.rules.time_for(work)).scaled(97, 100);
         levels.checked_sub(1).map_or(Span::ZERO, |merges| {
-            time(batch.manifest.leaf_work)
+            time(batch.manifest.work(coppice_proof::Position::leaf(0)))
                 + time(batch.manifest.merge_work).scaled(merges.into(), 1)
         })
     }

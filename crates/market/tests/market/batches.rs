@@ -109,7 +109,7 @@ fn bad_submissions_are_refused() {
         RefusalCode::NotYourRollup
     );
     assert_eq!(
-        attempt(1, "dear", |it| it.finding.manifest.leaf_work.0 = u64::MAX),
+        attempt(1, "dear", |it| it.finding.manifest.leaves[0].work.0 = u64::MAX),
         RefusalCode::InsufficientFunds
     );
 }

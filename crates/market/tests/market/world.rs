@@ -195,14 +195,13 @@ impl World {
         let profile = rollup.registration.profile;
         let leaf = |index: u16| {
             let transactions = Digest::of(format!("{data} {index}").as_bytes());
-            Leaf { transactions, after: State(transactions), input_end: index.into() }
+            Leaf { transactions, after: State(transactions), input_end: index.into(), work: LEAF }
         };
         let manifest = Manifest {
             start: rollup.state,
             leaves: (0..profile.depth.leaves()).map(leaf).collect(),
             merges: Vec::new(),
             transaction_count: 1,
-            leaf_work: LEAF,
             merge_work: MERGE,
         };
         let data = Blob::of(data.as_bytes());

@@ -15,11 +15,14 @@
 //!
 //! [`Depth::positions`]: crate::Depth::positions
 
+mod declaration;
 mod puzzle;
 mod settings;
 
 use bytes::Bytes;
 
+use declaration::declared_leaf_work;
+pub use declaration::leaf_work_declaration;
 pub use puzzle::calibrate;
 use puzzle::{Puzzle, SEAL_BYTES, Seal};
 pub use settings::{StandInConfig, StandInSettings};
@@ -56,9 +59,7 @@ impl StandIn {
     }
 
     fn puzzle(&self, task: &Task, settings: &StandInSettings) -> Puzzle {
-        let is_leaf = task.statement.job.position.is_leaf();
-        let work = if is_leaf { settings.leaf_work } else { settings.merge_work };
-        Puzzle::new(task, self.config.hashes(work))
+        Puzzle::new(task, self.config.hashes(settings.work(task.statement.job.position)))
     }
 }
 
@@ -82,15 +83,18 @@ impl ProofSystem for StandIn {
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
         let StandInSettings { leaf_work, merge_work, .. } = self.config.admit(profile)?;
+        let work = declared_leaf_work(transactions, profile.depth)?
+            .unwrap_or_else(|| vec![leaf_work; profile.depth.leaves().into()]);
+        work.iter().try_for_each(|&work| self.config.admit_work(work))?;
         let mut state = start;
-        let leaves = transactions.split(profile.depth).map(|range| {
+        let leaves = transactions.split(profile.depth).zip(work).map(|(range, work)| {
             let input_end = u32::try_from(range.end).expect("a batch is smaller than 4 GiB");
             let digest = Digest::of(&transactions.bytes()[range]);
             state = execute(state, digest);
-            Leaf { transactions: digest, after: state, input_end }
+            Leaf { transactions: digest, after: state, input_end, work }
         });
         let (leaves, transaction_count) = (leaves.collect(), transactions.count());
-        Ok(Manifest { start, leaves, merges: Vec::new(), transaction_count, leaf_work, merge_work })
+        Ok(Manifest { start, leaves, merges: Vec::new(), transaction_count, merge_work })
     }
 
     fn prove_leaf(
@@ -149,7 +153,7 @@ impl ProofSystem for StandIn {
         transactions: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
-        let settings = self.config.admit(profile)?;
+        self.config.admit(profile)?;
         let depth = profile.depth;
         if proof.len() != depth.jobs() * SEAL_BYTES {
             return Err(wrong_length(proof.len(), depth.jobs() * SEAL_BYTES));
@@ -167,7 +171,9 @@ impl ProofSystem for StandIn {
                 ),
             };
             let prover = puzzle::prover(seal);
-            let task = Task { profile: profile.clone(), statement, children, prover };
+            let profile = profile.for_job(&manifest, position);
+            let settings = StandInSettings::of(&profile)?;
+            let task = Task { profile, statement, children, prover };
             let id = self.puzzle(&task, &settings).check(seal);
             let id = id.map_err(|flaw| CheckError::Rejected(format!("job {position}: {flaw}")))?;
             proved.push((statement, id));

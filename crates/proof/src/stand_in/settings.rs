@@ -3,10 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::puzzle::{MOST_HASHES, SEAL_BYTES};
-use crate::{CheckError, Depth, Profile, Settings, Work};
-
-/// A day. It keeps fees and lease times far from overflowing.
-const MOST_WORK: Work = Work(24 * 60 * 60 * 1000);
+use crate::{CheckError, Depth, Position, Profile, Settings, Work};
 
 /// What the genesis file says about the stand-in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,16 +33,20 @@ impl StandInConfig {
     /// A profile's settings, if this network allows them.
     pub(super) fn admit(&self, profile: &Profile) -> Result<StandInSettings, CheckError> {
         let settings = StandInSettings::of(profile)?;
-        for work in [settings.leaf_work, settings.merge_work] {
-            if work == Work(0) {
-                return Err(CheckError::rejected("a job's work must be at least 1 ms"));
-            }
-            at_most("a job's work", work.0, MOST_WORK.0, "ms")?;
-            at_most("a job's work", self.hashes(work), MOST_HASHES, "hashes")?;
-        }
+        self.admit_work(settings.leaf_work)?;
+        self.admit_work(settings.merge_work)?;
         at_most("a proof", settings.proof_bytes.into(), self.max_padding_bytes.into(), "bytes")?;
         at_most("a check", settings.check_hashes, self.max_check_hashes, "hashes")?;
         Ok(settings)
+    }
+
+    /// Whether this network allows a job of `work`.
+    pub(super) fn admit_work(&self, work: Work) -> Result<(), CheckError> {
+        if work == Work(0) {
+            return Err(CheckError::rejected("a job's work must be at least 1 ms"));
+        }
+        at_most("a job's work", work.0, StandInSettings::MOST_WORK.0, "ms")?;
+        at_most("a job's work", self.hashes(work), MOST_HASHES, "hashes")
     }
 }
 
@@ -59,7 +60,7 @@ fn at_most(what: &str, value: u64, limit: u64, unit: &str) -> Result<(), CheckEr
 /// What a rollup's [`Settings`] mean to the stand-in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StandInSettings {
-    /// What one leaf takes to prove.
+    /// What one leaf takes to prove, unless its batch [declares](crate::leaf_work_declaration) it.
     pub leaf_work: Work,
     /// What one merge takes to prove.
     pub merge_work: Work,
@@ -70,6 +71,9 @@ pub struct StandInSettings {
 }
 
 impl StandInSettings {
+    /// The most work in one job: a day. It keeps fees and lease times far from overflowing.
+    pub const MOST_WORK: Work = Work(24 * 60 * 60 * 1000);
+
     /// Settings that pad neither proofs nor checks.
     pub fn new(leaf_work: Work, merge_work: Work) -> Self {
         Self { leaf_work, merge_work, proof_bytes: 0, check_hashes: 0 }
@@ -88,6 +92,11 @@ impl StandInSettings {
         let encoded = postcard::to_stdvec(self).expect("four integers have an encoding");
         let settings = Settings::new(&encoded).expect("four integers fit in settings");
         Profile { system: super::name(), depth, settings }
+    }
+
+    /// What the job at `position` takes to prove under these settings.
+    pub fn work(&self, position: Position) -> Work {
+        if position.is_leaf() { self.leaf_work } else { self.merge_work }
     }
 
     /// The size of each job's proof.

@@ -44,7 +44,7 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
     let (view, genesis) = (client.rollup(name).await?, client.genesis().await?);
     let Registration { profile, window, backlog_limit, .. } = &view.registration;
     let fee = StandInSettings::of(profile)
-        .map(|settings| genesis.rules.fee(profile.depth, settings.leaf_work, settings.merge_work))
+        .map(|settings| genesis.rules.fees(profile, |job| settings.work(job), 0).fee)
         .ok();
 
     let mut table = Table::default();

@@ -182,8 +182,7 @@ impl Operator {
     async fn prepare(&self, submission: Submission, clock: Clock) -> Result<Prepared> {
         let (Submission { batch, sealed, poison }, rollup) = (submission, self.rollup.clone());
         let make = move || {
-            let transactions =
-                Transactions::new(rollup.poisoned_transactions(batch.sequence, poison))?;
+            let transactions = rollup.batch(batch.sequence, poison)?;
             anyhow::Ok(Prepared { submission, data: transactions.digest(), transactions })
         };
         let prepared = clock.compute(make).await?;
@@ -217,7 +216,7 @@ impl Operator {
         let profile = self.registration.profile.clone();
         clock
             .compute(move || {
-                let transactions = Transactions::new(rollup.transactions(batch.sequence))?;
+                let transactions = rollup.batch(batch.sequence, None)?;
                 system.wait_until_started();
                 let began = clock.now();
                 let end = system.check_final(&profile, batch, start, &transactions, &proof)?;
