@@ -29,7 +29,9 @@ fn processes() -> Vec<(u32, u32, String)> {
         let mut fields = stat.rsplit_once(") ")?.1.split(' ');
         let (state, parent) = (fields.next()?, fields.next()?.parse().ok()?);
         let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
-        (state != "Z").then_some((id, parent, line))
+        // The first thread is a zombie while the others are still exiting, with the sockets open.
+        let has_threads = fs::read_dir(entry.path().join("task")).ok()?.count() > 1;
+        (state != "Z" || has_threads).then_some((id, parent, line))
     };
     fs::read_dir("/proc").unwrap().flatten().filter_map(read).collect()
 }

@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 
 use crate::network::Network;
-use crate::user::{BAD_INPUT, FAILED, REFUSED, eventually, send};
+use crate::user::{BAD_INPUT, FAILED, REFUSED, Terminal, User, eventually, send};
 
 #[test]
 fn a_prover_stakes_earns_with_a_hot_key_and_takes_its_money_home() {
@@ -64,26 +64,44 @@ fn a_lease_holds_its_bond_and_its_prover_until_a_second_signal() {
     assert_eq!(prover.stop(Signal::SIGTERM), Some(FAILED));
 }
 
+/// A lease lasts long enough to be seen on a loaded machine.
+const SHORT_LEASES: [(&str, u64); 4] =
+    [HOPELESS, ("speedup", 100), ("lease_allowance", 20_000), ("slash_delay", 500)];
+
+/// A daemon that runs gives a job back before expiry, and is slashed only if another proves it.
+fn freeze_once_it_holds(leases: usize, prover: &Terminal, owner: &User) {
+    eventually("the prover holds its leases", || {
+        let status = owner.json("coppice prover status");
+        let assignments = status["prover"]["assignments"].as_array().into_iter().flatten();
+        assignments.filter(|it| it["expires_at"].is_u64()).count() == leases
+    });
+    send(prover.id(), Signal::SIGSTOP);
+}
+
 #[test]
-fn a_prover_that_is_too_slow_can_read_why_it_was_slashed() {
-    let quick = [HOPELESS, ("speedup", 100), ("lease_allowance", 2_000), ("slash_delay", 500)];
-    let network = Network::with_rules(1, &quick);
-    let (_prover, owner) = network.prover();
+fn a_prover_that_misses_its_expiry_can_read_why_it_was_slashed() {
+    let network = Network::with_rules(1, &SHORT_LEASES);
+    let (prover, owner) = network.prover();
     network.newcomer().run(ONE_LONG_JOB);
+    freeze_once_it_holds(1, &prover, &owner);
 
     let entries = owner.start("coppice ledger follow default --from 0").read_until("slash for");
     let lease = entries.last().unwrap().rsplit(' ').next().unwrap();
     assert_eq!(owner.json(&format!("coppice ledger slash {lease}"))["evidence"]["kind"], "expiry");
+    send(prover.id(), Signal::SIGCONT);
 }
 
 #[test]
-fn a_prover_that_is_too_slow_loses_no_more_than_its_limit() {
-    let quick = [HOPELESS, ("speedup", 100), ("lease_allowance", 2_000), ("slash_delay", 500)];
-    let network = Network::with_rules(1, &quick);
+fn a_prover_that_misses_its_expiries_loses_no_more_than_its_limit() {
+    let network = Network::with_rules(1, &SHORT_LEASES);
     let owner = network.newcomer();
     // Each bond is 100,000.
     let prover = owner.start("coppice prover run --stake 5000000 --slots 4 --max-at-risk 250000");
     network.newcomer().run(&ONE_LONG_JOB.replace("--depth 0", "--depth 2"));
+    freeze_once_it_holds(2, &prover, &owner);
+    let slashed = || owner.json("coppice prover status")["prover"]["tally"]["slashed"].take();
+    eventually("both leases are slashed", || slashed() == 200_000);
+    send(prover.id(), Signal::SIGCONT);
 
     eventually("it passes for its losses", || prover.log().contains("200000 lost, would pass"));
     let status = owner.json("coppice prover status");
