@@ -13,7 +13,7 @@ restart with two dead. Four sound nodes gave no service. It was reproduced on re
 | a token in memory, written once at the start | a backup from the same run carries the same token |
 | **the latest vote and log position in memory, written before each acknowledgement** | shows a disk that is one entry behind |
 
-The watermark is a 96-byte slot in a file on tmpfs. The log's sync callback writes it with one `pwrite`, before
+The watermark is a 128-byte slot in a file on tmpfs. The log's sync callback writes it with one `pwrite`, before
 Raft hears of the sync. Shared memory by `mmap` would save the system call, and would need `unsafe`.
 
 The call takes 0.6 µs, once for each sync on each node. With five nodes and one client, three runs of
@@ -40,6 +40,9 @@ Losing a watermark costs only availability, so every doubt is settled by having 
 | a container | its own `/dev/shm` does not outlast it, so it needs a mount from the host |
 | old blobs or history beside a current log | the gate never spoke for those. Every start voids the node's earlier verdicts, and repair compares what is there with what is needed |
 | a deleted directory | each start without a watermark deletes the files of directories that are gone. So do drills, `coppice dev` and the tests as they end |
+
+It also holds the last applied entry, at one more `pwrite` for each run of entries. At first it did not. Raft saves no
+commit point, so a node that had restarted let a removed key, or a present member, overwrite all since its last snapshot.
 
 It is defeated when disk and watermark go back together: by a snapshot of a machine with its memory, or by a
 return to a machine that stayed up with the old directory. `watermark = false` is for those.

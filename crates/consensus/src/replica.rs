@@ -59,6 +59,7 @@ impl<R: Send + 'static> Replica<R> {
         }
         let found_on_disk = Report::of_disk(Boot(config.seed), &log, snapshots.latest())?;
         let (watermark, freshness) = Watermark::open(disk.watermark, &found_on_disk).await?;
+        let machine = machine.with_watermark(watermark.clone());
         let log = log.with_watermark(watermark);
         let (voters, learners) =
             found_on_disk.roster.as_ref().map(Roster::split).unwrap_or_default();

@@ -20,7 +20,7 @@ use self::watermark_file::WatermarkFile;
 pub use self::watermark_file::{WatermarkPlace, sweep_watermarks};
 use crate::error::Alarm;
 use crate::fork::Lineage;
-use crate::gate::Floor;
+use crate::gate::Mark;
 use crate::member::Boot;
 use crate::raft::{Entry, LeaderId, Log, LogId, SnapshotMeta, Vote};
 use crate::{Fatal, Members, NodeId};
@@ -110,11 +110,11 @@ pub(crate) trait SnapshotStore: Send + Sync {
 #[async_trait]
 pub(crate) trait WatermarkStore: Send {
     /// What the last process saved, unless that is lost or in doubt.
-    fn load(&mut self) -> Option<Floor>;
+    fn load(&mut self) -> Option<Mark>;
     /// Nothing saved before this call is ever loaded after it.
     async fn erase(&mut self, boot: Boot) -> io::Result<()>;
     /// Call it only after an `erase`, or a `load` that found something.
-    fn save(&mut self, mark: Floor) -> io::Result<()>;
+    fn save(&mut self, mark: Mark) -> io::Result<()>;
 }
 
 #[derive(Clone)]

@@ -15,7 +15,7 @@ use super::{
     Change, Disk, LogStore, SavedSnapshot, SnapshotStore, Summary, Synced, WatermarkStore,
 };
 use crate::LogIndex;
-use crate::gate::Floor;
+use crate::gate::Mark;
 use crate::member::Boot;
 use crate::raft::Entry;
 
@@ -94,11 +94,11 @@ impl SimulatedDisk {
 
 /// A machine's memory, which holds the watermark. To reboot the machine, use a new one.
 #[derive(Clone, Default)]
-pub struct SimulatedMemory(Arc<Mutex<Option<Floor>>>);
+pub struct SimulatedMemory(Arc<Mutex<Option<Mark>>>);
 
 #[async_trait]
 impl WatermarkStore for SimulatedMemory {
-    fn load(&mut self) -> Option<Floor> {
+    fn load(&mut self) -> Option<Mark> {
         *self.0.lock()
     }
 
@@ -107,7 +107,7 @@ impl WatermarkStore for SimulatedMemory {
         Ok(())
     }
 
-    fn save(&mut self, mark: Floor) -> io::Result<()> {
+    fn save(&mut self, mark: Mark) -> io::Result<()> {
         *self.0.lock() = Some(mark);
         Ok(())
     }

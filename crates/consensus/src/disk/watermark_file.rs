@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! 0    a checksum
-//! 32   the vote and the log position, in postcard, padded with zeros
-//! 96   the path of the replica's directory, for `sweep_watermarks`
+//! 32   the vote, the log position and the last applied entry, in postcard, padded with zeros
+//! 128  the path of the replica's directory, for `sweep_watermarks`
 //! ```
 //!
 //! The checksum also covers three things that are not in the file, and so fails if one has changed:
@@ -26,7 +26,7 @@ use rustix::fs::OFlags;
 
 use super::directory::sync_directory;
 use super::{WatermarkStore, blocking};
-use crate::gate::Floor;
+use crate::gate::Mark;
 use crate::member::Boot;
 
 const FILE_PREFIX: &str = "coppice-watermark-";
@@ -34,8 +34,8 @@ const ID_FILE: &str = "watermark-id";
 const KERNEL_BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// From `linux/magic.h`.
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
-/// Two tags and five integers of up to 10 bytes each take 52.
-const MARK_BYTES: usize = 64;
+/// Three tags and eight integers of up to 10 bytes each take 83.
+const MARK_BYTES: usize = 96;
 const SLOT_BYTES: usize = blake3::OUT_LEN + MARK_BYTES;
 /// The slot and the longest path that Linux allows.
 const MAX_FILE_BYTES: u64 = SLOT_BYTES as u64 + 4096;
@@ -69,7 +69,7 @@ impl WatermarkFile {
     }
 
     fn checksum_key(&self) -> io::Result<[u8; blake3::KEY_LEN]> {
-        let mut key = blake3::Hasher::new_derive_key("coppice watermark 1");
+        let mut key = blake3::Hasher::new_derive_key("coppice watermark 2");
         key.update(&fs::read(KERNEL_BOOT_ID)?);
         key.update(&fs::read(self.replica_directory.join(ID_FILE))?);
         key.update(self.replica_directory.as_os_str().as_bytes());
@@ -94,7 +94,7 @@ impl WatermarkFile {
 
 #[async_trait]
 impl WatermarkStore for WatermarkFile {
-    fn load(&mut self) -> Option<Floor> {
+    fn load(&mut self) -> Option<Mark> {
         self.place.is_enabled.then_some(())?;
         let ((file, contents), key) = (open_own(&self.path())?, self.checksum_key().ok()?);
         let (checksum, mark) = contents.get(..SLOT_BYTES)?.split_first_chunk()?;
@@ -123,7 +123,7 @@ impl WatermarkStore for WatermarkFile {
         Ok(())
     }
 
-    fn save(&mut self, mark: Floor) -> io::Result<()> {
+    fn save(&mut self, mark: Mark) -> io::Result<()> {
         let Some((file, key)) = &self.open else { return Ok(()) };
         let mut slot = [0; SLOT_BYTES];
         let (checksum, encoded) = slot.split_at_mut(blake3::OUT_LEN);
@@ -176,11 +176,12 @@ mod tests {
 
     use super::*;
     use crate::NodeId;
+    use crate::gate::Floor;
     use crate::raft::{LeaderId, LogId};
 
     const LEADER: LeaderId = LeaderId { term: u64::MAX, node_id: NodeId(u64::MAX) };
-    const LONGEST: Floor =
-        Floor { vote: Some(LEADER), log: Some(LogId { leader_id: LEADER, index: u64::MAX }) };
+    const LAST: Option<LogId> = Some(LogId { leader_id: LEADER, index: u64::MAX });
+    const LONGEST: Mark = Mark { synced: Floor { vote: Some(LEADER), log: LAST }, applied: LAST };
 
     struct Machine {
         memory: TempDir,

@@ -33,7 +33,10 @@ use crate::raft::{LogId, Raft, Types, Vote};
 /// What this node holds at one moment.
 struct Held {
     vote: Vote,
+    /// The last entry that it knows to be committed, also from before a restart of its process.
     committed: Option<LogId>,
+    /// The same, as far as Raft knows.
+    commit_point: Option<LogId>,
     last: Option<LogId>,
     /// Its ids at the indexes that were asked for, as far as it knows them.
     ids: BTreeMap<u64, LogId>,
@@ -41,14 +44,16 @@ struct Held {
 
 impl Held {
     async fn at(node: &Node, raft: &Raft, indexes: Vec<u64>) -> Answer<Held> {
-        let applied = node.lineage.clone();
+        let (applied, watermark) = (node.lineage.clone(), node.log.watermark().applied());
         let held = raft.with_raft_state(move |state| {
             let applied = applied.lock();
             let id_at = |index| Some((index, applied.id_at(index).or(state.log_ids.get(index))?));
             let committed = state.local_committed().copied().into_iter().chain(applied.last());
+            let commit_point = committed.max_by_key(|entry| entry.index);
             Held {
                 vote: *state.vote_ref(),
-                committed: committed.max_by_key(|entry| entry.index),
+                committed: commit_point.into_iter().chain(watermark).max_by_key(|it| it.index),
+                commit_point,
                 last: state.log_ids.last().copied(),
                 ids: indexes.into_iter().filter_map(id_at).collect(),
             }
@@ -156,8 +161,8 @@ pub(crate) async fn check_snapshot(
     let Some(committed) = held.committed.filter(|_| vote.leader_id >= held.vote.leader_id) else {
         return Ok(());
     };
-    // Raft ignores a snapshot that ends among committed entries.
-    let replaces = last.index > committed.index;
+    // Raft ignores a snapshot that ends at or before its commit point.
+    let replaces = held.commit_point.is_none_or(|point| last.index > point.index);
     if held.contradicts(last) || diverges(lineage, committed) || replaces && !continues {
         let index = committed.index.min(last.index);
         return Err(node.forks.refuse(vote.leader_id.node_id, index, "snapshot"));

@@ -59,11 +59,19 @@ impl Transport for Stub {
     }
 }
 
+fn own() -> Members {
+    Members::from([(OWN.node_id, String::new())])
+}
+
 async fn node() -> Replica<()> {
-    let (own, disk) = (Members::from([(OWN.node_id, String::new())]), SimulatedDisk::default());
-    disk.open().found(&own).await.unwrap();
-    let config = Config::new(OWN.node_id, own, 0);
-    let node = Replica::start(config, disk.open(), Arc::new(Stub), Stub).await.unwrap();
+    let disk = SimulatedDisk::default();
+    node_on(|| disk.open()).await
+}
+
+async fn node_on(open: impl Fn() -> Disk) -> Replica<()> {
+    open().found(&own()).await.unwrap();
+    let config = Config::new(OWN.node_id, own(), 0);
+    let node = Replica::start(config, open(), Arc::new(Stub), Stub).await.unwrap();
     node.ready().await;
     while node.applied().0 < END {
         node.propose("paid".into()).await.unwrap();
@@ -140,6 +148,30 @@ async fn every_kind_of_fork_is_refused_and_reported_and_the_node_carries_on() {
         assert!(matches!(send(&node, requests).await, Some(Refusal::Fork)), "one that {name}");
         assert!(matches!(node.forks()[..], [Fork { peer: NodeId(2), .. }]), "one that {name}");
         assert_unharmed(&node).await;
+    }
+}
+
+/// No snapshot covers these entries, and no leader has told the new process that they are committed.
+#[tokio::test(start_paused = true)]
+async fn a_restarted_process_still_refuses_a_fork_of_what_the_last_one_applied() {
+    for requests in [
+        append(id(OWN, 2), &[id(LIAR, 3), id(LIAR, 4)], None),
+        snapshot(lineage(2, 100), "later"),
+        snapshot(lineage(END, 3), "earlier"),
+        ballot(id(LIAR, 100), lineage(2, 100)),
+    ] {
+        let (disk, memory) = (SimulatedDisk::default(), SimulatedMemory::default());
+        let open = || disk.open_with_watermark(&memory);
+        let mut node = node_on(open).await;
+        for seed in 1..=2 {
+            node.shutdown().await;
+            let config = Config::new(OWN.node_id, own(), seed);
+            let config = Config { election_timeout: Duration::from_mins(1), ..config };
+            node = Replica::start(config, open(), Arc::new(Stub), Stub).await.unwrap();
+            node.status().wait_for(|status| status.gate == Gate::Open).await.unwrap();
+        }
+        assert!(node.applied().0 < END, "it has not been elected again");
+        assert!(matches!(send(&node, requests).await, Some(Refusal::Fork)));
     }
 }
 

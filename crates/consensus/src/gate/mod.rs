@@ -34,7 +34,7 @@ use tokio::time::{Instant, sleep};
 use self::fence::PartialSurvey;
 pub(crate) use self::survey::{Floor, Report, Roster};
 use self::survey::{Round, conclude};
-pub(crate) use self::watermark::{Freshness, Watermark};
+pub(crate) use self::watermark::{Freshness, Mark, Watermark};
 use crate::disk::Change;
 use crate::node::Node;
 use crate::peers::leader;

@@ -7,11 +7,15 @@
 //!
 //! That holds only for a node that had forgotten nothing to begin with. So a start that does not
 //! find its disk at the watermark erases it, and writes none until the gate is open.
+//!
+//! It also holds the last entry that was applied. Raft does not save its commit point, so without
+//! that a restarted node would let a leader overwrite entries which clients have seen: see `fork`.
 
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{Floor, Report};
 use crate::disk::WatermarkStore;
@@ -38,6 +42,14 @@ impl Freshness {
     }
 }
 
+/// The contents of a watermark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub(crate) synced: Floor,
+    /// It may be ahead of `synced`, since the others' disks can commit an entry.
+    pub(crate) applied: Option<LogId>,
+}
+
 /// The default keeps none.
 #[derive(Clone, Default)]
 pub(crate) struct Watermark(Arc<Mutex<State>>);
@@ -51,6 +63,7 @@ struct State {
     log: Option<LogId>,
     /// A snapshot from the leader is saved, and acknowledged, before the log accounts for it.
     snapshot: Option<LogId>,
+    applied: Option<LogId>,
 }
 
 impl Watermark {
@@ -61,12 +74,16 @@ impl Watermark {
     ) -> io::Result<(Self, Freshness)> {
         let Some(mut store) = store else { return Ok((Self::default(), Freshness::Unknown)) };
         let Report { vote, last: log, boot, .. } = *disk;
-        let freshness = Freshness::of(Floor { vote, log }, store.load());
+        let mark = store.load();
+        let freshness = Freshness::of(Floor { vote, log }, mark.map(|mark| mark.synced));
         let is_active = freshness == Freshness::Current;
         if !is_active {
             store.erase(boot).await?;
         }
-        let mut state = State { store: Some(store), is_active, vote, log, snapshot: None };
+        // A truncation is synced before the next entry is applied, so a log that ends sooner is a
+        // prefix of the applied entries.
+        let applied = mark.filter(|_| is_active).and_then(|mark| mark.applied.min(log));
+        let mut state = State { store: Some(store), is_active, vote, log, snapshot: None, applied };
         state.save()?;
         Ok((Self(Arc::new(Mutex::new(state))), freshness))
     }
@@ -92,6 +109,16 @@ impl Watermark {
         self.update(|state| state.snapshot = state.snapshot.max(last))
     }
 
+    /// Call it before anybody can see the effects of the entries up to `last`.
+    pub(crate) fn note_applied(&self, last: Option<LogId>) -> io::Result<()> {
+        self.update(|state| state.applied = state.applied.max(last))
+    }
+
+    /// The last entry of the log that this process, or one before it, has applied.
+    pub(crate) fn applied(&self) -> Option<LogId> {
+        self.0.lock().applied
+    }
+
     fn update(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let mut state = self.0.lock();
         change(&mut state);
@@ -101,7 +128,8 @@ impl Watermark {
 
 impl State {
     fn save(&mut self) -> io::Result<()> {
-        let mark = Floor { vote: self.vote, log: self.log.max(self.snapshot) };
+        let synced = Floor { vote: self.vote, log: self.log.max(self.snapshot) };
+        let mark = Mark { synced, applied: self.applied };
         self.store.as_mut().filter(|_| self.is_active).map_or(Ok(()), |store| store.save(mark))
     }
 }

@@ -18,6 +18,7 @@ use super::{
 use crate::disk::SavedSnapshot;
 use crate::error::Alarm;
 use crate::fork::Lineage;
+use crate::gate::Watermark;
 use crate::propose::{Awaited, Bundle};
 use crate::{BoxError, Committed, Fatal, LogIndex, StateMachine};
 
@@ -74,6 +75,7 @@ pub(crate) struct Machine {
     meta: SnapshotMeta,
     lineage: Arc<Mutex<Lineage>>,
     applied: watch::Sender<LogIndex>,
+    watermark: Watermark,
     snapshots: Snapshots,
     alarm: Alarm,
 }
@@ -91,9 +93,14 @@ impl Machine {
             meta: SnapshotMeta::default(),
             lineage: Arc::default(),
             applied: Default::default(),
+            watermark: Watermark::default(),
             snapshots,
             alarm,
         }
+    }
+
+    pub(crate) fn with_watermark(self, watermark: Watermark) -> Self {
+        Self { watermark, ..self }
     }
 
     pub(crate) fn applied(&self) -> watch::Receiver<LogIndex> {
@@ -150,6 +157,8 @@ impl RaftStateMachine<Types> for Machine {
                     }
                 }
             }
+            let noted = self.watermark.note_applied(self.meta.last_log_id);
+            noted.map_err(|error| self.alarm.raise(error))?;
             if !bundles.is_empty() {
                 self.application.apply(bundles).await.map_err(|error| self.alarm.raise(error))?;
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppice_market::{Instruction, Membership, Order};
-use coppice_protocol::Key;
+use coppice_protocol::{Key, codec};
 use coppice_testbed::{FUNDS, THIEF_TERM, eventually};
 use tokio::time::{sleep, timeout};
 
@@ -17,6 +17,10 @@ enum Disk {
     Empty,
     /// As it was before the removal.
     Old,
+    /// The same, on a machine that has stayed up, and so has a watermark which is ahead of it.
+    BehindItsWatermark,
+    /// As the last process left it, so that the node need not survey the others.
+    Current,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -29,6 +33,10 @@ enum Victim {
 /// thieves of the other founders' keys.
 async fn attack(members: &[usize], disk: Disk, victim: Victim) {
     let mut stage = Stage::new(5, 0, |_| {}).await;
+    let earliest = stage.back_up(VICTIM);
+    if matches!(disk, Disk::BehindItsWatermark) {
+        stage.hire("prover", 1).await;
+    }
     let (backup, founders) = (stage.back_up(VICTIM), stage.nodes[1].reads.local_membership());
     if victim == Victim::WasCutOff {
         stage.behave(VICTIM, Manner::CutOff);
@@ -44,7 +52,15 @@ async fn attack(members: &[usize], disk: Disk, victim: Victim) {
 
     let others = &members[1..];
     others.iter().for_each(|node| stage.behave(*node, Manner::CutOff));
-    stage.swap_disks(VICTIM, matches!(disk, Disk::Old).then_some(backup)).await;
+    match disk {
+        Disk::Empty => stage.swap_disks(VICTIM, None).await,
+        Disk::Old => stage.swap_disks(VICTIM, Some(backup)).await,
+        Disk::BehindItsWatermark => stage.restart_on(VICTIM, Some(earliest)).await,
+        Disk::Current => {
+            stage.nodes[VICTIM].stop().await;
+            stage.restart_on(VICTIM, Some(stage.back_up(VICTIM))).await
+        }
+    }
     for thief in removed {
         stage.steal(thief, &[VICTIM], founders.clone()).await;
     }
@@ -103,6 +119,43 @@ async fn a_removed_majority_of_the_founders_cannot_lead_a_node_on_an_old_disk() 
 async fn removed_founders_cannot_lead_a_node_that_missed_their_removal() {
     attack(&[0, 1, 2, 5, 6], Disk::Empty, Victim::WasCutOff).await;
     attack(&[0, 1, 2, 5, 6], Disk::Old, Victim::WasCutOff).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watermark_is_no_way_past_the_trust_anchor() {
+    attack(&[0, 1, 5], Disk::Current, Victim::SawTheRemoval).await;
+    attack(&[0, 1, 2, 3], Disk::Current, Victim::WasCutOff).await;
+    attack(&[0, 1, 2, 5, 6], Disk::BehindItsWatermark, Victim::WasCutOff).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_is_taken_from_a_member_and_never_from_a_removed_key() {
+    for victim in [Victim::SawTheRemoval, Victim::WasCutOff] {
+        let mut stage = Stage::with_partial_surveys().await;
+        if victim == Victim::WasCutOff {
+            stage.behave(VICTIM, Manner::CutOff);
+        }
+        stage.change_members(&[0, 1, 2, 3], &[4]).await;
+        (1..4).for_each(|node| stage.behave(node, Manner::CutOff));
+        stage.swap_disks(VICTIM, None).await;
+        // The versions of two protocols, the topic, the kind of request, and its vote.
+        let fence = |term: u64| {
+            let network = stage.nodes[1].genesis().id();
+            codec::encode_after(network.0.as_bytes(), &([1_u8, 0, 1, 10], term, 0_u64))
+        };
+        let term = || stage.nodes[VICTIM].status().term;
+        _ = stage.nodes[VICTIM].answer_peer(key(4).address(), fence(2 * THIEF_TERM)).await;
+
+        (1..4).for_each(|node| stage.behave(node, Manner::Sound));
+        eventually("it to serve", async || stage.nodes[VICTIM].reads.market().await.ok()).await;
+        (1..4).for_each(|node| stage.behave(node, Manner::CutOff));
+        stage.behave(VICTIM, Manner::CutOff);
+        sleep(Duration::from_secs(5)).await;
+        stage.nodes[VICTIM].answer_peer(key(4).address(), fence(2 * THIEF_TERM)).await.unwrap_err();
+        stage.nodes[VICTIM].answer_peer(key(1).address(), fence(THIEF_TERM)).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(term(), THIEF_TERM);
+    }
 }
 
 #[tokio::test(start_paused = true)]

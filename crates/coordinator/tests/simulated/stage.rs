@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_consensus::SimulatedDisk;
+use coppice_consensus::{SimulatedDisk, SimulatedMemory};
 use coppice_coordinator::machine::{AnchorStore, WallClock, Workers};
 use coppice_coordinator::{Machine, Node, Settings};
 use coppice_market::*;
@@ -64,6 +64,8 @@ pub(crate) struct Stage {
     pub(crate) trusts_disks: bool,
     genesis: GenesisFile,
     log_disks: Vec<SimulatedDisk>,
+    /// They hold the watermarks.
+    memories: Vec<SimulatedMemory>,
     anchors: Vec<Arc<dyn AnchorStore>>,
     boots: u64,
     check_time: Duration,
@@ -110,7 +112,18 @@ impl Stage {
         let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
         genesis.faucet = Some(FUNDS);
         edit(&mut genesis.rules);
+        Stage::of(genesis, check_time, depth).await
+    }
 
+    /// Five nodes that allow for one old disk, and so take fences.
+    pub(crate) async fn with_partial_surveys() -> Stage {
+        let mut genesis = GenesisFile::new("stage", (0..5).map(member).collect());
+        (genesis.faucet, genesis.old_disks) = (Some(FUNDS), Some(1));
+        Stage::of(genesis, Duration::ZERO, 0).await
+    }
+
+    async fn of(genesis: GenesisFile, check_time: Duration, depth: u8) -> Stage {
+        let size = genesis.coordinators.len();
         let mut stage = Stage {
             nodes: Vec::new(),
             disks: Vec::new(),
@@ -119,6 +132,7 @@ impl Stage {
             operator: Key::from_seed(b"operator"),
             genesis,
             log_disks: Vec::new(),
+            memories: Vec::new(),
             anchors: Vec::new(),
             trusts_disks: false,
             boots: 0,
@@ -154,6 +168,7 @@ impl Stage {
         let noon = self.clocks.first().map_or_else(Instant::now, |clock| clock.noon);
         self.clocks.push(Arc::new(StageClock { noon, skew_ms: AtomicI64::new(0) }));
         self.log_disks.push(log_disk);
+        self.memories.push(SimulatedMemory::default());
         self.anchors.push(Arc::new(Mutex::new(Anchor::of_founders(&self.genesis))));
         self.disks.push(MemoryDisk::default());
         let node = self.boot(number).await;
@@ -167,6 +182,7 @@ impl Stage {
             self.log_disks[number].cut_power();
             self.nodes[number].stop().await;
             self.disks[number].with(|platter| platter.cut_power());
+            self.memories[number] = SimulatedMemory::default();
         }
         for &number in numbers {
             self.nodes[number] = self.boot(number).await;
@@ -178,8 +194,14 @@ impl Stage {
         self.log_disks[number].backup()
     }
 
-    /// The node starts again with empty storage, and the log of a `backup` or none.
+    /// The machine reboots with empty storage, and the log of a `backup` or none.
     pub(crate) async fn swap_disks(&mut self, number: usize, backup: Option<SimulatedDisk>) {
+        self.memories[number] = SimulatedMemory::default();
+        self.restart_on(number, backup).await;
+    }
+
+    /// The same, but the machine stays up and keeps its watermark.
+    pub(crate) async fn restart_on(&mut self, number: usize, backup: Option<SimulatedDisk>) {
         self.nodes[number].stop().await;
         self.log_disks[number] = backup.unwrap_or_default();
         self.disks[number] = MemoryDisk::default();
@@ -191,7 +213,7 @@ impl Stage {
         let machine = Machine {
             boot: BootId(self.boots),
             network: Arc::new(Plug { links: self.network.clone(), owner: key.address() }),
-            log_disk: self.log_disks[number].open(),
+            log_disk: self.log_disks[number].open_with_watermark(&self.memories[number]),
             disk: self.disks[number].open(),
             anchor: self.anchors[number].clone(),
             wall_clock: self.clocks[number].clone(),
