@@ -25,7 +25,10 @@ impl Market {
     pub fn preview_give_back(&self, signed: &Signed<GiveBack>) -> Result<Preview<()>, Refusal> {
         self.may_work(signed.account, signed.signer)?;
         let GiveBack { lease: id, terms, .. } = signed.request;
-        match self.find_own_lease(Claim { lease: id, terms }, signed.account)?.1.phase {
+        let (_, lease) = self.find_own_lease(Claim { lease: id, terms }, signed.account)?;
+        match lease.phase {
+            // Its proof may be what stops the checkers, and a report would spare it the strike.
+            Phase::Held(_) if lease.stuck_since().is_some() => Err(Refusal::DeliveryConflict(id)),
             Phase::Offered | Phase::Lapsed | Phase::Held(_) => Ok(Preview::Vet(())),
             Phase::GivenBack { .. } => Ok(Preview::Answered(Receipt::Applied)),
             Phase::Expired(_) => Err(Refusal::LeaseExpired(id)),

@@ -117,6 +117,17 @@ fn a_poisoner_is_sidelined_for_twice_as_long_each_time() {
 }
 
 #[test]
+fn a_poisoner_cannot_give_its_lease_back_and_one_abstention_binds_nobody() {
+    for (abstainers, outcome) in [(5, None), (1, Some(LeaseOutcome::GivenBack))] {
+        let (mut world, lease) = ada_holds_the_only_job();
+        abstain(&mut world, abstainers, FINE, &lease);
+        let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other };
+        let answer = world.apply(Command::GiveBack(signed(ADA, report)));
+        assert_eq!((answer.is_ok(), world.outcome(&lease)), (outcome.is_some(), outcome));
+    }
+}
+
+#[test]
 fn an_old_checkup_or_a_strangers_does_nothing() {
     let (mut world, _) = ada_holds_the_only_job();
     let (signed_at, rates) = (world.market.lease_time(), vec![(system(), OUT)]);
