@@ -91,7 +91,7 @@ impl Rollups {
         self.by_look.get(&look_of(name)).copied()
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Rollup> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Rollup> + Clone {
         self.by_name.values()
     }
 

@@ -51,13 +51,15 @@ impl Market {
         self.rollups.iter().map(|rollup| self.reserved_for(rollup)).fold(0, u64::saturating_add)
     }
 
-    /// The bytes that the open batches of one operator have stored, or have yet to.
+    /// The bytes that the open batches of one operator have stored, or have yet to. An abandoned
+    /// batch counts for as long as a held lease keeps its data on the disk.
     pub fn space_taken_by(&self, operator: Address) -> u64 {
         let rollups = self.rollups.iter().filter(|rollup| rollup.operator == operator);
-        let batches = rollups.flat_map(|rollup| rollup.batches.range(rollup.next_final..));
-        batches
-            .map(|(_, batch)| self.rules.space_for_batch(&batch.profile, batch.record.data.size))
-            .fold(0, u64::saturating_add)
+        let open = rollups.clone().flat_map(|rollup| rollup.batches.range(rollup.next_final..));
+        let open = open.map(|(_, it)| self.rules.space_for_batch(&it.profile, it.record.data.size));
+        let abandoned = rollups.flat_map(|rollup| rollup.abandoned.values());
+        let kept = abandoned.flat_map(|batch| batch.needed_blobs()).map(|blob| blob.size);
+        open.chain(kept).fold(0, u64::saturating_add)
     }
 
     /// An abandoned batch still takes the proofs of the leases that are held.

@@ -34,3 +34,16 @@ fn it_takes_a_majority_to_refuse_for_lack_of_space() {
     world.submit(kestrel(1)).unwrap();
     world.order(BEN, transfer).unwrap();
 }
+
+#[test]
+fn an_abandoned_batch_counts_against_its_operator_while_a_lease_keeps_its_data() {
+    let mut world = World::new(Policy::Timeout, 1);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let (lease, data) = (world.take(ADA), world.market.batch(kestrel(0)).unwrap().record.data);
+    world.abandon(0).unwrap();
+    assert_eq!(world.market.space_taken_by(OPERATOR), data.size);
+
+    world.wait(lease.time_allowed + Span::seconds(60));
+    assert_eq!(world.market.space_taken_by(OPERATOR), 0);
+}
