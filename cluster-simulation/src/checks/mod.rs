@@ -8,6 +8,7 @@ mod forks;
 mod liveness;
 mod recovery;
 mod redundancy;
+mod space;
 
 use coppice_lab::report::Violation;
 
@@ -15,6 +16,7 @@ use self::agreement::Agreement;
 use self::liveness::Liveness;
 pub(crate) use self::recovery::Recovery;
 use self::redundancy::Redundancy;
+use self::space::ShortDisks;
 use crate::world::World;
 
 #[derive(Default)]
@@ -22,6 +24,7 @@ pub(crate) struct Inspector {
     agreement: Agreement,
     liveness: Liveness,
     redundancy: Redundancy,
+    short_disks: ShortDisks,
 }
 
 impl Inspector {
@@ -33,6 +36,7 @@ impl Inspector {
             forks::inspect(world, number, &node).map_err(broke("one_history"))?;
             node.inspect(|market, applied| {
                 self.agreement.inspect(number, market, applied).map_err(broke("replicas_agree"))?;
+                self.short_disks.inspect(world, market).map_err(broke("space_is_not_withheld"))?;
                 self.redundancy.inspect(world, market, applied).map_err(broke("on_a_majority"))
             })?;
         }

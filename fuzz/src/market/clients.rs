@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 use coppice_market::*;
-use coppice_proof::{Address, Digest, Leaf, Manifest, ProofId, State, Work};
+use coppice_proof::{Address, BatchId, Digest, Leaf, Manifest, ProofId, Sequence, State, Work};
 
 use super::genesis::{ACCOUNTS, RESCUER, account, systems};
 use super::referee::Referee;
@@ -160,7 +160,7 @@ impl Clients {
     /// Whatever came before, honest provers must be able to finish every batch that was accepted.
     pub(super) fn finish_every_batch(&mut self) {
         const IDLE_SECONDS: usize = 5;
-        const LONGEST_WAIT_SECONDS: usize = 60;
+        const LONGEST_WAIT: Span = Span::seconds(60);
         let members = self.coordinators().into_iter();
         // A new member has no reading yet, and its first starts from the market's monotonic clock.
         let times = members.filter_map(|member| {
@@ -185,10 +185,16 @@ impl Clients {
             let assignments = self.assignments();
             assignments.iter().for_each(|lease| self.prove(lease));
             idle = if assignments.is_empty() { idle + 1 } else { 0 };
-            let backoff = self.longest_backoff().0 as usize / 1_000;
-            if idle >= IDLE_SECONDS && backoff > LONGEST_WAIT_SECONDS {
-                return;
+            let longest = self.backoffs().max();
+            if let Some((backoff, batch)) = longest
+                && idle >= IDLE_SECONDS
+                && backoff > LONGEST_WAIT
+            {
+                // That is too long to wait for, but every other batch must still be finished.
+                self.abandon_from(batch);
+                continue;
             }
+            let backoff = longest.map_or(0, |(backoff, _)| backoff.0 as usize / 1_000);
             let is_stuck = idle >= IDLE_SECONDS + backoff;
             assert!(!is_stuck, "a batch is open, a prover is idle, and nothing happens");
         }
@@ -198,17 +204,22 @@ impl Clients {
     }
 
     /// A job that is failing after its deadline is offered only once in each window, at the least.
-    fn longest_backoff(&self) -> Span {
+    fn backoffs(&self) -> impl Iterator<Item = (Span, BatchId)> {
         let market = self.market();
-        let backs_off = |rollup: &RollupView| {
-            let mut batches = self.referee.stories.offers.iter().map(|it| it.lease.job.batch);
-            batches.any(|id| {
-                let is_stuck = |it: BatchRecord| it.is_open() && it.late && it.failing.is_some();
-                id.rollup == rollup.registration.name
-                    && market.batch(id).is_some_and(|view| is_stuck(view.record))
-            })
-        };
-        let windows = market.rollups().filter(backs_off).map(|it| it.registration.window);
-        windows.max().unwrap_or_default()
+        market.rollups().flat_map(move |rollup| {
+            let Registration { name, window, .. } = rollup.registration;
+            let numbers = (rollup.next_final.0..rollup.next_sequence.0).map(Sequence);
+            let open = numbers.filter_map(move |it| market.batch(market.batch_id(name, it)?));
+            let failing = open.filter(|it| it.record.late && it.record.failing.is_some());
+            failing.map(move |it| (window, it.record.admission.batch))
+        })
+    }
+
+    fn abandon_from(&mut self, batch: BatchId) {
+        let rollup = self.market().rollup(batch.rollup).expect("it has a batch");
+        let abandon = Abandon { rollup: batch.rollup, from: batch.sequence, epoch: rollup.epoch };
+        self.referee.apply(Command::Abandon(signed(rollup.operator, abandon)));
+        let epoch = self.market().rollup(batch.rollup).map(|it| it.epoch);
+        assert!(epoch > Some(rollup.epoch), "an operator cannot abandon a failing batch");
     }
 }

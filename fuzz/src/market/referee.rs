@@ -163,9 +163,13 @@ fn check_clocks(before: Clocks, market: &Market) {
     };
     let is_counted = most(&|it| it.monotonic.0 >= after.monotonic.0);
     assert!(passed == Span::ZERO || is_counted, "a minority moved the lease clock");
-    // A clock that is behind consents to any later time.
+    // A clock that is off and behind consents to any later time that another clock has reached.
+    let has_reached = |it: CoordinatorView| it.time >= after.time;
+    let is_behind = |it: CoordinatorView| it.skew_ms < -(MAX_CLOCK_SKEW.0 as i64);
+    let mut members = market.membership().quorum().members().into_iter();
+    let is_vouched = members.any(|member| market.coordinator(member).is_some_and(has_reached));
     let is_agreed = match after.time.cmp(&before.time) {
-        Ordering::Greater => most(&|it| it.time >= after.time || it.skew_ms < 0),
+        Ordering::Greater => is_vouched && most(&|it| has_reached(it) || is_behind(it)),
         Ordering::Less => most(&|it| it.time <= after.time),
         Ordering::Equal => true,
     };

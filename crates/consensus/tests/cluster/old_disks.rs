@@ -63,6 +63,7 @@ fn a_disk_that_is_known_to_be_empty_or_old_is_allowed_for_whatever_the_setting()
             cluster.write(3, 10).await;
             sleep(SECOND).await;
             (1..=2).for_each(|id| cluster.kill(id));
+            cluster.kill_process(3);
             if is_empty {
                 cluster.wipe(3)
             } else {

@@ -51,6 +51,7 @@ fn a_disk_that_is_one_entry_behind_its_watermark_is_old_however_often_it_restart
         let backup = cluster.disk(forgetful).backup();
         cluster.write(leader, 1).await;
         cluster.kill_process(leader);
+        cluster.kill_process(forgetful);
         cluster.roll_back(forgetful, &backup);
 
         cluster.start(laggard).await;
@@ -71,6 +72,7 @@ fn a_node_that_restarts_while_catching_up_has_no_watermark() {
         let mut cluster = Cluster::new(3, WAN, 0).launch().await;
         let (leader, follower) = (cluster.leader().await, cluster.followers().await[0]);
         cluster.write(leader, 10).await;
+        cluster.kill_process(follower);
         cluster.wipe(follower);
         cluster.start(follower).await;
         let mut status = cluster.replica(follower).status();

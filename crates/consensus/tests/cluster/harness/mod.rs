@@ -131,13 +131,18 @@ impl Cluster {
         self.running.remove(&id);
     }
 
+    /// Cuts the power of a running node. One that is down keeps whatever memory it has left.
+    fn take_down(&mut self, id: u64) {
+        if self.running.contains_key(&id) { self.kill(id) } else { self.kill_process(id) }
+    }
+
     pub(crate) fn wipe(&mut self, id: u64) {
-        self.kill_process(id);
+        self.take_down(id);
         self.disks.remove(&id);
     }
 
     pub(crate) fn roll_back(&mut self, id: u64, backup: &SimulatedDisk) {
-        self.kill_process(id);
+        self.take_down(id);
         self.disks.insert(id, backup.backup());
     }
 

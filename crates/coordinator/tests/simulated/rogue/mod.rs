@@ -4,6 +4,7 @@
 //! peers, and proposes what they like. Each faces the same [`trial`], as leader and as follower.
 
 mod false_digests;
+mod false_rewinds;
 mod false_verdicts;
 mod hints;
 mod invented_commands;
