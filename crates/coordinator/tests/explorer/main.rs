@@ -277,6 +277,8 @@ async fn the_cluster_page_works_without_a_majority_and_shows_who_is_catching_up(
     browser.sees(".badge", "Degraded").await;
     cluster.kill(2);
     browser.sees(".badge", "No majority").await;
+    // As after a reboot, so that it has to wait for the third.
+    cluster.config(1).watermark = false;
     cluster.restart(1);
     browser.sees("td", "Catching up").await;
     cluster.restart(2);
