@@ -222,3 +222,43 @@ At 20 IOPS, acknowledgements paused for 1.1 s at most, but one slowed node gave 
 **Not checked from outside:** lying coordinators, scale, upgrades, `--trust-disk`, the port's exact allowances, when
 the grace is due, the caps on leases under `duplicate` and `timeout`, freeing blobs, and the brief's stragglers,
 sabotage and claim storms at full size. The lab's drills and the simulation are all that those have.
+
+## After the anchor, the clocks, disk space, abandoning and the watermark
+
+These were written side by side. A reader who wrote none of them ran the whole check at `e734720`, and read
+every change to an existing test, fuzzer, simulation check and checker rule since `0c25fbc`. No scenario has changed.
+
+| change | finding |
+|---|---|
+| `time_never_goes_back` is gone, and the helpers read the clocks up to three times | Right: the time must now follow a majority back. A minority still moves nothing, and `wrong_clocks.rs` checks that the lease clock, late marks and the ledger's order never go back |
+| The fuzzer's rule for moving the time | **Weaker.** Any negative skew, even 1 ms, counted as consent, and no clock had to have reached the new time. Now a clock must be off, and one must have reached it |
+| The fuzzer gives up on a failing job with a long backoff | **Weaker:** it then excused every open batch of every rollup, and the escrow. Now the operator abandons that batch, and the rest must finish |
+| The fuzzer reports sound checkers before it finishes, and sees the end of time in monotonic clocks | As strict. No offer is due while a majority's checkers are out, and leases now run on those clocks |
+| Late marks are excused while a majority's clocks are wrong | Stricter. Before, skews on different nodes at different times excused a whole run |
+| The simulation's clients wait out `out_of_space` | **Weaker:** nothing checked that a disk was short. Now no node may say so unless its disk has been. A full disk's exit and liveness are judged more strictly than before |
+| Three vetting tests strand valid batches | As strict. A malformed batch no longer reaches the disk, so it would have tested nothing. The counts and times are the same |
+| A resend renews no holding | The old assertion was the bug |
+| `watermark = false` in the gate's tests | As strict: each restart is a reboot, as it was |
+| The consensus harness keeps the watermark through a wipe or a rollback | **Weaker:** the tests of old disks were told that the disk was old. They reboot again, and the watermark's own tests keep the memory |
+| The audit allows one partial refund | As strict for every batch that was not abandoned, with three more doctored ledgers. It does not check that the rest is refunded later; the fuzzer does |
+| The checker accepts `Abandoned` and `GivenBack` | As strict. Each must follow its owner's request, and the order within and across epochs is checked |
+| A false roster is now a false anchor | Stricter: two peers tell the lie, with forged consents |
+
+Four tests failed in that run, and each was replaced. Nobody else has read these replacements yet.
+
+| test | why it failed | now |
+|---|---|---|
+| Two of a prover that is too slow | The daemon gives the job back, nobody proves it, and rightly nothing is slashed | The daemon is frozen while it holds the leases, whose allowance is 20 s and not 2. The assertions are the same |
+| The explorer shows a node catching up | With its watermark the node serves at once | It restarts without one |
+| `coppice dev` after SIGKILL, once | A port was still taken. The likely cause, not reproduced: a process counted as gone when its first thread had | It waits for every thread |
+
+**Three faults where the parts meet,** each now with a test:
+
+- A process that restarted by its watermark forgot what was committed after its last snapshot, so a fork could
+  overwrite entries that clients had seen. [The watermark](watermark.md) now holds the last applied entry.
+- A prover whose proof stopped the checkers could give the lease back, and so avoid its strike. That is refused
+  once the lease is stuck. A report that reaches the log before the abstentions still costs only a lapse.
+- An abandoned batch did not count against its operator's share of the disk, though a held lease kept its data there.
+
+No way was found past the anchor by a watermark or a fence, or past the verdicts by a gateway's false rewind.
+Each of those now has a test too.
