@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use coppice_client::{Client, Error, Signer};
+use coppice_client::{BatchOptions, Client, Error, Signer};
 use coppice_lab::cast::{Draws, Seed};
 use coppice_lab::live::Clock;
 use coppice_market::{
     Abandon, AbandonReceipt, Admission, Amount, BatchChange, Instruction, Receipt, RefusalCode,
     Registration, Rewind, Span, Timestamp,
 };
-use coppice_proof::{Address, BatchId, BatchQuery, Sequence, Transactions};
+use coppice_proof::{Address, BatchId, BatchQuery, Depth, Sequence, Transactions, Work};
 use coppice_protocol::{ErrorCode, Key, SignedRequest};
 use futures::{StreamExt, TryStreamExt};
 use rand::Rng;
@@ -25,6 +25,8 @@ use crate::plot::{CHAOS, Plot};
 const FUNDS: Amount = Amount(1_000_000_000);
 /// About twice the time that a batch takes, so that abandoning and finality each often win.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// The work of a batch's only leaf, for which it takes about as long as the other batches do.
+const OWN_WORK: Work = Work(2_000);
 /// A seal time that the market pulls back to the present.
 const NOW: Timestamp = Timestamp(u64::MAX);
 
@@ -93,7 +95,11 @@ impl<'a> Operator<'a> {
             Rewind { after: Some(batch.sequence), state: end }
         });
         let (batch, last) = (self.next, self.chain.last().map_or(self.terms.start, |it| it.end));
-        let admission = match self.signer().submit_from(rewind, batch, &data(batch)?, NOW).await {
+        let admission = match self
+            .signer()
+            .submit_with(options(batch, rewind), batch, &data(batch)?, NOW)
+            .await
+        {
             // A copy of the refused request may yet succeed, so the same one has to be sent again.
             Err(error) if says_to_wait(&error) => self.insist(rewind).await?,
             answer => answer.with_context(|| format!("{batch} was refused"))?,
@@ -111,7 +117,11 @@ impl<'a> Operator<'a> {
     async fn insist(&mut self, rewind: Option<Rewind>) -> Result<Admission> {
         loop {
             sleep(SETTLING_INTERVAL).await;
-            match self.signer().submit_from(rewind, self.next, &data(self.next)?, NOW).await {
+            match self
+                .signer()
+                .submit_with(options(self.next, rewind), self.next, &data(self.next)?, NOW)
+                .await
+            {
                 Err(error) if says_to_wait(&error) => {}
                 answer => return Ok(answer?),
             }
@@ -156,7 +166,10 @@ impl<'a> Operator<'a> {
 
         let first = self.abandoned[self.draws.random_range(0..self.abandoned.len())];
         let data = data(first.batch)?;
-        let again = self.signer().submit_from(first.rewind, first.batch, &data, NOW).await;
+        let again = self
+            .signer()
+            .submit_with(options(first.batch, first.rewind), first.batch, &data, NOW)
+            .await;
         ensure!(again == Ok(first), "{first:?} was repeated as {again:?}");
         Ok(())
     }
@@ -169,6 +182,7 @@ impl<'a> Operator<'a> {
             ensure!(record.admission == admission, "{batch} is final as {record:?}");
             let proof = self.node().final_proof(by_number).await?;
             let system = systems.get(profile.system)?;
+            let profile = profile.with_depth(own_depth(batch).unwrap_or(profile.depth));
             system.check_final(&profile, batch, start, &data(batch)?, &proof)?;
         }
         Ok(())
@@ -216,7 +230,17 @@ fn says_to_wait(error: &Error) -> bool {
 
 /// The same in every epoch, so that only the epoch tells a batch from the one that it replaces.
 fn data(batch: BatchId) -> Result<Transactions> {
-    Ok(Transactions::new((0..8).map(|index| format!("{} {index}", batch.sequence)))?)
+    let data = Transactions::new((0..8).map(|index| format!("{} {index}", batch.sequence)))?;
+    Ok(if own_depth(batch).is_some() { data.with_leaf_work(&[OWN_WORK])? } else { data })
+}
+
+/// Every fourth batch has a tree of one leaf, and declares that leaf's work.
+fn own_depth(batch: BatchId) -> Option<Depth> {
+    Depth::new(0).filter(|_| batch.sequence.0 % 4 == 3)
+}
+
+fn options(batch: BatchId, rewind: Option<Rewind>) -> BatchOptions {
+    BatchOptions { rewind, depth: own_depth(batch) }
 }
 
 fn key(seed: Seed) -> Key {

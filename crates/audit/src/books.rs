@@ -183,6 +183,11 @@ impl Books {
         self.winners.len()
     }
 
+    /// Every job that was paid for, in order, and so batch by batch.
+    pub(crate) fn paid_jobs(&self) -> Vec<JobId> {
+        self.winners.keys().copied().collect()
+    }
+
     pub(crate) fn partial_refunds(&self) -> BTreeMap<BatchId, PartialRefund> {
         self.partial_refunds.clone()
     }

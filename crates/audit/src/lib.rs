@@ -16,9 +16,9 @@ use std::collections::BTreeMap;
 
 use coppice_client::Error;
 use coppice_market::{AccountView, LeaseId, Membership, Supply};
-use coppice_proof::{Address, Systems};
+use coppice_proof::{Address, JobId, Systems};
 use coppice_protocol::{ErrorCode, GenesisFile};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
@@ -64,6 +64,7 @@ pub async fn audit_with(source: &impl Source, systems: &Systems) -> Result<Audit
     let mut auditor = Auditor { source, books, found: Audit::default() };
     if auditor.catch_up(&mut BTreeMap::new()).await? && auditor.compare_accounts().await? {
         auditor.check_partial_refunds().await?;
+        auditor.check_trees().await?;
         // Asked for last, so that it covers the time of every slash.
         auditor.check_slashes(&genesis, systems, &source.membership().await?).await?;
     }
@@ -147,6 +148,27 @@ impl<S: Source> Auditor<'_, S> {
                 self.object(format!(
                     "entry {serial} (refund) leaves money in escrow, and {batch} was not abandoned"
                 ));
+            }
+        }
+        Ok(())
+    }
+
+    /// A batch pays only for jobs of its own tree, which may be smaller than its rollup's.
+    async fn check_trees(&mut self) -> Result<(), Error> {
+        let (source, paid_jobs) = (self.source, self.books.paid_jobs());
+        let batches: Vec<_> = paid_jobs.chunk_by(|one, next| one.batch == next.batch).collect();
+        for batches in batches.chunks(READS_AT_ONCE) {
+            let records = join_all(batches.iter().map(|jobs| source.batch(jobs[0].batch))).await;
+            for (jobs, record) in batches.iter().zip(records) {
+                let depth = match record {
+                    Err(error) if error.is(ErrorCode::NotFound) => None,
+                    record => Some(record?.admission.depth),
+                };
+                let is_outside =
+                    |job: &&JobId| depth.and_then(|it| it.slot(job.position)).is_none();
+                if let Some(job) = jobs.iter().find(is_outside) {
+                    self.object(format!("{job} was paid for, and is in no accepted batch's tree"));
+                }
             }
         }
         Ok(())

@@ -42,7 +42,7 @@ mod write;
 
 pub use client::{Builder, Client};
 pub use error::Error;
-pub use operator::{Operator, VerifiedProof};
+pub use operator::{BatchOptions, Operator, VerifiedProof};
 pub use signer::Signer;
 pub use transport::{Connection, Dial, Roots, Tcp};
 pub use work::WorkStream;

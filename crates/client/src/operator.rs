@@ -8,7 +8,7 @@ use coppice_market::{
     Rewind, RollupView, Span, Timestamp,
 };
 use coppice_proof::{
-    BatchId, BatchQuery, Epoch, RollupName, Sequence, State, Systems, Transactions,
+    BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Systems, Transactions,
 };
 
 use crate::{Error, Signer};
@@ -20,6 +20,16 @@ pub struct Operator {
     registration: Registration,
     /// The name under which the next batch will be submitted.
     next: BatchId,
+}
+
+/// What an operator may choose for one batch. To give each of the stand-in's leaves its own work,
+/// see [`Transactions::with_leaf_work`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BatchOptions {
+    /// An earlier final state from which it starts.
+    pub rewind: Option<Rewind>,
+    /// A smaller tree than the rollup's. The batch pays for that tree alone.
+    pub depth: Option<Depth>,
 }
 
 /// A final proof that covers exactly the caller's transactions.
@@ -80,7 +90,7 @@ impl Operator {
     /// the same transactions again. A full backlog is an error at once, with its
     /// [`Error::retry_after`]: the window is the caller's to spend.
     pub async fn submit(&mut self, transactions: &Transactions) -> Result<Admission, Error> {
-        self.submit_from(None, transactions).await
+        self.submit_with(BatchOptions::default(), transactions).await
     }
 
     /// Does as [`Operator::submit`]. With a `rewind` the batch starts from that earlier final
@@ -90,8 +100,17 @@ impl Operator {
         rewind: Option<Rewind>,
         transactions: &Transactions,
     ) -> Result<Admission, Error> {
+        self.submit_with(BatchOptions { rewind, ..BatchOptions::default() }, transactions).await
+    }
+
+    /// Does as [`Operator::submit`], with these options.
+    pub async fn submit_with(
+        &mut self,
+        options: BatchOptions,
+        transactions: &Transactions,
+    ) -> Result<Admission, Error> {
         let now = Timestamp(0) + Span::from(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let admission = self.signer.submit_from(rewind, self.next, transactions, now).await?;
+        let admission = self.signer.submit_with(options, self.next, transactions, now).await?;
         self.next.sequence = self.next.sequence.next();
         Ok(admission)
     }
@@ -135,8 +154,22 @@ impl Operator {
         start: State,
         transactions: &Transactions,
     ) -> Result<VerifiedProof, Error> {
+        let depth = self.registration.profile.depth;
+        self.verified_proof_at_depth(systems, depth, sequence, start, transactions).await
+    }
+
+    /// Does as [`Operator::verified_proof_with`] for a batch that was given its own
+    /// [depth](BatchOptions::depth). Like `start`, take `depth` from your own records.
+    pub async fn verified_proof_at_depth(
+        &self,
+        systems: Systems,
+        depth: Depth,
+        sequence: Sequence,
+        start: State,
+        transactions: &Transactions,
+    ) -> Result<VerifiedProof, Error> {
         let (client, query) = (self.signer.client(), self.batch(sequence));
-        let profile = &self.registration.profile;
+        let profile = self.registration.profile.with_depth(depth);
         let fetch = async || {
             let bytes = client.final_proof(query).await?;
             // Whichever epoch the network names, the proof must cover the caller's transactions.

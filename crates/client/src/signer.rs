@@ -15,7 +15,7 @@ use coppice_protocol::{
 };
 use tokio::sync::Mutex;
 
-use crate::{Client, Error, WorkStream, errands::Shortcut};
+use crate::{BatchOptions, Client, Error, WorkStream, errands::Shortcut};
 
 /// How often a number is read afresh because another process with the same key took it first.
 const MAX_CLASHES: usize = 16;
@@ -176,7 +176,7 @@ impl Signer {
         transactions: &Transactions,
         sealed_at: Timestamp,
     ) -> Result<Admission, Error> {
-        self.submit_from(None, batch, transactions, sealed_at).await
+        self.submit_with(BatchOptions::default(), batch, transactions, sealed_at).await
     }
 
     /// Does as [`Signer::submit`]. With a `rewind` the batch starts from that earlier final state.
@@ -187,8 +187,20 @@ impl Signer {
         transactions: &Transactions,
         sealed_at: Timestamp,
     ) -> Result<Admission, Error> {
+        let options = BatchOptions { rewind, ..BatchOptions::default() };
+        self.submit_with(options, batch, transactions, sealed_at).await
+    }
+
+    /// Does as [`Signer::submit`], with these options.
+    pub async fn submit_with(
+        &self,
+        BatchOptions { rewind, depth }: BatchOptions,
+        batch: BatchId,
+        transactions: &Transactions,
+        sealed_at: Timestamp,
+    ) -> Result<Admission, Error> {
         let data = transactions.bytes();
-        let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind };
+        let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind, depth };
         let request = self.sign(submission).await?;
         match self.client.submit(&request, data.clone()).await? {
             Receipt::Admitted(admission) => Ok(admission),

@@ -158,6 +158,7 @@ impl World {
             data: Blob::of(b"data"),
             sealed_at: self.market.now(),
             rewind: None,
+            depth: None,
         };
         self.apply(Command::Submit(self.vetted(
             OPERATOR,

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, BatchId, Digest, Epoch, Profile, RollupName, Sequence, State, SystemName,
+    Address, BatchId, Depth, Digest, Epoch, Profile, RollupName, Sequence, State, SystemName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -188,6 +188,8 @@ pub struct Submission {
     pub sealed_at: Timestamp,
     /// Where it starts, unless that is where the batch before it ends.
     pub rewind: Option<Rewind>,
+    /// The depth of its tree, which is at most the rollup's. If absent it is the rollup's.
+    pub depth: Option<Depth>,
 }
 
 /// An earlier final state of a rollup, from which a batch starts. The batches that came after that

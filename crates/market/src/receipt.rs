@@ -1,6 +1,6 @@
 //! The answers to commands that were accepted.
 
-use coppice_proof::{BatchId, State};
+use coppice_proof::{BatchId, Depth, State};
 use serde::{Deserialize, Serialize};
 
 use crate::{Amount, LeaseOutcome, LeaseTime, Rewind, Timestamp};
@@ -57,4 +57,6 @@ pub struct Admission {
     pub end: State,
     /// Set if it starts from an earlier final state, and not where the batch before it ends.
     pub rewind: Option<Rewind>,
+    /// The depth of its tree.
+    pub depth: Depth,
 }

@@ -52,7 +52,9 @@ pub enum Refusal {
     UnknownSystem(SystemName),
     #[error("the rollup's next batch is number {}; submit that one first", expected.0)]
     SequenceGap { expected: Sequence },
-    #[error("batch {0} was accepted with other transactions; submit these under the next number")]
+    #[error(
+        "batch {0} was accepted with other transactions or terms; submit these under the next number"
+    )]
     BatchConflict(BatchId),
     #[error("this names the wrong epoch of {0}; read the rollup's epoch and next number again")]
     WrongEpoch(RollupName),

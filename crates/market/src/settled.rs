@@ -71,9 +71,14 @@ impl BatchRecord {
         self.finality.is_none() && self.abandonment.is_none()
     }
 
-    /// The answer to another submission under this number and epoch.
+    /// The answer to another submission under this number and epoch. One that names no depth is
+    /// a repeat whatever the tree, since its transactions have been accepted.
     pub fn answer(&self, submission: &Submission) -> Result<Receipt, Refusal> {
-        if (submission.data, submission.effective_rewind()) == (self.data, self.admission.rewind) {
+        let Admission { rewind, depth, .. } = self.admission;
+        let asked_depth = submission.depth.unwrap_or(depth);
+        if (submission.data, submission.effective_rewind(), asked_depth)
+            == (self.data, rewind, depth)
+        {
             Ok(Receipt::Admitted(self.admission))
         } else if self.abandonment.is_some() {
             Err(Refusal::WrongEpoch(submission.batch.rollup))

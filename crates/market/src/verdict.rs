@@ -36,7 +36,7 @@ pub enum Preview<T> {
 /// What a batch's bytes are vetted against, to give a [`BatchFinding`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BatchTask {
-    /// The rollup's profile.
+    /// The rollup's profile, with the batch's depth.
     pub profile: Profile,
     /// The state after the rollup's previous batch.
     pub start: State,

@@ -30,7 +30,7 @@ pub use ids::{Epoch, JobId, Sequence, Work};
 pub use manifest::{Leaf, Manifest};
 pub use name::{InvalidName, RollupName, SystemName};
 pub use profile::{Padding, Profile, Settings, SettingsTooLong};
-pub use stand_in::{StandIn, StandInConfig, StandInSettings, calibrate, leaf_work_declaration};
+pub use stand_in::{StandIn, StandInConfig, StandInSettings, calibrate};
 pub use statement::{Mismatch, Statement, Task};
 pub use system::{Cancelled, CheckError, Part, Proof, ProofSystem, ProveError, Systems};
 pub use transactions::{InvalidTransactions, Transactions};

@@ -11,13 +11,29 @@ use crate::{Depth, Manifest, Position, StandInSettings, SystemName, text};
 pub struct Profile {
     /// The proof system.
     pub system: SystemName,
-    /// The depth of every batch's tree.
+    /// The depth of a batch's tree. What a rollup registers is its batches' default, and their limit.
     pub depth: Depth,
     /// Whatever else that proof system wants to know.
     pub settings: Settings,
 }
 
 impl Profile {
+    /// The profile of a batch whose tree has `depth`.
+    #[must_use]
+    pub fn with_depth(&self, depth: Depth) -> Self {
+        Self { depth, ..self.clone() }
+    }
+
+    /// Whether two jobs of one batch can have these profiles: see [`Profile::for_job`].
+    pub fn shares_batch_with(&self, other: &Self) -> bool {
+        match (StandInSettings::of(self), StandInSettings::of(other)) {
+            (Ok(ours), Ok(StandInSettings { leaf_work, .. })) => {
+                StandInSettings { leaf_work, ..ours }.profile(self.depth) == *other
+            }
+            _ => self == other,
+        }
+    }
+
     /// The profile in the task of one job of a batch. For a stand-in leaf its settings hold that
     /// leaf's own work, which is how provers and checkers learn the difficulty.
     #[must_use]

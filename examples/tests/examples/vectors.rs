@@ -147,7 +147,8 @@ fn abandoning(offer: &Assignment) -> Result<Value> {
     let rewind = Some(Rewind { after: Some(Sequence(290)), state: START });
     let actions: [Action; 2] = [
         Abandon { rollup: batch.rollup, from: batch.sequence, epoch: Epoch(11) }.into(),
-        Submission { batch, data: Blob::of(b"data"), sealed_at: Timestamp(1), rewind }.into(),
+        Submission { batch, data: Blob::of(b"data"), sealed_at: Timestamp(1), rewind, depth: None }
+            .into(),
     ];
     Ok(json!({
         "requests": actions.map(request),
@@ -175,7 +176,14 @@ fn vectors() -> Result<Value> {
     let actions: [Action; 5] = [
         Order { nonce: 0, instruction: Instruction::Faucet }.into(),
         Order { nonce: 1, instruction: Instruction::Stake(Amount(u64::MAX)) }.into(),
-        Submission { batch: id, data: Blob::of(data.bytes()), sealed_at, rewind: None }.into(),
+        Submission {
+            batch: id,
+            data: Blob::of(data.bytes()),
+            sealed_at,
+            rewind: None,
+            depth: None,
+        }
+        .into(),
         Claim::from(&offer).into(),
         GiveBack { lease: offer.lease, terms: Some(offer.terms()), cause }.into(),
     ];

@@ -97,6 +97,7 @@ impl Story {
             data: Blob::of(&self.data),
             sealed_at: NOON,
             rewind: None,
+            depth: None,
         };
         let request = self.sign(node, &operator, submission);
         let chunks = || stream::iter([Ok(self.data.clone())]);

@@ -12,14 +12,19 @@ pub(crate) fn transactions(input: &[u8]) {
     let depth = Depth::new(input[input.len() - 1] % 9).expect("a valid depth");
     let profile = StandInSettings::new(Work(1), Work(1)).profile(depth);
     let manifest = StandIn::default().describe(&profile, State(Digest::ZERO), &transactions);
-    let manifest = manifest.expect("the stand-in can prove any batch");
+    let Ok(manifest) = manifest else {
+        let declares_work = input[4..].starts_with(b"coppice stand-in leaf work\0");
+        return assert!(declares_work, "the stand-in can prove any other batch");
+    };
     let leaves = (0..depth.leaves()).map(|index| &input[manifest.input_range(index)]);
     assert_eq!(leaves.collect::<Vec<_>>().concat(), input, "the leaves do not cover the batch");
 }
 
 pub(crate) fn transaction_seeds() -> Vec<Vec<u8>> {
     let batch = |count| Transactions::new(vec!["alice pays bob"; count]).expect("a batch");
-    [1, 3, 20].map(|count| batch(count).bytes().to_vec()).into()
+    // The last byte, a `b`, chooses a depth of 8.
+    let uneven = batch(2).with_leaf_work(&[Work(300); 256]).expect("a batch");
+    [batch(1), batch(3), batch(20), uneven].map(|batch| batch.bytes().to_vec()).into()
 }
 
 /// The input is a task and a proof. Only a pair that was really proved may pass.

@@ -45,6 +45,11 @@ const LEDGER: &[(&str, Doctor)] = &[
     ("was not abandoned", |it| it.split(|it| it.reason == Reason::Refund && is_of_epoch_1(it))),
     ("in escrow again", |it| it.split(|it| it.reason == Reason::Refund)),
     ("overdraws", |it| it.entry(|it| it.reason == Reason::Stake).amount = Amount(u64::MAX)),
+    ("in no accepted batch's tree", |it| {
+        if let Reason::Reward(lease) = &mut it.entry(is_reward).reason {
+            lease.job.position.index += 1;
+        }
+    }),
     ("pays for a job again", |it| it.split(is_reward)),
     ("come with its batch's fee", |it| it.split(|it| matches!(it.reason, Reason::HandlingFee(_)))),
     ("slashes a lease again", |it| it.split(is_slash)),

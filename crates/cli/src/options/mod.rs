@@ -3,6 +3,7 @@
 mod backend;
 mod card;
 mod keystore;
+mod leaf_work;
 mod network;
 mod node;
 mod password;
@@ -17,6 +18,7 @@ use coppice_market::Span;
 pub(crate) use backend::BackendOptions;
 pub(crate) use card::parse_card;
 pub(crate) use keystore::{KeystoreOptions, Wallets, Whose};
+pub(crate) use leaf_work::LeafWorkOptions;
 pub(crate) use network::NetworkOptions;
 pub(crate) use node::{NodeOptions, bind_address};
 pub(crate) use password::PasswordOptions;

@@ -37,6 +37,34 @@ fn a_file_of_transactions_gets_a_proof_that_anyone_can_check_offline() {
 }
 
 #[test]
+fn a_batch_with_its_own_tree_and_work_pays_for_those_and_is_checked_offline() {
+    let network = Network::start(1);
+    let (prover, operator) = (network.prover(), network.newcomer());
+    operator.run("coppice rollup register demo --depth 4; seq 100 > batch.txt");
+    let submit = "coppice batch submit --wait batch.txt";
+    operator.fails(&format!("{submit} --depth 5"), REFUSED, "out_of_range");
+    operator.fails(&format!("{submit} --work-per-leaf 1s,2s"), BAD_INPUT, "bad_leaf_work");
+
+    let uneven = operator.json(&format!("{submit} --depth 2 --work-per-leaf 1s,9s,2s,500ms"));
+    assert_eq!(uneven["admission"]["fee"], (12_500 + 3 * 3_000) * 3 / 2);
+    let single = operator.json(&format!("{submit} --depth 0"));
+    assert_eq!(single["admission"]["fee"], 6_000 * 3 / 2);
+    assert_eq!(operator.json(submit)["admission"]["depth"], 4);
+
+    let status = operator.json("coppice batch status demo/0");
+    assert_eq!(status["levels"].as_array().unwrap().len(), 3);
+    assert_eq!(operator.json("coppice audit")["rewards"], 7 + 1 + 31);
+    drop((prover, network));
+
+    operator.run(single["verify"].as_str().unwrap());
+    let verify = uneven["verify"].as_str().unwrap();
+    assert_eq!(operator.json(verify)["end"], uneven["admission"]["end"]);
+    operator.fails(&verify.replace("9000ms", "8000ms"), FAILED, "bad_proof");
+    let verify = single["verify"].as_str().unwrap();
+    operator.fails(&verify.replace("--depth 0", "--depth 4"), FAILED, "bad_proof");
+}
+
+#[test]
 fn a_refused_request_changes_nothing_and_a_repeated_one_is_charged_once() {
     let network = Network::with_rules(1, &[("max_batch_bytes", 10_000)]);
     let (operator, stranger) = (network.newcomer(), network.newcomer());

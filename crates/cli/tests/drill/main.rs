@@ -89,6 +89,15 @@ fn every_kind_of_prover_and_rollup_takes_part_and_no_promise_breaks() {
 }
 
 #[test]
+fn uneven_leaves_are_proved_and_their_final_proofs_pass() {
+    let (code, report, _) = Drill::start("uneven.toml", "--speedup 2").finish();
+
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!([&report["accepted"], &report["finalized"]], [2, 2]);
+    assert_eq!(code, Some(0));
+}
+
+#[test]
 fn skew_acts_on_running_nodes_and_is_forgotten_once_it_ends() {
     let (code, report, _) = Drill::start("skew.toml", "").finish();
 

@@ -42,7 +42,7 @@ impl Reads {
             let record = self.storage.final_batch(name, sequence).await?;
             let record = record.ok_or_else(missing_from_history)?;
             if query.matches(record.admission.batch) {
-                let levels = all_proved(rollup.registration.profile.depth);
+                let levels = all_proved(record.admission.depth);
                 return Ok(BatchView { record, levels, estimate: None });
             }
         }

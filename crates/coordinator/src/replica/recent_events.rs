@@ -73,6 +73,7 @@ mod tests {
                 start,
                 end,
                 rewind: None,
+                depth: coppice_proof::Depth::FULL,
             },
             data: Blob::of(b""),
             transaction_count: 1,

@@ -89,8 +89,13 @@ async fn a_gap_or_different_content_under_a_used_number() -> Result<()> {
 async fn an_empty_oversized_or_mangled_batch() -> Result<()> {
     let mut scene = Scene::start().await?;
     let submit = async |named: &[u8], sent: &[u8]| {
-        let submission =
-            Submission { batch: batch(0), data: Blob::of(named), sealed_at: NOW, rewind: None };
+        let submission = Submission {
+            batch: batch(0),
+            data: Blob::of(named),
+            sealed_at: NOW,
+            rewind: None,
+            depth: None,
+        };
         let request = scene.owner.sign(submission).await?;
         scene.client.submit(&request, Bytes::copy_from_slice(sent)).await
     };
@@ -242,8 +247,13 @@ async fn a_batch_that_is_refused_after_its_vetting_cannot_be_vetted_without_end(
     let scene = Scene::start().await?;
     let node = CoordinatorClient::connect(scene.cluster.cleartext_urls().remove(0)).await?;
     let junk = Bytes::from_static(b"not a batch");
-    let submission =
-        Submission { batch: batch(0), data: Blob::of(&junk), sealed_at: NOW, rewind: None };
+    let submission = Submission {
+        batch: batch(0),
+        data: Blob::of(&junk),
+        sealed_at: NOW,
+        rewind: None,
+        depth: None,
+    };
     let pieces =
         [BatchPiece::Request(scene.owner.sign(submission).await?), BatchPiece::Chunk(junk)];
     let pieces = pieces.map(Wire::<proto::BatchPiece>::to_wire);

@@ -2,12 +2,13 @@
 
 use anyhow::Result;
 use coppice_backend::{Backend, Pin};
-use coppice_client::Operator;
+use coppice_client::{BatchOptions, Operator};
 use coppice_market::{
-    Amount, BatchChange, Blob, Delivery, Entry, Evidence, LeaseOutcome, Pot, RollupEvent,
+    Amount, BatchChange, Blob, Delivery, Entry, Evidence, LeaseOutcome, Pot, RefusalCode,
+    RollupEvent,
 };
-use coppice_proof::{Digest, Sequence, Systems, Transactions};
-use coppice_protocol::{LedgerQuery, SignedRequest};
+use coppice_proof::{Depth, Digest, Sequence, Systems, Transactions, Work};
+use coppice_protocol::{ErrorCode, LedgerQuery, SignedRequest};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::scene::{START, Scene, batch, kestrel, transactions};
@@ -44,6 +45,37 @@ async fn an_operator_gets_proofs_in_order_that_cover_its_own_transactions() -> R
     assert_eq!(story, [(0, BatchChange::Final), (1, BatchChange::Final)]);
     let levels = scene.client.batch(batch(0)).await?.levels;
     assert_eq!(Vec::from_iter(levels.iter().map(|level| level.proved)), [2, 1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_batch_keeps_its_own_depth_and_work_after_it_is_final() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let (depth, data) =
+        (Depth::try_from(0)?, transactions("small").with_leaf_work(&[Work(4_000)])?);
+    let options = BatchOptions { depth: Some(depth), ..BatchOptions::default() };
+    let admission = scene.operator.submit_with(options, &data).await?;
+    assert_eq!((admission.depth, admission.fee), (depth, Amount(6_000)));
+    scene.win_jobs(1).await?;
+
+    let (operator, systems) = (&scene.operator, scene.cluster.genesis().systems());
+    operator.wait_final(Sequence(0)).await?;
+    operator.verified_proof_at_depth(systems, depth, Sequence(0), START, &data).await?;
+    let at_full_depth = operator.verified_proof(Sequence(0), START, &data).await;
+    assert_eq!(at_full_depth.unwrap_err().code(), "bad_proof");
+    assert_eq!(scene.client.batch(batch(0)).await?.levels.len(), 1);
+
+    let sealed_at = admission.admitted_at;
+    assert_eq!(scene.owner.submit_with(options, batch(0), &data, sealed_at).await?, admission);
+    let deeper = BatchOptions { depth: Depth::new(1), ..options };
+    scene
+        .refuses(
+            RefusalCode::BatchConflict,
+            scene.owner.submit_with(deeper, batch(0), &data, sealed_at),
+        )
+        .await;
+    // It declares one leaf, and the rollup's tree has two.
+    scene.refuses(ErrorCode::Unprovable, scene.owner.submit(batch(1), &data, sealed_at)).await;
     Ok(())
 }
 

@@ -74,8 +74,13 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
     transcript.add(&scene, Request::Plain(by_prover(announcement.into()).await?)).await?;
 
     let data = transactions("first").bytes().clone();
-    let submission =
-        Submission { batch: batch(0), data: Blob::of(&data), sealed_at: NOW, rewind: None };
+    let submission = Submission {
+        batch: batch(0),
+        data: Blob::of(&data),
+        sealed_at: NOW,
+        rewind: None,
+        depth: None,
+    };
     let rules = scene.cluster.genesis().rules.clone();
     let handling_fee = rules.handling_fee(&kestrel().profile, submission.data.size);
     transcript.add(&scene, Request::Batch(owner.sign(submission).await?, data)).await?;

@@ -281,6 +281,7 @@ impl Stage {
             data: Blob::of(data),
             sealed_at: self.clocks[0].true_time(),
             rewind: None,
+            depth: None,
         }
     }
 

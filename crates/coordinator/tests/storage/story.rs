@@ -102,6 +102,7 @@ impl Batch {
             failing: None,
             admission: Admission {
                 rewind: None,
+                depth: coppice_proof::Depth::FULL,
                 batch,
                 admitted_at: time,
                 deadline: time,

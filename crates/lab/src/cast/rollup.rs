@@ -5,7 +5,7 @@ use std::time::Duration;
 use coppice_market::{Amount, BatchFees, Registration, Rules};
 use coppice_proof::{
     Digest, Position, Profile, RollupName, Sequence, Settings, StandIn, StandInSettings, State,
-    Transactions, Work, leaf_work_declaration,
+    Transactions, Work,
 };
 use rand::{Rng, RngCore};
 use rand_distr::LogNormal;
@@ -123,9 +123,6 @@ impl Rollup {
         sequence: Sequence,
         poison: Option<u32>,
     ) -> anyhow::Result<Transactions> {
-        // A backend finds the work for itself.
-        let is_declared = self.leaf_spread > 0.0 && self.group.system.as_str() == StandIn::NAME;
-        let declaration = is_declared.then(|| leaf_work_declaration(&self.leaf_work(sequence)));
         let transactions =
             (0..).zip(self.transactions(sequence)).map(move |(index, mut transaction)| {
                 if Some(index) == poison {
@@ -133,7 +130,12 @@ impl Rollup {
                 }
                 transaction
             });
-        Ok(Transactions::new(declaration.into_iter().chain(transactions))?)
+        let transactions = Transactions::new(transactions)?;
+        // A backend finds the work for itself.
+        if self.leaf_spread == 0.0 || self.group.system.as_str() != StandIn::NAME {
+            return Ok(transactions);
+        }
+        Ok(transactions.with_leaf_work(&self.leaf_work(sequence))?)
     }
 
     /// Its jobs' work, in scenario time, and its proofs' size.

@@ -87,3 +87,20 @@ fn each_fault_cuts_off_its_own_exact_share() {
     assert_eq!(cast.provers_cut_by(0, 0.25).len(), 10);
     assert_ne!(cast.provers_cut_by(0, 0.25), cast.provers_cut_by(1, 0.25));
 }
+
+#[test]
+fn a_drill_declares_the_leaf_work_that_a_simulation_draws() {
+    use coppice_proof::{Position, ProofSystem, StandIn};
+
+    let rollup = &Cast::draw(&crate::scenario::tests::shipped("uneven-leaves")).rollups[0];
+    let (terms, batch) = (rollup.registration(1, 0), rollup.batch(Sequence(3), None).unwrap());
+    let manifest = StandIn::default().describe(&terms.profile, terms.start, &batch).unwrap();
+    let declared: Vec<_> = (0..256).map(|index| manifest.work(Position::leaf(index))).collect();
+    assert_eq!(declared, rollup.leaf_work(Sequence(3)));
+
+    let leaves = (0..100).flat_map(|number| rollup.leaf_work(Sequence(number)));
+    let factors: Vec<_> = leaves.map(|work| work.0 as f64 / 10_000.0).collect();
+    let mean = factors.iter().sum::<f64>() / 25_600.0;
+    let variance = factors.iter().map(|it| (it - mean).powi(2)).sum::<f64>() / 25_600.0;
+    assert!((mean - 1.0).abs() < 0.02 && (variance.sqrt() - 0.5).abs() < 0.02, "{mean} {variance}");
+}

@@ -12,8 +12,15 @@ use coppice_proof::{
 
 use super::flaw::{Flaw, POISON};
 
-/// How long each job takes, and is declared to take. It is long enough to be cancelled.
+/// How long a merge or an empty leaf takes. It is long enough to be cancelled.
 const JOB_TIME: Work = Work(200);
+/// A leaf takes a millisecond more for each so many bytes of its input.
+const BYTES_PER_MILLISECOND: usize = 4 << 10;
+
+/// How long a job takes, and is declared to take.
+fn work(input_bytes: usize) -> Work {
+    Work(JOB_TIME.0 + (input_bytes / BYTES_PER_MILLISECOND) as u64)
+}
 
 /// A proof system called `example`, which takes no settings.
 #[derive(Debug)]
@@ -50,9 +57,14 @@ impl Example {
     }
 
     /// Takes a job's time over a `proof` that is already made.
-    fn hand_over(&self, proof: Bytes, cancelled: Cancelled<'_>) -> Result<Bytes, ProveError> {
+    fn hand_over(
+        &self,
+        proof: Bytes,
+        time: Work,
+        cancelled: Cancelled<'_>,
+    ) -> Result<Bytes, ProveError> {
         let began = Instant::now();
-        while began.elapsed() < Duration::from_millis(JOB_TIME.0) {
+        while began.elapsed() < Duration::from_millis(time.0) {
             if cancelled() {
                 match self.flaw() {
                     Some(Flaw::IgnoresCancel) => spin(),
@@ -102,6 +114,9 @@ impl ProofSystem for Example {
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
         let mut manifest = self.stand_in.describe(&self.inner(profile)?, start, transactions)?;
+        for index in 0..profile.depth.leaves() {
+            manifest.leaves[usize::from(index)].work = work(manifest.input_range(index).len());
+        }
         if self.flaw() == Some(Flaw::Fickle) {
             manifest.merge_work += Work(process::id().into());
         }
@@ -119,7 +134,7 @@ impl ProofSystem for Example {
         while self.flaw() == Some(Flaw::NeverFinishes) && is_poisoned && !cancelled() {
             thread::sleep(Duration::from_millis(5));
         }
-        let proof = self.hand_over(proof, cancelled)?;
+        let proof = self.hand_over(proof, work(input.len()), cancelled)?;
         if is_poisoned && self.flaw() == Some(Flaw::OutOfMemory) {
             return Err(ProveError::Unable("out of memory".into()));
         }
@@ -137,6 +152,7 @@ impl ProofSystem for Example {
         }
         self.hand_over(
             self.stand_in.merge(&self.inner_task(task)?, children, &|| false)?,
+            JOB_TIME,
             cancelled,
         )
     }
@@ -162,7 +178,12 @@ impl ProofSystem for Example {
         transactions: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
-        self.stand_in.check_final(&self.inner(profile)?, batch, start, transactions, proof)
+        let profile = self.inner(profile)?;
+        let mut manifest = self.stand_in.describe(&profile, start, transactions)?;
+        // Its time is spent waiting, so every seal has one difficulty, whatever the batch declares.
+        manifest.leaves.iter_mut().for_each(|leaf| leaf.work = JOB_TIME);
+        self.stand_in.check_seals(&profile, batch, &manifest, proof)?;
+        Ok(manifest.end())
     }
 }
 

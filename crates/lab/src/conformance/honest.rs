@@ -7,7 +7,9 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use coppice_backend::wire::{self, call::Kind};
-use coppice_proof::{Leaf, Position, ProofSystem, ProveError, Task, Transactions};
+use coppice_proof::{
+    CheckError, Depth, Leaf, Position, ProofSystem, ProveError, Task, Transactions,
+};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::specimen::Job;
@@ -68,6 +70,17 @@ pub(super) fn proves_an_empty_leaf(rig: &Rig, specimen: &Specimen) -> Result<()>
     let task = Task { statement, ..specimen.job(Position::leaf(0)).proof.task.clone() };
     rig.checker.check(&task, &rig.prover.prove_leaf(&task, &[], NEVER)?)?;
     Ok(())
+}
+
+/// An operator may give a batch a smaller tree than its rollup's. In the smallest, the leaf is the root.
+pub(super) fn proves_or_refuses_one_leaf(rig: &Rig, specimen: &Specimen) -> Result<()> {
+    let profile = specimen.profile.with_depth(Depth::new(0).expect("one leaf is a tree"));
+    match rig.checker.validate(&profile) {
+        Err(CheckError::Rejected(_)) => return Ok(()),
+        answer => answer?,
+    }
+    let single = Transactions::new(specimen.transactions.iter().take(1))?;
+    accepts_the_final_proof(rig, &Specimen::prove_under(rig, profile, single)?)
 }
 
 pub(super) fn accepts_the_final_proof(rig: &Rig, specimen: &Specimen) -> Result<()> {

@@ -57,6 +57,7 @@ const TESTS: &[(&str, Test)] = &[
     ("checks a proof alike every time, many at once", honest::checks_alike),
     ("proves a leaf without transactions", honest::proves_an_empty_leaf),
     ("accepts the final proof", honest::accepts_the_final_proof),
+    ("proves a tree of one leaf, or refuses its profile", honest::proves_or_refuses_one_leaf),
     ("rejects each job's proof for every other job", forgeries::other_jobs),
     ("rejects the final proof for any other batch", forgeries::other_batches),
     ("rejects a final proof that is not whole", forgeries::partial_finals),

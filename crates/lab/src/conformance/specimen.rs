@@ -29,20 +29,29 @@ pub(super) struct Job {
 }
 
 impl Specimen {
-    /// Proves the jobs of each level all at once.
+    /// Proves the kit's batch in a tree of four leaves.
     pub(super) fn prove(rig: &Rig) -> Result<Self> {
-        let (settings, transactions) =
-            (rig.options.settings.clone(), rig.options.transactions.clone());
+        let settings = rig.options.settings.clone();
         let profile = Profile { system: rig.checker.name(), depth: DEPTH, settings };
         rig.checker.validate(&profile).context("its profile is refused; try other --settings")?;
+        Self::prove_under(rig, profile, rig.options.transactions.clone())
+    }
+
+    /// Proves the jobs of each level all at once.
+    pub(super) fn prove_under(
+        rig: &Rig,
+        profile: Profile,
+        transactions: Transactions,
+    ) -> Result<Self> {
+        let depth = profile.depth;
         let manifest = rig.checker.describe(&profile, rig.options.start, &transactions);
         let manifest =
             manifest.context("the batch cannot be described; try other --transactions")?;
         let batch = BatchId::new("conformance".parse()?, Sequence(7));
         let mut specimen = Self { profile, batch, transactions, manifest, jobs: Vec::new() };
 
-        for level in 0..=DEPTH.get() {
-            let positions = DEPTH.positions().filter(|position| position.level == level);
+        for level in 0..=depth.get() {
+            let positions = depth.positions().filter(|position| position.level == level);
             let jobs: Result<Vec<_>> = thread::scope(|scope| {
                 let specimen = &specimen;
                 let begin = |at| scope.spawn(move || specimen.work(rig, specimen.task(at)));
@@ -88,12 +97,12 @@ impl Specimen {
     }
 
     pub(super) fn job(&self, position: Position) -> &Job {
-        &self.jobs[slot(position)]
+        &self.jobs[self.slot(position)]
     }
 
     /// A leaf, a merge of leaves, and the root.
     pub(super) fn one_of_each_level(&self) -> impl Iterator<Item = &Job> {
-        (0..=DEPTH.get()).map(|level| self.job(Position { level, index: 0 }))
+        (0..=self.profile.depth.get()).map(|level| self.job(Position { level, index: 0 }))
     }
 
     pub(super) fn final_proof(&self, rig: &Rig) -> Result<Bytes, CheckError> {
@@ -124,12 +133,13 @@ impl Specimen {
                 self.manifest.merge_statement(left, right).expect("one manifest's statements chain")
             }
         };
-        let prover = Address(std::array::from_fn(|byte| (0xa0 + 7 * byte + slot(position)) as u8));
+        let prover =
+            Address(std::array::from_fn(|byte| (0xa0 + 7 * byte + self.slot(position)) as u8));
         let children = children.map(|pair| pair.map(|job| job.id));
         Task { profile: self.profile.clone(), statement, children, prover }
     }
-}
 
-fn slot(position: Position) -> usize {
-    DEPTH.slot(position).expect("the kit asks only for jobs of its own tree")
+    fn slot(&self, position: Position) -> usize {
+        self.profile.depth.slot(position).expect("the kit asks only for jobs of its own tree")
+    }
 }

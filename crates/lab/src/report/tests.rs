@@ -77,6 +77,7 @@ fn admission(number: u64) -> Admission {
         start: state,
         end: state,
         rewind: None,
+        depth: coppice_proof::Depth::FULL,
     }
 }
 

@@ -162,7 +162,9 @@ impl Scenario {
     pub fn patience(&self) -> Duration {
         let heaviest = self.rollups.iter().map(|group| group.weight).fold(0.0, f64::max);
         let slowest = self.provers.iter().map(|group| group.speed[0]).fold(1.0, f64::min);
-        let longest_job = self.work.leaf.max(self.work.merge).mul_f64(heaviest / slowest);
+        // With the factor of 40 below, this is over 5 standard deviations up the lognormal's tail.
+        let long_leaf = self.work.leaf.mul_f64((1.0 + self.work.leaf_spread).powi(2));
+        let longest_job = long_leaf.max(self.work.merge).mul_f64(heaviest / slowest);
         let absences = self.provers.iter().map(|group| group.downtime).max().unwrap_or_default();
         Duration::from_mins(10) + 40 * longest_job + 10 * absences
     }

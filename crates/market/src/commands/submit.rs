@@ -1,7 +1,7 @@
 //! An operator submits a sealed batch.
 
 use coppice_proof::{
-    Address, BatchId, Position, Profile, RollupName, StandInSettings, State, Work,
+    Address, BatchId, Depth, Position, Profile, RollupName, StandInSettings, State, Work,
 };
 
 use crate::batch::Batch;
@@ -28,7 +28,7 @@ impl Market {
         &self,
         signed: &Signed<Submission>,
     ) -> Result<Preview<BatchTask>, Refusal> {
-        let Submission { batch: id, data, rewind, .. } = signed.request;
+        let Submission { batch: id, data, rewind, depth, .. } = signed.request;
         let rollup = self.find_own_rollup(signed, id.rollup)?;
         if rollup.has_passed(id) {
             let batch = rollup.find_batch(id).ok_or(Refusal::Forgotten)?;
@@ -46,6 +46,7 @@ impl Market {
         if data.size > self.rules.max_batch_bytes {
             return Err(Refusal::TooLarge { size: data.size, limit: self.rules.max_batch_bytes });
         }
+        let profile = profile_of_batch(&rollup.registration.profile, depth)?;
         let limit = rollup.registration.backlog_limit;
         if rollup.backlog() >= u64::from(limit) {
             let oldest = self.time_to_final(BatchId { sequence: rollup.next_final, ..id });
@@ -53,15 +54,11 @@ impl Market {
                 oldest.unwrap_or(self.rules.lease_allowance).max(self.rules.reading_interval);
             return Err(Refusal::BacklogFull { limit, retry_after });
         }
-        let profile = &rollup.registration.profile;
-        let settings = StandInSettings::of(profile).ok();
+        let settings = StandInSettings::of(&profile).ok();
         let registered_work = |position| settings.map_or(Work(0), |it| it.work(position));
-        self.check_fees(signed.account, profile, registered_work, data.size)?;
+        self.check_fees(signed.account, &profile, registered_work, data.size)?;
         self.check_space(Space::Ample)?;
-        Ok(Preview::Vet(BatchTask {
-            profile: rollup.registration.profile.clone(),
-            start: start_of_next_batch(rollup, rewind)?,
-        }))
+        Ok(Preview::Vet(BatchTask { profile, start: start_of_next_batch(rollup, rewind)? }))
     }
 
     /// The rollup, if the request is signed by its operator or by its operator's hot key.
@@ -136,6 +133,7 @@ impl Market {
             start,
             end,
             rewind,
+            depth: profile.depth,
         };
         let transaction_count = manifest.transaction_count;
         let record = BatchRecord {
@@ -160,6 +158,15 @@ impl Market {
         self.enqueue_leaves(id);
         Ok(Receipt::Admitted(admission))
     }
+}
+
+fn profile_of_batch(registered: &Profile, depth: Option<Depth>) -> Result<Profile, Refusal> {
+    let depth = depth.unwrap_or(registered.depth);
+    if depth > registered.depth {
+        let most = registered.depth.get().into();
+        return Err(Refusal::OutOfRange { name: "the batch's depth", least: 0, most });
+    }
+    Ok(registered.with_depth(depth))
 }
 
 /// The end state of a final batch is in history, so the verdicts vouch for it: see [`Rewind`].

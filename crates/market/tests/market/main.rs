@@ -18,6 +18,7 @@ mod sabotage;
 mod space;
 mod storms;
 mod systems;
+mod uneven;
 mod verdicts;
 mod workload;
 mod world;

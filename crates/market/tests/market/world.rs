@@ -208,7 +208,7 @@ impl World {
         Vetted {
             signed: signed(
                 OPERATOR,
-                Submission { batch, data, sealed_at: self.market.now(), rewind: None },
+                Submission { batch, data, sealed_at: self.market.now(), rewind: None, depth: None },
             ),
             finding: BatchFinding { profile, manifest },
             verdicts: self.verdicts(),

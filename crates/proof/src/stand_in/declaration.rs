@@ -5,14 +5,19 @@
 //! Stack sequencer starts each block with one. The work is then a function of the batch's bytes:
 //! the operator's signature covers it, and whoever has the transactions can check the final proof.
 
-use crate::{CheckError, Depth, Transactions, Work};
+use crate::{CheckError, Depth, InvalidTransactions, Transactions, Work};
 
 /// What a declaration starts with. A postcard list of each leaf's work in milliseconds follows.
 const PREFIX: &[u8] = b"coppice stand-in leaf work\0";
 
-/// The transaction that, as the first of a batch, gives its leaves this work, from the left.
-pub fn leaf_work_declaration(leaves: &[Work]) -> Vec<u8> {
-    postcard::to_extend(leaves, PREFIX.to_vec()).expect("a list of integers has an encoding")
+impl Transactions {
+    /// These transactions after one more, which gives a stand-in batch's `leaves` their work, from
+    /// the left. Submit the result, and check the final proof against it too.
+    pub fn with_leaf_work(&self, leaves: &[Work]) -> Result<Self, InvalidTransactions> {
+        let declaration = postcard::to_extend(leaves, PREFIX.to_vec());
+        let declaration = declaration.expect("a list of integers has an encoding");
+        Self::new([&declaration[..]].into_iter().chain(self.iter()))
+    }
 }
 
 /// The work that a batch declares for the leaves of a tree of `depth`, if it has a declaration.

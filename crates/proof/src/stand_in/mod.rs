@@ -22,7 +22,6 @@ mod settings;
 use bytes::Bytes;
 
 use declaration::declared_leaf_work;
-pub use declaration::leaf_work_declaration;
 pub use puzzle::calibrate;
 use puzzle::{Puzzle, SEAL_BYTES, Seal};
 pub use settings::{StandInConfig, StandInSettings};
@@ -56,6 +55,40 @@ impl StandIn {
         proof[..SEAL_BYTES].copy_from_slice(&seal);
         padding(puzzle.id(&seal)).fill(&mut proof[SEAL_BYTES..]);
         Ok(proof.into())
+    }
+
+    /// Checks a final proof against the checker's own `manifest`, which must fit the profile's tree.
+    pub fn check_seals(
+        &self,
+        profile: &Profile,
+        batch: BatchId,
+        manifest: &Manifest,
+        proof: &[u8],
+    ) -> Result<(), CheckError> {
+        let depth = profile.depth;
+        if proof.len() != depth.jobs() * SEAL_BYTES {
+            return Err(wrong_length(proof.len(), depth.jobs() * SEAL_BYTES));
+        }
+        let seals: &[Seal] = proof.as_chunks().0;
+        let mut proved: Vec<(Statement, ProofId)> = Vec::with_capacity(depth.jobs());
+        for (position, seal) in depth.positions().zip(seals) {
+            let proved_at = |child| proved[depth.slot(child).expect("a child is in the tree")];
+            let (statement, children) = match position.children().map(|pair| pair.map(proved_at)) {
+                None => (manifest.leaf_statement(batch, position.index), None),
+                Some([(left, left_id), (right, right_id)]) => (
+                    Statement::merge(&left, &right).expect("one manifest's statements chain"),
+                    Some([left_id, right_id]),
+                ),
+            };
+            let prover = puzzle::prover(seal);
+            let profile = profile.for_job(manifest, position);
+            let settings = self.config.admit(&profile)?;
+            let task = Task { profile, statement, children, prover };
+            let id = self.puzzle(&task, &settings).check(seal);
+            let id = id.map_err(|flaw| CheckError::Rejected(format!("job {position}: {flaw}")))?;
+            proved.push((statement, id));
+        }
+        Ok(())
     }
 
     fn puzzle(&self, task: &Task, settings: &StandInSettings) -> Puzzle {
@@ -153,31 +186,8 @@ impl ProofSystem for StandIn {
         transactions: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
-        self.config.admit(profile)?;
-        let depth = profile.depth;
-        if proof.len() != depth.jobs() * SEAL_BYTES {
-            return Err(wrong_length(proof.len(), depth.jobs() * SEAL_BYTES));
-        }
         let manifest = self.describe(profile, start, transactions)?;
-        let seals: &[Seal] = proof.as_chunks().0;
-        let mut proved: Vec<(Statement, ProofId)> = Vec::with_capacity(depth.jobs());
-        for (position, seal) in depth.positions().zip(seals) {
-            let proved_at = |child| proved[depth.slot(child).expect("a child is in the tree")];
-            let (statement, children) = match position.children().map(|pair| pair.map(proved_at)) {
-                None => (manifest.leaf_statement(batch, position.index), None),
-                Some([(left, left_id), (right, right_id)]) => (
-                    Statement::merge(&left, &right).expect("one manifest's statements chain"),
-                    Some([left_id, right_id]),
-                ),
-            };
-            let prover = puzzle::prover(seal);
-            let profile = profile.for_job(&manifest, position);
-            let settings = StandInSettings::of(&profile)?;
-            let task = Task { profile, statement, children, prover };
-            let id = self.puzzle(&task, &settings).check(seal);
-            let id = id.map_err(|flaw| CheckError::Rejected(format!("job {position}: {flaw}")))?;
-            proved.push((statement, id));
-        }
+        self.check_seals(profile, batch, &manifest, proof)?;
         Ok(manifest.end())
     }
 }

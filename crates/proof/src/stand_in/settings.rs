@@ -60,7 +60,7 @@ fn at_most(what: &str, value: u64, limit: u64, unit: &str) -> Result<(), CheckEr
 /// What a rollup's [`Settings`] mean to the stand-in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StandInSettings {
-    /// What one leaf takes to prove, unless its batch [declares](crate::leaf_work_declaration) it.
+    /// What one leaf takes to prove, unless its batch [declares](crate::Transactions::with_leaf_work) it.
     pub leaf_work: Work,
     /// What one merge takes to prove.
     pub merge_work: Work,

@@ -4,3 +4,4 @@ mod final_proofs;
 mod forgeries;
 mod settings;
 mod tree;
+mod uneven;

@@ -48,8 +48,15 @@ impl Tree {
     }
 
     pub(crate) fn prove(profile: Profile, batch: BatchId, transactions: &[String]) -> Self {
+        Self::prove_encoded(profile, batch, Transactions::new(transactions).expect("a valid batch"))
+    }
+
+    pub(crate) fn prove_encoded(
+        profile: Profile,
+        batch: BatchId,
+        transactions: Transactions,
+    ) -> Self {
         let system = StandIn::default();
-        let transactions = Transactions::new(transactions).expect("a valid batch");
         let manifest = system.describe(&profile, START, &transactions).expect("a valid profile");
         let mut tree = Self { profile, batch, transactions, manifest, proofs: Vec::new() };
         for position in tree.profile.depth.positions() {
@@ -61,7 +68,8 @@ impl Tree {
 
     fn prove_job(&self, position: Position) -> Result<Proof, ProveError> {
         let system = StandIn::default();
-        let (profile, prover) = (self.profile.clone(), Address([position.index as u8; 20]));
+        let (profile, prover) =
+            (self.profile.for_job(&self.manifest, position), Address([position.index as u8; 20]));
         let Some(children) = position.children() else {
             let statement = self.manifest.leaf_statement(self.batch, position.index);
             let task = Task { profile, statement, children: None, prover };

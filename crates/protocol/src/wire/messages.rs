@@ -44,11 +44,11 @@ structs! {
     RollupEvent { cursor, time, change, batch }
 
     // batch.proto
-    Submission { batch, data, sealed_at, rewind }
+    Submission { batch, data, sealed_at, rewind, depth }
     Rewind { after, state }
     Abandon { rollup, from, epoch }
     AbandonReceipt { next, count, refund, reserved }
-    Admission { batch, admitted_at, deadline, fee, handling_fee, start, end, rewind }
+    Admission { batch, admitted_at, deadline, fee, handling_fee, start, end, rewind, depth }
     BatchRecord as Batch {
         admission, data, transaction_count, sealed_at, late, finality, abandonment, failing
     }

@@ -226,7 +226,9 @@ fn prove(
         (JobInputs::Leaf(input), None) => system.prove_leaf(task, input, cancelled),
         (JobInputs::Merge(children), Some(accepted)) => {
             for (Proof { task: child, bytes }, accepted) in children.iter().zip(accepted) {
-                if child.profile != task.profile || system.check(child, bytes)? != accepted {
+                if !child.profile.shares_batch_with(&task.profile)
+                    || system.check(child, bytes)? != accepted
+                {
                     return Err(CheckError::rejected("a child is not the accepted proof").into());
                 }
             }

@@ -12,13 +12,16 @@ fn solved(task: Task) -> Proof {
 
 /// The root of a tree with two leaves, and those leaves' accepted proofs.
 fn merge() -> (Task, [Proof; 2]) {
+    merge_of(&Transactions::new(["one", "two"]).unwrap())
+}
+
+fn merge_of(transactions: &Transactions) -> (Task, [Proof; 2]) {
     let system = StandIn::default();
     let profile = StandInSettings::new(Work(1), Work(1)).profile(Depth::new(1).unwrap());
     let batch = BatchId::new("kestrel".parse().unwrap(), Sequence(0));
-    let transactions = Transactions::new(["one", "two"]).unwrap();
-    let manifest = system.describe(&profile, State(Digest::ZERO), &transactions).unwrap();
-    let task = |statement, children| Task {
-        profile: profile.clone(),
+    let manifest = system.describe(&profile, State(Digest::ZERO), transactions).unwrap();
+    let task = |statement: Statement, children| Task {
+        profile: profile.for_job(&manifest, statement.job.position),
         statement,
         children,
         prover: Address::ZERO,
@@ -38,6 +41,13 @@ fn accepted_children_are_merged() {
     let (task, children) = merge();
     let proof = attempt_merge(&task, children).unwrap();
     assert!(StandIn::default().check(&task, &proof).is_ok());
+}
+
+#[test]
+fn children_of_uneven_work_are_merged() {
+    let transactions = Transactions::new(["one"]).unwrap().with_leaf_work(&[Work(7), Work(3_000)]);
+    let (task, children) = merge_of(&transactions.unwrap());
+    attempt_merge(&task, children).unwrap();
 }
 
 #[test]

@@ -9,11 +9,14 @@ use super::Qualm;
 
 /// The quickest of this many counts, so that one outage in the middle of a job is not held against it.
 const SAMPLES: usize = 3;
+/// A sample predicts a job of at most this many times its work. Scaling a sample up also scales its
+/// fixed costs, such as fetching the input, which can be nearly all of a small leaf's time.
+const MAX_EXTRAPOLATION: u64 = 4;
 const MAX_KINDS: usize = 1_024;
 /// After this many passes on a kind of job, whatever slowed the machine may be over.
 const PASSES_TO_FORGET: u32 = 8;
 
-/// A rollup, and whether the job is a leaf. Jobs of one kind take alike, whatever work they declare.
+/// A rollup, and whether the job is a leaf. Jobs of one kind take a like time per unit of work.
 type Kind = (RollupName, bool);
 
 #[derive(Default)]
@@ -58,11 +61,13 @@ impl Speed {
     }
 
     fn expect(&self, job: &Assignment) -> Option<Span> {
-        let Some(experience) = self.kinds.get(&kind(job)) else {
+        let samples = self.kinds.get(&kind(job)).into_iter().flat_map(|it| &it.latest);
+        let comparable =
+            samples.filter(|(work, _)| job.work.0 <= work.0.saturating_mul(MAX_EXTRAPOLATION));
+        comparable.map(|(work, took)| took.scaled(job.work.0, work.0)).min().or_else(|| {
             let pace = self.calibrated.get(&job.task.profile.system)?;
-            return Some(Span((job.work.0 as f64 * pace) as u64));
-        };
-        experience.latest.iter().map(|(work, took)| took.scaled(job.work.0, work.0)).min()
+            Some(Span((job.work.0 as f64 * pace) as u64))
+        })
     }
 }
 

@@ -98,6 +98,15 @@ fn it_takes_three_slow_jobs_to_stop_and_then_it_tries_again() {
 }
 
 #[test]
+fn the_fixed_costs_of_small_leaves_do_not_rule_out_a_large_one() {
+    let mut story = Story::new(Caution::default());
+    assert!(story.takes(0));
+    story.wins_after(0, 20);
+    let large = Assignment { work: Work(6_000), time_allowed: Span(18_000), ..offer(1) };
+    assert_eq!(story.prudence.weigh(&large, story.now), Ok(()));
+}
+
+#[test]
 fn a_gateway_that_names_impossible_sums_does_not_stop_the_daemon() {
     let (mut story, most) = (Story::new(Caution::default()), Amount(u64::MAX));
     for index in 0..2 {

@@ -161,8 +161,13 @@ pub(super) async fn submit_unpaid(plot: &Plot, victim: &Member) -> Result<()> {
     }
     let data = Transactions::new(["unpaid"])?.bytes().clone();
     let batch = BatchId::new(rollup, Sequence(0));
-    let submission =
-        Submission { batch, data: Blob::of(&data), sealed_at: Timestamp(0), rewind: None };
+    let submission = Submission {
+        batch,
+        data: Blob::of(&data),
+        sealed_at: Timestamp(0),
+        rewind: None,
+        depth: None,
+    };
     let pieces = [BatchPiece::Request(sign(plot, &pauper, submission)), BatchPiece::Chunk(data)];
     let upload = pieces.map(|piece| frame(&Wire::<proto::BatchPiece>::to_wire(piece)));
     let upload = Bytes::from(upload.concat());

@@ -144,6 +144,7 @@ mod tests {
             start: state,
             end: state,
             rewind: None,
+            depth: coppice_proof::Depth::FULL,
         };
         let record = BatchRecord {
             failing: None,

@@ -46,7 +46,7 @@ pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Ou
     let rewound = admission.rewind.map(|it| format!(" The batch {}.", progress::rewound_to(it)));
     let rewound = rewound.unwrap_or_default();
     let text = format!(
-        "Wrote {size} bytes to {file}.{rewound} To check it offline, with your file for TRANSACTIONS:\n\n  {verify}"
+        "Wrote {size} bytes to {file}.{rewound} To check it offline, with your file for TRANSACTIONS and any --work-per-leaf that you gave:\n\n  {verify}"
     );
     output.print(&json!({ "batch": batch, "proof": file, "bytes": size, "verify": verify }), text);
     Ok(())

@@ -3,15 +3,15 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use coppice_client::{Client, Signer};
+use coppice_client::{BatchOptions, Client, Signer};
 use coppice_market::{Admission, BatchRecord, RefusalCode, Rewind, Span, Timestamp};
-use coppice_proof::{BatchId, BatchQuery, Epoch, RollupName, Sequence, Transactions};
+use coppice_proof::{BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, Transactions};
 use serde::Serialize;
 
 use super::terms::Terms;
 use super::{progress, proof};
 use crate::failure::{Failure, Outcome};
-use crate::options::{BackendOptions, Format, SignerOptions};
+use crate::options::{BackendOptions, Format, LeafWorkOptions, SignerOptions};
 use crate::output::Output;
 use crate::runtime::unless_stopped;
 use crate::shell;
@@ -25,6 +25,7 @@ Examples:
   seq 1000 > transactions.txt
   coppice batch submit --wait transactions.txt
   coppice batch submit --rollup demo --sequence 7 --format hex signed.txt --json
+  coppice batch submit --depth 2 --work-per-leaf 1s,9s,2s,500ms --wait transactions.txt
   coppice batch submit --rewind-to 4 after-the-reorganisation.txt";
 
 #[derive(clap::Args)]
@@ -49,6 +50,11 @@ pub(crate) struct Arguments {
     /// registration. The batch still takes the next number [default: where the last batch ends]
     #[arg(long, value_name = "N|start", value_parser = parse_target)]
     rewind_to: Option<Target>,
+    /// Give this batch a smaller tree, of 2^N leaves, and pay for that alone [default: the rollup's]
+    #[arg(long, value_name = "N")]
+    depth: Option<Depth>,
+    #[command(flatten)]
+    leaf_work: LeafWorkOptions,
     /// When the window started, in UTC, such as 2030-01-31T12:00:00Z. A time in the future counts
     /// as now [default: now]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -89,7 +95,14 @@ struct Proved {
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let transactions = arguments.format.read(&arguments.file)?;
     let signer = arguments.signing.signer()?;
-    let admission = submit(&arguments, &signer, &transactions).await?;
+    let rollup = match arguments.rollup {
+        Some(rollup) => rollup,
+        None => only_rollup(&signer).await?,
+    };
+    let registered = signer.client().rollup(rollup).await?.registration.profile;
+    let profile = registered.with_depth(arguments.depth.unwrap_or(registered.depth));
+    let transactions = arguments.leaf_work.declare(&profile, transactions)?;
+    let admission = submit(&arguments, &signer, rollup, &transactions).await?;
 
     let Admission { batch, fee, handling_fee, admitted_at, deadline, .. } = admission;
     if deadline <= admitted_at {
@@ -141,12 +154,9 @@ async fn rewind(client: &Client, rollup: RollupName, Target(after): Target) -> O
 async fn submit(
     arguments: &Arguments,
     signer: &Signer,
+    rollup: RollupName,
     transactions: &Transactions,
 ) -> Outcome<Admission> {
-    let rollup = match arguments.rollup {
-        Some(rollup) => rollup,
-        None => only_rollup(signer).await?,
-    };
     let sealed = arguments.sealed_at.unwrap_or_else(SystemTime::now);
     let since_epoch = sealed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     let sealed_at = Timestamp(0) + Span::from(since_epoch);
@@ -155,6 +165,7 @@ async fn submit(
         Some(target) => Some(rewind(signer.client(), rollup, target).await?),
         None => None,
     };
+    let options = BatchOptions { rewind, depth: arguments.depth };
 
     let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
     loop {
@@ -170,7 +181,7 @@ async fn submit(
             None => next.epoch,
         };
         match signer
-            .submit_from(rewind, BatchId { rollup, sequence, epoch }, transactions, sealed_at)
+            .submit_with(options, BatchId { rollup, sequence, epoch }, transactions, sealed_at)
             .await
         {
             Err(error) if error.is(RefusalCode::BatchConflict) && clashes_left > 0 => {
@@ -221,7 +232,8 @@ async fn collect(
         "and has NOT been checked here, since no --backend was given"
     };
 
-    let verify = terms.command(&arguments.backends, &path, &arguments.file, arguments.format);
+    let verify = terms.command(&arguments.backends, &path, &arguments.file, arguments.format)
+        + &arguments.leaf_work.flag();
     let proof = path.display().to_string();
     let text = format!(
         "{batch} is final. Its proof is in {proof}, {finding}.\n\

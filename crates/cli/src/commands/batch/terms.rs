@@ -42,9 +42,10 @@ impl Standard {
 impl Terms {
     /// The terms on which the network says that it accepted `batch`.
     pub(super) async fn ask(client: &Client, batch: BatchId) -> Outcome<Self> {
-        let profile = client.rollup(batch.rollup).await?.registration.profile;
-        let standard = Standard::of(&*client.genesis().await?, &profile);
         let admission = client.batch(batch).await?.record.admission;
+        let profile =
+            client.rollup(batch.rollup).await?.registration.profile.with_depth(admission.depth);
+        let standard = Standard::of(&*client.genesis().await?, &profile);
         let previous = match admission.rewind.and(batch.sequence.0.checked_sub(1)) {
             Some(number) => {
                 let before = BatchQuery::latest(batch.rollup, Sequence(number));
@@ -70,10 +71,10 @@ impl Terms {
             CheckError::Rejected(reason) => {
                 let message = format!(
                     "this is no proof of {batch} with these transactions: {reason}\n\
-                     If they are the right ones, check --start, and that the rollup registered \
-                     with {}.\n\
+                     If they are the right ones, check --start and --work-per-leaf, and that the \
+                     batch was proved with {}.\n\
                      After an abandon, name the batch as ROLLUP/NUMBER@EPOCH. `coppice batch \
-                     status` shows that name, and whether the batch rewound to an earlier state.",
+                     status` shows that name, the depth, and whether the batch rewound.",
                     ProfileOptions::flags(profile)
                 );
                 Failure::new(Exit::Failed, "bad_proof", message)

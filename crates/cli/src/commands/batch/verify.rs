@@ -9,13 +9,13 @@ use serde_json::json;
 use super::terms::{Standard, Terms};
 use crate::failure::Outcome;
 use crate::files;
-use crate::options::{BackendOptions, Format, ProfileOptions};
+use crate::options::{BackendOptions, Format, LeafWorkOptions, ProfileOptions};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
 This asks no coordinator, and believes nothing that the proof says of itself: the transactions, the
 starting state and the difficulty are all yours to give. `batch submit --wait` and `batch proof`
-print the whole command.
+print the whole command. --depth is the batch's own, and --work-per-leaf is as it was submitted.
 
 Examples:
   coppice batch verify demo/0 --proof demo-0.proof --transactions transactions.txt \\
@@ -58,6 +58,8 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     profile: ProfileOptions,
     #[command(flatten)]
+    leaf_work: LeafWorkOptions,
+    #[command(flatten)]
     backends: BackendOptions,
 }
 
@@ -70,7 +72,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
         (.., identity) => Standard::Identity(identity.expect("clap asks for one of the three")),
     };
     let proof = files::read(proof)?;
-    let transactions = format.read(transactions)?;
+    let transactions = arguments.leaf_work.declare(&profile, format.read(transactions)?)?;
     let terms = Terms { batch: *batch, profile, start: *start, previous: *previous, standard };
     let end = terms.check(&arguments.backends, &transactions, &proof)?;
 

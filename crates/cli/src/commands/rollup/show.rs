@@ -58,7 +58,7 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         .field("epoch", format!("{}, counting its abandons", view.epoch))
         .field("state", view.state);
     if let Some(fee) = fee {
-        table.field("fee", format!("{fee} a batch; what provers do not earn is refunded"));
+        table.field("fee", format!("{fee} a batch of the registered tree and work; what provers do not earn is refunded"));
     }
     let (least_handling_fee, storage_price) =
         (genesis.rules.handling_fee(profile, 0), genesis.rules.storage_price);

@@ -76,6 +76,20 @@ fn each_prover_does_its_own_system_and_anybody_verifies_offline() {
 }
 
 #[test]
+fn a_backend_gives_each_leaf_its_own_work_and_proves_a_smaller_tree() {
+    let network = Network::with_backend(1, &[]);
+    let (operator, _prover) = (operator(&network), Prover::start(&network, ""));
+    // The example takes 200 ms for a job, and 1 ms more for each 4 KiB of a leaf's input.
+    operator.write("batch.txt", format!("short\n{}\n", "x".repeat(100 << 12)));
+    assert_eq!(prove(&operator, "real")["admission"]["fee"], (200 + 300 + 200) * 3 / 2);
+    let single = prove(&operator, "real --depth 0");
+    assert_eq!(single["admission"]["fee"], 300 * 3 / 2);
+    operator.run(single["verify"].as_str().unwrap());
+    let declared = "coppice batch submit --rollup real --work-per-leaf 1s,2s batch.txt";
+    operator.fails(declared, BAD_INPUT, "bad_leaf_work");
+}
+
+#[test]
 fn a_batch_whose_work_turns_out_too_dear_is_refused_and_not_stored() {
     let network = Network::with_backend(1, &[("registration_fee", 9_999_070)]);
     let operator = network.newcomer();

@@ -21,7 +21,7 @@ fn failures(flaw: &str, flags: &str, program: &str) -> String {
 #[test]
 fn the_example_passes_every_test() {
     let report = User::new().run("coppice backend test coppice backend example");
-    assert!(report.ends_with("All 30 tests passed."), "{report}");
+    assert!(report.ends_with("All 31 tests passed."), "{report}");
     assert_eq!(report.matches("rejects the forgery").count(), 14);
 }
 

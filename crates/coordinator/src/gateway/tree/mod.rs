@@ -73,8 +73,8 @@ impl Reads {
     }
 
     async fn find_tree(&self, query: BatchQuery) -> Result<(BatchId, Depth), ApiError> {
-        let depth = self.rollup(query.rollup).await?.registration.profile.depth;
-        Ok((self.accepted_batch(query).await?.record.admission.batch, depth))
+        let admission = self.batch(query).await?.record.admission;
+        Ok((admission.batch, admission.depth))
     }
 
     /// A page of one job's offers and leases.

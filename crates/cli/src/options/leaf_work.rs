@@ -1,0 +1,51 @@
+//! Each leaf's own work. Submitting states it, and verifying states it again.
+
+use coppice_market::Span;
+use coppice_proof::{Profile, StandIn, Transactions, Work};
+
+use super::parse_span;
+use crate::failure::{Failure, Outcome};
+
+#[derive(clap::Args)]
+pub(crate) struct LeafWorkOptions {
+    /// What each of the stand-in's leaves takes, from the left, such as 1s,9s,2s,500ms. It goes into
+    /// the batch as one more transaction, the first [default: the rollup's --leaf-work for each]
+    #[arg(long, value_name = "TIMES", value_delimiter = ',', value_parser = parse_span)]
+    work_per_leaf: Vec<Span>,
+}
+
+impl LeafWorkOptions {
+    /// The batch that `transactions` make under the batch's own `profile`.
+    pub(crate) fn declare(
+        &self,
+        profile: &Profile,
+        transactions: Transactions,
+    ) -> Outcome<Transactions> {
+        let (given, leaves) = (self.work_per_leaf.len(), usize::from(profile.depth.leaves()));
+        let trouble = if given == 0 {
+            return Ok(transactions);
+        } else if profile.system.as_str() != StandIn::NAME {
+            format!("{} finds each leaf's work itself; leave out --work-per-leaf", profile.system)
+        } else if given != leaves {
+            format!(
+                "--work-per-leaf has {given} times, and the tree has {leaves} leaves; check --depth"
+            )
+        } else {
+            let work: Vec<_> = self.work_per_leaf.iter().map(|time| Work(time.0)).collect();
+            return transactions
+                .with_leaf_work(&work)
+                .map_err(|it| Failure::bad_input("too_large", it));
+        };
+        Err(Failure::bad_input("bad_leaf_work", trouble))
+    }
+
+    /// The flag that spells these options, after a space, or nothing.
+    pub(crate) fn flag(&self) -> String {
+        let times: Vec<_> = self.work_per_leaf.iter().map(|time| format!("{}ms", time.0)).collect();
+        if times.is_empty() {
+            String::new()
+        } else {
+            format!(" --work-per-leaf {}", times.join(","))
+        }
+    }
+}
