@@ -15,7 +15,8 @@ async fn main() -> anyhow::Result<()> {
 
     let profile = StandInSettings::new(Work(1_000), Work(500)).profile(Depth::try_from(3)?);
     let (mut state, window) = (State(Digest::ZERO), Span::seconds(600));
-    let terms = Registration { name, profile, start: state, window, backlog_limit: 1 };
+    let terms =
+        Registration { name, profile, start: state, window, backlog_limit: 1, thrifty: false };
     let mut operator = Operator::register(signer, terms).await?;
 
     let mut lines = std::io::stdin().lines().peekable();

@@ -14,7 +14,7 @@ use syn::visit_mut::{self, VisitMut};
 use syn::{Attribute, Ident, Item, PathSegment, Visibility};
 
 const FILE: &str = "crates/coordinator/src/layout.rs";
-const CRATES: [&str; 5] = ["coordinator", "consensus", "protocol", "market", "proof"];
+const CRATES: [&str; 6] = ["coordinator", "consensus", "protocol", "market", "scheduler", "proof"];
 /// What is encoded whole, by crate and name. Every other stored type is a part of one of these.
 const ROOTS: [(&str, &str); 7] = [
     ("market", "Market"),

@@ -104,7 +104,10 @@ impl Signer {
         loop {
             let prover = self.client.prover(self.account).await?;
             let serial = prover.map_or(0, |prover| prover.announcement_serial).saturating_add(1);
-            match self.send(Announcement { serial, slots, systems: systems.clone() }).await {
+            match self
+                .send(Announcement { serial, slots, systems: systems.clone(), machine: None })
+                .await
+            {
                 Err(error) if error.is(RefusalCode::StaleAnnouncement) && clashes < MAX_CLASHES => {
                     clashes += 1;
                 }

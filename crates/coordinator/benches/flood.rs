@@ -94,6 +94,7 @@ async fn populate(cluster: &Cluster, waits: &Arc<Waits>) -> Result<JoinSet<Resul
         start: State(Digest::ZERO),
         window: Span::seconds(600),
         backlog_limit: 2,
+        thrifty: false,
     };
     let mut operator = Operator::register(cluster.signer().await, registration).await?;
     let transactions = Transactions::new((0..256).map(|number| format!("payment {number}")))?;

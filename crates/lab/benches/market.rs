@@ -96,14 +96,21 @@ impl World {
         world.tick();
         for prover in addresses {
             world.order(prover, Instruction::Stake(Amount(1 << 30)));
-            let announcement = Announcement { serial: 1, slots: 1, systems: vec![system()] };
+            let announcement =
+                Announcement { serial: 1, slots: 1, systems: vec![system()], machine: None };
             world.apply(Command::Announce(signed(prover, announcement)));
         }
         for number in 0..provers / PROVERS_PER_ROLLUP {
             let name = format!("rollup-{number}").parse().expect("a valid name");
             let (start, window) = (State(Digest::ZERO), Span::seconds(600));
-            let terms =
-                Registration { name, profile: profile(), start, window, backlog_limit: 10_000 };
+            let terms = Registration {
+                name,
+                profile: profile(),
+                start,
+                window,
+                backlog_limit: 10_000,
+                thrifty: false,
+            };
             world.order(OPERATOR, Instruction::Register(terms));
             world.rollups.push(name);
             (0..backlog).for_each(|_| world.seal(name));

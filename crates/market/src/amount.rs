@@ -3,7 +3,7 @@
 use derive_more::{Add, AddAssign, Display, FromStr, Sub, SubAssign, Sum};
 use serde::{Deserialize, Serialize};
 
-use crate::time::scale;
+use coppice_proof::scale;
 
 /// An amount of the network's money, in its smallest unit.
 ///

@@ -1,11 +1,11 @@
 //! One batch's tree of jobs.
 
-use coppice_proof::{Address, BatchId, Depth, Manifest, Position, Profile, Statement, Task, Work};
+use coppice_proof::{Address, BatchId, Depth, Manifest, Position, Profile, Statement, Task};
+use coppice_scheduler::BatchWork;
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{Lease, Phase};
-use crate::schedule::{Aim, Length};
-use crate::{AcceptedProof, BatchRecord, Blob, Child, Inputs, LeaseTime};
+use crate::{AcceptedProof, BatchRecord, Blob, Child, Inputs, LeaseTime, Rules, Span};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -16,11 +16,6 @@ pub(crate) struct Batch {
     pub open_leases: u32,
     /// How many of its jobs are not proved yet.
     pub jobs_left: u32,
-    /// The work of the jobs that are not proved yet.
-    pub work_left: Work,
-    /// The work of all its jobs.
-    pub work: Work,
-    pub aim: Aim,
     /// When it was abandoned, on the clock on which its leases expire.
     pub abandoned_at: Option<LeaseTime>,
     jobs: Vec<Job>,
@@ -39,38 +34,13 @@ pub(crate) struct Contest {
     /// Those that have not ended, oldest first.
     pub leases: Vec<Lease>,
     pub next_attempt: u32,
-    pub expiries: u32,
-    /// How often it has let a slow prover go by, in the hope of a faster one.
-    pub passes: u8,
-    /// The latest few provers that forged it or let it expire.
-    failed: Vec<Address>,
     /// How often it has been given back.
     pub reports: u32,
-    /// It is not offered before this. Only a failing job of a late batch has to wait.
-    pub retry_at: LeaseTime,
     /// This job's entry among the market's alarms.
     pub alarm: Option<LeaseTime>,
 }
 
-const MAX_FAILED: usize = 8;
-
 impl Contest {
-    pub(crate) fn note_failure(&mut self, prover: Address) {
-        if self.failed.len() == MAX_FAILED {
-            self.failed.remove(0);
-        }
-        self.failed.push(prover);
-    }
-
-    /// How many attempts have gone wrong, or look as if they have.
-    pub(crate) fn failures(&self) -> usize {
-        self.failed.len() + self.leases.iter().filter(|lease| lease.is_doubtful()).count()
-    }
-
-    pub(crate) fn was_failed_by(&self, prover: Address) -> bool {
-        self.failed.contains(&prover)
-    }
-
     pub(crate) fn find(&self, attempt: u32) -> Option<&Lease> {
         self.leases.iter().find(|lease| lease.attempt == attempt)
     }
@@ -85,30 +55,21 @@ impl Contest {
         self.leases.iter().filter(|lease| lease.phase.takes_a_slot())
     }
 
-    /// Those that there is no reason to doubt.
-    pub(crate) fn trusted(&self) -> impl Iterator<Item = &Lease> {
-        self.active().filter(|lease| !lease.is_doubtful())
-    }
-
-    /// Whether `prover` is already answerable for this job.
-    pub(crate) fn involves(&self, prover: Address) -> bool {
+    /// Whether the machine is already answerable for this job.
+    pub(crate) fn involves(&self, prover: Address, machine: u16) -> bool {
         let may_deliver = |phase| !matches!(phase, Phase::Lapsed | Phase::GivenBack { .. });
-        self.leases.iter().any(|lease| lease.prover == prover && may_deliver(lease.phase))
+        let mut own = self.leases.iter().filter(|it| (it.prover, it.machine) == (prover, machine));
+        own.any(|lease| may_deliver(lease.phase))
     }
 }
 
 impl Batch {
     pub(crate) fn new(record: BatchRecord, profile: Profile, manifest: Manifest) -> Batch {
-        let works = profile.depth.positions().map(|position| manifest.work(position).0);
-        let work = Work(works.fold(0, u64::saturating_add));
         Batch {
             record,
             open_leases: 0,
             jobs_left: profile.depth.jobs() as u32,
-            aim: Aim::default(),
             abandoned_at: None,
-            work,
-            work_left: work,
             jobs: vec![Job::default(); profile.depth.jobs()],
             profile,
             manifest,
@@ -123,8 +84,11 @@ impl Batch {
         self.profile.depth
     }
 
-    pub(crate) fn leaf_length(&self) -> Length {
-        Length::of(self.manifest.work(Position::leaf(0)))
+    /// The declared work of its jobs, as the scheduler wants it.
+    pub(crate) fn work(&self, rules: &Rules) -> BatchWork {
+        let time = |position| rules.time_for(self.manifest.work(position)).max(Span(1));
+        let leaves = (0..self.depth().leaves()).map(Position::leaf).map(time).collect();
+        BatchWork { leaves, merge: time(Position::leaf(0).parent()) }
     }
 
     pub(crate) fn contest(&self, position: Position) -> Option<&Contest> {
@@ -145,7 +109,6 @@ impl Batch {
         let earlier = self.job_mut(position).proved.replace(Box::new((statement, proof)));
         assert!(earlier.is_none(), "a job is won once");
         self.jobs_left -= 1;
-        self.work_left = Work(self.work_left.0.saturating_sub(self.manifest.work(position).0));
     }
 
     /// Whether the job is unproved, and its batch is still to become final.

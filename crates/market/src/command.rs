@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, BatchId, Depth, Digest, Epoch, Profile, RollupName, Sequence, State, SystemName,
+    Address, BatchId, Depth, Digest, Epoch, MachineName, Profile, RollupName, Sequence, State, SystemName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,17 +103,21 @@ pub struct Registration {
     pub window: Span,
     /// The most batches that may be accepted and not yet final.
     pub backlog_limit: u32,
+    /// Whether it wants its deadlines met at the least cost, and not the soonest finality.
+    pub thrifty: bool,
 }
 
-/// A prover's capacity. Announcing also lifts the pause that follows a lapsed offer.
+/// One machine's capacity. Announcing also lifts the pause that follows a lapsed offer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Announcement {
-    /// Must grow from one announcement to the next, so that an old one cannot be replayed.
+    /// Must grow from one of the machine's announcements to the next, so that an old one cannot be replayed.
     pub serial: u64,
     /// How many jobs it can hold at once, counting those that it holds now. Zero stops offers.
     pub slots: u32,
     /// The proof systems that it runs.
     pub systems: Vec<SystemName>,
+    /// Which of the prover's machines it is. A prover with one machine needs no name for it.
+    pub machine: Option<MachineName>,
 }
 
 /// A prover's promise to deliver the job that it was offered.

@@ -7,7 +7,7 @@ use coppice_proof::{Address, JobId};
 
 use crate::batch::Batch;
 use crate::lease::{Lease, Phase};
-use crate::prover::Prover;
+use crate::provers::Prover;
 use crate::{Amount, LeaseId, Market, Pot};
 
 impl Market {
@@ -16,13 +16,11 @@ impl Market {
     pub fn assert_consistent(&self) {
         let batches = || self.rollups.batches();
         let mut held: BTreeMap<Address, Vec<_>> = BTreeMap::new();
-        let (mut alarms, mut waiting) = (BTreeSet::new(), 0);
-        let mut timely_leaves = Vec::new();
+        let mut alarms = BTreeSet::new();
         for batch in batches() {
             let mut open_leases = 0;
             for job in batch.depth().positions().map(|position| batch.id().job(position)) {
                 self.assert_not_forgotten(batch, job);
-                waiting += u64::from(self.queue.contains(job));
                 let Some(contest) = batch.contest(job.position) else { continue };
                 alarms.extend(contest.alarm.map(|at| (at, job)));
                 open_leases += contest.leases.len();
@@ -30,9 +28,6 @@ impl Market {
                     assert!(contest.alarm.is_some(), "nothing will ever end a lease on {job}");
                     let id = LeaseId { job, attempt: lease.attempt };
                     held.entry(lease.prover).or_default().push((id, lease));
-                    if job.position.is_leaf() && lease.is_timely() {
-                        timely_leaves.push((batch.profile.system, batch.leaf_length()));
-                    }
                 }
             }
             assert!(batch.most_rewards_owed() <= self.ledger.amount(Pot::Escrow(batch.id())));
@@ -41,32 +36,34 @@ impl Market {
         }
         assert_eq!(self.alarms, alarms);
         self.ledger.assert_consistent();
-        self.queue.assert_consistent(waiting, timely_leaves);
+        self.scheduler.assert_consistent();
+        self.provers.assert_consistent();
 
         let pending = batches().map(|it| it.record).filter(|it| it.is_open() && !it.late);
         let deadlines = pending.map(|record| (record.admission.deadline, record.admission.batch));
         assert_eq!(self.deadlines, deadlines.collect());
 
-        self.fleet.assert_consistent(|address, prover| {
+        for (address, prover) in self.provers.starting_at(Address::ZERO) {
             self.assert_holds(address, prover, &held.remove(&address).unwrap_or_default());
-        });
+        }
         assert!(held.is_empty(), "a lease has no prover");
     }
 
-    /// A job that needs a proof is waiting for a prover or for an alarm, and no other job waits.
+    /// The scheduler remembers every job that needs a proof, and no other job waits.
     fn assert_not_forgotten(&self, batch: &Batch, job: JobId) {
-        let has_alarm = batch.contest(job.position).is_some_and(|contest| contest.alarm.is_some());
         if batch.is_ready(job.position) && batch.needs_proof(job.position) {
-            assert!(self.queue.contains(job) || has_alarm, "{job} has been forgotten");
+            assert!(self.scheduler.remembers(job), "{job} has been forgotten");
         } else {
-            assert!(!self.queue.contains(job), "{job} needs no prover");
+            assert!(!self.scheduler.is_waiting(job), "{job} needs no prover");
         }
     }
 
     fn assert_holds(&self, address: Address, prover: &Prover, leases: &[(LeaseId, &Lease)]) {
-        let busy = leases.iter().filter(|(_, lease)| lease.phase.takes_a_slot());
-        assert_eq!(prover.busy_slots as usize, busy.clone().count());
-        assert_eq!(prover.overdue_slots as usize, busy.filter(|(_, lease)| lease.overdue).count());
+        for index in prover.indexes() {
+            let busy =
+                leases.iter().filter(|(_, it)| it.machine == index && it.phase.takes_a_slot());
+            assert_eq!(prover.machine(index).busy_slots as usize, busy.count());
+        }
         assert_eq!(prover.bonds, leases.iter().map(|(id, _)| *id).collect());
         assert_eq!(prover.bonded, leases.iter().map(|(_, lease)| lease.bond).sum::<Amount>());
         assert!(prover.bonded <= self.ledger.amount(Pot::Stake(address)), "a bond is not covered");
@@ -77,7 +74,7 @@ impl Market {
             assert_eq!(career.stuck_leases as usize, stuck.count());
         }
         let kept = leases.iter().filter(|it| !matches!(it.1.phase, Phase::GivenBack { .. }));
-        let jobs: BTreeSet<_> = kept.clone().map(|(id, _)| id.job).collect();
-        assert_eq!(jobs.len(), kept.count(), "{address} holds one job twice");
+        let jobs: BTreeSet<_> = kept.clone().map(|(id, lease)| (id.job, lease.machine)).collect();
+        assert_eq!(jobs.len(), kept.count(), "a machine of {address} holds one job twice");
     }
 }

@@ -54,6 +54,7 @@ impl Market {
         } else {
             self.rollups.get_mut(id.rollup).batches.remove(&id.sequence);
         }
+        self.scheduler.remove_batch(id);
         self.events.push(Event::Closed(id));
     }
 

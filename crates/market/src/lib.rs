@@ -29,7 +29,8 @@
 //! - Out: a `receipt` or a `refusal` for the sender, and an `event` for everybody. What is over goes
 //!   to history as `settled`, and `read` gives a `view` of what is not.
 //! - `lease/` takes a lease from its offer to its end, and `finality` a batch.
-//! - `schedule/` decides which job goes to which prover, and when a job is raced.
+//! - `provers/` knows who may be offered a job. Which job, and when, is for the `coppice_scheduler` crate
+//!   to propose, and `lease/offer.rs` checks each proposal.
 //! - `panel/` finds out whether a job that provers give back can be proved at all.
 //! - `backpressure/` keeps offers and slashes in step with the coordinators' checks.
 //! - `ledger/` holds the money, `clock/` the time, and `membership/` the coordinators.
@@ -50,16 +51,14 @@ mod ledger;
 mod market;
 mod membership;
 mod panel;
-mod prover;
+mod provers;
 mod read;
 mod receipt;
 mod refusal;
 mod risk;
 mod rollup;
 mod rules;
-mod schedule;
 mod settled;
-mod time;
 mod verdict;
 mod view;
 
@@ -67,21 +66,21 @@ pub use amount::Amount;
 pub use backpressure::{Space, Workload};
 pub use clock::{MAX_CLOCK_SKEW, MonotonicClock};
 pub use command::*;
+pub use coppice_proof::{InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};
+pub use coppice_scheduler::{Params, Policy};
 pub use event::*;
 pub use genesis::{Genesis, GenesisError};
 pub use lease::assignment::*;
-pub use lease::id::*;
 pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use ledger::entry::{Entry, Pot, Reason};
 pub use market::Market;
 pub use membership::*;
+pub use provers::{MachineReport, Outlook, Performance, ProverPage, ProverReport, ProverSummary};
 pub use receipt::{AbandonReceipt, Admission, Receipt};
 pub use refusal::{Refusal, RefusalCode};
 pub use risk::AtRiskPage;
 pub use rollup::look_of;
-pub use rules::{BatchFees, Policy, Rules};
-pub use schedule::{Outlook, Performance, ProverPage, ProverReport, ProverSummary};
+pub use rules::{BatchFees, Rules};
 pub use settled::*;
-pub use time::{LeaseTime, MonotonicTime, Span, Timestamp};
 pub use verdict::*;
 pub use view::*;

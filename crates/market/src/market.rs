@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_proof::{Address, BatchId, JobId, SystemName};
+use coppice_scheduler::{Network, Scheduler};
 use serde::{Deserialize, Serialize};
 
 use crate::account::Account;
@@ -10,8 +11,8 @@ use crate::backpressure::{Checkers, Congestion, Pacer, Presence};
 use crate::clock::Clock;
 use crate::ledger::Ledger;
 use crate::panel::Panels;
+use crate::provers::Provers;
 use crate::rollup::Rollups;
-use crate::schedule::{Fleet, Queue};
 use crate::{
     Amount, Command, Event, Genesis, LeaseTime, Membership, Pot, Reason, Receipt, Refusal, Rules,
     Timestamp,
@@ -28,8 +29,8 @@ pub struct Market {
     pub(crate) ledger: Ledger,
     pub(crate) accounts: BTreeMap<Address, Account>,
     pub(crate) rollups: Rollups,
-    pub(crate) fleet: Fleet,
-    pub(crate) queue: Queue,
+    pub(crate) provers: Provers,
+    pub(crate) scheduler: Scheduler,
     pub(crate) panels: Panels,
     pub(crate) congestion: Congestion,
     pub(crate) pacer: Pacer,
@@ -53,6 +54,9 @@ impl Market {
     pub fn new(genesis: &Genesis, events: &mut Vec<Event>) -> Market {
         genesis.validate().expect("the caller has validated the genesis");
         let membership = Membership::founded_by(genesis.coordinators.clone());
+        let Rules { scheduler, policy, reading_interval: tick, lease_allowance, .. } =
+            genesis.rules;
+        let network = Network { policy, tick, lease_allowance };
         let mut market = Market {
             rules: genesis.rules.clone(),
             systems: genesis.systems.clone(),
@@ -62,8 +66,8 @@ impl Market {
             ledger: Ledger::default(),
             accounts: BTreeMap::new(),
             rollups: Rollups::default(),
-            fleet: Fleet::new(genesis.systems.iter().copied()),
-            queue: Queue::default(),
+            provers: Provers::default(),
+            scheduler: Scheduler::new(scheduler, network, genesis.systems.iter().copied()),
             panels: Panels::default(),
             congestion: Congestion::default(),
             pacer: Pacer::default(),

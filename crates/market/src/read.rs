@@ -1,9 +1,12 @@
 //! Questions that change nothing.
 
-use coppice_proof::{Address, BatchId, JobId, RollupName, Sequence};
+use std::collections::BTreeSet;
+
+use coppice_proof::{Address, BatchId, JobId, MachineName, RollupName, Sequence};
 
 use crate::batch::Batch;
 use crate::lease::Phase;
+use crate::provers::Prover;
 use crate::rollup::Rollup;
 use crate::{
     AccountView, Assignment, BatchView, Blob, CoordinatorView, Headroom, Inputs, LeaseId,
@@ -53,25 +56,42 @@ impl Market {
             next_nonce: account.next_nonce,
             balance: self.ledger.amount(Pot::Balance(address)),
             stake: self.ledger.amount(Pot::Stake(address)),
-            bonded: self.bonded(address),
+            bonded: self.provers.bonded(address),
             unbonding: self.ledger.amount(Pot::Unbonding(address)),
             withdrawable_at: self.clock.date(account.withdrawable_at, account.withdrawable_date),
             hot_key: account.hot_key,
         }
     }
 
-    /// A prover, if it has ever announced itself.
+    /// A prover, if it has ever announced itself, with the sum of its machines' slots and the best
+    /// of their standings.
     pub fn prover(&self, address: Address) -> Option<ProverView> {
-        let prover = self.fleet.find(address)?;
-        Some(ProverView {
-            announcement_serial: prover.announced.map_or(0, |(serial, _)| serial),
-            slots: prover.slots,
-            systems: prover.systems.clone(),
-            standing: prover.standing(),
+        let prover = self.provers.find(address)?;
+        Some(self.view_of(prover, &Vec::from_iter(prover.indexes())))
+    }
+
+    /// A prover as one of its machines sees it: only that machine's slots, standing and assignments.
+    pub fn machine(&self, address: Address, name: Option<MachineName>) -> Option<ProverView> {
+        let prover = self.provers.find(address)?;
+        Some(self.view_of(prover, prover.index_of(name).as_slice()))
+    }
+
+    fn view_of(&self, prover: &Prover, indexes: &[u16]) -> ProverView {
+        let machines = || indexes.iter().map(|&index| prover.machine(index));
+        let is_own = |id: &&LeaseId| {
+            self.find_lease(**id).is_ok_and(|it| indexes.binary_search(&it.1.machine).is_ok())
+        };
+        let bonds = || prover.bonds.iter().filter(is_own).copied();
+        let serials = machines().map(|machine| machine.announced.0).chain(prover.replaced_serial);
+        ProverView {
+            announcement_serial: serials.max().unwrap_or(0),
+            slots: machines().map(|machine| machine.slots).sum(),
+            systems: Vec::from_iter(BTreeSet::from_iter(machines().flat_map(|it| it.systems()))),
+            standing: prover.best_standing(indexes.iter().copied()),
             tally: prover.tally,
-            assignments: prover.bonds.iter().filter_map(|&id| self.assignment(id)).collect(),
-            waiting_bonds: prover.bonds.iter().filter_map(|&id| self.waiting_bond(id)).collect(),
-        })
+            assignments: bonds().filter_map(|id| self.assignment(id)).collect(),
+            waiting_bonds: bonds().filter_map(|id| self.waiting_bond(id)).collect(),
+        }
     }
 
     /// How many of a rollup's batches have a job that is failing.
@@ -121,7 +141,7 @@ impl Market {
     /// A batch's progress. Once it has been closed, only history knows it.
     pub fn batch(&self, id: BatchId) -> Option<BatchView> {
         let batch = self.rollups.find_batch(id)?;
-        let time_left = batch.record.is_open().then(|| self.time_to_final(id)).flatten();
+        let time_left = batch.record.is_open().then(|| self.scheduler.time_to_final(id)).flatten();
         let estimate = time_left.map(|span| self.now() + span);
         Some(BatchView { record: batch.record, levels: progress(batch), estimate })
     }
@@ -145,12 +165,12 @@ impl Market {
 
     /// The fleet against the load.
     pub fn headroom(&self) -> Headroom {
-        let fleet = self.fleet.totals();
+        let fleet = self.provers.totals();
         Headroom {
             provers: fleet.provers,
             slots: fleet.slots,
             busy_slots: fleet.busy_slots,
-            waiting_jobs: self.queue.jobs_waiting(),
+            waiting_jobs: self.systems.iter().map(|&it| self.scheduler.waiting_jobs(it)).sum(),
             open_batches: self.rollups.iter().map(Rollup::backlog).sum(),
         }
     }

@@ -22,6 +22,8 @@ pub enum Refusal {
     NonceConflict { nonce: u64 },
     #[error("a later announcement has been applied; use a serial above {latest}")]
     StaleAnnouncement { latest: u64 },
+    #[error("the prover has {limit} machines at work; stop one, or use another account")]
+    TooManyMachines { limit: usize },
     #[error("{name} must be between {least} and {most}; change it and send again")]
     OutOfRange { name: &'static str, least: u64, most: u64 },
 

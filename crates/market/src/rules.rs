@@ -2,24 +2,8 @@
 
 use coppice_proof::{Manifest, Position, Profile, Work};
 use serde::{Deserialize, Serialize};
-use strum::{Display, EnumString};
 
-use crate::{Amount, Span};
-
-/// When the market gives a job to more than one prover.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Display, EnumString)]
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum Policy {
-    /// As soon as its lease is overdue or its batch cannot afford to wait and see.
-    #[default]
-    Race,
-    /// Only after its lease has expired.
-    Timeout,
-    /// Always: every job is leased twice.
-    Duplicate,
-}
+use crate::{Amount, Params, Policy, Span};
 
 /// What the genesis file fixes about the market.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +50,8 @@ pub struct Rules {
     pub verdict_lifetime: Span,
     /// How long unbonded stake stays within reach of a slash.
     pub unbonding_delay: Span,
+    /// The scheduler's numbers.
+    pub scheduler: Params,
 }
 
 impl Default for Rules {
@@ -91,6 +77,7 @@ impl Default for Rules {
             slash_delay: Span::seconds(10),
             verdict_lifetime: Span::seconds(60),
             unbonding_delay: Span::seconds(120),
+            scheduler: Params::DEFAULT,
         }
     }
 }
@@ -129,6 +116,7 @@ impl Rules {
             slash_delay: divide(self.slash_delay, 2_000),
             verdict_lifetime: divide(self.verdict_lifetime, 10_000),
             unbonding_delay: divide(self.unbonding_delay, 1),
+            scheduler: self.scheduler.sped_up(factor),
             ..self
         }
     }
@@ -148,6 +136,12 @@ impl Rules {
         self.check_burst().scaled(6, 1)
     }
 
+    /// The least time from a claim to expiry, whatever the scheduler asks for. Where expiry is the
+    /// only rescue, it has to come sooner.
+    pub fn least_time_allowed(&self) -> Span {
+        self.lease_allowance.scaled(1, if self.policy == Policy::Race { 1 } else { 10 })
+    }
+
     /// How long the reference prover takes over `work`.
     pub fn time_for(&self, work: Work) -> Span {
         Span(work.0).scaled(1, self.speedup.into())
@@ -158,7 +152,7 @@ impl Rules {
         self.price.scaled(work.max(LEAST_BILLED).0, 1_000).max(Amount(1))
     }
 
-    /// What a job pays on top of its reward, if it goes to a prover that was kept in reserve.
+    /// What a job pays on top of its reward, if it is offered as a race, which it will probably lose.
     pub fn premium(&self, work: Work) -> Amount {
         self.reward(work).scaled(1, PREMIUM_DIVISOR)
     }

@@ -113,6 +113,11 @@ name! {
 }
 
 name! {
+    /// What a prover calls one of its machines.
+    MachineName
+}
+
+name! {
     /// A proof system's name, by which a rollup chooses it.
     SystemName
 }

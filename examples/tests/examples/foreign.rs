@@ -53,7 +53,7 @@ async fn python_checks_a_real_slash_and_turns_away_an_impostor() -> Result<()> {
     forger.order(Instruction::Stake(cluster.genesis().rules.minimum_stake)).await?;
     forger.announce(1, vec![profile.system]).await?;
     let (name, start, window) = ("kestrel".parse()?, State(Digest::ZERO), Span::seconds(3_600));
-    let terms = Registration { name, profile, start, window, backlog_limit: 1 };
+    let terms = Registration { name, profile, start, window, backlog_limit: 1, thrifty: false };
     let mut operator = Operator::register(cluster.signer().await, terms).await?;
     operator.submit(&Transactions::new(["alice pays bob"])?).await?;
 

@@ -170,6 +170,7 @@ fn vectors() -> Result<Value> {
         offered_at: LeaseTime(4_000),
         time_allowed: Span(10_300),
         expires_at: Some(LeaseTime(14_310)),
+        machine: None,
     };
     let sealed_at = Timestamp(1_800_000_000_000);
     let cause = FailureCause::OutOfMemory;

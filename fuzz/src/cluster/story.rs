@@ -87,6 +87,7 @@ impl Story {
             start: State(Digest::ZERO),
             window: Span::seconds(36_000),
             backlog_limit: 1,
+            thrifty: false,
         };
         self.open_account(node, &operator, Instruction::Register(registration)).await;
 
@@ -121,7 +122,7 @@ impl Story {
 
     async fn announce(&mut self, node: &Node, prover: &Key, serial: u64, slots: u32) {
         let systems = node.genesis().systems().names().collect();
-        self.send(node, prover, Announcement { serial, slots, systems }).await;
+        self.send(node, prover, Announcement { serial, slots, systems, machine: None }).await;
     }
 
     async fn take_a_job(&mut self, node: &Node, prover: &Key) -> Option<Assignment> {

@@ -74,7 +74,12 @@ impl Clients {
 
     pub(super) fn announcement(&self, prover: Address, slots: u32) -> Announcement {
         let latest = self.market().prover(prover).map_or(0, |view| view.announcement_serial);
-        Announcement { serial: latest.saturating_add(1), slots, systems: systems().into() }
+        Announcement {
+            serial: latest.saturating_add(1),
+            slots,
+            systems: systems().into(),
+            machine: None,
+        }
     }
 
     pub(super) fn join(&mut self, prover: Address, stake: Amount, slots: u32) {

@@ -146,6 +146,7 @@ impl Clients {
             start: State(Digest::ZERO),
             window: Span(dice.or_edge(window, 16)),
             backlog_limit: dice.or_edge(3, 16).min(4) as u32,
+            thrifty: false,
         };
         let order = self.order(anyone(dice), Instruction::Register(registration));
         self.referee.apply(Command::Order(order));

@@ -51,6 +51,7 @@ impl Network {
             start: State(Digest::ZERO),
             window: Span::seconds(3_600),
             backlog_limit: 1,
+            thrifty: false,
         };
         let mut operator = Operator::register(cluster.signer().await, registration).await.unwrap();
         operator.submit(&payments()).await.unwrap();

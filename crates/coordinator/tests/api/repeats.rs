@@ -69,8 +69,12 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
     let transfer = owner.sign(Order { nonce: 2, instruction }).await?;
     transcript.add(&scene, Request::Plain(transfer)).await?;
 
-    let announcement =
-        Announcement { serial: 9, slots: 1, systems: vec![kestrel().profile.system] };
+    let announcement = Announcement {
+        serial: 9,
+        slots: 1,
+        systems: vec![kestrel().profile.system],
+        machine: None,
+    };
     transcript.add(&scene, Request::Plain(by_prover(announcement.into()).await?)).await?;
 
     let data = transactions("first").bytes().clone();

@@ -39,6 +39,7 @@ pub(crate) fn kestrel() -> Registration {
         start: START,
         window: Span::seconds(3_600),
         backlog_limit: 2,
+        thrifty: false,
     }
 }
 

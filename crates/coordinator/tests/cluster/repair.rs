@@ -125,6 +125,7 @@ async fn an_abandoned_batch_outlives_every_disk_that_first_held_it() {
         start: State(Digest::ZERO),
         window: Span::seconds(600),
         backlog_limit: 1,
+        thrifty: false,
     };
     let mut operator = Operator::register(signer.clone(), registration).await.unwrap();
     let transactions = Transactions::new(["alice pays bob"]).unwrap();

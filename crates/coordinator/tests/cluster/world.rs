@@ -34,6 +34,7 @@ impl World {
             start: START,
             window: Span::seconds(600),
             backlog_limit: 100,
+            thrifty: false,
         };
         let operator = Operator::register(follower(cluster).await, registration).await.unwrap();
         World {

@@ -48,6 +48,7 @@ async fn register(owner: &Signer, name: &str, depth: u8, work: Work) -> Operator
         start: State(Digest::ZERO),
         window: Span::seconds(3_600),
         backlog_limit: 10,
+        thrifty: false,
     };
     Operator::register(owner.clone(), registration).await.unwrap()
 }

@@ -34,6 +34,7 @@ impl Operator {
             start: State(Digest::ZERO),
             window: Span::seconds(36_000),
             backlog_limit: 100,
+            thrifty: false,
         };
         stage.open_account(&key, Instruction::Register(registration)).await;
         Operator { key, batch: BatchId::new(rollup, Sequence(0)) }

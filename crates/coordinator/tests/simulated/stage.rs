@@ -154,6 +154,7 @@ impl Stage {
             start: State(Digest::ZERO),
             window: Span::seconds(36_000),
             backlog_limit: 1,
+            thrifty: false,
         };
         stage.open_account(&stage.operator, Instruction::Register(registration)).await;
         stage
@@ -267,7 +268,7 @@ impl Stage {
         let prover = Key::from_seed(name.as_bytes());
         self.open_account(&prover, Instruction::Stake(FUNDS)).await;
         let systems = self.nodes[0].genesis().market().systems.into_iter().collect();
-        self.send(&prover, Announcement { serial: 1, slots, systems }).await;
+        self.send(&prover, Announcement { serial: 1, slots, systems, machine: None }).await;
         prover
     }
 

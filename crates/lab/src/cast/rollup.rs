@@ -157,6 +157,7 @@ impl Rollup {
             start: State(Digest::ZERO),
             window: (self.group.window / speedup).into(),
             backlog_limit: self.group.backlog_limit,
+            thrifty: !self.group.hurry,
         }
     }
 

@@ -41,6 +41,9 @@ pub struct RollupGroup {
     /// Multiplies proving times, and so the fee.
     #[serde(default = "one")]
     pub weight: f64,
+    /// Whether its operator wants the soonest finality, or else its deadlines at the least cost.
+    #[serde(default = "yes")]
+    pub hurry: bool,
     /// The chance per batch that one leaf fails, halfway, on every prover.
     #[serde(default)]
     pub poison: f64,
@@ -143,4 +146,8 @@ fn full() -> Depth {
 
 fn root_level() -> u8 {
     Depth::FULL.get()
+}
+
+fn yes() -> bool {
+    true
 }

@@ -91,7 +91,7 @@ impl World<'_> {
         let prover = &mut self.provers[number];
         prover.announcements += 1;
         let (serial, slots) = (prover.announcements, self.cast.provers[number].group.slots.into());
-        let announcement = Announcement { serial, slots, systems: vec![stand_in()] };
+        let announcement = Announcement { serial, slots, systems: vec![stand_in()], machine: None };
         let command = Command::Announce(signed(prover.account, serial, announcement));
         // A prover that the rules turn away just gets no offers.
         self.apply(command).ok();

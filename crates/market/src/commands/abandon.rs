@@ -56,11 +56,14 @@ impl Market {
 
     fn abandon_batch(&mut self, id: BatchId) -> BatchRecord {
         self.panels.close(id);
+        self.scheduler.stop_batch(id);
         for position in self.rollups.batch(id).depth().positions() {
             self.void_waiting_slashes(id.job(position), |_, _| true);
             self.withdraw_offers(id, position);
+            if self.rollups.batch(id).contest(position).is_some() {
+                self.set_alarm(id.job(position));
+            }
         }
-        self.dequeue_jobs(id);
 
         let reserved = self.rollups.batch(id).most_rewards_owed();
         let refund = self.refund_all_but(id, reserved);

@@ -1,5 +1,6 @@
-//! A prover says how many jobs it can hold, and of which proof systems.
+//! A prover says how many jobs one of its machines can hold, and of which proof systems.
 
+use crate::provers::MAX_MACHINES;
 use crate::{Announcement, Market, Pot, Preview, Receipt, Refusal, Signed, Space};
 
 /// How far a serial may leap past the last one, or past the time in milliseconds. Unbounded, a stolen
@@ -13,25 +14,31 @@ impl Market {
         signed: &Signed<Announcement>,
     ) -> Result<Preview<()>, Refusal> {
         self.may_work(signed.account, signed.signer)?;
-        let Announcement { serial, slots, systems } = &signed.request;
-        let announced = self.fleet.find(signed.account).and_then(|prover| prover.announced);
-        match announced {
-            Some((_, digest)) if digest == signed.digest => {
-                return Ok(Preview::Answered(Receipt::Applied));
+        let Announcement { serial, slots, systems, machine } = &signed.request;
+        let latest = match self.provers.find(signed.account) {
+            Some(prover) => {
+                match prover.index_of(*machine).map(|it| prover.machine(it).announced) {
+                    Some((_, digest)) if digest == signed.digest => {
+                        return Ok(Preview::Answered(Receipt::Applied));
+                    }
+                    Some((latest, _)) => Some(latest),
+                    None if prover.vacancy().is_some() => prover.replaced_serial,
+                    None => return Err(Refusal::TooManyMachines { limit: MAX_MACHINES }),
+                }
             }
-            Some((latest, _)) if *serial <= latest => {
-                return Err(Refusal::StaleAnnouncement { latest });
-            }
-            Some(_) => {}
             None => {
                 let needed = self.rules.minimum_stake;
                 let available = self.ledger.amount(Pot::Stake(signed.account));
                 if available < needed {
                     return Err(Refusal::InsufficientStake { needed, available });
                 }
+                None
             }
+        };
+        if let Some(latest) = latest.filter(|latest| serial <= latest) {
+            return Err(Refusal::StaleAnnouncement { latest });
         }
-        let reached = announced.map_or(0, |(latest, _)| latest).max(self.clock.high_water().0);
+        let reached = latest.unwrap_or(0).max(self.clock.high_water().0);
         Refusal::check_range("the serial", *serial, 0, reached.saturating_add(MAX_SERIAL_LEAP))?;
         Refusal::check_range("slots", (*slots).into(), 0, self.rules.max_slots.into())?;
         // It leaves no history, but costs nothing, and a flood of them would lengthen the log.
@@ -46,18 +53,8 @@ impl Market {
         if let Preview::Answered(receipt) = self.preview_announcement(&signed)? {
             return Ok(receipt);
         }
-        let Announcement { serial, slots, mut systems } = signed.request;
-        systems.sort_unstable();
-        systems.dedup();
-        let now = self.clock.lease_time();
-        self.update_prover(signed.account, |prover| {
-            if prover.announced.is_none() {
-                prover.joined_at = now;
-            }
-            prover.announced = Some((serial, signed.digest));
-            prover.slots = slots;
-            prover.take_up(systems);
-            prover.paused_by = None;
+        self.update_prover(signed.account, |prover, scheduler| {
+            Some(prover.announce(signed.request, signed.digest, scheduler))
         });
         Ok(Receipt::Applied)
     }

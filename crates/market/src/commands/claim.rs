@@ -4,6 +4,7 @@
 //! partition has nothing to rush.
 
 use coppice_proof::Address;
+use coppice_scheduler::LeaseEvent;
 
 use crate::lease::Phase;
 use crate::{Claim, Event, LeaseId, LeaseOutcome, Market, Preview, Receipt, Refusal, Signed, Term};
@@ -13,14 +14,14 @@ impl Market {
     pub fn preview_claim(&self, signed: &Signed<Claim>) -> Result<Preview<()>, Refusal> {
         self.may_work(signed.account, signed.signer)?;
         let id = signed.request.lease;
-        let pauses =
-            || self.fleet.find(signed.account).is_some_and(|prover| prover.paused_by == Some(id));
         match self.find_own_lease(signed.request, signed.account) {
             Ok((_, lease)) => Ok(match lease.phase.term() {
                 Some(term) => Preview::Answered(Receipt::Leased { expires_at: term.expires_at }),
                 None => Preview::Vet(()),
             }),
-            Err(Refusal::Forgotten) if pauses() => Ok(Preview::Vet(())),
+            Err(Refusal::Forgotten) if self.paused_by(id, signed.account).is_some() => {
+                Ok(Preview::Vet(()))
+            }
             Err(refusal) => Err(refusal),
         }
     }
@@ -30,35 +31,45 @@ impl Market {
             return Ok(receipt);
         }
         let (id, prover) = (signed.request.lease, signed.account);
-        let phase = self.find_lease(id).ok().map(|(_, lease)| lease.phase);
-        if phase != Some(Phase::Offered) {
-            // However late, a claim shows that the prover is there.
-            self.update_prover(prover, |prover| prover.paused_by = None);
-            if phase.is_none() {
-                return Ok(Receipt::NotNeeded);
-            }
-            if !self.accepts_late_claim(id, prover) {
-                self.learn_from_any_claim(id);
+        let found = self.find_lease(id).ok().map(|(_, lease)| (lease.phase, lease.machine));
+        let Some((phase, machine)) = found else {
+            self.unpause(prover, self.paused_by(id, prover).expect("the preview has found it"));
+            return Ok(Receipt::NotNeeded);
+        };
+        let (now, offered_at) = (self.clock.lease_time(), self.lease_mut(id).offered_at);
+        self.congestion.claimed_after(now - offered_at, now, &self.rules);
+        if phase == Phase::Lapsed {
+            // However late, a claim shows that the machine is there.
+            self.unpause(prover, machine);
+            if !self.scheduler.is_waiting(id.job) || !self.may_offer(id.job, prover, machine) {
                 self.end_lease(id, LeaseOutcome::Lapsed, None);
                 return Ok(Receipt::NotNeeded);
             }
+            let offer = self.scheduler.terms(id.job, self.provers.get(prover).id(machine));
+            self.scheduler.lease_started(&offer, id.attempt, offered_at);
         }
 
-        self.learn_from_claim(id);
-        let claimed_at = self.clock.lease_time();
+        self.scheduler.lease_changed(id, LeaseEvent::Claimed);
+        let claimed_at = now;
         let lease = self.lease_mut(id);
         let expires_at = claimed_at + lease.time_allowed;
         lease.claim = signed.envelope;
         self.enter_phase(id, Phase::Held(Term { claimed_at, expires_at }));
         self.events.push(Event::Claimed { lease: id, prover, expires_at });
-        self.review(id.job);
+        self.job_changed(id.job);
         Ok(Receipt::Leased { expires_at })
     }
 
-    fn accepts_late_claim(&self, id: LeaseId, prover: Address) -> bool {
-        let batch = self.rollups.batch(id.job.batch);
-        self.queue.contains(id.job)
-            && self.fleet.get(prover).idle_in(batch.profile.system).is_some()
-            && !batch.contest(id.job.position).is_some_and(|contest| contest.involves(prover))
+    /// The prover's machine that this lapsed offer keeps paused.
+    fn paused_by(&self, id: LeaseId, prover: Address) -> Option<u16> {
+        let prover = self.provers.find(prover)?;
+        prover.indexes().find(|&index| prover.machine(index).paused_by == Some(id))
+    }
+
+    pub(super) fn unpause(&mut self, prover: Address, machine: u16) {
+        self.update_prover(prover, |prover, _| {
+            prover.machine_mut(machine).paused_by = None;
+            Some(machine)
+        });
     }
 }

@@ -74,11 +74,11 @@ impl Market {
         };
         // The review may close an abandoned batch.
         let is_open = self.rollups.batch(id.job.batch).record.is_open();
-        self.review(id.job);
+        self.job_changed(id.job);
         if is_open && matches!(outcome, LeaseOutcome::Won { .. }) {
             let parent = id.job.position.parent();
             if self.rollups.batch(id.job.batch).is_ready(parent) {
-                self.review(id.job.batch.job(parent));
+                self.scheduler.job_ready(id.job.batch.job(parent), self.clock.lease_time());
             }
             self.finalize(id.job.batch.rollup);
         }

@@ -9,6 +9,7 @@
 //! prove. Its lease stays open, with its bond and without its slot, until the market knows which.
 
 use coppice_proof::{Address, JobId};
+use coppice_scheduler::{Ending, LeaseEvent};
 
 use crate::lease::{Lease, Phase};
 use crate::{
@@ -42,28 +43,27 @@ impl Market {
         let (GiveBack { lease: id, cause, .. }, prover) = (signed.request, signed.account);
         if self.rollups.batch(id.job.batch).abandoned_at.is_some() {
             self.void_waiting_slash(id);
-            self.review(id.job);
+            self.job_changed(id.job);
             return Ok(Receipt::Applied);
         }
         let now = self.clock.lease_time();
         let lease = self.lease_mut(id);
         let is_early = now <= lease.offered_at + lease.time_to_due().scaled(1, FREE_DIVISOR);
-        match lease.phase {
-            Phase::Held(term) if !is_early => self.start_waiting_slash(id, prover, term),
-            Phase::Lapsed => {
-                self.update_prover(prover, |prover| prover.paused_by = None);
+        match (lease.phase, lease.machine) {
+            (Phase::Held(term), _) if !is_early => self.start_waiting_slash(id, prover, term),
+            (Phase::Lapsed, machine) => {
+                self.unpause(prover, machine);
                 self.end_lease(id, LeaseOutcome::GivenBack, None);
             }
             _ => {
-                if !self.is_failing(id.job) {
-                    self.learn_from_lapse(id);
-                }
+                let declined = LeaseEvent::Ended(Ending::Declined);
+                let event = if self.is_failing(id.job) { LeaseEvent::GivenBack } else { declined };
+                self.scheduler.lease_changed(id, event);
                 self.end_lease(id, LeaseOutcome::GivenBack, None);
             }
         }
-        self.rollups.contest_mut(id.job).note_failure(prover);
         self.count_report(id.job, prover, cause);
-        self.review(id.job);
+        self.job_changed(id.job);
         Ok(Receipt::Applied)
     }
 
@@ -76,6 +76,7 @@ impl Market {
         let window = self.rollups.get(id.job.batch.rollup).registration.window;
         let void_at = Some(self.clock.lease_time() + window);
         self.enter_phase(id, Phase::GivenBack { term, void_at });
+        self.scheduler.lease_changed(id, LeaseEvent::GivenBack);
         if self.rollups.batch(id.job.batch).proof(id.job.position).is_some() {
             self.confirm_waiting_slashes(id.job);
         }
@@ -84,9 +85,6 @@ impl Market {
     /// The job is proved, so each late report on it counts as a stall, and is slashed at its expiry.
     pub(crate) fn confirm_waiting_slashes(&mut self, job: JobId) {
         for (id, term) in self.waiting_slashes(job) {
-            if !self.lease_mut(id).overdue {
-                self.learn_from_overdue(id);
-            }
             self.enter_phase(id, Phase::GivenBack { term, void_at: None });
         }
     }
@@ -106,7 +104,6 @@ impl Market {
 
     /// Returns the bond, and restores the prover's record.
     pub(crate) fn void_waiting_slash(&mut self, id: LeaseId) {
-        self.learn_from_outage(id);
         self.end_lease(id, LeaseOutcome::GivenBack, None);
     }
 

@@ -4,6 +4,7 @@
 //! sooner. The lease keeps its times, and its prover keeps its record and its chance to win.
 
 use coppice_proof::Address;
+use coppice_scheduler::LeaseEvent;
 
 use crate::{Hint, LeaseId, Market, Receipt, Refusal};
 
@@ -13,7 +14,7 @@ impl Market {
         for id in hint.leases {
             if self.heeds(hint.coordinator, id) {
                 self.lease_mut(id).hinted_by = Some(hint.coordinator);
-                self.review(id.job);
+                self.scheduler.lease_changed(id, LeaseEvent::Silent);
             }
         }
         Ok(Receipt::Applied)
@@ -24,10 +25,10 @@ impl Market {
     fn heeds(&self, coordinator: Address, id: LeaseId) -> bool {
         // A lease may well have ended while the hint was on its way.
         let Ok((batch, lease)) = self.find_lease(id) else { return false };
+        let now = self.clock.lease_time();
         let mut rivals = batch.contest(id.job.position).into_iter().flat_map(|it| it.active());
         lease.phase.takes_a_slot()
             && lease.hinted_by.is_none()
-            && self.fleet.record(lease.prover, batch.profile.system).silence_counts()
-            && !rivals.any(|rival| rival.hinted_by == Some(coordinator) && !rival.overdue)
+            && !rivals.any(|rival| rival.hinted_by == Some(coordinator) && !rival.is_overdue(now))
     }
 }

@@ -1,5 +1,7 @@
 //! A coordinator reads its clock. This is the only way in which time passes.
 
+use coppice_scheduler::Now;
+
 use crate::{Market, Reading, Receipt, Refusal};
 
 impl Market {
@@ -18,6 +20,8 @@ impl Market {
         self.note_workloads();
         self.checkers.take_stock(&self.clock, &self.presence);
         self.mark_late();
+        let (time, lease) = (self.clock.now(), self.clock.lease_time());
+        self.scheduler.tick(Now { time, lease, queue_delay: self.queue_delay() });
         self.ring_alarms();
         self.advance_panels(&reading);
         Ok(Receipt::Applied)

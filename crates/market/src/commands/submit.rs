@@ -1,7 +1,7 @@
 //! An operator submits a sealed batch.
 
 use coppice_proof::{
-    Address, BatchId, Depth, Position, Profile, RollupName, StandInSettings, State, Work,
+    Address, Depth, Position, Profile, RollupName, StandInSettings, State, Work,
 };
 
 use crate::batch::Batch;
@@ -49,7 +49,9 @@ impl Market {
         let profile = profile_of_batch(&rollup.registration.profile, depth)?;
         let limit = rollup.registration.backlog_limit;
         if rollup.backlog() >= u64::from(limit) {
-            let oldest = self.time_to_final(BatchId { sequence: rollup.next_final, ..id });
+            let oldest = self
+                .batch_id(id.rollup, rollup.next_final)
+                .and_then(|it| self.scheduler.time_to_final(it));
             let retry_after =
                 oldest.unwrap_or(self.rules.lease_allowance).max(self.rules.reading_interval);
             return Err(Refusal::BacklogFull { limit, retry_after });
@@ -155,7 +157,8 @@ impl Market {
         self.tell_readers(id, BatchChange::Admitted);
         self.deadlines.insert((deadline, id));
         self.mark_late();
-        self.enqueue_leaves(id);
+        let work = self.rollups.batch(id).work(&self.rules);
+        self.scheduler.add_batch(id, work, deadline);
         Ok(Receipt::Admitted(admission))
     }
 }

@@ -1,6 +1,7 @@
 //! What the passing of time does to leases. Each job has one alarm, set for its next such moment.
 
 use coppice_proof::JobId;
+use coppice_scheduler::LeaseEvent;
 
 use super::Phase;
 use crate::{LeaseId, LeaseTime, Market};
@@ -13,18 +14,21 @@ impl Market {
             for attempt in leases.iter().map(|lease| lease.attempt).collect::<Vec<_>>() {
                 self.age(LeaseId { job, attempt }, now);
             }
-            self.review(job);
+            self.job_changed(job);
         }
     }
 
-    /// Sets the job's alarm for its leases' next moment, or for `wish` if that is sooner.
-    pub(crate) fn set_alarm(&mut self, job: JobId, wish: Option<LeaseTime>) {
+    /// To be called after any change to a job's leases. It may close the job's batch.
+    pub(crate) fn job_changed(&mut self, job: JobId) {
+        self.set_alarm(job);
+        self.panels.job_changed(job);
+        self.close_if_settled(job.batch);
+    }
+
+    /// Sets the job's alarm for its leases' next moment.
+    pub(crate) fn set_alarm(&mut self, job: JobId) {
         let contest = self.rollups.contest_mut(job);
-        let moments = contest
-            .leases
-            .iter()
-            .flat_map(|lease| [lease.falls_due_at(), lease.phase_ends_at(&self.rules)]);
-        let next = moments.chain([wish]).flatten().min();
+        let next = contest.leases.iter().filter_map(|it| it.phase_ends_at(&self.rules)).min();
         let before = std::mem::replace(&mut contest.alarm, next);
         if before != next {
             if let Some(at) = before {
@@ -38,18 +42,13 @@ impl Market {
         // One lapse can push an older lapsed offer out of the list.
         let Ok((_, lease)) = self.find_lease(id) else { return };
         let phase = lease.phase;
-        let falls_due = lease.falls_due_at().is_some_and(|at| at <= now);
         let phase_ends = lease.phase_ends_at(&self.rules).is_some_and(|at| at <= now);
         let is_spared = phase.term().is_some_and(|term| self.is_beyond_judgement(lease, term));
-        if falls_due {
-            self.change_lease(id, |lease| lease.overdue = true);
-            self.learn_from_overdue(id);
-        }
         match phase {
             Phase::Offered if phase_ends => self.lapse(id),
             Phase::Held(term) if phase_ends => {
-                self.rollups.contest_mut(id.job).expiries += 1;
                 self.enter_phase(id, Phase::Expired(term));
+                self.scheduler.lease_changed(id, LeaseEvent::Expired);
             }
             Phase::Expired(term) if phase_ends && is_spared => self.hold_or_excuse(id, term),
             Phase::Expired(term) if phase_ends && self.may_yet_be_saved(term) => {

@@ -1,6 +1,6 @@
 //! A lease as its prover sees it: what it is given to do, for how long, and how that ends.
 
-use coppice_proof::{Address, Digest, Task, Work};
+use coppice_proof::{Address, Digest, MachineName, Task, Work};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub struct Assignment {
     pub time_allowed: Span,
     /// Set once it has been claimed.
     pub expires_at: Option<LeaseTime>,
+    /// Which of its prover's machines it is for.
+    pub machine: Option<MachineName>,
 }
 
 impl Assignment {
@@ -33,9 +35,12 @@ impl Assignment {
         self.task.prover
     }
 
-    /// Commits to everything but the expiry, which the claim sets.
+    /// Commits to everything but the expiry, which the claim sets, and the machine, which risks nothing.
     pub fn terms(&self) -> Digest {
-        Digest::of_value("terms", &Assignment { expires_at: None, ..self.clone() })
+        let Assignment { lease, task, work, reward, bond, offered_at, time_allowed, .. } = self;
+        let expires_at = None::<LeaseTime>;
+        let terms = (lease, task, work, reward, bond, offered_at, time_allowed, expires_at);
+        Digest::of_value("terms", &terms)
     }
 }
 

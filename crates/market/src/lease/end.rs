@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use coppice_proof::{Address, JobId, ProofId, Task};
+use coppice_scheduler::{Ending, LeaseEvent};
 
 use super::{Lease, Phase};
 use crate::{
@@ -14,8 +15,9 @@ impl Market {
     pub(crate) fn win(&mut self, id: LeaseId, proof_id: ProofId, blob: Blob) -> LeaseOutcome {
         let JobId { batch: batch_id, position } = id.job;
         let &mut Lease { prover, reward, .. } = self.lease_mut(id);
-        self.fleet.lots.stir(proof_id);
         let batch = self.rollups.batch_mut(batch_id);
+        let entropy = proof_id.0.as_bytes().first_chunk().expect("a digest has eight bytes");
+        self.scheduler.add_entropy(batch.profile.system, u64::from_le_bytes(*entropy));
         batch.accept(position, AcceptedProof { prover, id: proof_id, blob });
 
         self.pay(Pot::Escrow(batch_id), Pot::Balance(prover), reward, Reason::Reward(id));
@@ -27,12 +29,13 @@ impl Market {
     }
 
     fn release_losers(&mut self, job: JobId) {
+        let now = self.clock.lease_time();
         let leases = self.rollups.contest_mut(job).leases.iter();
         let released = leases.filter_map(|lease| match lease.phase {
             Phase::Lapsed => Some((lease.attempt, LeaseOutcome::Lapsed)),
             Phase::Offered => Some((lease.attempt, LeaseOutcome::Cancelled)),
             // One that is stuck stays, or a quick rival would let a poisoner off.
-            Phase::Held(_) if !lease.overdue && lease.stuck_since().is_none() => {
+            Phase::Held(_) if !lease.is_overdue(now) && lease.stuck_since().is_none() => {
                 Some((lease.attempt, LeaseOutcome::Cancelled))
             }
             Phase::Held(_) | Phase::Expired(_) | Phase::GivenBack { .. } => None,
@@ -56,7 +59,6 @@ impl Market {
         let (prover, bond) = (lease.prover, lease.bond);
         let evidence = Evidence::Expiry { claim: lease.claim.clone(), term, settled_at };
         self.slash(id, prover, bond, evidence);
-        self.rollups.contest_mut(id.job).note_failure(prover);
         self.end_lease(id, LeaseOutcome::Expired { slashed: bond }, None);
     }
 
@@ -79,7 +81,6 @@ impl Market {
             slashed,
             Evidence::Forgery { delivery, task: Box::new(task), proof },
         );
-        self.rollups.contest_mut(id.job).note_failure(prover);
         self.end_lease(id, LeaseOutcome::Forged { slashed }, Some(proof));
         LeaseOutcome::Forged { slashed }
     }
@@ -93,7 +94,7 @@ impl Market {
         self.events.push(Event::Slashed(Box::new(Slash { lease, prover, amount, time, evidence })));
     }
 
-    /// Frees what the lease held and forgets it. The caller reviews the job afterwards.
+    /// Frees what the lease held and forgets it. The caller calls `job_changed` afterwards.
     pub(crate) fn end_lease(&mut self, id: LeaseId, outcome: LeaseOutcome, proof: Option<Blob>) {
         let ended_at = self.clock.lease_time();
         let lease = self.lease_mut(id).clone();
@@ -106,21 +107,16 @@ impl Market {
             outcome,
             proof,
         };
-        // Work that was cancelled with its batch is not the cost of a race.
-        if outcome != LeaseOutcome::Cancelled
-            || self.rollups.batch(id.job.batch).abandoned_at.is_none()
-        {
-            self.learn_from_end(id, &lease, outcome, proof);
-        }
+        let ending = self.ending(id, &lease, outcome, proof);
+        self.scheduler.lease_changed(id, LeaseEvent::Ended(ending));
         let system = self.rollups.system(id.job);
-        self.update_prover(lease.prover, |prover| {
+        self.update_prover(lease.prover, |prover, _| {
             prover.tally.add(outcome);
-            let career = prover.career_mut(system);
-            career.has_won |= matches!(outcome, LeaseOutcome::Won { .. });
-            career.stuck_leases -= u32::from(lease.stuck_since().is_some());
+            prover.career_mut(system).stuck_leases -= u32::from(lease.stuck_since().is_some());
+            prover.machine_mut(lease.machine).open_leases -= 1;
+            prover.hold(id, lease.machine, lease.bond, [lease.phase, Phase::Lapsed]);
+            Some(lease.machine)
         });
-        // The slot is freed last, since every change to an idle prover means listing it anew.
-        self.enter_phase(id, Phase::Lapsed);
 
         let batch = self.rollups.batch_mut(id.job.batch);
         batch.open_leases -= 1;
@@ -128,5 +124,28 @@ impl Market {
         leases.retain(|lease| lease.attempt != id.attempt);
         leases.shrink_to_fit();
         self.events.push(Event::Ended(Box::new(record)));
+    }
+
+    /// What the outcome says about the lease's machine.
+    fn ending(
+        &self,
+        id: LeaseId,
+        lease: &Lease,
+        outcome: LeaseOutcome,
+        proof: Option<Blob>,
+    ) -> Ending {
+        let was_stuck = proof.is_some_and(|proof| lease.is_stuck_on(proof, self.clock.quorum()));
+        let is_abandoned = || self.rollups.batch(id.job.batch).abandoned_at.is_some();
+        match outcome {
+            LeaseOutcome::Won { .. } | LeaseOutcome::Discharged if was_stuck => Ending::Delayed,
+            LeaseOutcome::Won { .. } | LeaseOutcome::Discharged => Ending::Proved,
+            LeaseOutcome::Cancelled if !is_abandoned() => Ending::Outrun,
+            LeaseOutcome::Lapsed => Ending::Declined,
+            LeaseOutcome::Expired { .. } => Ending::Expired,
+            LeaseOutcome::Forged { .. } => Ending::Forged,
+            LeaseOutcome::Cancelled | LeaseOutcome::Excused | LeaseOutcome::GivenBack => {
+                Ending::Excused
+            }
+        }
     }
 }

@@ -7,23 +7,26 @@
 mod alarm;
 pub(crate) mod assignment;
 mod end;
-pub(crate) mod id;
 mod offer;
 pub(crate) mod open;
 mod unchecked;
 
 use bytes::Bytes;
-use coppice_proof::Address;
+use coppice_proof::{Address, MachineName};
 use serde::{Deserialize, Serialize};
 
 use self::unchecked::Unchecked;
 use crate::batch::Batch;
+use crate::provers::Prover;
 use crate::{Amount, Assignment, Claim, LeaseId, LeaseTime, Market, Refusal, Rules, Span, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lease {
     pub attempt: u32,
     pub prover: Address,
+    /// Which of its machines, by index and by name.
+    pub machine: u16,
+    pub machine_name: Option<MachineName>,
     pub reward: Amount,
     pub bond: Amount,
     pub offered_at: LeaseTime,
@@ -31,8 +34,6 @@ pub(crate) struct Lease {
     pub due_at: LeaseTime,
     pub time_allowed: Span,
     pub phase: Phase,
-    /// Whether the lease clock has passed `due_at` with the lease still open.
-    pub overdue: bool,
     /// The coordinator that has stopped hearing about it, if one has.
     pub hinted_by: Option<Address>,
     /// Its slash waits at least until this, because coordinators were still vetting.
@@ -77,13 +78,8 @@ impl Phase {
 }
 
 impl Lease {
-    pub(crate) fn is_doubtful(&self) -> bool {
-        self.overdue || self.hinted_by.is_some()
-    }
-
-    /// Whether it holds a slot, which should be free again soon.
-    pub(crate) fn is_timely(&self) -> bool {
-        self.phase.takes_a_slot() && !self.overdue
+    pub(crate) fn is_overdue(&self, now: LeaseTime) -> bool {
+        self.due_at <= now
     }
 
     pub(crate) fn time_to_due(&self) -> Span {
@@ -105,11 +101,6 @@ impl Lease {
         }
     }
 
-    /// When it will become overdue, if it still can.
-    fn falls_due_at(&self) -> Option<LeaseTime> {
-        self.is_timely().then_some(self.due_at)
-    }
-
     pub(crate) fn assignment(&self, id: LeaseId, batch: &Batch) -> Assignment {
         Assignment {
             lease: id,
@@ -120,6 +111,7 @@ impl Lease {
             offered_at: self.offered_at,
             time_allowed: self.time_allowed,
             expires_at: self.phase.term().map(|term| term.expires_at),
+            machine: self.machine_name,
         }
     }
 }
@@ -161,39 +153,30 @@ impl Market {
         self.rollups.contest_mut(id.job).lease_mut(id.attempt)
     }
 
+    /// Changes a lease's phase, and takes or frees its machine's slot and its prover's bond to match.
     pub(crate) fn enter_phase(&mut self, id: LeaseId, phase: Phase) {
-        self.change_lease(id, |lease| lease.phase = phase);
-    }
-
-    /// Changes a lease, and takes or frees its prover's slot and bond to match.
-    fn change_lease(&mut self, id: LeaseId, change: impl FnOnce(&mut Lease)) {
-        let holdings = |lease: &Lease| {
-            let slot = lease.phase.takes_a_slot();
-            [slot, slot && lease.overdue, lease.phase.locks_a_bond()]
-        };
         let lease = self.lease_mut(id);
-        let (before, was_timely) = (holdings(lease), lease.is_timely());
-        change(lease);
-        let is_timely = lease.is_timely();
-        let (address, bond, after) = (lease.prover, lease.bond, holdings(lease));
-        if before == after {
-            return;
+        let before = std::mem::replace(&mut lease.phase, phase);
+        let &mut Lease { prover, machine, bond, .. } = lease;
+        let holdings = |phase: Phase| (phase.takes_a_slot(), phase.locks_a_bond());
+        if holdings(before) != holdings(phase) {
+            self.update_prover(prover, |prover, _| {
+                prover.hold(id, machine, bond, [before, phase]);
+                Some(machine)
+            });
         }
-        if id.job.position.is_leaf() && is_timely != was_timely {
-            let batch = self.rollups.batch(id.job.batch);
-            let (room, length) = (self.queue.room(batch.profile.system), batch.leaf_length());
-            if is_timely { room.take(length) } else { room.free(length) }
+    }
+}
+
+impl Prover {
+    /// Takes or frees a slot and a bond for a lease that goes from one phase to another.
+    fn hold(&mut self, id: LeaseId, machine: u16, bond: Amount, [from, to]: [Phase; 2]) {
+        let busy = &mut self.machine_mut(machine).busy_slots;
+        *busy = *busy + u32::from(to.takes_a_slot()) - u32::from(from.takes_a_slot());
+        if to.locks_a_bond() && self.bonds.insert(id) {
+            self.bonded += bond;
+        } else if !to.locks_a_bond() && self.bonds.remove(&id) {
+            self.bonded -= bond;
         }
-        let ([had_slot, was_overdue, _], [has_slot, is_overdue, has_bond]) = (before, after);
-        self.update_prover(address, |prover| {
-            prover.busy_slots = prover.busy_slots + u32::from(has_slot) - u32::from(had_slot);
-            prover.overdue_slots =
-                prover.overdue_slots + u32::from(is_overdue) - u32::from(was_overdue);
-            if has_bond && prover.bonds.insert(id) {
-                prover.bonded += bond;
-            } else if !has_bond && prover.bonds.remove(&id) {
-                prover.bonded -= bond;
-            }
-        });
     }
 }

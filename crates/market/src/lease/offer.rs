@@ -1,64 +1,108 @@
 //! Making an offer, and letting it lapse.
+//!
+//! The scheduler proposes offers, and this file is all that it can bring about. Whatever it proposes,
+//! the job needs a proof, the machine has a free slot and stake for the bond, the premium is the one
+//! that was escrowed, and the lease has a least time to expiry.
 
 use bytes::Bytes;
 use coppice_proof::{Address, JobId};
+use coppice_scheduler::{Ending, LeaseEvent, Offer, Purpose};
 
 use super::{Lease, Phase};
-use crate::schedule::TimeLimits;
-use crate::{Amount, Event, LeaseId, LeaseOutcome, LeaseTime, Market};
+use crate::{Amount, Event, LeaseId, LeaseOutcome, LeaseTime, Market, Span};
 
 /// How many of a job's lapsed offers are kept for a late claim.
 const MAX_LAPSED: usize = 4;
+/// A lease is a second longer for each so many bytes that its job moves. That is a quarter of the
+/// rate below which a client tries another coordinator, so there is time for it to do so.
+const BYTES_PER_SECOND: u64 = 1_000_000;
+/// An offer waits for this many times as long as claims have been taking. One that lapses with its
+/// claim on the way is made again, and does no better.
+const CLAIM_DELAYS: u64 = 4;
 
 impl Market {
-    pub(crate) fn offer(
-        &mut self,
-        job: JobId,
-        prover: Address,
-        limits: TimeLimits,
-        reward: Amount,
-    ) {
+    /// Makes the offers that the scheduler proposes, while the coordinators could check their proofs.
+    pub(crate) fn make_offers(&mut self) {
+        let horizon = self.clock.lease_time() + self.rules.check_burst();
+        while self.has_time_to_check()
+            && let Some(offer) =
+                self.scheduler.next_offer(|it| self.checkers.have_time(it, || horizon))
+        {
+            let prover = self.provers.address(offer.machine.prover);
+            let prover = prover.filter(|&it| self.may_offer(offer.job, it, offer.machine.index));
+            debug_assert!(prover.is_some(), "the scheduler proposed {offer:?}");
+            let Some(prover) = prover else { return };
+            self.offer(&offer, prover);
+        }
+    }
+
+    pub(crate) fn may_offer(&self, job: JobId, prover: Address, machine: u16) -> bool {
+        let Some(batch) = self.rollups.find_batch(job.batch) else { return false };
+        let (holder, most) = (self.provers.get(prover), self.rules.policy.most_live_leases());
+        let contest = batch.contest(job.position);
+        batch.is_ready(job.position)
+            && batch.needs_proof(job.position)
+            && holder.indexes().contains(&machine)
+            && holder.is_idle(machine, batch.profile.system)
+            && contest.is_none_or(|it| it.active().count() < most && !it.involves(prover, machine))
+    }
+
+    /// Makes an offer that [`Market::may_offer`] allows.
+    pub(crate) fn offer(&mut self, offer: &Offer, prover: Address) {
         self.book_check();
-        let now = self.clock.lease_time();
+        let (rules, now, job) = (&self.rules, self.clock.lease_time(), offer.job);
+        let jam = self.claim_delay().max(self.queue_delay()).min(rules.lease_allowance);
         let batch = self.rollups.batch_mut(job.batch);
-        let system = batch.profile.system;
-        self.checkers.book(system, now);
+        self.checkers.book(batch.profile.system, now);
+        let (work, machine) = (batch.manifest.work(job.position), offer.machine.index);
+        let premium =
+            if offer.purpose == Purpose::Race { rules.premium(work) } else { Amount::ZERO };
+        let for_bytes = Span::seconds(batch.bytes_to_move(job.position) / BYTES_PER_SECOND);
+        let time_allowed = offer.to_expiry.max(rules.least_time_allowed()) + for_bytes;
         let id = LeaseId { job, attempt: batch.contest_mut(job.position).next_attempt };
         let lease = Lease {
             attempt: id.attempt,
             prover,
-            reward,
-            bond: self.rules.bond(&batch.manifest, job.position),
+            machine,
+            machine_name: self.provers.get(prover).machine(machine).name,
+            reward: rules.reward(work) + premium,
+            bond: rules.bond(&batch.manifest, job.position),
             offered_at: now,
-            lapses_at: now + limits.to_claim,
-            due_at: now + limits.due,
-            time_allowed: limits.allowed,
-            // It holds nothing until it enters its first phase, below.
-            phase: Phase::Lapsed,
-            overdue: false,
+            lapses_at: now + jam.scaled(CLAIM_DELAYS, 1).max(rules.offer_lifetime),
+            due_at: now + offer.to_due.min(time_allowed),
+            time_allowed,
+            phase: Phase::Offered,
             hinted_by: None,
             reprieved_until: LeaseTime::default(),
             claim: Bytes::new(),
             unchecked: None,
         };
+        let bond = lease.bond;
         self.events.push(Event::Offered(Box::new(lease.assignment(id, batch))));
         batch.open_leases += 1;
         let contest = batch.contest_mut(job.position);
         contest.next_attempt += 1;
         contest.leases.reserve_exact(1);
         contest.leases.push(lease);
-        self.enter_phase(id, Phase::Offered);
-        self.fleet
-            .update(prover, &self.rules, |it| it.career_mut(system).last_offer_at = Some(now));
+
+        self.scheduler.lease_started(offer, id.attempt, now);
+        self.update_prover(prover, |prover, _| {
+            prover.machine_mut(machine).open_leases += 1;
+            prover.hold(id, machine, bond, [Phase::Lapsed, Phase::Offered]);
+            Some(machine)
+        });
+        self.job_changed(job);
     }
 
-    /// Frees the job and pauses the prover, which has probably gone away.
+    /// Frees the job and pauses the machine, which has probably gone away.
     pub(super) fn lapse(&mut self, id: LeaseId) {
-        let prover = self.lease_mut(id).prover;
-        self.update_prover(prover, |prover| prover.paused_by = Some(id));
+        let &mut Lease { prover, machine, .. } = self.lease_mut(id);
+        self.update_prover(prover, |prover, _| {
+            prover.machine_mut(machine).paused_by = Some(id);
+            Some(machine)
+        });
         self.enter_phase(id, Phase::Lapsed);
-        self.learn_from_lapse(id);
-        self.rollups.contest_mut(id.job).note_failure(prover);
+        self.scheduler.lease_changed(id, LeaseEvent::Ended(Ending::Declined));
         self.events.push(Event::Lapsed { lease: id, prover });
 
         let leases = &self.rollups.contest_mut(id.job).leases;

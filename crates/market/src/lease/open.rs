@@ -60,29 +60,35 @@ pub enum OpenPhase {
 impl Market {
     /// The attempts at a job, until its batch is closed.
     pub fn attempts(&self, job: JobId) -> Option<Attempts> {
-        Some(attempts(self.rollups.find_batch(job.batch)?, job))
+        Some(attempts(self.rollups.find_batch(job.batch)?, job, self.lease_time()))
     }
 
     /// The same for each job of a batch, in the order of [`coppice_proof::Depth::positions`].
     pub fn tree(&self, id: BatchId) -> Option<Vec<Attempts>> {
         let batch = self.rollups.find_batch(id)?;
-        Some(batch.depth().positions().map(|position| attempts(batch, id.job(position))).collect())
+        Some(
+            batch
+                .depth()
+                .positions()
+                .map(|position| attempts(batch, id.job(position), self.lease_time()))
+                .collect(),
+        )
     }
 }
 
-fn attempts(batch: &Batch, job: JobId) -> Attempts {
+fn attempts(batch: &Batch, job: JobId, now: LeaseTime) -> Attempts {
     batch.contest(job.position).map_or_else(Attempts::default, |contest| Attempts {
         count: contest.next_attempt,
-        open: contest.leases.iter().map(|lease| view(job, lease)).collect(),
+        open: contest.leases.iter().map(|lease| view(job, lease, now)).collect(),
     })
 }
 
-fn view(job: JobId, lease: &Lease) -> OpenLease {
+fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
     let Lease { attempt, prover, offered_at, due_at, reward, bond, .. } = *lease;
     let phase = match lease.phase {
         Phase::Offered => OpenPhase::Offered,
         Phase::Lapsed => OpenPhase::Lapsed,
-        Phase::Held(_) if lease.overdue => OpenPhase::Overdue,
+        Phase::Held(_) if lease.is_overdue(now) => OpenPhase::Overdue,
         Phase::Held(_) if lease.hinted_by.is_some() => OpenPhase::Silent,
         Phase::Held(_) => OpenPhase::Held,
         Phase::Expired(_) => OpenPhase::Expired,

@@ -9,6 +9,7 @@
 //! doubles the time for which its next such lease stays open.
 
 use coppice_proof::{Address, Digest};
+use coppice_scheduler::{Ending, LeaseEvent};
 use serde::{Deserialize, Serialize};
 
 use super::{Lease, Phase};
@@ -72,7 +73,10 @@ impl Market {
             && !self.clock.quorum().is_met(|member| !unchecked.includes(member))
         {
             unchecked.stuck_since = Some(self.clock.lease_time());
-            self.update_prover(prover, |prover| prover.career_mut(system).stuck_leases += 1);
+            self.update_prover(prover, |prover, _| {
+                prover.career_mut(system).stuck_leases += 1;
+                None
+            });
         }
     }
 
@@ -91,7 +95,7 @@ impl Market {
         let (now, system) = (self.clock.lease_time(), self.rollups.system(id.job));
         let lease = self.lease_mut(id);
         let (prover, stuck_since) = (lease.prover, lease.stuck_since());
-        let strikes = self.fleet.get(prover).career(system).strikes;
+        let strikes = self.provers.get(prover).career(system).strikes;
         if now < term.expires_at + self.rules.slash_delay.scaled(HOLD << strikes, 1) {
             self.lease_mut(id).reprieved_until = now + self.rules.lease_clock_step;
             return;
@@ -100,11 +104,11 @@ impl Market {
             stuck_since.is_some_and(|since| self.checkers.gave_a_verdict_after(system, since));
         if is_strike {
             let strikes = MAX_STRIKES.min(strikes + 1);
-            self.update_prover(prover, |prover| prover.career_mut(system).strikes = strikes);
-            self.rollups.contest_mut(id.job).note_failure(prover);
-            self.learn_from_strike(id);
-        } else {
-            self.learn_from_outage(id);
+            self.update_prover(prover, |prover, _| {
+                prover.career_mut(system).strikes = strikes;
+                None
+            });
+            self.scheduler.lease_changed(id, LeaseEvent::Ended(Ending::Forged));
         }
         self.end_lease(id, LeaseOutcome::Excused, None);
     }

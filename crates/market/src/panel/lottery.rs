@@ -2,18 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use coppice_proof::{Address, Digest, SystemName};
+use coppice_proof::{Digest, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::Amount;
 
-/// A prover's index in every table. Provers are numbered as they first announce themselves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Ticket(usize);
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lottery {
-    holders: Vec<Address>,
+    /// By the number of each prover.
     stakes: BTreeMap<SystemName, PrefixSums>,
     /// A hash chain over the coordinators' readings, which provers neither see nor choose.
     seed: Digest,
@@ -21,22 +17,17 @@ pub(crate) struct Lottery {
 
 impl Default for Lottery {
     fn default() -> Lottery {
-        Lottery { holders: Vec::new(), stakes: BTreeMap::new(), seed: Digest::ZERO }
+        Lottery { stakes: BTreeMap::new(), seed: Digest::ZERO }
     }
 }
 
 impl Lottery {
-    pub(crate) fn issue_ticket(&mut self, prover: Address) -> Ticket {
-        self.holders.push(prover);
-        Ticket(self.holders.len() - 1)
+    pub(crate) fn stake(&self, system: SystemName, prover: u32) -> Amount {
+        Amount(self.stakes.get(&system).map_or(0, |stakes| stakes.get(prover as usize)))
     }
 
-    pub(crate) fn stake(&self, system: SystemName, ticket: Ticket) -> Amount {
-        Amount(self.stakes.get(&system).map_or(0, |stakes| stakes.get(ticket.0)))
-    }
-
-    pub(crate) fn set_stake(&mut self, system: SystemName, ticket: Ticket, stake: Amount) {
-        self.stakes.entry(system).or_default().set(ticket.0, stake.0);
+    pub(crate) fn set_stake(&mut self, system: SystemName, prover: u32, stake: Amount) {
+        self.stakes.entry(system).or_default().set(prover as usize, stake.0);
     }
 
     pub(crate) fn mix(&mut self, entropy: &impl Serialize) {
@@ -47,13 +38,13 @@ impl Lottery {
     pub(super) fn draw(
         &mut self,
         system: SystemName,
-        excluded: impl Iterator<Item = Ticket>,
-    ) -> Option<(Ticket, Address)> {
+        excluded: impl Iterator<Item = u32>,
+    ) -> Option<u32> {
         self.mix(&());
         let stakes = self.stakes.get(&system)?;
-        let mut excluded: Vec<_> = excluded.map(|ticket| ticket.0).collect();
+        let mut excluded: Vec<_> = excluded.map(|prover| prover as usize).collect();
         excluded.sort_unstable();
-        let total = stakes.sum_before(self.holders.len());
+        let total = stakes.sum_before(usize::MAX);
         let total = total - excluded.iter().map(|&index| stakes.get(index)).sum::<u64>();
         let random = u128::from_le_bytes(*self.seed.as_bytes().first_chunk()?);
         let mut point = random.checked_rem(total.into())? as u64;
@@ -62,8 +53,7 @@ impl Lottery {
                 point += stakes.get(index);
             }
         }
-        let index = stakes.index_at(point);
-        Some((Ticket(index), self.holders[index]))
+        Some(stakes.index_at(point) as u32)
     }
 }
 
@@ -130,18 +120,17 @@ mod tests {
     fn draws_follow_stake_and_skip_the_excluded() {
         let (system, mut lottery) = ("stand-in".parse().unwrap(), Lottery::default());
         let stakes = [10, 0, 70, 30, 0, 20, 40, 0];
-        let tickets = [0, 1, 2, 3, 4, 5, 6, 7].map(|n| lottery.issue_ticket(Address([n; 20])));
         for index in [5, 0, 6, 2, 3] {
-            lottery.set_stake(system, tickets[index], Amount(999));
-            lottery.set_stake(system, tickets[index], Amount(stakes[index]));
+            lottery.set_stake(system, index as u32, Amount(999));
+            lottery.set_stake(system, index as u32, Amount(stakes[index]));
         }
         let mut counts = [0_u64; 8];
         for _ in 0..10_000 {
-            counts[lottery.draw(system, [tickets[2], tickets[1]].into_iter()).unwrap().0.0] += 1;
+            counts[lottery.draw(system, [2, 1].into_iter()).unwrap() as usize] += 1;
         }
         for (count, expected) in counts.into_iter().zip([1_000, 0, 0, 3_000, 0, 2_000, 4_000, 0]) {
             assert!(count.abs_diff(expected) <= expected / 10, "{counts:?}");
         }
-        assert_eq!(lottery.draw(system, tickets.into_iter()), None);
+        assert_eq!(lottery.draw(system, 0..8), None);
     }
 }

@@ -19,7 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use coppice_proof::{Address, BatchId, JobId, Position};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::lottery::{Lottery, Ticket};
+use self::lottery::Lottery;
+use crate::provers::Prover;
 use crate::{Amount, BatchChange, Failing, FailureCause, Market, Reading};
 
 const SEATS: usize = 16;
@@ -28,7 +29,7 @@ const REPORTS_TO_START: u32 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Panels {
-    pub lottery: Lottery,
+    lottery: Lottery,
     open: BTreeMap<BatchId, Panel>,
     /// The panels that have changed since the last reading.
     changed: BTreeSet<BatchId>,
@@ -50,7 +51,7 @@ struct Panel {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Seat {
-    ticket: Ticket,
+    number: u32,
     prover: Address,
     /// Whether it has had an offer or a lease of the job since it was drawn.
     is_asked: bool,
@@ -68,8 +69,13 @@ impl Panels {
         }
     }
 
-    /// Notes that the prover may have a free slot now, or may have left service.
-    pub(crate) fn prover_changed(&mut self, prover: Address) {
+    /// Notes that the prover may have a free slot now, or may have another `stake` in service.
+    pub(crate) fn prover_changed(&mut self, prover: Address, state: &Prover, stake: Amount) {
+        for &(system, _) in &state.careers {
+            let mut in_service = state.machines.iter().filter(|machine| machine.is_in_service());
+            let counts = in_service.any(|machine| machine.systems().any(|it| it == system));
+            self.lottery.set_stake(system, state.number, if counts { stake } else { Amount::ZERO });
+        }
         let own = self.waiting.range((prover, None)..).take_while(|member| member.0 == prover);
         self.woken.extend(own);
     }
@@ -105,7 +111,7 @@ impl Market {
         contest.reports += 1;
         if is_failing {
             // Exponential backoff from the deadline on, up to one attempt in each window.
-            contest.retry_at = now + late_by.min(window);
+            self.scheduler.job_ready(job, now + late_by.min(window));
         }
         if is_decided || contest.reports < REPORTS_TO_START {
             return;
@@ -159,10 +165,11 @@ impl Market {
         let holds = |prover| contest.active().any(|lease| lease.prover == prover);
         seats.retain(|seat| !seat.is_asked || seat.report.is_some() || holds(seat.prover));
         while seats.len() < SEATS
-            && let Some((ticket, prover)) =
-                lottery.draw(batch.profile.system, seats.iter().map(|seat| seat.ticket))
+            && let Some(number) =
+                lottery.draw(batch.profile.system, seats.iter().map(|seat| seat.number))
         {
-            seats.push(Seat { ticket, prover, is_asked: false, report: None });
+            let prover = self.provers.address(number).expect("only provers are in the lottery");
+            seats.push(Seat { number, prover, is_asked: false, report: None });
         }
     }
 
@@ -172,25 +179,25 @@ impl Market {
             if !self.panels.waiting.contains(&member) {
                 continue;
             }
-            let panel = self.panels.open.get_mut(&id).expect("a waiting member has a panel");
-            let (batch, job) = (self.rollups.batch(id), id.job(panel.position));
+            let job = id.job(self.panels.open[&id].position);
+            let (batch, holder) = (self.rollups.batch(id), self.provers.get(prover));
             let contest = batch.contest(job.position).expect("the job has been reported");
-            let seat = panel.seats.iter_mut().find(|seat| seat.prover == prover);
-            let seat = seat.expect("a waiting member has a seat");
-            let system = batch.profile.system;
-            let is_in_service = self.panels.lottery.stake(system, seat.ticket) > Amount::ZERO;
-            let needs_offer = is_in_service && !contest.involves(prover);
-            if needs_offer
-                && (self.fleet.get(prover).idle_in(system).is_none()
-                    || contest.active().count() >= self.rules.policy.most_live_leases())
-            {
-                continue;
+            let stake = self.panels.lottery.stake(batch.profile.system, holder.number);
+            let is_involved = holder.indexes().any(|machine| contest.involves(prover, machine));
+            let mut machine = None;
+            if stake > Amount::ZERO && !is_involved {
+                machine = holder.indexes().find(|&machine| self.may_offer(job, prover, machine));
+                if machine.is_none() {
+                    continue;
+                }
             }
-            seat.is_asked = true;
+            let offer = machine.map(|machine| self.scheduler.terms(job, holder.id(machine)));
+            let seats = &mut self.panels.open.get_mut(&id).expect("it has just been read").seats;
+            seats.iter_mut().for_each(|seat| seat.is_asked |= seat.prover == prover);
             self.panels.waiting.remove(&member);
             self.panels.changed.insert(id);
-            if needs_offer {
-                self.offer_to(job, prover);
+            if let Some(offer) = offer {
+                self.offer(&offer, prover);
             }
         }
     }

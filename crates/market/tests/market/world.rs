@@ -52,7 +52,14 @@ pub(crate) fn signed<T: std::fmt::Debug>(account: Address, request: T) -> Signed
 pub(crate) fn registration(name: RollupName, levels: u8) -> Registration {
     let depth = Depth::new(levels).expect("a valid depth");
     let profile = Profile { system: system(), depth, settings: Settings::default() };
-    Registration { name, profile, start: State(Digest::ZERO), window: WINDOW, backlog_limit: 3 }
+    Registration {
+        name,
+        profile,
+        start: State(Digest::ZERO),
+        window: WINDOW,
+        backlog_limit: 3,
+        thrifty: false,
+    }
 }
 
 pub(crate) fn genesis(policy: Policy) -> Genesis {
@@ -156,7 +163,7 @@ impl World {
         systems: &[SystemName],
     ) -> Answer {
         let serial = self.market.prover(prover).map_or(1, |view| view.announcement_serial + 1);
-        let announcement = Announcement { serial, slots, systems: systems.into() };
+        let announcement = Announcement { serial, slots, systems: systems.into(), machine: None };
         self.apply(Command::Announce(signed(prover, announcement)))
     }
 

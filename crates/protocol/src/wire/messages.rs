@@ -35,7 +35,7 @@ structs! {
     Order { nonce, instruction }
 
     // rollup.proto
-    Registration { name, profile, start, window, backlog_limit }
+    Registration { name, profile, start, window, backlog_limit, thrifty }
     RollupView as Rollup {
         registration, operator, next_sequence, next_final, state, next_cursor, epoch
     }
@@ -60,7 +60,7 @@ structs! {
 
     // lease.proto
     LeaseId { job, attempt }
-    Assignment { lease, task, work, reward, bond, offered_at, time_allowed, expires_at }
+    Assignment { lease, task, work, reward, bond, offered_at, time_allowed, expires_at, machine }
     Claim { lease, terms }
     Delivery { lease, terms, proof }
     GiveBack { lease, terms, cause }
@@ -68,7 +68,7 @@ structs! {
     LeaseRecord { lease, prover, offered_at, term, ended_at, outcome, proof }
 
     // work.proto
-    Announcement { serial, slots, systems }
+    Announcement { serial, slots, systems, machine }
     ProverView as Prover { announcement_serial, slots, systems, standing, tally, assignments, waiting_bonds }
     WaitingBond { lease, bond }
     Tally { won, expired, forged, rewards, slashed }
@@ -93,7 +93,8 @@ structs! {
     AttemptPage { lease_time, open, ended, next }
 
     // fleet.proto
-    ProverReport { account, prover, performance, outlook, explanation, lease_time }
+    ProverReport { account, prover, performance, outlook, explanation, lease_time, machines }
+    MachineReport { name, slots, busy_slots, performance, outlook, explanation }
     Performance { system, pace, usual_pace, reliability }
     ProversQuery { from, limit }
     ProverPage { provers, next, total }

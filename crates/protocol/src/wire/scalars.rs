@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use coppice_market::{Amount, LeaseTime, Span, Timestamp};
 use coppice_proof::{
-    Address, Depth, Digest, Epoch, ProofId, RollupName, Sequence, Settings, State, SystemName, Work,
+    Address, Depth, Digest, Epoch, MachineName, ProofId, RollupName, Sequence, Settings, State,
+    SystemName, Work,
 };
 
 use super::{Malformed, Wire, macros::convert};
@@ -41,7 +42,7 @@ macro_rules! names {
         });
     )*};
 }
-names!(RollupName, SystemName);
+names!(MachineName, RollupName, SystemName);
 
 convert!(Depth as u32, |depth| depth.get().into(), |wire| {
     Depth::try_from(u8::from_wire(wire)?).map_err(Malformed::new)

@@ -32,6 +32,7 @@ pub(crate) fn offer(index: u16) -> Box<Assignment> {
         offered_at: LeaseTime(99),
         time_allowed: Span(30),
         expires_at: None,
+        machine: None,
     })
 }
 

@@ -33,6 +33,7 @@ pub(crate) fn kestrel() -> Result<Registration> {
         start: START,
         window: Span::seconds(3_600),
         backlog_limit: 1,
+        thrifty: false,
     })
 }
 

@@ -32,7 +32,7 @@ fn sign(plot: &Plot, key: &Key, action: impl Into<Action>) -> SignedRequest {
 }
 
 fn announcement(serial: u64) -> Announcement {
-    Announcement { serial, slots: 0, systems: Vec::new() }
+    Announcement { serial, slots: 0, systems: Vec::new(), machine: None }
 }
 
 fn first_order() -> Order {
@@ -154,6 +154,7 @@ pub(super) async fn submit_unpaid(plot: &Plot, victim: &Member) -> Result<()> {
         start: State(Digest::ZERO),
         window: Span::seconds(600),
         backlog_limit: 1,
+        thrifty: false,
     });
     for order in [first_order(), Order { nonce: 1, instruction }] {
         let request: proto::SignedRequest = sign(plot, &pauper, order).to_wire();

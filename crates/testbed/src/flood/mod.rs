@@ -118,6 +118,7 @@ impl Plot {
             start: State(Digest::ZERO),
             window: Span::seconds(600),
             backlog_limit: 1,
+            thrifty: false,
         };
         let signer = Signer::new(cluster.client(), insider.clone());
         let stake = Instruction::Stake(genesis.rules.minimum_stake);

@@ -37,7 +37,7 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { name, window, backlog_limit, start, profile, order } = arguments;
     let (profile, start) = (profile.profile(), start.unwrap_or(State(Digest::ZERO)));
-    let registration = Registration { name, profile, start, window, backlog_limit };
+    let registration = Registration { name, profile, start, window, backlog_limit, thrifty: false };
     let signer = order.signing.signer()?;
     order.give(&signer, Instruction::Register(registration)).await?;
     super::show::show(signer.client(), name, output).await?;

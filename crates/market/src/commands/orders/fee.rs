@@ -52,7 +52,7 @@ impl Market {
 
     /// Each reward and each slash adds one, since a prover may top its stake up after either.
     fn has_a_free_order(&self, account: Address) -> bool {
-        let tally = self.fleet.find(account).map(|prover| prover.tally).unwrap_or_default();
+        let tally = self.provers.find(account).map(|prover| prover.tally).unwrap_or_default();
         let earned = tally.won + tally.expired + tally.forged;
         self.account_state(account).next_nonce < FREE_ORDERS + earned
     }

@@ -1,6 +1,7 @@
 //! Registering a rollup.
 
 use coppice_proof::Address;
+use coppice_scheduler::RollupTerms;
 
 use super::Movement;
 use crate::rollup::Rollup;
@@ -35,7 +36,9 @@ impl Market {
     }
 
     pub(super) fn register(&mut self, operator: Address, registration: Registration) {
-        self.queue.add_rollup(registration.name, registration.profile.system);
+        let Registration { name, ref profile, window, thrifty, .. } = registration;
+        let terms = RollupTerms { system: profile.system, window, hurry: !thrifty, weight: 1 };
+        self.scheduler.add_rollup(name, terms);
         self.rollups.insert(Rollup::new(registration, operator));
     }
 }

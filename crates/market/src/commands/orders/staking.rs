@@ -53,7 +53,7 @@ impl Market {
             });
         }
         // Any open lease could end in a forgery, whose slash reaches beyond its bond.
-        if self.bonded(account) > Amount::ZERO {
+        if self.provers.bonded(account) > Amount::ZERO {
             return Err(Refusal::StakeBonded { free: Amount::ZERO });
         }
         Ok(Movement { from, to: Pot::Balance(account), amount, reason: Reason::Withdrawal })

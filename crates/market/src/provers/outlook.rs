@@ -1,12 +1,10 @@
-//! Why a prover is or is not getting work: `choose`, seen from the prover's side.
+//! Why a prover is or is not getting work: the scheduler, seen from one machine.
 
 use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
-use super::Timing;
-use super::pool::Trial;
+use super::Prover;
 use super::report::Demand;
-use crate::prover::Prover;
 use crate::{Market, Pot, Standing};
 
 /// Why a prover is or is not getting work, from the bleakest to the best.
@@ -33,7 +31,7 @@ pub enum Outlook {
     Outpaced,
     /// It is new, and waits for its first job.
     OnTrial,
-    /// It is among the best, and kept free for races and urgent merges.
+    /// No longer given: the best machines are not kept free for races.
     InReserve,
     /// It is in line for the next jobs.
     InLine,
@@ -44,12 +42,18 @@ pub enum Outlook {
 type Explained = (Outlook, String);
 
 impl Market {
-    pub(super) fn outlook(&self, address: Address, demand: &Demand<'_>) -> Explained {
-        let Some(prover) = self.fleet.find(address) else { return self.before_start(address) };
-        match prover.standing() {
+    pub(super) fn outlook(
+        &self,
+        address: Address,
+        prover: &Prover,
+        index: u16,
+        demand: &Demand,
+    ) -> Explained {
+        let machine = prover.machine(index);
+        match prover.standing(index) {
             Standing::Stopped => stopped("slots"),
             Standing::Paused => {
-                let offer = prover.paused_by.expect("an offer is what pauses a prover");
+                let offer = machine.paused_by.expect("an offer is what pauses a prover");
                 let text = format!(
                     "It did not claim the offer {offer} in time, so it gets no more until it is \
                      heard from. Nothing was lost. Check that it is running."
@@ -70,17 +74,17 @@ impl Market {
                 (Outlook::ShortOfStake, text)
             }
             Standing::Ready => {
-                let in_system = |&system: &SystemName| match demand.get(&system) {
-                    Some(timing) => self.among_the_idle(address, prover, system, timing),
-                    None => no_demand(),
+                let in_system = |system| match demand.contains(&system) {
+                    true => self.among_the_idle(prover, index, system),
+                    false => no_demand(),
                 };
-                let best = prover.systems.iter().map(in_system).max_by_key(|(outlook, _)| *outlook);
+                let best = machine.systems().map(in_system).max_by_key(|(outlook, _)| *outlook);
                 best.unwrap_or_else(|| stopped("proof systems"))
             }
         }
     }
 
-    fn before_start(&self, address: Address) -> Explained {
+    pub(super) fn before_start(&self, address: Address) -> Explained {
         let (stake, needed) = (self.ledger.amount(Pot::Stake(address)), self.rules.minimum_stake);
         if stake >= needed {
             let text = "It has the stake, but has never run. Start it with `coppice prover run`.";
@@ -93,68 +97,53 @@ impl Market {
         (Outlook::ShortOfStake, text)
     }
 
-    fn among_the_idle(
-        &self,
-        address: Address,
-        prover: &Prover,
-        system: SystemName,
-        timing: &Timing,
-    ) -> Explained {
-        let (record, pool) = (&prover.career(system).record, self.fleet.pool(system));
-        let trial = || self.next_trial(pool.trial_of(address));
-        let pace = record.pace.thousandths();
-        let usual = timing.usual.thousandths().max(1);
-        if prover.idle_in(system).is_none() {
+    fn among_the_idle(&self, prover: &Prover, index: u16, system: SystemName) -> Explained {
+        let measured = self.scheduler.measurement(system, prover.id(index));
+        let trial = || match measured.next_trial.0.div_ceil(1_000) {
+            0 => "It is in line for a trial job.".into(),
+            seconds @ ..120 => format!("It is owed a trial job in {seconds} s."),
+            seconds => format!("It is owed a trial job in {} min.", seconds / 60),
+        };
+        let pace = measured.pace.unwrap_or_default().thousandths();
+        let usual = self.scheduler.usual_pace(system).thousandths().max(1);
+        let horizon = || self.lease_time() + self.rules.check_burst();
+        let can_check = self.has_time_to_check() && self.checkers.have_time(system, horizon);
+        if !prover.is_idle(index, system) {
             let text = format!(
                 "The coordinators cannot check one of its {system} proofs. It gets no more such \
                  jobs until they can, or that lease is excused. Its bond is safe."
             );
             (Outlook::HeldBack, text)
-        } else if self.queue.jobs_waiting_for(system) > 0 && !self.can_check(system) {
+        } else if self.scheduler.waiting_jobs(system) > 0 && !can_check {
             let text = "Jobs are waiting, but the coordinators are checking all the proofs that \
                         they can. Offers resume as they catch up.";
             (Outlook::HeldBack, text.into())
-        } else if record.score().is_none() {
+        } else if measured.pace.is_none() && !measured.is_distrusted {
             (Outlook::OnTrial, format!("It is new, and has no record yet. {}", trial()))
-        } else if record.is_doubted() {
+        } else if measured.is_distrusted {
             let text = format!(
                 "Recent misses have lowered its reliability to {}%, so others go first. Each job \
                  that it delivers on time mends that. {}",
-                record.doubt.reliability() / 10,
+                measured.reliability.thousandths() / 10,
                 trial()
             );
             (Outlook::Distrusted, text)
-        } else if pool.is_in_reserve(address) {
-            let text = "It is among the best, so it is kept free for races and urgent merges, \
-                        which pay half as much again.";
-            (Outlook::InReserve, text.into())
         } else if pace > usual + usual / 10 {
             let text = format!(
                 "It takes {}% longer than the provers that get the leaves, so it gets what they \
-                 leave: more when the fleet is busy. {}",
+                 leave: thrifty batches, and more when the fleet is busy. {}",
                 (pace - usual) * 100 / usual,
                 trial()
             );
             (Outlook::Outpaced, text)
         } else {
-            let totals = self.fleet.totals_for(system);
+            let totals = self.provers.totals();
             let text = format!(
                 "Its record is good, and it is in line for the next jobs. {} of the fleet's {} \
                  slots are busy.",
                 totals.busy_slots, totals.slots
             );
             (Outlook::InLine, text)
-        }
-    }
-
-    fn next_trial(&self, trial: Trial) -> String {
-        match trial {
-            Trial::First { .. } => "Newcomers get one leaf in eight, in order of joining.".into(),
-            Trial::Later { owed_at } => match (owed_at - self.lease_time()).0.div_ceil(1_000) {
-                0 => "It is owed a trial leaf now.".into(),
-                seconds @ ..120 => format!("It is owed a trial leaf in {seconds} s."),
-                seconds => format!("It is owed a trial leaf in {} min.", seconds / 60),
-            },
         }
     }
 }

@@ -3,8 +3,9 @@
 use std::fmt;
 use std::str::FromStr;
 
-use coppice_proof::{JobId, Position};
 use serde::{Deserialize, Serialize};
+
+use crate::{JobId, Position};
 
 /// Names an offer, and the lease that it becomes. It reads `kestrel/12/3.4/0`: the rollup, the
 /// batch, the level and index, and the attempt.

@@ -46,10 +46,11 @@ impl From<Span> for Duration {
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
-    pub(crate) const MAX: Timestamp = Timestamp(u64::MAX);
+    /// The end of time.
+    pub const MAX: Timestamp = Timestamp(u64::MAX);
 
     /// How far apart two times are.
-    pub(crate) fn distance(self, other: Timestamp) -> Span {
+    pub fn distance(self, other: Timestamp) -> Span {
         Span(self.0.abs_diff(other.0))
     }
 }
@@ -66,7 +67,7 @@ pub struct LeaseTime(pub u64);
 
 impl LeaseTime {
     /// The moment `span` earlier.
-    pub(crate) fn before(self, span: Span) -> LeaseTime {
+    pub fn before(self, span: Span) -> LeaseTime {
         LeaseTime(self.0.saturating_sub(span.0))
     }
 }
@@ -93,8 +94,13 @@ macro_rules! saturating_arithmetic {
 saturating_arithmetic!(Span, Timestamp, MonotonicTime, LeaseTime);
 
 /// `value * numerator / denominator`, rounded down and saturating.
-pub(crate) const fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
+#[inline]
+pub const fn scale(value: u64, numerator: u64, denominator: u64) -> u64 {
     let denominator = if denominator == 0 { 1 } else { denominator };
+    // Dividing 128 bits is several times slower, and seldom needed.
+    if let Some(product) = value.checked_mul(numerator) {
+        return product / denominator;
+    }
     let exact = value as u128 * numerator as u128 / denominator as u128;
     if exact > u64::MAX as u128 { u64::MAX } else { exact as u64 }
 }

@@ -1,0 +1,149 @@
+//! Provers and their machines: who may be offered a job, and what each holds.
+//!
+//! A prover is an account with stake. It has one machine or many, which share its stake and its hot
+//! key, and each have their own slots. `report` and `outlook` tell readers how they are doing.
+
+mod outlook;
+mod prover;
+mod report;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use coppice_proof::Address;
+use coppice_scheduler::{MachineId, Scheduler, Slots};
+use serde::{Deserialize, Serialize};
+
+pub use self::outlook::Outlook;
+pub(crate) use self::prover::{MAX_MACHINES, Prover};
+pub use self::report::{MachineReport, Performance, ProverPage, ProverReport, ProverSummary};
+use crate::{Amount, Market, Pot};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Provers {
+    /// Copies of the market share each until it changes.
+    by_address: BTreeMap<Address, Arc<Prover>>,
+    /// Provers are numbered as they first announce themselves.
+    by_number: Vec<Address>,
+    totals: Totals,
+}
+
+/// Sums over the provers that hold a job or could be offered one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub provers: u64,
+    pub slots: u64,
+    pub busy_slots: u64,
+}
+
+impl Totals {
+    fn count(&mut self, Slots { busy, free }: Slots, operation: fn(u64, u64) -> u64) {
+        self.provers = operation(self.provers, (busy + free > 0).into());
+        self.slots = operation(self.slots, (busy + free).into());
+        self.busy_slots = operation(self.busy_slots, busy.into());
+    }
+}
+
+impl Provers {
+    pub(crate) fn find(&self, address: Address) -> Option<&Prover> {
+        self.by_address.get(&address).map(Arc::as_ref)
+    }
+
+    pub(crate) fn get(&self, address: Address) -> &Prover {
+        &self.by_address[&address]
+    }
+
+    pub(crate) fn address(&self, number: u32) -> Option<Address> {
+        self.by_number.get(number as usize).copied()
+    }
+
+    pub(crate) fn starting_at(&self, first: Address) -> impl Iterator<Item = (Address, &Prover)> {
+        self.by_address.range(first..).map(|(&address, prover)| (address, prover.as_ref()))
+    }
+
+    /// How many have ever announced themselves.
+    pub(crate) fn count(&self) -> u64 {
+        self.by_number.len() as u64
+    }
+
+    pub(crate) fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    pub(crate) fn bonded(&self, address: Address) -> Amount {
+        self.find(address).map_or(Amount::ZERO, |prover| prover.bonded)
+    }
+
+    /// Changes a prover, and tells the scheduler of its slots. `change` returns the machine whose
+    /// slots it may have changed, if there is one. Any change to what may be bonded comes through here.
+    fn update(
+        &mut self,
+        address: Address,
+        bondable: impl Fn(&Prover) -> bool,
+        scheduler: &mut Scheduler,
+        change: impl FnOnce(&mut Prover, &mut Scheduler) -> Option<u16>,
+    ) -> &Prover {
+        let prover = Arc::make_mut(self.by_address.entry(address).or_insert_with(|| {
+            self.by_number.push(address);
+            Prover::new(self.by_number.len() as u32 - 1).into()
+        }));
+        let gates = |prover: &Prover| (prover.solvent, prover.stuck_leases());
+        let before = gates(prover);
+        let machine = change(prover, scheduler);
+        prover.solvent = bondable(prover);
+
+        let all = if gates(prover) == before { 0 } else { prover.machines.len() as u16 };
+        self.totals.count(prover.slots, u64::strict_sub);
+        for index in (0..all).chain(machine) {
+            prover.recount(index);
+            for (system, slots) in prover.slots_by_system(index) {
+                scheduler.set_slots(system, MachineId { prover: prover.number, index }, slots);
+            }
+        }
+        self.totals.count(prover.slots, u64::strict_add);
+        prover
+    }
+
+    /// Panics unless the totals agree with the machines.
+    pub(crate) fn assert_consistent(&self) {
+        let mut totals = Totals::default();
+        for (&address, prover) in &self.by_address {
+            assert_eq!(self.address(prover.number), Some(address));
+            let mut afresh = Prover::clone(prover);
+            (0..prover.machines.len() as u16).for_each(|index| afresh.recount(index));
+            assert_eq!(afresh, **prover);
+            totals.count(prover.slots, u64::strict_add);
+        }
+        assert_eq!(self.totals, totals);
+    }
+}
+
+impl Market {
+    /// Changes a prover. `change` returns the machine that it has changed, if it has changed one.
+    pub(crate) fn update_prover(
+        &mut self,
+        address: Address,
+        change: impl FnOnce(&mut Prover, &mut Scheduler) -> Option<u16>,
+    ) {
+        let (stake, needed) = (self.ledger.amount(Pot::Stake(address)), self.rules.working_stake());
+        let bondable = |prover: &Prover| stake.saturating_sub(prover.bonded) >= needed;
+        let prover = self.provers.update(address, bondable, &mut self.scheduler, change);
+        self.panels.prover_changed(
+            address,
+            prover,
+            if stake >= needed { stake } else { Amount::ZERO },
+        );
+    }
+
+    /// Notes that an account's stake has changed, if it is a prover's.
+    pub(crate) fn stake_changed(&mut self, account: Address) {
+        if self.provers.find(account).is_some() {
+            self.update_prover(account, |_, _| None);
+        }
+    }
+
+    /// The stake that no bond has locked.
+    pub(crate) fn free_stake(&self, account: Address) -> Amount {
+        self.ledger.amount(Pot::Stake(account)) - self.provers.bonded(account)
+    }
+}

@@ -1,0 +1,229 @@
+//! One prover's machines and commitments.
+
+use std::collections::BTreeSet;
+
+use coppice_proof::{Digest, MachineName, SystemName};
+use coppice_scheduler::{MachineId, Scheduler, Slots};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, Announcement, LeaseId, LeaseOutcome, Standing, Tally};
+
+/// The most machines that one prover has. Beyond that, a new name replaces one that is out of service.
+pub(crate) const MAX_MACHINES: usize = 1_024;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Prover {
+    pub number: u32,
+    pub machines: Vec<Machine>,
+    /// The highest serial of a machine that was replaced, so that it cannot be replayed.
+    pub replaced_serial: Option<u64>,
+    /// The sum over its machines.
+    pub slots: Slots,
+    /// Offers and leases that lock a bond. An expired lease does until its slash settles.
+    pub bonds: BTreeSet<LeaseId>,
+    pub bonded: Amount,
+    /// Whether its free stake covers any bond that it could be asked for.
+    pub solvent: bool,
+    /// One for each system that any of its machines has ever announced.
+    pub careers: Vec<(SystemName, Career)>,
+    pub tally: Tally,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Machine {
+    pub name: Option<MachineName>,
+    /// The serial and digest of its latest announcement.
+    pub announced: (u64, Digest),
+    pub slots: u32,
+    /// Every system that it has ever announced, and whether it runs it now.
+    systems: Vec<(SystemName, bool)>,
+    /// The latest offer that it let lapse, while that keeps it paused.
+    pub paused_by: Option<LeaseId>,
+    pub busy_slots: u32,
+    /// Its offers and leases that have not ended, lapsed ones included.
+    pub open_leases: u32,
+    /// Its part of its prover's `slots`.
+    counted: Slots,
+}
+
+/// How a prover's proofs in one system have fared with the coordinators' checkers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Career {
+    /// Its open leases whose proofs cannot be checked. It gets no offers while there are any.
+    pub stuck_leases: u32,
+    /// How often its proof could not be checked although others' could.
+    pub strikes: u8,
+}
+
+impl Machine {
+    pub(crate) fn systems(&self) -> impl Iterator<Item = SystemName> {
+        self.systems.iter().filter(|(_, runs)| *runs).map(|&(system, _)| system)
+    }
+
+    pub(crate) fn is_in_service(&self) -> bool {
+        self.slots > 0 && self.paused_by.is_none()
+    }
+}
+
+impl Prover {
+    pub(super) fn new(number: u32) -> Prover {
+        Prover { number, ..Prover::default() }
+    }
+
+    pub(crate) fn machine(&self, index: u16) -> &Machine {
+        &self.machines[usize::from(index)]
+    }
+
+    pub(crate) fn machine_mut(&mut self, index: u16) -> &mut Machine {
+        &mut self.machines[usize::from(index)]
+    }
+
+    pub(crate) fn indexes(&self) -> std::ops::Range<u16> {
+        0..self.machines.len() as u16
+    }
+
+    pub(crate) fn id(&self, index: u16) -> MachineId {
+        MachineId { prover: self.number, index }
+    }
+
+    pub(crate) fn index_of(&self, name: Option<MachineName>) -> Option<u16> {
+        self.indexes().find(|&index| self.machine(index).name == name)
+    }
+
+    /// Where a new machine would go: at the end, or else in place of the one out of service that
+    /// announced itself longest ago.
+    pub(crate) fn vacancy(&self) -> Option<u16> {
+        if self.machines.len() < MAX_MACHINES {
+            return Some(self.indexes().end);
+        }
+        let is_gone = |it: &Machine| !it.is_in_service() && it.open_leases == 0;
+        let gone = self.indexes().filter(|&index| is_gone(self.machine(index)));
+        gone.min_by_key(|&index| self.machine(index).announced.0)
+    }
+
+    /// Applies an announcement that has been previewed. Returns its machine.
+    pub(crate) fn announce(
+        &mut self,
+        said: Announcement,
+        digest: Digest,
+        to: &mut Scheduler,
+    ) -> u16 {
+        let Announcement { serial, slots, systems, machine: name } = said;
+        let index = self.index_of(name).unwrap_or_else(|| self.add_machine(name, to));
+        let (id, machine) = (self.id(index), &mut self.machines[usize::from(index)]);
+        (machine.announced, machine.slots, machine.paused_by) = ((serial, digest), slots, None);
+        for &system in &systems {
+            if machine.systems.iter().all(|&(known, _)| known != system) {
+                machine.systems.push((system, true));
+                to.add_machine(system, id);
+            }
+            if self.careers.iter().all(|&(known, _)| known != system) {
+                self.careers.push((system, Career::default()));
+            }
+        }
+        machine.systems.iter_mut().for_each(|(system, runs)| *runs = systems.contains(system));
+        machine.systems.sort_unstable();
+        machine.systems.shrink_to_fit();
+        self.careers.shrink_to_fit();
+        index
+    }
+
+    fn add_machine(&mut self, name: Option<MachineName>, scheduler: &mut Scheduler) -> u16 {
+        let index = self.vacancy().expect("the preview has found a vacancy");
+        let id = self.id(index);
+        if let Some(replaced) = self.machines.get_mut(usize::from(index)) {
+            self.replaced_serial = self.replaced_serial.max(Some(replaced.announced.0));
+            replaced.name = name;
+            replaced.systems.iter().for_each(|&(system, _)| scheduler.add_machine(system, id));
+        } else {
+            self.machines.reserve_exact(1);
+            self.machines.push(Machine {
+                name,
+                announced: (0, Digest::ZERO),
+                slots: 0,
+                systems: Vec::new(),
+                paused_by: None,
+                busy_slots: 0,
+                open_leases: 0,
+                counted: Slots::default(),
+            });
+        }
+        index
+    }
+
+    pub(crate) fn career(&self, system: SystemName) -> &Career {
+        let career = self.careers.iter().find(|(known, _)| *known == system);
+        &career.expect("a prover has announced every system that it works in").1
+    }
+
+    pub(crate) fn career_mut(&mut self, system: SystemName) -> &mut Career {
+        let career = self.careers.iter_mut().find(|(known, _)| *known == system);
+        &mut career.expect("a prover has announced every system that it works in").1
+    }
+
+    pub(super) fn stuck_leases(&self) -> u32 {
+        self.careers.iter().map(|(_, career)| career.stuck_leases).sum()
+    }
+
+    pub(crate) fn standing(&self, index: u16) -> Standing {
+        match self.machine(index) {
+            Machine { slots: 0, .. } => Standing::Stopped,
+            Machine { paused_by: Some(_), .. } => Standing::Paused,
+            Machine { busy_slots, slots, .. } if busy_slots >= slots => Standing::Busy,
+            _ if !self.solvent => Standing::ShortOfStake,
+            _ => Standing::Ready,
+        }
+    }
+
+    /// The standing that is nearest to work.
+    pub(crate) fn best_standing(&self, machines: impl Iterator<Item = u16>) -> Standing {
+        use Standing::{Busy, Paused, Ready, ShortOfStake, Stopped};
+        let rank = |it: &Standing| {
+            [Ready, ShortOfStake, Busy, Paused].iter().position(|other| other == it)
+        };
+        let standings = machines.map(|index| self.standing(index)).filter(|it| *it != Stopped);
+        standings.min_by_key(rank).unwrap_or(Stopped)
+    }
+
+    /// Whether the machine could be offered one of the system's jobs now.
+    pub(crate) fn is_idle(&self, index: u16, system: SystemName) -> bool {
+        self.standing(index) == Standing::Ready
+            && self.machine(index).systems.contains(&(system, true))
+            && self.career(system).stuck_leases == 0
+    }
+
+    /// Brings the machine's part of `slots` up to date.
+    pub(super) fn recount(&mut self, index: u16) {
+        let is_ready = self.standing(index) == Standing::Ready;
+        let Machine { slots, busy_slots: busy, counted, .. } = self.machine_mut(index);
+        let after = Slots { busy: *busy, free: if is_ready { *slots - *busy } else { 0 } };
+        let before = std::mem::replace(counted, after);
+        self.slots.busy = self.slots.busy + after.busy - before.busy;
+        self.slots.free = self.slots.free + after.free - before.free;
+    }
+
+    pub(super) fn slots_by_system(&self, index: u16) -> impl Iterator<Item = (SystemName, Slots)> {
+        let Machine { systems, counted, .. } = self.machine(index);
+        systems.iter().map(move |&(system, runs)| {
+            let free = if self.is_idle(index, system) { counted.free } else { 0 };
+            (system, Slots { busy: if runs { counted.busy } else { 0 }, free })
+        })
+    }
+}
+
+impl Tally {
+    pub(crate) fn add(&mut self, outcome: LeaseOutcome) {
+        let (count, total, amount) = match outcome {
+            LeaseOutcome::Won { reward } => (&mut self.won, &mut self.rewards, reward),
+            LeaseOutcome::Expired { slashed } => (&mut self.expired, &mut self.slashed, slashed),
+            LeaseOutcome::Forged { slashed } => (&mut self.forged, &mut self.slashed, slashed),
+            LeaseOutcome::Discharged
+            | LeaseOutcome::Cancelled
+            | LeaseOutcome::Lapsed
+            | LeaseOutcome::Excused
+            | LeaseOutcome::GivenBack => return,
+        };
+        *count += 1;
+        total.0 = total.0.saturating_add(amount.0);
+    }
+}

@@ -1,0 +1,170 @@
+//! What readers are told of provers' records. It decides nothing.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use coppice_proof::{Address, MachineName, SystemName};
+use coppice_scheduler::Ratio;
+use serde::{Deserialize, Serialize};
+
+use super::{Outlook, Prover};
+use crate::{AccountView, Amount, LeaseTime, Market, Pot, ProverView, Standing, Tally};
+
+/// How an account is doing as a prover.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProverReport {
+    /// Its money.
+    pub account: AccountView,
+    /// Set once it has announced itself.
+    pub prover: Option<ProverView>,
+    /// One for each proof system that it runs: the mean over its machines.
+    pub performance: Vec<Performance>,
+    /// Why it is or is not getting work. That of a farm is its best machine's.
+    pub outlook: Outlook,
+    /// The same in a sentence or two, with the figures, and what to do about it.
+    pub explanation: String,
+    /// The present lease time.
+    pub lease_time: LeaseTime,
+    /// Its machines, in the order in which they first announced themselves.
+    pub machines: Vec<MachineReport>,
+}
+
+/// How one of a prover's machines is doing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MachineReport {
+    /// Its name, if it has one.
+    pub name: Option<MachineName>,
+    /// How many jobs it can hold.
+    pub slots: u32,
+    /// How many it holds.
+    pub busy_slots: u32,
+    /// One for each proof system that it runs.
+    pub performance: Vec<Performance>,
+    /// Why it is or is not getting work.
+    pub outlook: Outlook,
+    /// The same in a sentence or two.
+    pub explanation: String,
+}
+
+/// What the market has measured of a prover in one proof system, in thousandths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Performance {
+    /// The proof system.
+    pub system: SystemName,
+    /// Its time over the reference prover's, once it has delivered a proof. Lower is faster.
+    pub pace: Option<u64>,
+    /// The same for the provers that take the system's leaves, while some batch is open.
+    pub usual_pace: Option<u64>,
+    /// Roughly, the chance that it delivers its next job on time.
+    pub reliability: u64,
+}
+
+/// Provers in order of address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProverPage {
+    /// The provers.
+    pub provers: Vec<ProverSummary>,
+    /// Where the next page starts, unless this is the last.
+    pub next: Option<Address>,
+    /// How many provers have ever announced themselves.
+    pub total: u64,
+}
+
+/// One line about a prover.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProverSummary {
+    /// Its account.
+    pub address: Address,
+    /// Whether it can be offered a job.
+    pub standing: Standing,
+    /// How many jobs it can hold.
+    pub slots: u32,
+    /// How many it holds.
+    pub busy_slots: u32,
+    /// Its stake, bonds included.
+    pub stake: Amount,
+    /// What it has done so far.
+    pub tally: Tally,
+    /// One for each proof system that it runs.
+    pub performance: Vec<Performance>,
+}
+
+/// The systems that have a batch open.
+pub(super) type Demand = BTreeSet<SystemName>;
+
+impl Market {
+    /// How an account is doing as a prover. Any address has a report.
+    pub fn prover_report(&self, address: Address) -> ProverReport {
+        let (prover, demand) = (self.provers.find(address), self.demand());
+        let report = |prover: &Prover, index| {
+            let (outlook, explanation) = self.outlook(address, prover, index, &demand);
+            let performance = self.performance(prover, index..index + 1, &demand);
+            let machine = prover.machine(index);
+            let (name, slots, busy_slots) = (machine.name, machine.slots, machine.busy_slots);
+            MachineReport { name, slots, busy_slots, performance, outlook, explanation }
+        };
+        let machines = prover.iter().flat_map(|it| it.indexes().map(|index| report(it, index)));
+        let machines = Vec::from_iter(machines);
+        let best = machines.iter().max_by_key(|machine| machine.outlook);
+        let (outlook, explanation) = best
+            .map_or_else(|| self.before_start(address), |it| (it.outlook, it.explanation.clone()));
+        ProverReport {
+            account: self.account(address),
+            prover: self.prover(address),
+            performance: prover
+                .map_or(Vec::new(), |it| self.performance(it, it.indexes(), &demand)),
+            outlook,
+            explanation,
+            lease_time: self.lease_time(),
+            machines,
+        }
+    }
+
+    /// The first `limit` provers whose address is `from` or higher.
+    pub fn provers(&self, from: Address, limit: usize) -> ProverPage {
+        let demand = self.demand();
+        let summarize = |(address, prover): (Address, &Prover)| ProverSummary {
+            address,
+            standing: prover.best_standing(prover.indexes()),
+            slots: prover.machines.iter().map(|machine| machine.slots).sum(),
+            busy_slots: prover.slots.busy,
+            stake: self.ledger.amount(Pot::Stake(address)),
+            tally: prover.tally,
+            performance: self.performance(prover, prover.indexes(), &demand),
+        };
+        let mut rest = self.provers.starting_at(from);
+        let provers = rest.by_ref().take(limit).map(summarize).collect();
+        let next = rest.next().map(|(address, _)| address);
+        ProverPage { provers, next, total: self.provers.count() }
+    }
+
+    fn demand(&self) -> Demand {
+        let open = self.rollups.iter().filter(|rollup| rollup.backlog() > 0);
+        open.map(|rollup| rollup.registration.profile.system).collect()
+    }
+
+    /// For each system, the mean over those of the machines that run it.
+    fn performance(
+        &self,
+        prover: &Prover,
+        machines: Range<u16>,
+        demand: &Demand,
+    ) -> Vec<Performance> {
+        let mean = |values: Vec<Ratio>| {
+            values.iter().map(|it| it.thousandths()).sum::<u64>().checked_div(values.len() as u64)
+        };
+        let in_system = |system| {
+            let runs = |&index: &u16| prover.machine(index).systems().any(|it| it == system);
+            let measure = |index| self.scheduler.measurement(system, prover.id(index));
+            let measured = Vec::from_iter(machines.clone().filter(runs).map(measure));
+            let usual = self.scheduler.usual_pace(system).thousandths();
+            Some(Performance {
+                system,
+                pace: mean(measured.iter().filter_map(|it| it.pace).collect()),
+                usual_pace: demand.contains(&system).then_some(usual),
+                reliability: mean(measured.iter().map(|it| it.reliability).collect())?,
+            })
+        };
+        self.systems.iter().copied().filter_map(in_system).collect()
+    }
+}

@@ -1,0 +1,219 @@
+//! A rollup's batches, their jobs, and the attempts at each, as far as scheduling needs them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use coppice_proof::{BatchId, LeaseTime, Position, Span, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::timing::RollupTiming;
+use crate::{BatchWork, MachineId, Purpose, Ratio, RollupTerms};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rollup {
+    pub terms: RollupTerms,
+    pub timing: RollupTiming,
+    /// Copies of the scheduler share each batch until it changes.
+    pub batches: BTreeMap<BatchId, Arc<Batch>>,
+    /// The batches that have a job in their queue.
+    pub waiting: BTreeSet<BatchId>,
+    /// How many jobs those queues hold.
+    pub waiting_jobs: u64,
+}
+
+impl Rollup {
+    pub(crate) fn new(terms: RollupTerms) -> Rollup {
+        let (timing, batches, waiting) = Default::default();
+        Rollup { terms, timing, batches, waiting, waiting_jobs: 0 }
+    }
+
+    pub(crate) fn batch_mut(&mut self, id: BatchId) -> &mut Batch {
+        Arc::make_mut(self.batches.get_mut(&id).expect("the market has not closed this batch"))
+    }
+
+    /// Those with a job to prove, oldest first.
+    pub(crate) fn open_batches(&self) -> impl DoubleEndedIterator<Item = (BatchId, &Batch)> {
+        let batches = self.batches.iter().map(|(&id, batch)| (id, batch.as_ref()));
+        batches.filter(|(_, batch)| batch.lowest_unproved().is_some())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    work: BatchWork,
+    pub longest_leaf: Span,
+    pub mean_leaf: Span,
+    pub deadline: Timestamp,
+    /// When it would have had to start, on typical machines, to be where its slowest path is.
+    pub origin: LeaseTime,
+    /// For each level, the jobs that still need a proof.
+    pub unproved: Vec<u16>,
+    pub unproved_leaf_work: Span,
+    pub trials_left: u64,
+    /// The jobs that have been offered or are ready merges, until their last lease has ended.
+    pub jobs: BTreeMap<Position, Job>,
+    pub queue: BTreeSet<Place>,
+    /// For each level, how many of its jobs are in the queue.
+    pub queued: Vec<u16>,
+}
+
+/// A job's place in its batch's queue: races last, and otherwise the longest way to the root first,
+/// as in critical-path list scheduling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub is_race: bool,
+    way_to_root: Reverse<Span>,
+    pub position: Position,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Job {
+    /// Those that have not ended, oldest first.
+    pub attempts: Vec<Attempt>,
+    /// The latest few machines that let it down.
+    pub failed_by: Vec<MachineId>,
+    pub offers: u32,
+    pub expiries: u32,
+    /// Whether it is proved or abandoned.
+    pub is_over: bool,
+    pub not_before: LeaseTime,
+    pub alarm: Option<LeaseTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub number: u32,
+    /// Counts all of the pool's offers.
+    pub serial: u64,
+    pub machine: MachineId,
+    pub purpose: Purpose,
+    pub offered_at: LeaseTime,
+    /// The machine's score, and when it should finish, as of the offer.
+    pub score: Ratio,
+    pub expected_at: LeaseTime,
+    pub known: Known,
+    pub state: State,
+    pub is_claimed: bool,
+    pub is_silent: bool,
+}
+
+/// Whose pace was known at the offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Known {
+    Nobody,
+    Others,
+    Machine,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum State {
+    Timely,
+    Overdue,
+    /// It holds no slot from here on.
+    Expired,
+    GivenBack,
+}
+
+impl Batch {
+    pub(crate) fn new(work: BatchWork, deadline: Timestamp, now: LeaseTime) -> Batch {
+        let leaves = work.leaves.len() as u16;
+        let leaf_work = work.leaves.iter().fold(Span::ZERO, |sum, &leaf| sum + leaf);
+        let unproved: Vec<_> = (0..=leaves.ilog2()).map(|level| leaves >> level).collect();
+        Batch {
+            longest_leaf: work.leaves.iter().copied().max().unwrap_or_default(),
+            mean_leaf: leaf_work.scaled(1, leaves.into()),
+            work,
+            deadline,
+            origin: now,
+            queued: vec![0; unproved.len()],
+            unproved,
+            unproved_leaf_work: leaf_work,
+            trials_left: 0,
+            jobs: BTreeMap::new(),
+            queue: BTreeSet::new(),
+        }
+    }
+
+    /// Its levels of merges.
+    pub(crate) fn depth(&self) -> u8 {
+        self.unproved.len() as u8 - 1
+    }
+
+    pub(crate) fn leaves(&self) -> u16 {
+        self.work.leaves.len() as u16
+    }
+
+    pub(crate) fn merge(&self) -> Span {
+        self.work.merge
+    }
+
+    pub(crate) fn declared(&self, position: Position) -> Span {
+        if position.is_leaf() {
+            self.work.leaves[usize::from(position.index)]
+        } else {
+            self.merge()
+        }
+    }
+
+    pub(crate) fn declared_total(&self) -> Span {
+        let merges = u64::from(self.leaves() - 1);
+        self.mean_leaf.scaled(merges + 1, 1) + self.merge().scaled(merges, 1)
+    }
+
+    pub(crate) fn lowest_unproved(&self) -> Option<u8> {
+        self.unproved.iter().position(|&jobs| jobs > 0).map(|level| level as u8)
+    }
+
+    pub(crate) fn mark_proved(&mut self, position: Position) {
+        self.unproved[usize::from(position.level)] -= 1;
+        if position.is_leaf() {
+            self.unproved_leaf_work = self.unproved_leaf_work - self.declared(position);
+        }
+    }
+
+    fn place(&self, position: Position, is_race: bool) -> Place {
+        let above = self.merge().scaled((self.depth() - position.level).into(), 1);
+        Place { is_race, way_to_root: Reverse(self.declared(position) + above), position }
+    }
+
+    pub(crate) fn is_queued(&self, position: Position) -> bool {
+        [false, true].into_iter().any(|is_race| self.queue.contains(&self.place(position, is_race)))
+    }
+
+    /// Puts the job in the queue, for a race or not, or takes it out.
+    pub(crate) fn enqueue(&mut self, position: Position, is_race: Option<bool>) {
+        let first = self.place(position, false);
+        let place = |is_race| Place { is_race, ..first };
+        let was_queued = self.queue.remove(&place(false)) || self.queue.remove(&place(true));
+        self.queue.extend(is_race.map(place));
+        let queued = &mut self.queued[usize::from(position.level)];
+        *queued = *queued + u16::from(is_race.is_some()) - u16::from(was_queued);
+    }
+}
+
+/// How many of the machines that failed a job it remembers.
+const MAX_FAILED: usize = 8;
+
+impl Job {
+    pub(crate) fn note_failure(&mut self, machine: MachineId) {
+        self.failed_by.push(machine);
+        self.failed_by.drain(..self.failed_by.len().saturating_sub(MAX_FAILED));
+    }
+
+    /// The attempts that hold a slot.
+    pub(crate) fn live(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts.iter().filter(|attempt| attempt.state < State::Expired)
+    }
+
+    /// How many attempts have gone wrong, or look as if they have.
+    pub(crate) fn failures(&self) -> usize {
+        let doubtful = self.live().filter(|it| it.is_silent || it.state == State::Overdue);
+        self.failed_by.len() + doubtful.count()
+    }
+
+    /// The machines that may still deliver it.
+    pub(crate) fn holders(&self) -> impl Iterator<Item = MachineId> {
+        self.attempts.iter().filter(|it| it.state != State::GivenBack).map(|it| it.machine)
+    }
+}

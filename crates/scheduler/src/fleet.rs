@@ -1,0 +1,220 @@
+//! The machines of one proof system, indexed for each way in which one is chosen.
+//!
+//! A machine's *score* is its pace times the penalty for its misses. Lower is better. Its *speed*
+//! is the inverse, and a *capacity* is a sum of speeds over slots.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_proof::LeaseTime;
+use serde::{Deserialize, Serialize};
+
+use crate::estimator::Estimator;
+use crate::record::{MissRate, Record, penalty};
+use crate::timing::ByKind;
+use crate::{MachineId, Params, Ratio, Slots};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Machine {
+    pub slots: Slots,
+    pub record: Record,
+    /// When it was last offered a job, or when it joined.
+    pub used_at: LeaseTime,
+    pub is_offered: bool,
+    /// The rest is its place in the indexes. It has no score while nothing is known of it.
+    pub score: Option<Ratio>,
+    pub trial_at: LeaseTime,
+    /// Drawn anew at each change, so that no choice of name buys a better chance.
+    ticket: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fleet {
+    machines: BTreeMap<MachineId, Machine>,
+    /// Each prover's misses over all its machines. None of them counts as more reliable.
+    owners: BTreeMap<u32, MissRate>,
+    index: Index,
+    /// The paces of first proofs, and how often first leases miss: the prior for a new machine.
+    pub first_pace: Estimator,
+    pub first_misses: Ratio,
+    /// The mean pace of the machines that win hurried batches' leaves, and their merges.
+    pub typical: ByKind,
+    pub random: Random,
+}
+
+/// The machines that have a free slot, and the totals over all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Index {
+    by_score: BTreeSet<(Ratio, u64, MachineId)>,
+    /// Each gets one job before any gets two, and the largest is measured first.
+    unknown: BTreeSet<(u32, Reverse<u32>, u64, MachineId)>,
+    by_ticket: BTreeSet<(u64, MachineId)>,
+    by_trial: BTreeSet<(LeaseTime, MachineId)>,
+    /// Busy and free: the capacity of the machines that have a score, and the slots of the rest.
+    totals: [(Ratio, Ratio); 2],
+}
+
+impl Index {
+    fn set(&mut self, id: MachineId, machine: &Machine, is_listed: bool) {
+        fn set<T: Ord>(index: &mut BTreeSet<T>, entry: T, is_listed: bool) {
+            let changed = if is_listed { index.insert(entry) } else { index.remove(&entry) };
+            assert!(changed, "the index has lost track of a machine");
+        }
+        let &Machine { slots: Slots { busy, free }, score, trial_at, ticket, .. } = machine;
+        for ((known, unknown), slots) in self.totals.iter_mut().zip([busy, free]) {
+            let total = if score.is_some() { known } else { unknown };
+            let part = (Ratio::ONE / score.unwrap_or(Ratio::ONE)).times(slots.into());
+            *total = if is_listed { *total + part } else { *total - part };
+        }
+        if free > 0 {
+            match score {
+                Some(score) => set(&mut self.by_score, (score, ticket, id), is_listed),
+                None => set(&mut self.unknown, (busy, Reverse(free), ticket, id), is_listed),
+            }
+            set(&mut self.by_ticket, (ticket, id), is_listed);
+            set(&mut self.by_trial, (trial_at, id), is_listed);
+        }
+    }
+}
+
+impl Fleet {
+    pub(crate) fn get(&self, id: MachineId) -> &Machine {
+        &self.machines[&id]
+    }
+
+    fn machines_of(&self, prover: u32) -> impl Iterator<Item = (&MachineId, &Machine)> {
+        self.machines.range(MachineId { prover, index: 0 }..=MachineId { prover, index: u16::MAX })
+    }
+
+    pub(crate) fn owner_miss_rate(&self, id: MachineId) -> Ratio {
+        self.owners.get(&id.prover).map_or(Ratio::ZERO, |misses| misses.rate)
+    }
+
+    /// Starts a machine afresh. It takes on its owner's worst record, so a new name sheds no miss.
+    pub(crate) fn enroll(&mut self, id: MachineId, now: LeaseTime, params: &Params) {
+        let records = || self.machines_of(id.prover).map(|(_, machine)| machine.record);
+        let record = Record {
+            misses: records().map(|record| record.misses).max().unwrap_or_default(),
+            false_alarm: records().map(|record| record.false_alarm).max().unwrap_or_default(),
+            ..Record::default()
+        };
+        self.update(id, params, |it| *it = Machine { record, used_at: now, ..Machine::default() });
+    }
+
+    /// Changes a machine, and brings its place in the indexes up to date.
+    pub(crate) fn update(&mut self, id: MachineId, params: &Params, change: impl Fn(&mut Machine)) {
+        let (floor, prior) = (self.owner_miss_rate(id), self.first_pace.get());
+        let machine = self.machines.entry(id).or_default();
+        self.index.set(id, machine, false);
+        change(machine);
+
+        let Record { pace, unfinished_pace, misses, streak, .. } = machine.record;
+        let factor = penalty(machine.record.miss_chance(floor, params), params);
+        let is_suspect = unfinished_pace > Ratio::ZERO || factor > Ratio::ONE;
+        let guess = unfinished_pace.max(prior.unwrap_or(Ratio::ONE) * params.unfinished);
+        machine.score = pace.get().or(is_suspect.then_some(guess)).map(|pace| pace * factor);
+
+        // Exponential backoff in the score without its streak: a bad record is seldom tried.
+        let lasting = machine.score.unwrap_or_default() / factor * penalty(misses.rate, params);
+        let relative = (lasting / self.typical[0].get().unwrap_or(Ratio::ONE)).max(Ratio::ONE);
+        let backoff = (relative * relative * relative * relative).min(params.most_trial_backoff);
+        let may_be_outage = streak > 1 && factor > Ratio::ONE;
+        let wait = if may_be_outage { params.outage_trial_interval } else { params.trial_interval };
+        machine.trial_at = machine.used_at + wait * backoff.times(machine.is_offered.into());
+        machine.ticket = self.random.draw();
+        self.index.set(id, machine, true);
+    }
+
+    /// The machine's slots change next, and its place in the indexes with them.
+    pub(crate) fn note_offer(&mut self, id: MachineId, now: LeaseTime) {
+        let machine = self.machines.get_mut(&id).expect("the market has added the machine");
+        (machine.used_at, machine.is_offered) = (now, true);
+    }
+
+    /// Changes the miss rate of a machine and of its owner alike.
+    pub(crate) fn rate(&mut self, id: MachineId, params: &Params, change: impl Fn(&mut MissRate)) {
+        let owner = self.owners.entry(id.prover).or_default();
+        let before = penalty(owner.rate, params);
+        change(owner);
+        let is_news = penalty(owner.rate, params) != before;
+        self.update(id, params, |machine| change(&mut machine.record.misses));
+        if is_news {
+            let machines = Vec::from_iter(self.machines_of(id.prover).map(|(&id, _)| id));
+            machines.into_iter().for_each(|id| self.update(id, params, |_| ()));
+        }
+    }
+
+    /// The score of a machine of which nothing is known. It loses a tie with a measured one.
+    pub(crate) fn prior_score(&self, params: &Params) -> Ratio {
+        let pace = self.first_pace.get().unwrap_or(Ratio::ONE);
+        pace * (Ratio::ONE + params.initial_deviation) * penalty(self.first_misses, params)
+    }
+
+    pub(crate) fn score(&self, id: MachineId, params: &Params) -> Ratio {
+        self.get(id).score.unwrap_or_else(|| self.prior_score(params))
+    }
+
+    /// The capacity of the busy slots, and of the free ones.
+    pub(crate) fn capacity(&self, params: &Params) -> [Ratio; 2] {
+        self.index.totals.map(|(known, unknown)| known + unknown / self.prior_score(params))
+    }
+
+    /// How many slots are busy on machines of which nothing is known.
+    pub(crate) fn unknown_busy_slots(&self) -> u64 {
+        self.index.totals[0].1.thousandths() / 1_000
+    }
+
+    pub(crate) fn has_free_slot(&self) -> bool {
+        !self.index.by_ticket.is_empty()
+    }
+
+    /// The best idle machine that `accepts`, among the first few of each index.
+    pub(crate) fn best(
+        &self,
+        params: &Params,
+        accepts: impl Fn(MachineId) -> bool,
+    ) -> Option<(Ratio, MachineId)> {
+        let known = self.index.by_score.iter().map(|&(score, _, id)| (score, id));
+        let unknown = self.index.unknown.iter().map(|entry| (self.prior_score(params), entry.3));
+        let known = known.take(params.search_limit).find(|&(_, id)| accepts(id));
+        let unknown = unknown.take(params.search_limit).find(|&(_, id)| accepts(id));
+        known.into_iter().chain(unknown).min()
+    }
+
+    /// The idle machines, in a random order.
+    pub(crate) fn by_lot(&self, params: &Params) -> impl Iterator<Item = (Ratio, MachineId)> {
+        let start = ({ self.random }.draw(), MachineId::default());
+        let round = self.index.by_ticket.range(start..).chain(self.index.by_ticket.range(..start));
+        round.map(|&(_, id)| (self.score(id, params), id))
+    }
+
+    /// The idle machine that has been owed a trial for longest.
+    pub(crate) fn owed_a_trial(&self, now: LeaseTime) -> Option<MachineId> {
+        self.index.by_trial.first().filter(|(at, _)| *at <= now).map(|&(_, id)| id)
+    }
+
+    /// Panics unless the indexes agree with the machines.
+    pub(crate) fn assert_consistent(&self) {
+        let mut afresh = Index::default();
+        self.machines.iter().for_each(|(&id, machine)| afresh.set(id, machine, true));
+        assert_eq!(self.index, afresh);
+    }
+}
+
+/// SplitMix64. It is written out because replicas must never disagree on it, and the crates that
+/// offer it reserve the right to change their output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Random(u64);
+
+impl Random {
+    pub(crate) fn mix(&mut self, entropy: u64) {
+        self.0 = self.draw() ^ entropy;
+    }
+
+    fn draw(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ (mixed >> 31)
+    }
+}

@@ -1,0 +1,180 @@
+//! How long one rollup's jobs should take. Declared work only says how one job compares with another.
+//!
+//! ```text
+//! expected = overhead + declared work x the rollup's correction x the machine's pace
+//! due      = expected x a margin that grows with the measured noise
+//! ```
+
+use coppice_proof::{LeaseTime, Position, Span};
+
+use crate::batch::{Attempt, Batch, Job, Known, Rollup};
+use crate::estimator::Estimator;
+use crate::fleet::Fleet;
+use crate::timing::{Timing, kind};
+use crate::{MachineId, Network, Now, Params, Policy, Ratio};
+
+const LEAF: usize = 0;
+const MERGE: usize = 1;
+
+/// A read-only view of all that bears on one rollup's times.
+#[derive(Clone, Copy)]
+pub(crate) struct Forecast<'a> {
+    pub params: &'a Params,
+    pub network: &'a Network,
+    pub now: Now,
+    pub timing: &'a Timing,
+    pub fleet: &'a Fleet,
+    pub rollup: &'a Rollup,
+}
+
+impl Forecast<'_> {
+    /// What a job costs besides proving. A claim is one round trip and one commit. Fetching inputs
+    /// and checking the proof take about as long again.
+    pub(crate) fn overhead(&self) -> Span {
+        Span(2) * self.timing.claim_delay.mean
+    }
+
+    pub(crate) fn work(&self, batch: &Batch, position: Position) -> Span {
+        batch.declared(position) * self.rollup.timing.correction(kind(position), self.params)
+    }
+
+    pub(crate) fn expected(&self, work: Span, pace: Ratio) -> Span {
+        work * pace + self.overhead()
+    }
+
+    /// The pace of the machines that this kind of job gets, by the nearest evidence that there is.
+    pub(crate) fn typical_pace(&self, kind: usize) -> Ratio {
+        let (own, all) = (&self.rollup.timing.typical, &self.fleet.typical);
+        let evidence = [own[kind], all[kind], own[LEAF], all[LEAF], self.fleet.first_pace];
+        evidence.iter().find_map(Estimator::get).unwrap_or(Ratio::ONE)
+    }
+
+    /// How long a fresh start takes for `declared` work, on the machines that get urgent jobs.
+    fn sprint(&self, declared: Span, kind: usize) -> Span {
+        let work = declared * self.rollup.timing.correction(kind, self.params);
+        let pace = self.typical_pace(MERGE).min(self.typical_pace(kind));
+        self.expected(work, pace) * self.params.raced_time
+    }
+
+    pub(crate) fn fresh_start(&self, batch: &Batch, position: Position) -> Span {
+        self.sprint(batch.declared(position), kind(position))
+    }
+
+    fn merges_above(&self, batch: &Batch, level: u8) -> Span {
+        self.sprint(batch.merge(), MERGE).scaled((batch.depth() - level).into(), 1)
+    }
+
+    /// From a fresh start of the job until the root is proved.
+    pub(crate) fn to_root(&self, batch: &Batch, position: Position) -> Span {
+        self.fresh_start(batch, position) + self.merges_above(batch, position.level)
+    }
+
+    /// The critical path from `level` up.
+    pub(crate) fn path_from(&self, batch: &Batch, level: u8) -> Span {
+        let first = match level {
+            0 => self.sprint(batch.longest_leaf, LEAF),
+            _ => self.sprint(batch.merge(), MERGE),
+        };
+        first + self.merges_above(batch, level)
+    }
+
+    /// The work that is left, with each job's overhead counted as work of a typical machine.
+    pub(crate) fn work_left(&self, batch: &Batch) -> Span {
+        let [leaf, merge] = [LEAF, MERGE].map(|it| self.rollup.timing.correction(it, self.params));
+        let jobs: u64 = batch.unproved.iter().map(|&jobs| u64::from(jobs)).sum();
+        let merges = batch.merge().scaled(jobs - u64::from(batch.unproved[0]), 1);
+        let overhead = self.overhead().scaled(jobs, 1) / self.typical_pace(LEAF);
+        batch.unproved_leaf_work * leaf + merges * merge + overhead
+    }
+
+    /// What a stall of a typical job costs: the time until it is noticed.
+    pub(crate) fn one_stall(&self, batch: &Batch) -> Span {
+        let due = |declared: Span, kind| {
+            let work = declared * self.rollup.timing.correction(kind, self.params);
+            self.due_at_pace(work, self.typical_pace(kind), Ratio::ONE)
+        };
+        let merge = if batch.depth() > 0 { due(batch.merge(), MERGE) } else { Span::ZERO };
+        due(batch.mean_leaf, LEAF).max(merge)
+    }
+
+    /// The time to due for a machine whose pace widens the noise by `uncertainty`.
+    pub(crate) fn due_at_pace(&self, work: Span, pace: Ratio, uncertainty: Ratio) -> Span {
+        let Params { due_linear, due_quadratic, .. } = *self.params;
+        let Estimator { mean, deviation, .. } = self.timing.noise;
+        let spread = deviation / mean * uncertainty;
+        let margin = Ratio::ONE + spread * (due_linear + due_quadratic * spread);
+        self.expected(work, pace) * mean * margin + self.network_margin()
+    }
+
+    fn network_margin(&self) -> Span {
+        // The mean claim delay follows a jam too slowly, and races would only add to the jam.
+        let jam = self.now.queue_delay.scaled(2, 1) - self.overhead();
+        Span(2) * self.timing.claim_delay.deviation + self.network.tick.scaled(1, 2) + jam
+    }
+
+    fn due_if_measured(&self, work: Span, machine: MachineId) -> Option<Span> {
+        let pace = self.fleet.get(machine).record.pace;
+        let uncertainty = Ratio::ONE + Ratio::of(1, 2) / pace.weight.max(Ratio::ONE);
+        Some(self.due_at_pace(work, pace.get()?, uncertainty))
+    }
+
+    /// The time to due by other machines' first proofs. While a new fleet's first proofs are still
+    /// coming in, this keeps just ahead of them.
+    fn due_if_unmeasured(&self, work: Span) -> Option<Span> {
+        let (first, params) = (self.fleet.first_pace, self.params);
+        let deviation = first.deviation.max(first.get()? * params.initial_deviation);
+        let pace = first.mean + deviation * params.first_due_deviations;
+        Some(self.expected(work, pace) + self.network_margin())
+    }
+
+    /// The time to due by declared work, which is all there is before the first proof. The more
+    /// leases are out, the likelier that the fleet is slow, and not that all have stalled.
+    fn due_if_declared(&self, work: Span, leases: u64) -> Span {
+        let patience = if self.network.policy == Policy::Race { leases.max(1).ilog2() } else { 0 };
+        self.due_at_pace(work, Ratio::ONE, Ratio::ONE).scaled((1 + patience).min(8).into(), 1)
+    }
+
+    /// When the attempt is overdue, by all that has been measured up to now.
+    pub(crate) fn due_at(&self, work: Span, attempt: &Attempt) -> LeaseTime {
+        let own = self.due_if_measured(work, attempt.machine);
+        // A machine's first proof is the quickest of those that it had in hand.
+        let prior = self.due_if_unmeasured(work).filter(|_| attempt.known != Known::Machine);
+        let declared = || self.due_if_declared(work, self.fleet.unknown_busy_slots());
+        attempt.offered_at + own.max(prior).unwrap_or_else(declared)
+    }
+
+    /// The times to due and to expiry that a new lease is bound to. They err on the prover's side:
+    /// a machine is held to its own pace, and to no less than the declared work until it has one.
+    pub(crate) fn limits(&self, batch: &Batch, at: Position, machine: MachineId) -> [Span; 2] {
+        let (params, work) = (self.params, self.work(batch, at).max(batch.declared(at)));
+        let (due, base, multiple) = match self.due_if_measured(work, machine) {
+            Some(due) => (due, due, params.expiry),
+            None => {
+                let (declared, prior) =
+                    (self.due_if_declared(work, 1), self.due_if_unmeasured(work));
+                let cold = || self.due_if_declared(work, self.fleet.unknown_busy_slots());
+                let base = declared.max(prior.unwrap_or_default());
+                (prior.map_or_else(cold, |_| base), base, params.first_expiry)
+            }
+        };
+        let brief = self.network.lease_allowance.scaled(1, 10);
+        let (multiple, allowance) = match self.network.policy {
+            Policy::Race => (multiple, self.network.lease_allowance),
+            Policy::Timeout => (params.timeout_expiry, brief),
+            Policy::Duplicate => (params.duplicate_expiry, brief),
+        };
+        let expiries = batch.jobs.get(&at).map_or(0, |job: &Job| job.expiries);
+        let growth = Ratio::ONE + params.expiry_growth.times(expiries.into());
+        [due, base * multiple * growth + allowance]
+    }
+
+    /// The batch's deadline on the lease clock, if there is no outage until then.
+    pub(crate) fn deadline(&self, batch: &Batch) -> LeaseTime {
+        self.now.lease + (batch.deadline - self.now.time)
+    }
+
+    /// How long from now until this `share` of the batch's window has passed.
+    pub(crate) fn time_until(&self, batch: &Batch, share: Ratio) -> Span {
+        (batch.deadline - self.now.time) - self.rollup.terms.window * (Ratio::ONE - share)
+    }
+}

@@ -1,0 +1,130 @@
+//! What the scheduler hears, and what it answers.
+
+use coppice_proof::{JobId, LeaseTime, Span, SystemName, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Ratio;
+
+/// The market's two clocks. Deadlines run on the first, and leases on the second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Now {
+    /// Majority time.
+    pub time: Timestamp,
+    /// The lease clock.
+    pub lease: LeaseTime,
+    /// How long a request waits in the queues of a majority of the coordinators.
+    pub queue_delay: Span,
+}
+
+/// A machine. The market numbers provers, and each prover's machines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MachineId {
+    /// Its owner.
+    pub prover: u32,
+    /// Which of its owner's machines.
+    pub index: u16,
+}
+
+/// What a machine can do for one proof system at this moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slots {
+    /// Those that hold a job, of any system.
+    pub busy: u32,
+    /// Those that may be offered one.
+    pub free: u32,
+}
+
+/// What a rollup has asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollupTerms {
+    /// Its proof system.
+    pub system: SystemName,
+    /// From a batch's seal to its deadline.
+    pub window: Span,
+    /// Whether it wants the soonest finality, or else its deadlines at the least cost.
+    pub hurry: bool,
+    /// Its share of a short fleet is its weight over the weights of all rollups with open batches.
+    pub weight: u64,
+}
+
+/// The declared work of a batch's jobs, as times of the reference prover.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchWork {
+    /// Each leaf's. Their number is a power of two.
+    pub leaves: Vec<Span>,
+    /// Every merge's.
+    pub merge: Span,
+}
+
+/// An offer that the scheduler proposes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    /// What to prove.
+    pub job: JobId,
+    /// Who should.
+    pub machine: MachineId,
+    /// Why this machine.
+    pub purpose: Purpose,
+    /// From the offer until the lease binds its prover, even if another wins the job.
+    pub to_due: Span,
+    /// From the claim until expiry.
+    pub to_expiry: Span,
+}
+
+/// Why a machine gets a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The job has no lease to count on.
+    Prove,
+    /// The job has one, and cannot afford to see it fail. This lease will probably lose.
+    Race,
+    /// The machine has to be measured.
+    Trial,
+}
+
+/// What happened to an offer or lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseEvent {
+    /// Its claim came.
+    Claimed,
+    /// A coordinator no longer hears about it.
+    Silent,
+    /// It is past expiry and holds no slot. A proof that came in time may still save it.
+    Expired,
+    /// Its prover gave it back late. It holds no slot, and its end is not known yet.
+    GivenBack,
+    /// It is over.
+    Ended(Ending),
+}
+
+/// How an offer or lease ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// With a valid proof.
+    Proved,
+    /// With a valid proof that the coordinators kept waiting, so its time says nothing.
+    Delayed,
+    /// Another lease won the job first.
+    Outrun,
+    /// It lapsed, or was given back early.
+    Declined,
+    /// With no proof by its expiry.
+    Expired,
+    /// With a bad proof, or one that killed the checkers.
+    Forged,
+    /// In a way that says nothing about the machine.
+    Excused,
+}
+
+/// What has been measured of a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Measurement {
+    /// Its time over the reference prover's, once it has delivered a proof.
+    pub pace: Option<Ratio>,
+    /// Roughly, the chance that it delivers its next job on time.
+    pub reliability: Ratio,
+    /// Whether its misses put it behind machines of its pace.
+    pub is_distrusted: bool,
+    /// How long until it is owed a job whatever its record.
+    pub next_trial: Span,
+}

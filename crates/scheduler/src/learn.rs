@@ -1,0 +1,170 @@
+//! What a lease teaches about its machine, its rollup and the fleet.
+
+use coppice_proof::{JobId, LeaseTime, Position, Span};
+
+use crate::batch::{Attempt, Known, State};
+use crate::fleet::Fleet;
+use crate::forecast::Forecast;
+use crate::record::Miss;
+use crate::timing::{RollupTiming, Timing, kind};
+use crate::{Ending, Params, Ratio};
+
+/// An attempt, beside what was expected of it.
+pub(crate) struct Lesson {
+    attempt: Attempt,
+    position: Position,
+    declared: Span,
+    work: Span,
+    overhead: Span,
+    taken: Span,
+    /// Whether it took so long that it must not stretch what is expected of everyone else.
+    is_held_back: bool,
+}
+
+impl Lesson {
+    pub(crate) fn of(forecast: Forecast<'_>, job: JobId, attempt: Attempt) -> Lesson {
+        let (batch, position) = (&forecast.rollup.batches[&job.batch], job.position);
+        let (work, taken) =
+            (forecast.work(batch, position), forecast.now.lease - attempt.offered_at);
+        let due = || forecast.due_at(work, &attempt) - attempt.offered_at;
+        let is_held_back = attempt.state != State::Timely
+            && attempt.known == Known::Machine
+            && taken > due() * forecast.params.held_back;
+        let (declared, overhead) = (batch.declared(position), forecast.overhead());
+        Lesson { attempt, position, declared, work, overhead, taken, is_held_back }
+    }
+
+    /// The pace that it would have if it finished now. The lease clock cannot time less than 1 ms.
+    fn pace(&self) -> Ratio {
+        Ratio::of((self.taken - self.overhead).0.max(1), self.work.0).max(Ratio::of(1, 10_000))
+    }
+}
+
+pub(crate) struct Learner<'a> {
+    pub params: &'a Params,
+    pub now: LeaseTime,
+    pub fleet: &'a mut Fleet,
+    pub timing: &'a mut Timing,
+    pub rollup: &'a mut RollupTiming,
+    pub hurry: bool,
+}
+
+impl Learner<'_> {
+    /// The streak counts at once. Waiting for expiry would let a hoarder collect jobs meanwhile.
+    pub(crate) fn on_overdue(&mut self, lesson: &Lesson) {
+        let guess = lesson.pace() * self.params.unfinished;
+        self.note_first_lease(lesson, true);
+        self.fleet.update(lesson.attempt.machine, self.params, |machine| {
+            machine.record.streak = machine.record.streak.saturating_add(1);
+            machine.record.unfinished_pace = machine.record.unfinished_pace.max(guess);
+        });
+    }
+
+    pub(crate) fn on_end(&mut self, lesson: &Lesson, ending: Ending, is_win: bool) {
+        let (params, Attempt { machine, state, offered_at, .. }) = (self.params, lesson.attempt);
+        let (level, offered_at) = (lesson.position.level, Some(offered_at));
+        let by_level = params.level_gain.times(level.into());
+        let stall = Miss { gain: params.stall_gain + by_level, level, offered_at };
+        let miss = match ending {
+            Ending::Proved => lesson.is_held_back.then_some(stall),
+            Ending::Expired => Some(stall),
+            Ending::Declined => Some(Miss { gain: params.decline_gain + by_level, ..stall }),
+            Ending::Forged => Some(Miss { gain: params.forgery_gain, level, offered_at: None }),
+            Ending::Delayed | Ending::Outrun | Ending::Excused => None,
+        };
+        let also_late = (ending == Ending::Forged && state != State::Timely).then_some(stall);
+        for miss in also_late.into_iter().chain(miss) {
+            self.fleet.rate(machine, params, |misses| misses.add_miss(miss, self.now, params));
+        }
+        match ending {
+            Ending::Proved => self.on_proof(lesson),
+            Ending::Declined if state == State::Timely => self.on_overdue(lesson),
+            Ending::Delayed | Ending::Excused if state != State::Timely => {
+                self.fleet.update(machine, params, |it| {
+                    it.record.streak = it.record.streak.saturating_sub(1);
+                })
+            }
+            _ => {}
+        }
+        if matches!(ending, Ending::Proved | Ending::Expired | Ending::Forged) {
+            self.timing.lease_ended(miss.is_some(), params);
+        }
+        if is_win {
+            self.on_win(lesson);
+        } else if self.hurry && miss.is_none() {
+            self.timing.count_work(Span::ZERO, self.wasted(lesson, ending), params);
+        }
+    }
+
+    fn on_proof(&mut self, lesson: &Lesson) {
+        let (params, id) = (self.params, lesson.attempt.machine);
+        let known = self.fleet.get(id).record.pace.get();
+        // A job whose time is mostly overhead says little about its machine.
+        let proving = Ratio::of((lesson.taken - lesson.overhead).0, lesson.taken.0);
+        let weight = (proving * proving).max(Ratio::of(1, 1_000));
+        // Without a cap, holding proofs back would put off due times until it was no longer a miss.
+        let cap =
+            |pace| pace * params.held_back * (Ratio::ONE + self.timing.noise.deviation.times(2));
+        let pace = lesson.pace().min(known.map_or(Ratio::MAX, cap));
+
+        if let Some(known) = known.filter(|_| !lesson.is_held_back) {
+            let expected = lesson.work * known + lesson.overhead;
+            let error = Ratio::of(lesson.taken.0, expected.0).min(cap(Ratio::ONE));
+            if lesson.attempt.known == Known::Machine {
+                self.timing.noise.add(error, weight, 4 * params.fleet_memory);
+            }
+            let true_work = Ratio::of(lesson.work.0, lesson.declared.0) * pace / known;
+            self.rollup.true_work[kind(lesson.position)].add(
+                true_work,
+                weight,
+                params.fleet_memory,
+            );
+        }
+        if lesson.attempt.known != Known::Machine {
+            self.fleet.first_pace.add(lesson.pace(), weight, params.fleet_memory);
+        }
+        self.note_first_lease(lesson, false);
+        if lesson.attempt.state == State::Timely {
+            self.fleet.rate(id, params, |misses| misses.add_success(lesson.position.level, params));
+        }
+        self.fleet.update(id, params, |machine| {
+            let record = &mut machine.record;
+            record.pace.add(pace, weight, params.machine_memory);
+            record.streak = if lesson.is_held_back { record.streak } else { 0 };
+            record.false_alarm = match lesson.attempt.is_silent {
+                true => params.ignore_silence,
+                false => record.false_alarm.saturating_sub(1),
+            };
+        });
+    }
+
+    fn on_win(&mut self, lesson: &Lesson) {
+        let (params, kind) = (self.params, kind(lesson.position));
+        let pace = self.fleet.get(lesson.attempt.machine).record.pace.get();
+        let pace = pace.unwrap_or(lesson.attempt.score);
+        self.rollup.typical[kind].add(pace, Ratio::ONE, params.fleet_memory);
+        if self.hurry {
+            self.fleet.typical[kind].add(pace, Ratio::ONE, params.fleet_memory);
+            self.timing.count_work(lesson.declared, Span::ZERO, params);
+        }
+    }
+
+    /// The honest work that a lease did before it lost.
+    fn wasted(&self, lesson: &Lesson, ending: Ending) -> Span {
+        let Attempt { is_claimed, is_silent, score, .. } = lesson.attempt;
+        let pace = self.fleet.get(lesson.attempt.machine).record.pace.get().unwrap_or(score);
+        let done = (lesson.taken - lesson.overhead.scaled(1, 2)) / pace;
+        match ending {
+            Ending::Proved => done,
+            Ending::Outrun if is_claimed && !is_silent => done.min(lesson.work),
+            _ => Span::ZERO,
+        }
+    }
+
+    fn note_first_lease(&mut self, lesson: &Lesson, missed: bool) {
+        if lesson.attempt.known != Known::Machine {
+            let gain = Ratio::of(4, self.params.fleet_memory);
+            self.fleet.first_misses.approach(Ratio::of(missed.into(), 1), gain);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Which job goes to which machine, and when it goes to a second one as well.
+//!
+//! A [`Scheduler`] hears what has happened and proposes [`Offer`]s. The market checks each one before
+//! it acts on it. This crate knows no balance, bond or proof, so a mistake here costs only time.
+//! It is a pure function of what it hears, like the market. `docs/scheduler.md` explains it on one page.
+//!
+//! | question | answer | where |
+//! |---|---|---|
+//! | How long will this job take on that machine? | what has been measured | `learn`, `forecast` |
+//! | Does the job want another machine? | when it is overdue, or past its last call | `race` |
+//! | Which rollup goes first? | one that cannot wait, and then the one that holds least | `shares` |
+//! | Which machine gets the job? | the one that will finish it soonest | `placement`, `fleet` |
+//!
+//! A `pool` holds those parts for one proof system, and passes each event to them.
+
+mod batch;
+mod estimator;
+mod fleet;
+mod forecast;
+mod interface;
+mod learn;
+mod params;
+mod placement;
+mod pool;
+mod quote;
+mod race;
+mod ratio;
+mod record;
+mod scheduler;
+mod shares;
+mod timing;
+
+pub use interface::*;
+pub use params::{Network, Params, Policy};
+pub use ratio::Ratio;
+pub use scheduler::Scheduler;

@@ -1,0 +1,200 @@
+//! Every number of the scheduler. `journal/scheduler.md` has what each rule is worth.
+//!
+//! Nearly all are ratios, so the same ones serve jobs of a second and of an hour.
+
+use coppice_proof::Span;
+use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString};
+
+use crate::Ratio;
+
+/// When a job goes to more than one machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Display, EnumString)]
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Policy {
+    /// As soon as its lease is overdue or its batch cannot afford to wait and see.
+    #[default]
+    Race,
+    /// Only after its lease has expired.
+    Timeout,
+    /// Always: every job is leased twice.
+    Duplicate,
+}
+
+impl Policy {
+    /// The most offers and unexpired leases that one job has at once. An overdue lease stays until
+    /// it expires, so racing has room for its widest race and for two such that have failed.
+    pub const fn most_live_leases(self) -> usize {
+        match self {
+            Policy::Race => 18,
+            Policy::Timeout => 1,
+            Policy::Duplicate => 2,
+        }
+    }
+}
+
+/// What the scheduler has to know of the network's rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    /// When a job goes to more than one machine.
+    pub policy: Policy,
+    /// The resolution of the lease clock.
+    pub tick: Span,
+    /// What every lease is allowed for the network, on top of its time for proving.
+    pub lease_allowance: Span,
+}
+
+const fn percent(count: u64) -> Ratio {
+    Ratio::of(count, 100)
+}
+
+macro_rules! params {
+    ($($(#[$doc:meta])+ $name:ident: $type:ty = $default:expr,)*) => {
+        /// The scheduler's numbers. A *path* is a batch's critical path on typical machines.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct Params {
+            $($(#[$doc])+ pub $name: $type,)*
+        }
+
+        impl Params {
+            /// The shipped values.
+            pub const DEFAULT: Params = Params { $($name: $default,)* };
+        }
+    };
+}
+
+params! {
+    /// Proofs in a machine's mean pace: enough to rank machines that differ by 5%.
+    machine_memory: u64 = 24,
+    /// Samples in the means of a rollup or a fleet: about half a batch.
+    fleet_memory: u64 = 256,
+    /// A proof that takes this many times its time to due was held back. It counts as a miss.
+    held_back: Ratio = percent(200),
+    /// A rollup's declared work is corrected once its jobs differ from it by this factor.
+    misdeclared: Ratio = percent(125),
+    /// The mean relative deviation `d` of proving times, until it has been measured.
+    initial_deviation: Ratio = percent(10),
+    /// A lease is due after `1 + a d + b d^2` times its expected time. This is `a`.
+    due_linear: Ratio = percent(130),
+    /// This is `b`. With lognormal times, false alarms then waste under 1% of the work for any `d`.
+    due_quadratic: Ratio = percent(500),
+    /// An unmeasured machine is due so many mean deviations after the mean of all first proofs.
+    first_due_deviations: Ratio = percent(250),
+    /// An unmeasured machine that is overdue is taken to need this many times as long as it has had.
+    unfinished: Ratio = percent(400),
+    /// A lease expires after this many times its time to due, and the allowance.
+    expiry: Ratio = percent(200),
+    /// The same for an unmeasured machine, which may be honest and ten times slower than the rest.
+    first_expiry: Ratio = percent(1_000),
+    /// The same under the policy `timeout`, where expiry is the only rescue.
+    timeout_expiry: Ratio = percent(130),
+    /// The same under the policy `duplicate`.
+    duplicate_expiry: Ratio = percent(110),
+    /// Each expiry of a job adds this much to its next lease, since the job may be harder than it looks.
+    expiry_growth: Ratio = percent(50),
+
+    /// The gain of a machine's miss rate for an offer that it declines.
+    decline_gain: Ratio = percent(15),
+    /// The same for a leaf that it lets down.
+    stall_gain: Ratio = percent(20),
+    /// Each level of the tree adds this to the gain, since fewer jobs can hide a miss there.
+    level_gain: Ratio = percent(2),
+    /// The same for a forgery.
+    forgery_gain: Ratio = percent(70),
+    /// The gain for a proof on time.
+    recovery_gain: Ratio = percent(15),
+    /// The same below the level of a recent miss, so that cheap jobs do not buy dear misses.
+    low_recovery_gain: Ratio = percent(1),
+    /// A miss rate up to this costs nothing. It covers one miss, which happens to everyone.
+    forgiven: Ratio = percent(35),
+    /// A miss rate `m` multiplies a machine's pace by `1 + this (m - forgiven) m / (1 - m)`.
+    miss_price: Ratio = percent(600),
+    /// After a false alarm, a machine's silence is ignored for this many proofs.
+    ignore_silence: u8 = 32,
+
+    /// A batch aims to finish one stall and this share of a path after it could.
+    cushion: Ratio = Ratio::of(42, 1_000),
+    /// A job may start this share of a path behind the target before the target follows it.
+    trail: Ratio = percent(10),
+    /// The first of two copies beats the mean, so a path counts as this share of its mean time.
+    raced_time: Ratio = percent(97),
+    /// This share of a path after its last call, a job gets one more copy.
+    well_past: Ratio = percent(5),
+    /// After its last call a job gets copies until the chance that all miss is below this.
+    negligible: Ratio = Ratio::of(2, 1_000),
+    /// The most copies for that reason, and the most that repeated failure adds.
+    most_copies: usize = 3,
+    /// A copy counts only if it should finish within this many times the job's typical time.
+    useful_copy: Ratio = percent(150),
+    /// The work that races may waste, as a share of the work that wins.
+    budget: Ratio = Ratio::of(49, 1_000),
+    /// The share of a path by which an exhausted budget puts targets off.
+    most_ease: Ratio = percent(60),
+    /// The share of a path that a target keeps before its deadline, whatever the budget.
+    deadline_margin: Ratio = percent(25),
+
+    /// A rollup lends its share while it can still finish within this share of its window.
+    lend_until: Ratio = percent(40),
+    /// A rollup that cannot finish within this share of its window goes before all others.
+    urgent_from: Ratio = percent(75),
+    /// How often needs are worked out again.
+    share_interval: Span = Span(250),
+    /// The time over which a rollup's use of the fleet is averaged.
+    usage_memory: Span = Span::seconds(120),
+    /// For how long after its last batch room is kept for a rollup.
+    room_memory: Span = Span::seconds(900),
+    /// The most of the fleet that long jobs leave idle for bursts of short ones.
+    most_headroom: Ratio = percent(25),
+    /// Room is kept against jobs that take this many times as long as a rollup's own.
+    long_job: Ratio = percent(200),
+
+    /// A job waits for a faster machine if that finishes within this share of the idle one's time.
+    worth_waiting: Ratio = percent(85),
+    /// A thrifty batch takes a machine if this many times its path there fits in the time to lend.
+    thrift_margin: Ratio = percent(150),
+    /// How many machines are drawn by lot for a job. Each failure of the job halves it.
+    draws: usize = 32,
+    /// A machine drawn by lot may take this many times as long as the best.
+    slowest_draw: Ratio = percent(250),
+    /// A batch has one trial for this many leaves.
+    leaves_per_trial: u64 = 8,
+    /// A trial's job gets another machine after this share of its typical time to due.
+    trial_patience: Ratio = percent(100),
+    /// An idle machine is owed a trial after this, times the fourth power of its relative score.
+    trial_interval: Span = Span::seconds(120),
+    /// The same for a machine whose latest leases all failed, which may have been one outage.
+    outage_trial_interval: Span = Span::seconds(10),
+    /// The most that the relative score multiplies either by.
+    most_trial_backoff: Ratio = percent(3_000),
+    /// How many entries of an index one decision reads. It bounds the cost of a command.
+    search_limit: usize = 32,
+}
+
+const _: () = {
+    let Params { most_copies, lend_until, urgent_from, expiry, held_back, .. } = Params::DEFAULT;
+    assert!(3 * 2 * most_copies <= Policy::Race.most_live_leases());
+    assert!(lend_until.thousandths() < urgent_from.thousandths());
+    assert!(urgent_from.thousandths() < 1_000);
+    assert!(held_back.thousandths() <= expiry.thousandths(), "a sandbagger must be noticed");
+};
+
+impl Default for Params {
+    fn default() -> Params {
+        Params::DEFAULT
+    }
+}
+
+impl Params {
+    /// The same, with its own durations divided by `factor`.
+    pub fn sped_up(mut self, factor: u32) -> Params {
+        let shares = [&mut self.share_interval, &mut self.usage_memory, &mut self.room_memory];
+        let trials = [&mut self.trial_interval, &mut self.outage_trial_interval];
+        for span in shares.into_iter().chain(trials) {
+            *span = span.scaled(1, factor.into());
+        }
+        self
+    }
+}

@@ -1,0 +1,57 @@
+//! Fixed-point numbers, since replicas must agree bit for bit.
+
+use std::ops::{Add, Div, Mul, Sub};
+
+use coppice_proof::{Span, scale};
+use serde::{Deserialize, Serialize};
+
+const MILLION: u64 = 1_000_000;
+
+/// A number that is not negative, in millionths. All its arithmetic saturates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ratio(u64);
+
+impl Ratio {
+    pub(crate) const ZERO: Ratio = Ratio(0);
+    pub(crate) const ONE: Ratio = Ratio(MILLION);
+    pub(crate) const MAX: Ratio = Ratio(u64::MAX);
+
+    /// `numerator / denominator`.
+    pub const fn of(numerator: u64, denominator: u64) -> Ratio {
+        Ratio(scale(MILLION, numerator, denominator))
+    }
+
+    /// In thousandths, rounded down.
+    pub const fn thousandths(self) -> u64 {
+        self.0 / 1_000
+    }
+
+    pub(crate) fn times(self, count: u64) -> Ratio {
+        Ratio(self.0.saturating_mul(count))
+    }
+
+    /// One step of a moving average: `gain` of the way to `sample`.
+    pub(crate) fn approach(&mut self, sample: Ratio, gain: Ratio) {
+        *self = *self + (sample - *self) * gain - (*self - sample) * gain;
+    }
+}
+
+macro_rules! arithmetic {
+    ($($trait:ident $method:ident: $left:ident, $right:ident => $formula:expr;)*) => {$(
+        impl $trait<$right> for $left {
+            type Output = $left;
+            fn $method(self, other: $right) -> $left {
+                $left($formula(self.0, other.0))
+            }
+        }
+    )*};
+}
+
+arithmetic! {
+    Add add: Ratio, Ratio => u64::saturating_add;
+    Sub sub: Ratio, Ratio => u64::saturating_sub;
+    Mul mul: Ratio, Ratio => |left, right| scale(left, right, MILLION);
+    Div div: Ratio, Ratio => |left, right| scale(left, MILLION, right);
+    Mul mul: Span, Ratio => |left, right| scale(left, right, MILLION);
+    Div div: Span, Ratio => |left, right| scale(left, MILLION, right);
+}

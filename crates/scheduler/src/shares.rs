@@ -1,0 +1,216 @@
+//! Which rollup goes first when machines are short.
+//!
+//! This is fair sharing with minimum shares, as in Hadoop's Fair Scheduler: a rollup that holds less
+//! than it *needs* goes first, and among equals the one that holds least for its weight. Here a need
+//! is not configured. It is the capacity that finishes the rollup's batches in time, by Graham's
+//! bound for list scheduling: `work / (time - critical path)`.
+//!
+//! A rollup whose need is below its share could start later and still be in time, so it *lends*: it
+//! claims nothing. One that needs more than its share borrows. Once every lender needs its share
+//! back, they are equals, so no window takes another rollup's share.
+//!
+//! A job keeps its slot until it is done, so turns alone cannot protect a short window from long
+//! jobs. Those leave *room*: what the rollups that cannot outwait them use, and some headroom.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_proof::{LeaseTime, RollupName, Span};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Batch;
+use crate::forecast::Forecast;
+use crate::{Params, Ratio};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shares {
+    /// The rollups that have had a batch lately.
+    active: BTreeMap<RollupName, Share>,
+    /// Those with a job waiting, in the order of their turns.
+    turns: BTreeSet<(Turn, RollupName)>,
+    /// For jobs longer than each time: the capacity to leave idle, without headroom and with it.
+    room: Vec<(Span, [Ratio; 2])>,
+    offers: u64,
+    pub refreshed_at: LeaseTime,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub weight: u64,
+    pub is_waiting: bool,
+    /// The capacity of the slots that its leases hold, and the moving average of that.
+    pub held: Ratio,
+    usage: Ratio,
+    pub demand: Demand,
+    /// The capacity that is its due while every rollup with an open batch wants more.
+    pub fair: Ratio,
+    pub burst: Burst,
+    last_offer: u64,
+}
+
+/// What a rollup's open batches need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Demand {
+    /// The capacity that finishes each by [`Params::urgent_from`], and by [`Params::lend_until`].
+    pub needs: [Ratio; 2],
+    is_open: bool,
+    is_late: bool,
+}
+
+/// What a rollup's latest batch needed on arrival.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Burst {
+    at: LeaseTime,
+    need: Ratio,
+    /// The longest job that it can outwait.
+    tolerance: Span,
+}
+
+/// How well it can wait, from 0 to 2. Then what it holds for its weight, and its latest offer.
+type Turn = (usize, Ratio, u64);
+
+impl Share {
+    fn turn(&self) -> Option<Turn> {
+        let is_short_of = |need: Ratio| match self.demand.is_late {
+            true => self.held < self.fair,
+            false => need > self.fair && self.held < need,
+        };
+        let patience = self.demand.needs.iter().take_while(|&&need| !is_short_of(need)).count();
+        let load = self.held / Ratio::of(self.weight, 1);
+        self.is_waiting.then_some((patience, load, self.last_offer))
+    }
+}
+
+/// The capacity that gets `work`, which ends with this batch, done by `share` of its window.
+fn need(forecast: Forecast<'_>, batch: &Batch, work: Span, share: Ratio) -> Ratio {
+    let path = forecast.path_from(batch, batch.lowest_unproved().unwrap_or_default());
+    let time = forecast.time_until(batch, share) - path - forecast.one_stall(batch);
+    if time == Span::ZERO { Ratio::MAX } else { Ratio::of(work.0, time.0) }
+}
+
+impl Demand {
+    pub(crate) fn of(forecast: Forecast<'_>) -> Demand {
+        let (params, mut demand, mut work) = (forecast.params, Demand::default(), Span::ZERO);
+        for (_, batch) in forecast.rollup.open_batches().take(params.fleet_memory as usize) {
+            work = work + forecast.work_left(batch);
+            for (most, share) in
+                demand.needs.iter_mut().zip([params.urgent_from, params.lend_until])
+            {
+                *most = need(forecast, batch, work, share).max(*most);
+            }
+            demand.is_late |= batch.deadline < forecast.now.time;
+            demand.is_open = true;
+        }
+        demand
+    }
+}
+
+impl Burst {
+    pub(crate) fn of(forecast: Forecast<'_>, batch: &Batch) -> Burst {
+        let params = forecast.params;
+        let slack = forecast.time_until(batch, params.urgent_from) - forecast.path_from(batch, 0);
+        let own = forecast.path_from(batch, 0) - forecast.path_from(batch, batch.depth().min(1));
+        let own = own.max(forecast.one_stall(batch));
+        let all_leaves = Ratio::of(batch.leaves().into(), 1) / forecast.typical_pace(0);
+        let need = need(forecast, batch, forecast.work_left(batch), params.urgent_from);
+        let tolerance = slack.scaled(1, 2).max(own * params.long_job);
+        Burst { at: forecast.now.lease, need: need.min(all_leaves), tolerance }
+    }
+}
+
+impl Shares {
+    pub(crate) fn get(&self, name: RollupName) -> Share {
+        self.active.get(&name).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (RollupName, &Share)> {
+        self.active.iter().map(|(&name, share)| (name, share))
+    }
+
+    /// The rollups that have a job waiting, the first to be served first.
+    pub(crate) fn in_turn(&self) -> impl Iterator<Item = RollupName> {
+        self.turns.iter().map(|&(_, name)| name)
+    }
+
+    /// Changes a rollup's share, and brings its turn up to date.
+    pub(crate) fn update(&mut self, name: RollupName, change: impl FnOnce(&mut Share)) {
+        let share = self.active.entry(name).or_default();
+        let before = share.turn();
+        change(share);
+        if before != share.turn() {
+            before.into_iter().for_each(|turn| _ = self.turns.remove(&(turn, name)));
+            self.turns.extend(share.turn().map(|turn| (turn, name)));
+        }
+    }
+
+    pub(crate) fn take_slot(&mut self, name: RollupName, speed: Ratio) {
+        self.offers += 1;
+        let offers = self.offers;
+        self.update(name, |share| (share.held, share.last_offer) = (share.held + speed, offers));
+    }
+
+    /// Works out every share and the room again, for a fleet of `capacity`.
+    pub(crate) fn refresh(
+        &mut self,
+        demands: Vec<(RollupName, Demand)>,
+        capacity: Ratio,
+        now: LeaseTime,
+        params: &Params,
+    ) {
+        let elapsed = now - std::mem::replace(&mut self.refreshed_at, now);
+        let gain = Ratio::of(elapsed.0, params.usage_memory.0).min(Ratio::ONE);
+        let open = demands.iter().filter(|(_, demand)| demand.is_open);
+        let weights = open.map(|(name, _)| self.active[name].weight).fold(0, u64::saturating_add);
+        for (name, demand) in demands {
+            self.update(name, |share| {
+                let fair = capacity * Ratio::of(share.weight, weights.max(share.weight));
+                (share.demand, share.fair) = (demand, fair);
+                share.usage.approach(share.held, gain);
+            });
+        }
+        self.active.retain(|_, share| {
+            let is_busy = share.demand.is_open || share.is_waiting || share.held > Ratio::ZERO;
+            is_busy || now < share.burst.at + params.room_memory
+        });
+
+        let mut shares = Vec::from_iter(self.active.values());
+        shares.sort_by_key(|share| share.burst.tolerance);
+        let [mut held, mut usage, mut bursts] = [Ratio::ZERO; 3];
+        let room = shares.into_iter().map(|share| {
+            (held, usage) = (held + share.held, usage + share.usage);
+            bursts = (bursts + share.burst.need).min(capacity * params.most_headroom);
+            (share.burst.tolerance, [usage - held, usage + bursts - held])
+        });
+        self.room = room.collect();
+    }
+
+    /// The capacity that a rollup of this `weight` could count on for a new batch: what the others
+    /// leave if they have no queue, or else its share, or what it may borrow.
+    pub(crate) fn capacity_for(&self, name: RollupName, weight: u64, capacity: Ratio) -> Ratio {
+        let (mut left, mut weights) = (capacity, weight);
+        for (_, other) in self.iter().filter(|&(other, _)| other != name) {
+            match other.is_waiting {
+                true => weights = weights.saturating_add(other.weight),
+                false => left = left - other.held.min(other.usage.max(other.fair)),
+            }
+        }
+        let share = self.get(name);
+        (left * Ratio::of(weight, weights)).max(share.fair).max(share.burst.need.min(capacity))
+    }
+
+    /// The capacity that must stay idle after the rollup starts a job of this `length`.
+    pub(crate) fn room(&self, name: RollupName, length: Span) -> Ratio {
+        let shorter = self.room.partition_point(|&(tolerance, _)| tolerance < length);
+        let Some(&(_, [used, with_headroom])) = self.room[..shorter].last() else {
+            return Ratio::ZERO;
+        };
+        let Share { held, fair, demand: Demand { needs: [need, soft], is_late, .. }, .. } =
+            self.get(name);
+        if held < soft.min(fair) {
+            Ratio::ZERO
+        } else if held < need && !is_late {
+            used
+        } else {
+            with_headroom
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! What has been measured of a proof system as a whole, and of each rollup's jobs.
+
+use coppice_proof::{Position, Span};
+use serde::{Deserialize, Serialize};
+
+use crate::estimator::Estimator;
+use crate::{Params, Ratio};
+
+/// Rollups share these, so that one with few batches need not learn them alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Timing {
+    /// A proof's time over the time expected of its machine.
+    pub noise: Estimator,
+    /// From an offer to its claim, in milliseconds.
+    pub claim_delay: Estimator,
+    /// The share of leases that let their job down.
+    pub miss_rate: Ratio,
+    /// The racing budget, a token bucket of work. It holds the allowance that is not spent yet, or
+    /// the waste beyond the allowance. Either is at most `open_work`, the delay of its feedback.
+    savings: Span,
+    debt: Span,
+    /// The declared work of all batches that are not closed.
+    pub open_work: Span,
+}
+
+/// One estimator for leaves, and one for merges.
+pub(crate) type ByKind = [Estimator; 2];
+
+pub(crate) fn kind(position: Position) -> usize {
+    usize::from(!position.is_leaf())
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RollupTiming {
+    /// The pace of the machines that win its jobs.
+    pub typical: ByKind,
+    /// Its jobs' time over their declared work, on machines of known pace.
+    pub true_work: ByKind,
+}
+
+impl Timing {
+    pub(crate) fn new(params: &Params) -> Timing {
+        let (weight, deviation) = (Ratio::of(params.machine_memory, 1), params.initial_deviation);
+        Timing {
+            noise: Estimator { mean: Ratio::ONE, deviation, weight },
+            claim_delay: Estimator::default(),
+            miss_rate: params.budget,
+            savings: Span::ZERO,
+            debt: Span::ZERO,
+            open_work: Span::ZERO,
+        }
+    }
+
+    /// A prover can claim late at no cost, so a claim counts as at most a quarter, or one tick, above
+    /// the mean. It takes most of the fleet to move that far.
+    pub(crate) fn claimed_after(&mut self, delay: Span, tick: Span, params: &Params) {
+        let [delay, tick] = [delay, tick].map(|span| Ratio::of(span.0, 1));
+        let mean = self.claim_delay.mean;
+        let credible = mean + tick.max(mean * Ratio::of(1, 4));
+        self.claim_delay.add(delay.min(credible), Ratio::ONE, params.fleet_memory);
+    }
+
+    pub(crate) fn lease_ended(&mut self, missed: bool, params: &Params) {
+        let gain = Ratio::of(1, 4 * params.fleet_memory);
+        self.miss_rate.approach(Ratio::of(missed.into(), 1), gain);
+    }
+
+    /// Sets the honest work that lost against the work that won.
+    pub(crate) fn count_work(&mut self, won: Span, wasted: Span, params: &Params) {
+        let (credit, debit) = (self.savings + won * params.budget, self.debt + wasted);
+        self.savings = (credit - debit).min(self.open_work);
+        self.debt = (debit - credit).min(self.open_work);
+    }
+
+    /// The share of a path by which the budget puts targets off.
+    pub(crate) fn ease(&self, params: &Params) -> Ratio {
+        Ratio::of(self.debt.0, self.open_work.0).min(Ratio::ONE) * params.most_ease
+    }
+}
+
+impl RollupTiming {
+    /// What the declared work of this kind of job has to be multiplied by. Small differences are
+    /// left to the machines' paces, or the two would drift against each other.
+    pub(crate) fn correction(&self, kind: usize, params: &Params) -> Ratio {
+        let Estimator { mean, weight, .. } = self.true_work[kind];
+        let is_off = mean > params.misdeclared || mean * params.misdeclared < Ratio::ONE;
+        if is_off && weight >= Ratio::of(params.machine_memory, 1) { mean } else { Ratio::ONE }
+    }
+}
