@@ -106,6 +106,7 @@ fn won(number: u64) -> [Event; 2] {
         reason: Reason::Reward(lease),
     };
     let record = LeaseRecord {
+        machine: None,
         lease,
         prover,
         offered_at: at,

@@ -1,6 +1,6 @@
 //! What applying a command caused. Every replica sees the same events in the same order.
 
-use coppice_proof::{Address, BatchId, Epoch, Profile, ProofId, Sequence};
+use coppice_proof::{Address, BatchId, Epoch, MachineName, Profile, ProofId, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,15 +32,19 @@ pub enum Event {
         lease: LeaseId,
         /// Its holder.
         prover: Address,
+        /// Which of the holder's machines.
+        machine: Option<MachineName>,
         /// When its bond is forfeit.
         expires_at: LeaseTime,
     },
-    /// An offer was not claimed in time, and its prover is paused. A late claim may yet succeed.
+    /// An offer was not claimed in time, and its machine is paused. A late claim may yet succeed.
     Lapsed {
         /// The offer.
         lease: LeaseId,
         /// Whom it was made to.
         prover: Address,
+        /// Which of that prover's machines.
+        machine: Option<MachineName>,
     },
     /// An offer or lease is over for good. Each ends exactly once.
     Ended(Box<LeaseRecord>),

@@ -75,7 +75,9 @@ pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use ledger::entry::{Entry, Pot, Reason};
 pub use market::Market;
 pub use membership::*;
-pub use provers::{MachineReport, Outlook, Performance, ProverPage, ProverReport, ProverSummary};
+pub use provers::{
+    MAX_MACHINES, MachineReport, Outlook, Performance, ProverPage, ProverReport, ProverSummary,
+};
 pub use receipt::{AbandonReceipt, Admission, Receipt};
 pub use refusal::{Refusal, RefusalCode};
 pub use risk::AtRiskPage;

@@ -4,7 +4,7 @@
 //! [`Refusal::Forgotten`], and the gateway finds the record and calls its `answer`.
 
 use bytes::Bytes;
-use coppice_proof::{Address, BatchId, Digest, Position, Task};
+use coppice_proof::{Address, BatchId, Digest, MachineName, Position, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -115,6 +115,8 @@ pub struct LeaseRecord {
     pub lease: LeaseId,
     /// Whose.
     pub prover: Address,
+    /// Which of that prover's machines.
+    pub machine: Option<MachineName>,
     /// When it was offered.
     pub offered_at: LeaseTime,
     /// When it was claimed and when it was to expire, if it was claimed.

@@ -52,7 +52,7 @@ impl Stories {
         for event in events {
             match event {
                 Event::Offered(offer) => self.offered(offer),
-                Event::Claimed { lease, prover, expires_at } => {
+                Event::Claimed { lease, prover, expires_at, .. } => {
                     let offer = self.open.get_mut(lease).expect("only an open offer is claimed");
                     assert_eq!((offer.prover(), offer.expires_at), (*prover, None));
                     assert_eq!(*expires_at, market.lease_time() + offer.time_allowed);

@@ -103,7 +103,7 @@ impl Switchboard {
                 inputs: market.inputs(offer.lease.job).map(Box::new),
                 bytes_to_move: market.bytes_to_move(offer.lease.job).unwrap_or(0),
             }),
-            Event::Lapsed { lease, prover } => {
+            Event::Lapsed { lease, prover, .. } => {
                 self.notify(*prover, || Notice::Lapsed(*lease).into())
             }
             Event::Claimed { lease, prover, .. } if self.lines.contains_key(prover) => {

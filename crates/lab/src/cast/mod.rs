@@ -27,7 +27,7 @@ pub struct Cast {
     pub seed: Seed,
     /// The rollups, in the order of the file.
     pub rollups: Vec<Rollup>,
-    /// The provers, in the order of the file. A prover's number is its index.
+    /// Every machine of every prover, in the order of the file. A machine's number is its index.
     pub provers: Vec<Prover>,
 }
 
@@ -36,22 +36,25 @@ impl Cast {
     pub fn draw(scenario: &Scenario) -> Self {
         let seed = Seed(scenario.seed);
         let rollups = scenario.rollups.iter().flat_map(|group| Rollup::all_of(group, scenario));
-        let groups = scenario
+        let machines = scenario
             .provers
             .iter()
-            .flat_map(|group| std::iter::repeat_n(Arc::new(group.clone()), group.count as usize));
-        let provers = (0..).zip(groups).map(|(number, group)| Prover::draw(seed, number, group));
+            .flat_map(|group| std::iter::repeat_n(Arc::new(group.clone()), group.count as usize))
+            .flat_map(|group| (0..group.machines).map(move |place| (place, Arc::clone(&group))));
+        let provers = (0..).zip(machines);
+        let provers = provers.map(|(number, (place, it))| Prover::draw(seed, number, place, it));
         Self { seed, rollups: rollups.collect(), provers: provers.collect() }
     }
 
-    /// The numbers, ascending, of the `share` of all provers that the scenario's `fault`th fault
-    /// cuts off.
+    /// The numbers, ascending, of the machines of the `share` of all provers that the scenario's
+    /// `fault`th fault cuts off.
     pub(crate) fn provers_cut_by(&self, fault: usize, share: f64) -> Vec<usize> {
-        let count = (self.provers.len() as f64 * share).round() as usize;
+        let farms = Vec::from_iter(self.provers.chunk_by(|one, next| one.owner == next.owner));
+        let count = (farms.len() as f64 * share).round() as usize;
         let mut draws = self.seed.draws("fault", fault as u64);
-        let mut cut = rand::seq::index::sample(&mut draws, self.provers.len(), count).into_vec();
+        let mut cut = rand::seq::index::sample(&mut draws, farms.len(), count).into_vec();
         cut.sort_unstable();
-        cut
+        cut.into_iter().flat_map(|farm| farms[farm]).map(|it| it.number as usize).collect()
     }
 }
 

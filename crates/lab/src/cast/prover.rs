@@ -1,8 +1,9 @@
-//! One prover: how fast it is, and when it is there.
+//! One prover daemon: whose it is, how fast it is, and when it is there.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use coppice_proof::MachineName;
 use rand::Rng;
 use rand_distr::Exp1;
 use serde::{Deserialize, Serialize};
@@ -10,11 +11,13 @@ use serde::{Deserialize, Serialize};
 use super::{Draws, Seed};
 use crate::scenario::ProverGroup;
 
-/// A prover of the cast. [`crate::adversary::Character`] decides what it does with a lease.
+/// One machine of a prover. [`crate::adversary::Character`] decides what it does with a lease.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prover {
-    /// Its place among all the provers of the run.
+    /// Its place among all the machines of the run.
     pub number: u32,
+    /// The number of its account's first machine. The others follow that one.
+    pub owner: u32,
     /// Its slots, stake and habits.
     pub group: Arc<ProverGroup>,
     /// How many times faster it is than the reference prover.
@@ -32,10 +35,21 @@ pub struct Visit {
 }
 
 impl Prover {
-    pub(super) fn draw(seed: Seed, number: u32, group: Arc<ProverGroup>) -> Self {
+    pub(super) fn draw(seed: Seed, number: u32, place: u16, group: Arc<ProverGroup>) -> Self {
         let [slowest, fastest] = group.speed;
         let speed = seed.draws("speed", number.into()).random_range(slowest..=fastest);
-        Self { number, group, speed, seed }
+        Self { number, owner: number - u32::from(place), group, speed, seed }
+    }
+
+    /// Its name. An account's only machine has none.
+    pub fn machine(&self) -> Option<MachineName> {
+        let name = || format!("machine-{}", self.number - self.owner).parse().expect("it is short");
+        (self.group.machines > 1).then(name)
+    }
+
+    /// Whether it acts for its account where one machine is enough, as in leaving.
+    pub fn is_first(&self) -> bool {
+        self.number == self.owner
     }
 
     /// This prover's own stream of draws for `purpose`.
@@ -43,7 +57,7 @@ impl Prover {
         self.seed.draws(purpose, self.number.into())
     }
 
-    /// Its stake, in the units of the network's `minimum`.
+    /// Its account's stake, in the units of the network's `minimum`.
     pub fn stake(&self, minimum: u64) -> u64 {
         (minimum as f64 * self.group.stake).round() as u64
     }

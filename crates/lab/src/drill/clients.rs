@@ -65,7 +65,7 @@ impl Clients {
         }
         let (provers, has_poison) = (stage.cast.provers.iter(), stage.scenario.has_poison());
         for prover in provers.filter(|prover| has_poison || prover.group.give_back > 0.0) {
-            let account = prover_key(stage.cast.seed, prover.number).address();
+            let account = prover_key(stage.cast.seed, prover.owner).address();
             while self.readers[0]
                 .prover(account)
                 .await?

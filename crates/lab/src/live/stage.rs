@@ -72,7 +72,7 @@ impl Stage {
         genesis.backends = self.backends.pins();
         let (seed, minimum) = (self.cast.seed, genesis.rules.minimum_stake);
         let provers = self.cast.provers.iter().map(|prover| {
-            (prover_key(seed, prover.number).address(), Amount(prover.stake(minimum.0)))
+            (prover_key(seed, prover.owner).address(), Amount(prover.stake(minimum.0)))
         });
         let operators = self.cast.rollups.iter();
         let operators =

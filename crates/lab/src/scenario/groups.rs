@@ -74,12 +74,15 @@ pub struct ProverGroup {
     /// How many provers.
     #[serde(default = "one")]
     pub count: u32,
-    /// The range from which each prover's speed is drawn, once.
+    /// The range from which each machine's speed is drawn, once.
     #[serde(default = "reference_speed")]
     pub speed: [f64; 2],
-    /// Jobs at once.
+    /// Jobs at once, on each machine.
     #[serde(default = "one")]
     pub slots: u16,
+    /// Daemons under each prover's one stake, each with a speed and absences of its own.
+    #[serde(default = "one")]
+    pub machines: u16,
     /// Stake, as a multiple of the minimum.
     #[serde(default = "one")]
     pub stake: f64,

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use coppice_market::Rules;
 use coppice_market::look_of;
+use coppice_market::{MAX_MACHINES, Rules};
 use coppice_proof::{Depth, Digest, StandIn, SystemName};
 use coppice_protocol::GenesisFile;
 
@@ -160,6 +160,10 @@ fn provers(section: &Section, group: &ProverGroup) -> Checked {
     section.within("speed", fastest, FACTOR)?;
     section.require(slowest <= fastest, "speed", "must be [min, max], the lesser first")?;
     section.within("slots", group.slots, 1.0..=Rules::default().max_slots.into())?;
+    section.within("machines", group.machines, 1.0..=MAX_MACHINES as f64)?;
+    let daemons = f64::from(group.count) * f64::from(group.machines);
+    let requirement = format!("times `count` must be at most {MOST_IN_A_GROUP}");
+    section.require(daemons <= MOST_IN_A_GROUP, "machines", &requirement)?;
     section.within("stake", group.stake, 0.0..=1e6)?;
     section.moment("join", group.join)?;
     let joins_first = group.leave.is_none_or(|leave| leave >= group.join);

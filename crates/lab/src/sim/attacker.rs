@@ -35,19 +35,19 @@ impl Attacker {
 impl World<'_> {
     pub(super) fn spy(&mut self, event: &Event) {
         let Some(attacker) = &mut self.attacker else { return };
-        let is_own =
-            |prover| is_attacker(&self.cast.provers[self.prover_numbers[&prover]].group.name);
+        let is_own = |it| is_attacker(&self.cast.provers[self.prover_numbers[&it]].group.name);
         match *event {
             Event::Offered(ref offer) => {
                 let copies = attacker.outsiders.entry(offer.lease.job).or_default();
-                copies.extend((!is_own(offer.prover())).then_some((offer.lease, self.now)));
+                let is_outsider = !is_own((offer.prover(), offer.machine));
+                copies.extend(is_outsider.then_some((offer.lease, self.now)));
             }
             Event::Ended(ref record) if matches!(record.outcome, LeaseOutcome::Won { .. }) => {
                 attacker.outsiders.remove(&record.lease.job);
             }
             Event::Ended(ref record) => attacker.forget(record.lease),
-            Event::Lapsed { prover, .. } if is_own(prover) => {
-                self.send(self.prover_numbers[&prover], Request::Announce);
+            Event::Lapsed { prover, machine, .. } if is_own((prover, machine)) => {
+                self.send(self.prover_numbers[&(prover, machine)], Request::Announce);
             }
             Event::Lapsed { lease, .. } => attacker.forget(lease),
             _ => {}
@@ -77,7 +77,7 @@ impl World<'_> {
             Answer::Take(plan) => Some((plan, Duration::ZERO)),
             Answer::TakeLate(plan, delay) => Some((plan, delay)),
             Answer::TakeAndFlee(plan) => {
-                self.provers[prover].stake = Amount::ZERO;
+                self.owner(prover).stake = Amount::ZERO;
                 self.after(Duration::ZERO, Happening::Retires(prover));
                 Some((plan, Duration::ZERO))
             }
@@ -95,7 +95,7 @@ impl World<'_> {
     }
 
     fn time_to_expiry(&self, prover: usize, lease: LeaseId) -> Option<Duration> {
-        let held = self.market.prover(self.provers[prover].account)?.assignments;
+        let held = self.assignments(prover);
         let expires_at = held.iter().find(|assignment| assignment.lease == lease)?.expires_at?;
         Some((expires_at - self.market.lease_time()).into())
     }

@@ -194,11 +194,7 @@ impl World<'_> {
         let line = self.connections.line(Client::Prover(prover));
         let (gateway, leases) = match (lease, line) {
             (Some(lease), Some(line)) => (line.gateway, vec![lease]),
-            (None, None) => {
-                let view = self.market.prover(self.provers[prover].account);
-                let assignments = view.into_iter().flat_map(|view| view.assignments);
-                (gateway, assignments.map(|assignment| assignment.lease).collect())
-            }
+            (None, None) => (gateway, self.assignments(prover).iter().map(|it| it.lease).collect()),
             _ => return,
         };
         if self.cluster.serving.contains(&gateway) && !leases.is_empty() {

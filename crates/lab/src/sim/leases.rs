@@ -61,18 +61,18 @@ pub(super) struct Held {
 
 impl World<'_> {
     pub(super) fn tell_of_offer(&mut self, assignment: Box<Assignment>) {
-        let prover = self.prover_numbers[&assignment.prover()];
+        let prover = self.prover_numbers[&(assignment.prover(), assignment.machine)];
         self.notify(prover, Notice::Offered(assignment));
     }
 
     pub(super) fn tell_of_end(&mut self, record: LeaseRecord) {
         self.dockets.remove(&record.lease);
         self.waiting_bonds.remove(&record.lease);
-        let prover = self.prover_numbers[&record.prover];
+        let prover = self.prover_numbers[&(record.prover, record.machine)];
         match record.outcome {
             LeaseOutcome::Won { .. } => self.last_progress = self.last_progress.max(self.now),
             LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. } => {
-                self.provers[prover].is_short = true;
+                self.owner(prover).is_short = true;
             }
             _ => {}
         }
@@ -103,7 +103,7 @@ impl World<'_> {
         };
         self.release(prover, lease);
         self.note(prover, lease, step);
-        if self.provers[prover].is_short && matches!(step, Step::Ended(_)) {
+        if self.owner(prover).is_short && matches!(step, Step::Ended(_)) {
             self.send(prover, Request::TopUp);
         }
     }

@@ -33,7 +33,7 @@ use std::thread;
 use std::time::Duration;
 
 use coppice_market::{Amount, Event, Genesis, LeaseId, Market, Member, Rules, Timestamp};
-use coppice_proof::{Address, RollupName};
+use coppice_proof::{Address, MachineName, RollupName};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::agenda::Agenda;
@@ -118,7 +118,7 @@ struct World<'run> {
     /// The leases that were given back late, and have not ended.
     waiting_bonds: FxHashSet<LeaseId>,
     provers: Vec<SimulatedProver>,
-    prover_numbers: FxHashMap<Address, usize>,
+    prover_numbers: FxHashMap<(Address, Option<MachineName>), usize>,
     rollups: Vec<SimulatedRollup>,
     rollup_numbers: FxHashMap<RollupName, usize>,
     attacker: Option<Attacker>,
@@ -165,7 +165,7 @@ impl<'run> World<'run> {
             delays: Delays::new(scenario),
             dockets: vetting::Dockets::new(),
             waiting_bonds: FxHashSet::default(),
-            prover_numbers: provers.iter().map(|prover| prover.account).zip(0..).collect(),
+            prover_numbers: provers.iter().map(|it| (it.account, it.machine)).zip(0..).collect(),
             rollup_numbers: cast.rollups.iter().map(|rollup| rollup.name).zip(0..).collect(),
             provers,
             rollups,

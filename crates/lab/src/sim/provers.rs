@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use coppice_market::{Amount, Announcement, Command, Instruction, Rules};
-use coppice_proof::Address;
+use coppice_market::{Amount, Announcement, Assignment, Command, Instruction, Rules};
+use coppice_proof::{Address, MachineName};
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
@@ -17,8 +17,10 @@ use crate::scenario::{Scenario, stand_in};
 /// How often a prover that has left asks again for the rest of its stake.
 const RETIREMENT_PAUSE: Duration = Duration::from_secs(10);
 
+/// One machine. Its account's first machine keeps `stake` and `is_short` for all of them.
 pub(super) struct SimulatedProver {
     pub(super) account: Address,
+    pub(super) machine: Option<MachineName>,
     /// The stake that it starts with, and tops up to.
     pub(super) stake: Amount,
     pub(super) character: Character,
@@ -33,24 +35,38 @@ pub(super) struct SimulatedProver {
 impl SimulatedProver {
     pub(super) fn new(prover: &Prover, scenario: &Scenario, rules: &Rules) -> Self {
         Self {
-            account: address(Seed(scenario.seed), "prover", prover.number.into()),
+            account: address(Seed(scenario.seed), "prover", prover.owner.into()),
+            machine: prover.machine(),
             stake: Amount(prover.stake(rules.minimum_stake.0)),
             character: Character::new(prover, &scenario.work),
             held: Vec::new(),
             is_short: true,
             visits: Box::new(prover.visits()),
-            has_joined: false,
+            has_joined: !prover.is_first(),
             announcements: 0,
         }
     }
 }
 
 impl World<'_> {
+    /// The first machine of the same account.
+    pub(super) fn owner(&mut self, prover: usize) -> &mut SimulatedProver {
+        &mut self.provers[self.cast.provers[prover].owner as usize]
+    }
+
+    /// The offers and leases that the market has for this machine.
+    pub(super) fn assignments(&self, prover: usize) -> Vec<Assignment> {
+        let SimulatedProver { account, machine, .. } = self.provers[prover];
+        self.market.machine(account, machine).map(|view| view.assignments).unwrap_or_default()
+    }
+
     pub(super) fn plan_visit(&mut self, prover: usize) {
         if let Some(Visit { from, until }) = self.provers[prover].visits.next() {
             self.agenda.add(from, Happening::Arrives(prover));
             until.into_iter().for_each(|until| self.agenda.add(until, Happening::Vanishes(prover)));
-        } else if let Some(leave) = self.cast.provers[prover].group.leave {
+        } else if let Some(leave) = self.cast.provers[prover].group.leave
+            && self.cast.provers[prover].is_first()
+        {
             self.agenda.add(leave, Happening::Retires(prover));
         }
     }
@@ -76,8 +92,7 @@ impl World<'_> {
     /// A new work stream is open: the daemon finds its leases, and announces its slots.
     pub(super) fn welcome(&mut self, line: Line) {
         let prover = line.client.number();
-        let view = self.market.prover(self.provers[prover].account);
-        self.reconcile_leases(prover, view.map(|view| view.assignments).unwrap_or_default());
+        self.reconcile_leases(prover, self.assignments(prover));
         if self.now == Duration::ZERO {
             // The first fleet is in place before the first seal.
             self.announce(prover);
@@ -91,7 +106,8 @@ impl World<'_> {
         let prover = &mut self.provers[number];
         prover.announcements += 1;
         let (serial, slots) = (prover.announcements, self.cast.provers[number].group.slots.into());
-        let announcement = Announcement { serial, slots, systems: vec![stand_in()], machine: None };
+        let machine = prover.machine;
+        let announcement = Announcement { serial, slots, systems: vec![stand_in()], machine };
         let command = Command::Announce(signed(prover.account, serial, announcement));
         // A prover that the rules turn away just gets no offers.
         self.apply(command).ok();
@@ -99,10 +115,10 @@ impl World<'_> {
 
     /// Stakes what it can of what is missing.
     pub(super) fn top_up(&mut self, prover: usize) {
-        let SimulatedProver { account, stake, .. } = self.provers[prover];
+        let SimulatedProver { account, stake, .. } = *self.owner(prover);
         let view = self.market.account(account);
         let missing = stake.saturating_sub(view.stake);
-        self.provers[prover].is_short = view.balance < missing;
+        self.owner(prover).is_short = view.balance < missing;
         if missing.min(view.balance) > Amount::ZERO {
             self.order(account, Instruction::Stake(missing.min(view.balance)));
         }

@@ -51,7 +51,9 @@ impl Sizing {
     pub fn explore(scenario: &Scenario, rules: &Rules) -> Sizing {
         let load = load(scenario);
         let factors = MULTIPLES.map(|multiple| multiple * load).into_iter().chain([1.0]);
-        let fits = |factor: &f64| factor * f64::from(headcount(scenario)) <= MAX_PROVERS;
+        let machines = scenario.provers.iter().map(|it| it.count * u32::from(it.machines));
+        let machines = f64::from(machines.sum::<u32>());
+        let fits = |factor: &f64| factor * machines <= MAX_PROVERS;
         let mut fleets: Vec<_> = factors.filter(fits).map(|it| scaled(scenario, it)).collect();
         fleets.sort_by_key(headcount);
         fleets.dedup_by_key(|fleet| headcount(fleet));
@@ -140,7 +142,7 @@ fn load(scenario: &Scenario) -> f64 {
         let online = group.uptime.map_or(1.0, |up| up.div_duration_f64(up + group.downtime));
         let honest = 1.0 - (group.stall + group.drag + group.sandbag + group.forge);
         let speed = f64::midpoint(group.speed[0], group.speed[1]);
-        let slots = f64::from(group.count) * f64::from(group.slots);
+        let slots = f64::from(group.count * u32::from(group.machines)) * f64::from(group.slots);
         slots * speed * online * honest * stay.saturating_sub(group.join).as_secs_f64()
     });
     work.sum::<f64>() / capacity.sum::<f64>()

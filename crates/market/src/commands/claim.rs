@@ -53,9 +53,10 @@ impl Market {
         let claimed_at = now;
         let lease = self.lease_mut(id);
         let expires_at = claimed_at + lease.time_allowed;
+        let machine = lease.machine_name;
         lease.claim = signed.envelope;
         self.enter_phase(id, Phase::Held(Term { claimed_at, expires_at }));
-        self.events.push(Event::Claimed { lease: id, prover, expires_at });
+        self.events.push(Event::Claimed { lease: id, prover, machine, expires_at });
         self.job_changed(id.job);
         Ok(Receipt::Leased { expires_at })
     }

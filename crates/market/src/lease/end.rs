@@ -101,6 +101,7 @@ impl Market {
         let record = LeaseRecord {
             lease: id,
             prover: lease.prover,
+            machine: lease.machine_name,
             offered_at: lease.offered_at,
             term: lease.phase.term(),
             ended_at,

@@ -96,14 +96,14 @@ impl Market {
 
     /// Frees the job and pauses the machine, which has probably gone away.
     pub(super) fn lapse(&mut self, id: LeaseId) {
-        let &mut Lease { prover, machine, .. } = self.lease_mut(id);
+        let &mut Lease { prover, machine, machine_name, .. } = self.lease_mut(id);
         self.update_prover(prover, |prover, _| {
             prover.machine_mut(machine).paused_by = Some(id);
             Some(machine)
         });
         self.enter_phase(id, Phase::Lapsed);
         self.scheduler.lease_changed(id, LeaseEvent::Ended(Ending::Declined));
-        self.events.push(Event::Lapsed { lease: id, prover });
+        self.events.push(Event::Lapsed { lease: id, prover, machine: machine_name });
 
         let leases = &self.rollups.contest_mut(id.job).leases;
         let mut lapsed = leases.iter().rev().filter(|lease| lease.phase == Phase::Lapsed);

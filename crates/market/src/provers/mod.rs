@@ -15,7 +15,8 @@ use coppice_scheduler::{MachineId, Scheduler, Slots};
 use serde::{Deserialize, Serialize};
 
 pub use self::outlook::Outlook;
-pub(crate) use self::prover::{MAX_MACHINES, Prover};
+pub use self::prover::MAX_MACHINES;
+pub(crate) use self::prover::Prover;
 pub use self::report::{MachineReport, Performance, ProverPage, ProverReport, ProverSummary};
 use crate::{Amount, Market, Pot};
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Amount, Announcement, LeaseId, LeaseOutcome, Standing, Tally};
 
 /// The most machines that one prover has. Beyond that, a new name replaces one that is out of service.
-pub(crate) const MAX_MACHINES: usize = 1_024;
+pub const MAX_MACHINES: usize = 1_024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Prover {

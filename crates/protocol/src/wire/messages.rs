@@ -65,7 +65,7 @@ structs! {
     Delivery { lease, terms, proof }
     GiveBack { lease, terms, cause }
     Term { claimed_at, expires_at }
-    LeaseRecord { lease, prover, offered_at, term, ended_at, outcome, proof }
+    LeaseRecord { lease, prover, machine, offered_at, term, ended_at, outcome, proof }
 
     // work.proto
     Announcement { serial, slots, systems, machine }

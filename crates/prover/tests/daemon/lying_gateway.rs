@@ -189,6 +189,7 @@ async fn a_false_cancellation() -> Result<()> {
     costs_nothing(Lie::Notices(|notice| {
         let Notice::Offered(offer) = &notice else { return vec![notice] };
         let record = LeaseRecord {
+            machine: None,
             lease: offer.lease,
             prover: offer.prover(),
             offered_at: offer.offered_at,

@@ -45,7 +45,7 @@ pub fn life_of(
 impl Life {
     pub(super) async fn live(self) -> Result<()> {
         let (clock, group) = (self.recorder.clock, &self.prover.group);
-        let address = prover_key(self.troupe.seed, self.prover.number).address();
+        let address = prover_key(self.troupe.seed, self.prover.owner).address();
         let actor = Actor::new(&self.prover, address, &self.troupe, self.recorder.clone());
         let actor = Arc::new(actor);
         let mut joined = Some(Fact::Joined { prover: address, group: group.name.clone() });
@@ -117,6 +117,6 @@ impl Life {
         let client = Client::builder(&self.troupe.urls).network(self.troupe.network);
         let client = client.patience(Duration::MAX).seed(self.prover.number.into());
         let client = client.dialer(self.dialer.clone()).build()?;
-        Ok(Signer::new(client, prover_key(self.troupe.seed, self.prover.number)))
+        Ok(Signer::new(client, prover_key(self.troupe.seed, self.prover.owner)))
     }
 }
