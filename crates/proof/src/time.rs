@@ -22,6 +22,7 @@ impl Span {
     }
 
     /// This span times `numerator / denominator`, rounded down.
+    #[inline]
     pub fn scaled(self, numerator: u64, denominator: u64) -> Span {
         Span(scale(self.0, numerator, denominator))
     }
@@ -67,6 +68,7 @@ pub struct LeaseTime(pub u64);
 
 impl LeaseTime {
     /// The moment `span` earlier.
+    #[inline]
     pub fn before(self, span: Span) -> LeaseTime {
         LeaseTime(self.0.saturating_sub(span.0))
     }
@@ -77,6 +79,7 @@ macro_rules! saturating_arithmetic {
     ($($time:ident),*) => {$(
         impl Add<Span> for $time {
             type Output = $time;
+            #[inline]
             fn add(self, span: Span) -> $time {
                 $time(self.0.saturating_add(span.0))
             }
@@ -84,6 +87,7 @@ macro_rules! saturating_arithmetic {
 
         impl Sub for $time {
             type Output = Span;
+            #[inline]
             fn sub(self, earlier: $time) -> Span {
                 Span(self.0.saturating_sub(earlier.0))
             }

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::estimator::Estimator;
 use crate::record::{MissRate, Record, penalty};
-use crate::timing::ByKind;
 use crate::{MachineId, Params, Ratio, Slots};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,21 +36,25 @@ pub(crate) struct Fleet {
     /// The paces of first proofs, and how often first leases miss: the prior for a new machine.
     pub first_pace: Estimator,
     pub first_misses: Ratio,
-    /// The mean pace of the machines that win hurried batches' leaves, and their merges.
-    pub typical: ByKind,
+    /// The mean pace of the machines that win hurried batches' leaves.
+    pub usual_pace: Estimator,
+    /// The mean pace of the best idle machine when a merge is offered.
+    pub best_pace: Estimator,
     pub random: Random,
 }
 
 /// The machines that have a free slot, and the totals over all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Index {
-    by_score: BTreeSet<(Ratio, u64, MachineId)>,
+    /// With each machine's free slots.
+    by_score: BTreeSet<(Ratio, u64, MachineId, u32)>,
     /// Each gets one job before any gets two, and the largest is measured first.
     unknown: BTreeSet<(u32, Reverse<u32>, u64, MachineId)>,
     by_ticket: BTreeSet<(u64, MachineId)>,
     by_trial: BTreeSet<(LeaseTime, MachineId)>,
     /// Busy and free: the capacity of the machines that have a score, and the slots of the rest.
     totals: [(Ratio, Ratio); 2],
+    slots: u64,
 }
 
 impl Index {
@@ -66,9 +69,11 @@ impl Index {
             let part = (Ratio::ONE / score.unwrap_or(Ratio::ONE)).times(slots.into());
             *total = if is_listed { *total + part } else { *total - part };
         }
+        let slots = u64::from(busy + free);
+        self.slots = if is_listed { self.slots + slots } else { self.slots - slots };
         if free > 0 {
             match score {
-                Some(score) => set(&mut self.by_score, (score, ticket, id), is_listed),
+                Some(score) => set(&mut self.by_score, (score, ticket, id, free), is_listed),
                 None => set(&mut self.unknown, (busy, Reverse(free), ticket, id), is_listed),
             }
             set(&mut self.by_ticket, (ticket, id), is_listed);
@@ -116,7 +121,7 @@ impl Fleet {
 
         // Exponential backoff in the score without its streak: a bad record is seldom tried.
         let lasting = machine.score.unwrap_or_default() / factor * penalty(misses.rate, params);
-        let relative = (lasting / self.typical[0].get().unwrap_or(Ratio::ONE)).max(Ratio::ONE);
+        let relative = (lasting / self.usual_pace.get().unwrap_or(Ratio::ONE)).max(Ratio::ONE);
         let backoff = (relative * relative * relative * relative).min(params.most_trial_backoff);
         let may_be_outage = streak > 1 && factor > Ratio::ONE;
         let wait = if may_be_outage { params.outage_trial_interval } else { params.trial_interval };
@@ -126,7 +131,17 @@ impl Fleet {
     }
 
     /// The machine's slots change next, and its place in the indexes with them.
-    pub(crate) fn note_offer(&mut self, id: MachineId, now: LeaseTime) {
+    pub(crate) fn note_offer(
+        &mut self,
+        id: MachineId,
+        is_merge: bool,
+        now: LeaseTime,
+        params: &Params,
+    ) {
+        let best = self.index.by_score.first().filter(|_| is_merge);
+        if let Some(pace) = best.and_then(|best| self.machines[&best.2].record.pace.get()) {
+            self.best_pace.add(pace, Ratio::ONE, params.machine_memory);
+        }
         let machine = self.machines.get_mut(&id).expect("the market has added the machine");
         (machine.used_at, machine.is_offered) = (now, true);
     }
@@ -174,11 +189,29 @@ impl Fleet {
         params: &Params,
         accepts: impl Fn(MachineId) -> bool,
     ) -> Option<(Ratio, MachineId)> {
-        let known = self.index.by_score.iter().map(|&(score, _, id)| (score, id));
+        let known = self.index.by_score.iter().map(|&(score, _, id, _)| (score, id));
         let unknown = self.index.unknown.iter().map(|entry| (self.prior_score(params), entry.3));
         let known = known.take(params.search_limit).find(|&(_, id)| accepts(id));
         let unknown = unknown.take(params.search_limit).find(|&(_, id)| accepts(id));
         known.into_iter().chain(unknown).min()
+    }
+
+    /// The best idle machine after a reserve of this `share` of all slots, if it is nearly as good
+    /// as the `best`. If there is none, the last such machine in the reserve.
+    pub(crate) fn after_reserve(
+        &self,
+        best: Ratio,
+        share: Ratio,
+        params: &Params,
+    ) -> Option<(Ratio, MachineId)> {
+        let mut left = Ratio::of(self.index.slots, 1) * share * params.reserve;
+        let near = self.index.by_score.iter().take_while(|it| it.0 <= best * params.useful_copy);
+        let reached = near.take(params.search_limit).take_while(|it| {
+            let is_reached = left > Ratio::ZERO;
+            left = left - Ratio::of(it.3.into(), 1);
+            is_reached
+        });
+        reached.last().map(|it| (it.0, it.2))
     }
 
     /// The idle machines, in a random order.

@@ -42,17 +42,17 @@ impl Forecast<'_> {
         work * pace + self.overhead()
     }
 
-    /// The pace of the machines that this kind of job gets, by the nearest evidence that there is.
-    pub(crate) fn typical_pace(&self, kind: usize) -> Ratio {
-        let (own, all) = (&self.rollup.timing.typical, &self.fleet.typical);
-        let evidence = [own[kind], all[kind], own[LEAF], all[LEAF], self.fleet.first_pace];
+    /// The pace of the machines that the rollup's leaves get, by the nearest evidence that there is.
+    pub(crate) fn usual_pace(&self) -> Ratio {
+        let evidence =
+            [self.rollup.timing.usual_pace, self.fleet.usual_pace, self.fleet.first_pace];
         evidence.iter().find_map(Estimator::get).unwrap_or(Ratio::ONE)
     }
 
     /// How long a fresh start takes for `declared` work, on the machines that get urgent jobs.
     fn sprint(&self, declared: Span, kind: usize) -> Span {
         let work = declared * self.rollup.timing.correction(kind, self.params);
-        let pace = self.typical_pace(MERGE).min(self.typical_pace(kind));
+        let pace = self.fleet.best_pace.get().unwrap_or(Ratio::MAX).min(self.usual_pace());
         self.expected(work, pace) * self.params.raced_time
     }
 
@@ -83,7 +83,7 @@ impl Forecast<'_> {
         let [leaf, merge] = [LEAF, MERGE].map(|it| self.rollup.timing.correction(it, self.params));
         let jobs: u64 = batch.unproved.iter().map(|&jobs| u64::from(jobs)).sum();
         let merges = batch.merge().scaled(jobs - u64::from(batch.unproved[0]), 1);
-        let overhead = self.overhead().scaled(jobs, 1) / self.typical_pace(LEAF);
+        let overhead = self.overhead().scaled(jobs, 1) / self.usual_pace();
         batch.unproved_leaf_work * leaf + merges * merge + overhead
     }
 
@@ -91,7 +91,7 @@ impl Forecast<'_> {
     pub(crate) fn one_stall(&self, batch: &Batch) -> Span {
         let due = |declared: Span, kind| {
             let work = declared * self.rollup.timing.correction(kind, self.params);
-            self.due_at_pace(work, self.typical_pace(kind), Ratio::ONE)
+            self.due_at_pace(work, self.usual_pace(), Ratio::ONE)
         };
         let merge = if batch.depth() > 0 { due(batch.merge(), MERGE) } else { Span::ZERO };
         due(batch.mean_leaf, LEAF).max(merge)
@@ -159,6 +159,10 @@ impl Forecast<'_> {
         };
         let brief = self.network.lease_allowance.scaled(1, 10);
         let (multiple, allowance) = match self.network.policy {
+            // A stalled lease keeps its slot until expiry, and now that is what makes slots short.
+            Policy::Race if multiple == params.expiry && self.is_choked() => {
+                (params.choked_expiry, brief)
+            }
             Policy::Race => (multiple, self.network.lease_allowance),
             Policy::Timeout => (params.timeout_expiry, brief),
             Policy::Duplicate => (params.duplicate_expiry, brief),
@@ -166,6 +170,12 @@ impl Forecast<'_> {
         let expiries = batch.jobs.get(&at).map_or(0, |job: &Job| job.expiries);
         let growth = Ratio::ONE + params.expiry_growth.times(expiries.into());
         [due, base * multiple * growth + allowance]
+    }
+
+    fn is_choked(&self) -> bool {
+        let [busy, free] = self.fleet.capacity(self.params);
+        self.timing.miss_rate > self.params.choking_misses
+            && free < busy * self.params.choking_misses
     }
 
     /// The batch's deadline on the lease clock, if there is no outage until then.

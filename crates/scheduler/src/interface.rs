@@ -43,7 +43,7 @@ pub struct RollupTerms {
     pub window: Span,
     /// Whether it wants the soonest finality, or else its deadlines at the least cost.
     pub hurry: bool,
-    /// Its share of a short fleet is its weight over the weights of all rollups with open batches.
+    /// Its share of a short fleet is its weight over the weights of all rollups with recent batches.
     pub weight: u64,
 }
 
@@ -76,6 +76,8 @@ pub struct Offer {
 pub enum Purpose {
     /// The job has no lease to count on.
     Prove,
+    /// The same, and it has no slack either. It gets the best machine.
+    Urgent,
     /// The job has one, and cannot afford to see it fail. This lease will probably lose.
     Race,
     /// The machine has to be measured.

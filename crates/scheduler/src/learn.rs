@@ -139,12 +139,15 @@ impl Learner<'_> {
     }
 
     fn on_win(&mut self, lesson: &Lesson) {
-        let (params, kind) = (self.params, kind(lesson.position));
         let pace = self.fleet.get(lesson.attempt.machine).record.pace.get();
-        let pace = pace.unwrap_or(lesson.attempt.score);
-        self.rollup.typical[kind].add(pace, Ratio::ONE, params.fleet_memory);
+        let (params, pace) = (self.params, pace.filter(|_| lesson.position.is_leaf()));
+        if let Some(pace) = pace {
+            self.rollup.usual_pace.add(pace, Ratio::ONE, params.fleet_memory);
+            if self.hurry {
+                self.fleet.usual_pace.add(pace, Ratio::ONE, params.fleet_memory);
+            }
+        }
         if self.hurry {
-            self.fleet.typical[kind].add(pace, Ratio::ONE, params.fleet_memory);
             self.timing.count_work(lesson.declared, Span::ZERO, params);
         }
     }

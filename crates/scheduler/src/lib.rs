@@ -14,6 +14,7 @@
 //! A `pool` holds those parts for one proof system, and passes each event to them.
 
 mod batch;
+mod calendar;
 mod estimator;
 mod fleet;
 mod forecast;

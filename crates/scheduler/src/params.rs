@@ -89,6 +89,10 @@ params! {
     expiry: Ratio = percent(200),
     /// The same for an unmeasured machine, which may be honest and ten times slower than the rest.
     first_expiry: Ratio = percent(1_000),
+    /// The same, with a tenth of the allowance, while stalls choke the fleet.
+    choked_expiry: Ratio = percent(150),
+    /// Stalls choke the fleet when over this share of leases miss, and under this share of it is idle.
+    choking_misses: Ratio = percent(8),
     /// The same under the policy `timeout`, where expiry is the only rescue.
     timeout_expiry: Ratio = percent(130),
     /// The same under the policy `duplicate`.
@@ -159,6 +163,8 @@ params! {
     draws: usize = 32,
     /// A machine drawn by lot may take this many times as long as the best.
     slowest_draw: Ratio = percent(250),
+    /// The reserve is this many slots for each that is likely to miss.
+    reserve: Ratio = percent(100),
     /// A batch has one trial for this many leaves.
     leaves_per_trial: u64 = 8,
     /// A trial's job gets another machine after this share of its typical time to due.

@@ -8,57 +8,16 @@
 //! |---|---|
 //! | a batch's first few merges, which have the most slack | one that is owed a trial |
 //! | a thrifty batch's job | any that has time for it, by lot |
+//! | a job that has slack | the best outside the *reserve*, which is one slot for each likely miss |
 //! | a job's third offer, and later ones | the best of a few by lot, so that no owner holds every copy |
 
-use std::collections::{BTreeMap, BTreeSet};
+use coppice_proof::{JobId, Span};
 
-use coppice_proof::{JobId, LeaseTime, Span};
-use serde::{Deserialize, Serialize};
-
-use crate::batch::{Attempt, Batch, Job, Place};
+use crate::batch::{Batch, Job, Place};
+use crate::calendar::Calendar;
 use crate::forecast::Forecast;
 use crate::shares::Shares;
-use crate::{MachineId, Params, Purpose, Ratio};
-
-/// When each timely lease should free its slot, with its machine's score. Scores within a factor of
-/// two are kept together, so that a search for fast slots does not read slow ones.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Calendar(BTreeMap<u32, BTreeSet<(LeaseTime, Ratio, MachineId, u64)>>);
-
-fn class(score: Ratio) -> u32 {
-    score.times(1_000).thousandths().max(1).ilog2()
-}
-
-impl Calendar {
-    pub(crate) fn set(&mut self, attempt: &Attempt, is_timely: bool) {
-        let slots = self.0.entry(class(attempt.score)).or_default();
-        let slot = (attempt.expected_at, attempt.score, attempt.machine, attempt.serial);
-        let changed = if is_timely { slots.insert(slot) } else { slots.remove(&slot) };
-        assert!(changed, "the calendar has lost track of a lease");
-        if slots.is_empty() {
-            self.0.remove(&class(attempt.score));
-        }
-    }
-
-    /// Whether busy machines can do `jobs` of this `work` clearly before one of `score` does one.
-    fn is_sooner(&self, forecast: Forecast<'_>, work: Span, score: Ratio, jobs: u64) -> bool {
-        let (Params { worth_waiting, search_limit, .. }, now) =
-            (forecast.params, forecast.now.lease);
-        let (limit, mut done) = (forecast.expected(work, score) * *worth_waiting, 0);
-        for slots in self.0.range(..=class(score * *worth_waiting)).map(|(_, slots)| slots) {
-            let (mut read, mut by_these, mut wait) = (0, 0, Span::ZERO);
-            for &(free_at, score, ..) in slots.iter().take(*search_limit) {
-                (read, wait) = (read + 1, free_at - now);
-                by_these += (limit - wait).0 / forecast.expected(work, score).0.max(1);
-            }
-            // The slots that were not read are taken to come free at the same rate.
-            let mean_job = slots.first().map_or(limit, |slot| forecast.expected(work, slot.1));
-            let in_time = Ratio::of((limit - mean_job).0, wait.0).max(Ratio::ONE);
-            done += (Span(by_these) * in_time.min(Ratio::of(slots.len() as u64, read))).0;
-        }
-        done >= jobs
-    }
-}
+use crate::{MachineId, Purpose, Ratio, race};
 
 pub(crate) enum Decision {
     Offer(JobId, MachineId, Purpose),
@@ -99,9 +58,6 @@ impl Placement<'_> {
         let (untouched, position) = (Job::default(), place.position);
         let job = batch.jobs.get(&position).unwrap_or(&untouched);
         let work = forecast.work(batch, position);
-        let purpose = if place.is_race { Purpose::Race } else { Purpose::Prove };
-        let offer = |machine| Decision::Offer(id, machine, purpose);
-
         if job.offers == 0
             && batch.trials_left > 0
             && position.level == batch.depth().min(1)
@@ -115,34 +71,54 @@ impl Placement<'_> {
         let Some((score, best)) = self.best(job, is_other_owner) else {
             return Some(Decision::Defer(id));
         };
+        let by_lot = |draws| fleet.by_lot(params).take(draws).filter(|it| is_other_owner(it.1));
         let leaves_room = |score| self.leaves_room(id, work, score);
-        if !place.is_race && (!forecast.rollup.terms.hurry || !leaves_room(score)) {
-            let time = forecast.time_until(batch, params.lend_until);
+        let mut slowest = score * params.slowest_draw;
+        if place.is_race {
+            let useful = forecast.fresh_start(batch, position) * params.useful_copy;
+            slowest = Ratio::of((useful - forecast.overhead()).0, work.0);
+            if score > slowest || !leaves_room(score) {
+                return Some(Decision::Defer(id));
+            }
+        } else if !forecast.rollup.terms.hurry || !leaves_room(score) {
             let merges = batch.merge().scaled((batch.depth() - position.level).into(), 1);
-            let has_time = |score| (work + merges) * score * params.thrift_margin <= time;
-            let mut drawn = fleet.by_lot(params).take(params.draws);
-            let fits =
-                |&(score, it): &_| is_other_owner(it) && has_time(score) && leaves_room(score);
-            if let Some((_, machine)) = drawn.find(fits) {
-                return Some(offer(machine));
+            let (needed, time) = (
+                (work + merges) * params.thrift_margin,
+                forecast.time_until(batch, params.lend_until),
+            );
+            let fits = |&(score, _): &_| needed * score <= time && leaves_room(score);
+            if let Some((_, machine)) = by_lot(params.draws).find(fits) {
+                return Some(Decision::Offer(id, machine, Purpose::Prove));
             }
         }
-        let useful = forecast.fresh_start(batch, position) * params.useful_copy;
-        if place.is_race && (forecast.expected(work, score) > useful || !leaves_room(score)) {
-            return Some(Decision::Defer(id));
-        }
+        // A few misses put a machine behind its equals. They are no reason to leave it idle.
+        let pace =
+            fleet.get(best).record.pace.get().unwrap_or(score).max(score / params.slowest_draw);
         if !leaves_room(score)
-            || !place.is_race && self.calendar.is_sooner(forecast, work, score, rank)
+            || !place.is_race && self.calendar.is_sooner(forecast, work, pace, rank)
         {
             return None;
         }
-        let draws = if job.offers < 2 { 0 } else { (params.draws >> job.failures().min(8)).max(2) };
-        let drawn = fleet.by_lot(params).take(draws).filter(|it| is_other_owner(it.1)).min();
-        let is_good = |drawn: &(Ratio, _)| match place.is_race {
-            true => forecast.expected(work, drawn.0) <= useful,
-            false => drawn.0 <= score * params.slowest_draw,
+
+        let spare =
+            fleet.after_reserve(score, forecast.timing.miss_rate, params).unwrap_or((score, best));
+        let has_slack = position.is_leaf() && job.offers == 0
+            || now.lease + forecast.expected(work, spare.0)
+                < race::planned_call(forecast, batch, position);
+        let machine = match job.offers {
+            0 if has_slack => spare.1,
+            0 | 1 => best,
+            _ => {
+                let drawn = by_lot((params.draws >> job.failures().min(8)).max(2)).min();
+                drawn.filter(|drawn| drawn.0 <= slowest).map_or(best, |drawn| drawn.1)
+            }
         };
-        Some(offer(drawn.filter(is_good).map_or(best, |(_, machine)| machine)))
+        let purpose = match (place.is_race, has_slack) {
+            (true, _) => Purpose::Race,
+            (false, true) => Purpose::Prove,
+            (false, false) => Purpose::Urgent,
+        };
+        Some(Decision::Offer(id, machine, purpose))
     }
 
     /// The best machine of another owner, unless one of the same owner is far better. A machine that
@@ -160,7 +136,7 @@ impl Placement<'_> {
     fn leaves_room(&self, job: JobId, work: Span, score: Ratio) -> bool {
         let Forecast { params, fleet, .. } = self.forecast;
         let room = self.shares.room(job.batch.rollup, self.forecast.expected(work, score));
-        let is_slow = fleet.typical[0].get().is_some_and(|pace| score > pace * params.slowest_draw);
+        let is_slow = fleet.usual_pace.get().is_some_and(|pace| score > pace * params.slowest_draw);
         room == Ratio::ZERO || is_slow || fleet.capacity(params)[1] >= room + Ratio::ONE / score
     }
 }

@@ -6,10 +6,11 @@ use coppice_proof::{BatchId, JobId, LeaseId, LeaseTime, Position, RollupName, Sp
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Attempt, Batch, Job, Known, Rollup, State};
+use crate::calendar::Calendar;
 use crate::fleet::Fleet;
 use crate::forecast::Forecast;
 use crate::learn::{Learner, Lesson};
-use crate::placement::{Calendar, Decision, Placement};
+use crate::placement::{Decision, Placement};
 use crate::race::{self, Want};
 use crate::shares::{Burst, Demand, Shares};
 use crate::timing::Timing;
@@ -32,6 +33,8 @@ pub(crate) struct Pool {
     offers: u64,
     pub waiting_jobs: u64,
     pub live_leases: u64,
+    /// Whether nothing has changed since it last had no offer to make.
+    pub is_settled: bool,
 }
 
 impl Pool {
@@ -49,6 +52,7 @@ impl Pool {
             offers: 0,
             waiting_jobs: 0,
             live_leases: 0,
+            is_settled: false,
         }
     }
 
@@ -66,6 +70,7 @@ impl Pool {
     }
 
     pub(crate) fn tick(&mut self, now: Now) {
+        self.is_settled &= now.lease == self.now.lease;
         self.now = now;
         while let Some(&(_, job)) = self.alarms.first().filter(|(at, _)| *at <= now.lease) {
             self.mark_overdue(job);
@@ -121,6 +126,7 @@ impl Pool {
         let rollup = self.rollups.get_mut(&id.rollup).expect("a rollup is never removed");
         let batch = rollup.batch_mut(id);
         let before = batch.queue.len() as u64;
+        self.is_settled = false;
         change(batch);
         let after = batch.queue.len() as u64;
         rollup.waiting_jobs = rollup.waiting_jobs + after - before;
@@ -212,7 +218,7 @@ impl Pool {
     }
 
     pub(crate) fn next_offer(&mut self) -> Option<Offer> {
-        while self.fleet.has_free_slot() {
+        while !self.is_settled && self.fleet.has_free_slot() {
             let (Pool { shares, calendar, .. }, mut ahead) = (&*self, 0);
             let decision = shares.in_turn().take(self.params.search_limit).find_map(|name| {
                 let forecast = self.forecast(name);
@@ -220,6 +226,7 @@ impl Pool {
                 ahead += forecast.rollup.waiting_jobs;
                 decision
             });
+            self.is_settled = decision.is_none();
             match decision? {
                 // The batch's target may have moved while the race waited.
                 Decision::Offer(job, _, Purpose::Race) if self.review(job) != Want::Race => {}
@@ -271,7 +278,7 @@ impl Pool {
         (self.offers, self.live_leases) = (self.offers + 1, self.live_leases + 1);
         self.calendar.set(&attempt, true);
         self.shares.take_slot(id.batch.rollup, Ratio::ONE / score);
-        self.fleet.note_offer(machine, self.now.lease);
+        self.fleet.note_offer(machine, !id.position.is_leaf(), self.now.lease, &params);
         let batch = self.batch_mut(id.batch);
         batch.trials_left -= u64::from(purpose == Purpose::Trial);
         if purpose != Purpose::Race {

@@ -15,7 +15,6 @@ use coppice_proof::{LeaseTime, Position};
 
 use crate::batch::{Attempt, Batch, Job, Known, State};
 use crate::forecast::Forecast;
-use crate::timing::kind;
 use crate::{Policy, Purpose, Ratio};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,9 +39,9 @@ pub(crate) fn want(forecast: Forecast<'_>, batch: &Batch, position: Position, jo
     let work = forecast.work(batch, position);
     let trusted_until = |attempt: &Attempt| match attempt.purpose {
         _ if attempt.is_silent || attempt.state != State::Timely => LeaseTime(0),
-        Purpose::Prove | Purpose::Race => LeaseTime(u64::MAX),
+        Purpose::Prove | Purpose::Urgent | Purpose::Race => LeaseTime(u64::MAX),
         Purpose::Trial => {
-            let due = forecast.due_at_pace(work, forecast.typical_pace(kind(position)), Ratio::ONE);
+            let due = forecast.due_at_pace(work, forecast.usual_pace(), Ratio::ONE);
             attempt.offered_at + due * params.trial_patience
         }
     };
@@ -76,6 +75,13 @@ pub(crate) fn want(forecast: Forecast<'_>, batch: &Batch, position: Position, jo
 pub(crate) fn soonest_target(forecast: Forecast<'_>, batch: &Batch) -> LeaseTime {
     let path = forecast.path_from(batch, 0);
     batch.origin + path + forecast.one_stall(batch) + path * forecast.params.cushion
+}
+
+/// The job's last call if the budget does not put the target off. That is there to save races,
+/// and a slower machine saves none.
+pub(crate) fn planned_call(forecast: Forecast<'_>, batch: &Batch, position: Position) -> LeaseTime {
+    let aim = if forecast.rollup.terms.hurry { soonest_target } else { target };
+    aim(forecast, batch).before(forecast.to_root(batch, position))
 }
 
 pub(crate) fn target(forecast: Forecast<'_>, batch: &Batch) -> LeaseTime {

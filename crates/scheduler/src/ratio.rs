@@ -30,6 +30,12 @@ impl Ratio {
         Ratio(self.0.saturating_mul(count))
     }
 
+    /// Rounded up to three binary digits, so by less than a quarter.
+    pub(crate) fn rounded_up(self) -> Ratio {
+        let unit = 1 << self.0.max(4).ilog2().saturating_sub(2);
+        Ratio(self.0.div_ceil(unit).saturating_mul(unit))
+    }
+
     /// One step of a moving average: `gain` of the way to `sample`.
     pub(crate) fn approach(&mut self, sample: Ratio, gain: Ratio) {
         *self = *self + (sample - *self) * gain - (*self - sample) * gain;

@@ -88,8 +88,9 @@ impl Scheduler {
 
     /// A machine's slots have changed.
     pub fn set_slots(&mut self, system: SystemName, id: MachineId, slots: Slots) {
-        let Pool { fleet, params, .. } = self.pool(system);
+        let Pool { fleet, params, is_settled, .. } = self.pool(system);
         if fleet.get(id).slots != slots {
+            *is_settled = false;
             fleet.update(id, params, |machine| machine.slots = slots);
         }
     }
@@ -141,7 +142,7 @@ impl Scheduler {
     /// The pace of the machines that get the system's leaves.
     pub fn usual_pace(&self, system: SystemName) -> Ratio {
         let fleet = &self.pools[&system].fleet;
-        fleet.typical[0].get().or(fleet.first_pace.get()).unwrap_or(Ratio::ONE)
+        fleet.usual_pace.get().or(fleet.first_pace.get()).unwrap_or(Ratio::ONE)
     }
 
     /// What has been measured of a machine.

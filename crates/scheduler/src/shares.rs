@@ -41,7 +41,7 @@ pub(crate) struct Share {
     pub held: Ratio,
     usage: Ratio,
     pub demand: Demand,
-    /// The capacity that is its due while every rollup with an open batch wants more.
+    /// The capacity that is its due while every active rollup wants more.
     pub fair: Ratio,
     pub burst: Burst,
     last_offer: u64,
@@ -110,7 +110,7 @@ impl Burst {
         let slack = forecast.time_until(batch, params.urgent_from) - forecast.path_from(batch, 0);
         let own = forecast.path_from(batch, 0) - forecast.path_from(batch, batch.depth().min(1));
         let own = own.max(forecast.one_stall(batch));
-        let all_leaves = Ratio::of(batch.leaves().into(), 1) / forecast.typical_pace(0);
+        let all_leaves = Ratio::of(batch.leaves().into(), 1) / forecast.usual_pace();
         let need = need(forecast, batch, forecast.work_left(batch), params.urgent_from);
         let tolerance = slack.scaled(1, 2).max(own * params.long_job);
         Burst { at: forecast.now.lease, need: need.min(all_leaves), tolerance }
@@ -158,8 +158,7 @@ impl Shares {
     ) {
         let elapsed = now - std::mem::replace(&mut self.refreshed_at, now);
         let gain = Ratio::of(elapsed.0, params.usage_memory.0).min(Ratio::ONE);
-        let open = demands.iter().filter(|(_, demand)| demand.is_open);
-        let weights = open.map(|(name, _)| self.active[name].weight).fold(0, u64::saturating_add);
+        let weights = self.active.values().map(|share| share.weight).fold(0, u64::saturating_add);
         for (name, demand) in demands {
             self.update(name, |share| {
                 let fair = capacity * Ratio::of(share.weight, weights.max(share.weight));

@@ -23,19 +23,17 @@ pub(crate) struct Timing {
     pub open_work: Span,
 }
 
-/// One estimator for leaves, and one for merges.
-pub(crate) type ByKind = [Estimator; 2];
-
+/// 0 for a leaf, and 1 for a merge.
 pub(crate) fn kind(position: Position) -> usize {
     usize::from(!position.is_leaf())
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RollupTiming {
-    /// The pace of the machines that win its jobs.
-    pub typical: ByKind,
-    /// Its jobs' time over their declared work, on machines of known pace.
-    pub true_work: ByKind,
+    /// The pace of the machines that win its leaves.
+    pub usual_pace: Estimator,
+    /// For leaves and merges: their time over their declared work, on machines of known pace.
+    pub true_work: [Estimator; 2],
 }
 
 impl Timing {
@@ -68,7 +66,7 @@ impl Timing {
     /// Sets the honest work that lost against the work that won.
     pub(crate) fn count_work(&mut self, won: Span, wasted: Span, params: &Params) {
         let (credit, debit) = (self.savings + won * params.budget, self.debt + wasted);
-        self.savings = (credit - debit).min(self.open_work);
+        self.savings = (credit - debit).min(self.open_work * params.budget.times(4));
         self.debt = (debit - credit).min(self.open_work);
     }
 

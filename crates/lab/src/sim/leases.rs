@@ -95,6 +95,8 @@ impl World<'_> {
                 self.note(prover, lease, Step::Leased { expires_at });
                 return self.advance(prover, lease, |held| held.is_granted = true);
             }
+            // The lease's end overtook this answer, and took the record that it would have come from.
+            Notice::Declined(lease) if self.held(prover, lease).is_none() => return,
             Notice::Declined(lease) => (lease, Step::Declined),
             Notice::DeliveryRefused(lease) => (lease, Step::DeliveryRefused),
             Notice::GivenBack { lease, is_taken: true } => (lease, Step::GivenBack),

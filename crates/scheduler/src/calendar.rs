@@ -1,0 +1,54 @@
+//! When the busy slots should come free, so that a job can wait for a fast one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coppice_proof::{LeaseTime, Span, scale};
+use serde::{Deserialize, Serialize};
+
+use crate::Ratio;
+use crate::batch::Attempt;
+use crate::forecast::Forecast;
+
+/// The expected end and the serial of each timely lease, by its machine's score rounded up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Calendar(BTreeMap<Ratio, BTreeSet<(LeaseTime, u64)>>);
+
+impl Calendar {
+    pub(crate) fn set(&mut self, attempt: &Attempt, is_timely: bool) {
+        let (class, slot) = (attempt.score.rounded_up(), (attempt.expected_at, attempt.serial));
+        let slots = self.0.entry(class).or_default();
+        let changed = if is_timely { slots.insert(slot) } else { slots.remove(&slot) };
+        assert!(changed, "the calendar has lost track of a lease");
+        if slots.is_empty() {
+            self.0.remove(&class);
+        }
+    }
+
+    /// Whether busy machines can do `jobs` of this `work` clearly before one of `pace` does one.
+    pub(crate) fn is_sooner(
+        &self,
+        forecast: Forecast<'_>,
+        work: Span,
+        pace: Ratio,
+        jobs: u64,
+    ) -> bool {
+        let (params, now) = (forecast.params, forecast.now.lease);
+        let limit = forecast.expected(work, pace) * params.worth_waiting;
+        let classes = self.0.iter().map(|(&score, slots)| (forecast.expected(work, score), slots));
+        let done = classes.take_while(|&(each, _)| each < limit).map(|(each, slots)| {
+            let in_time =
+                slots.range((now, 0)..(now + (limit - each), 0)).take(params.search_limit);
+            let (read, wait) =
+                in_time.fold((0, Span::ZERO), |(read, _), it| (read + 1, it.0 - now));
+            // The slots that were not read are taken to come free at the same rate.
+            let (free, wait) = match read == params.search_limit as u64 {
+                true => {
+                    (scale(read, (limit - each).0, wait.0).min(slots.len() as u64), limit - each)
+                }
+                false => (read, wait),
+            };
+            free * ((limit - wait.scaled(1, 2)).0 / each.0.max(1))
+        });
+        done.sum::<u64>() >= jobs
+    }
+}
