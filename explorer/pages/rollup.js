@@ -44,7 +44,7 @@ function summary(rollup, batches) {
     ['Final batches', count(rollup.next_final), final.length ? `${onTime.length} of the ${final.length} here on time` : 'none on this page'],
     ['Backlog', count(backlogOf(rollup)), `refused beyond ${count(rollup.registration.backlog_limit)}`],
     ['Median time', times.length ? length(times[times.length >> 1]) : '–', times.length ? `slowest here ${length(times.at(-1))}` : 'from seal to proof'],
-    ['Window', length(rollup.registration.window), 'from seal to deadline']);
+    ['Window', length(rollup.registration.window), rollup.registration.thrifty ? 'thrifty: on time, at the least cost' : 'hurry: as soon as possible']);
 }
 
 const list = (batches, now) => table(batches, [

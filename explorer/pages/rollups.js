@@ -45,6 +45,7 @@ const list = rollups => table(rollups, [
   ['Operator', rollup => proverLink(rollup.operator), 'wide'],
   ['Proof system', rollup => name(rollup.registration.profile.system), 'wide'],
   ['Window', rollup => length(rollup.registration.window), 'number wide'],
+  ['Mode', rollup => rollup.registration.thrifty ? 'Thrifty' : 'Hurry', 'wide'],
   ['Final batches', rollup => count(rollup.next_final), 'number'],
   ['Backlog', rollup => `${count(backlogOf(rollup))} of ${count(rollup.registration.backlog_limit)}`, 'number'],
 ]);

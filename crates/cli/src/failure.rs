@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use coppice_coordinator::{ConfigError, NodeError};
-use coppice_market::{RefusalCode, Span};
+use coppice_market::{QuotedRefusal, RefusalCode, Span};
 use coppice_proof::SystemName;
 use coppice_protocol::keystore::KeystoreError;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
@@ -91,6 +91,15 @@ impl From<coppice_client::Error> for Failure {
         let failure =
             Self { retry_after_ms: error.retry_after(), ..Self::new(exit, error.code(), &error) };
         let remedy = REMEDIES.iter().find(|(code, _)| error.is(*code));
+        remedy.into_iter().fold(failure, |failure, (_, remedy)| failure.advising(remedy))
+    }
+}
+
+impl From<QuotedRefusal> for Failure {
+    fn from(QuotedRefusal { code, message, retry_after }: QuotedRefusal) -> Self {
+        let remedy = REMEDIES.iter().find(|&&(refusal, _)| <&str>::from(refusal) == code);
+        let failure =
+            Self { retry_after_ms: retry_after, ..Self::new(Exit::Refused, code, message) };
         remedy.into_iter().fold(failure, |failure, (_, remedy)| failure.advising(remedy))
     }
 }

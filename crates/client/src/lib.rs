@@ -33,6 +33,7 @@ mod error;
 mod lists;
 mod membership;
 mod operator;
+mod quote;
 mod read;
 mod signer;
 mod transport;

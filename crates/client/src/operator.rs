@@ -4,8 +4,8 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AbandonReceipt, Admission, BatchRecord, Instruction, RefusalCode, Registration,
-    Rewind, RollupView, Span, Timestamp,
+    Abandon, AbandonReceipt, Admission, BatchRecord, Instruction, Quote, QuoteQuery, RefusalCode,
+    Registration, Rewind, RollupView, Span, Timestamp,
 };
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Systems, Transactions,
@@ -113,6 +113,17 @@ impl Operator {
         let admission = self.signer.submit_with(options, self.next, transactions, now).await?;
         self.next.sequence = self.next.sequence.next();
         Ok(admission)
+    }
+
+    /// What `transactions` would cost as the next batch, when they should be final, and whether they
+    /// would be refused. [`Quote::is_at_risk`] says whether they would miss the window. None of them
+    /// is sent. To have a backend find their work, use [`crate::Client::quote_transactions`].
+    pub async fn quote(&self, transactions: &Transactions) -> Result<Quote, Error> {
+        let client = self.signer.client();
+        let query = QuoteQuery::new(self.registration.name, transactions.bytes().len() as u64);
+        client
+            .quote_transactions(query, client.genesis().await?.systems(), None, transactions)
+            .await
     }
 
     /// Gives up the batch numbered `from` and every batch after it. The next batch takes that number.

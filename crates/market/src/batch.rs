@@ -1,6 +1,6 @@
 //! One batch's tree of jobs.
 
-use coppice_proof::{Address, BatchId, Depth, Manifest, Position, Profile, Statement, Task};
+use coppice_proof::{Address, BatchId, Depth, Manifest, Position, Profile, Statement, Task, Work};
 use coppice_scheduler::BatchWork;
 use serde::{Deserialize, Serialize};
 
@@ -86,9 +86,7 @@ impl Batch {
 
     /// The declared work of its jobs, as the scheduler wants it.
     pub(crate) fn work(&self, rules: &Rules) -> BatchWork {
-        let time = |position| rules.time_for(self.manifest.work(position)).max(Span(1));
-        let leaves = (0..self.depth().leaves()).map(Position::leaf).map(time).collect();
-        BatchWork { leaves, merge: time(Position::leaf(0).parent()) }
+        timed_work(rules, self.depth(), |position| self.manifest.work(position))
     }
 
     pub(crate) fn contest(&self, position: Position) -> Option<&Contest> {
@@ -194,4 +192,15 @@ impl Batch {
         let slot = self.depth().slot(position).expect("the position is in this tree");
         &mut self.jobs[slot]
     }
+}
+
+/// A tree's `work` as the scheduler takes it.
+pub(crate) fn timed_work(
+    rules: &Rules,
+    depth: Depth,
+    work: impl Fn(Position) -> Work,
+) -> BatchWork {
+    let time = |position| rules.time_for(work(position)).max(Span(1));
+    let leaves = (0..depth.leaves()).map(Position::leaf).map(&time).collect();
+    BatchWork { leaves, merge: time(Position::leaf(0).parent()) }
 }

@@ -19,6 +19,7 @@ impl Market {
 
             let (id, operator) = (batch.id(), rollup.operator);
             let refund = self.ledger.amount(Pot::Escrow(id));
+            rollup.recent.add(batch.depth(), &batch.manifest, batch.record.admission.fee, refund);
             batch.record.finality = Some(Finality { at: self.clock.now(), refund, root: root.id });
             self.deadlines.remove(&(batch.record.admission.deadline, id));
             let proof = |position| batch.proof(position).expect("a root stands on every job");

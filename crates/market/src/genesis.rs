@@ -31,6 +31,9 @@ pub enum GenesisError {
     /// A share of the minimum stake caps every bond, and here it rounds down to nothing.
     #[error("`minimum_stake` is too small for a lease to have a bond; raise it")]
     NothingAtStake,
+    /// A count of the scheduler is zero, or above this limit.
+    #[error("`rules.scheduler.{0}` must be between 1 and {1}")]
+    Scheduler(&'static str, u64),
     /// The supply does not fit in an [`Amount`].
     #[error("the opening balances add up to more than {}; lower them", u64::MAX)]
     TooMuchMoney,
@@ -53,6 +56,7 @@ impl Genesis {
         if let Some((name, _)) = required.into_iter().find(|(_, present)| !present) {
             return Err(GenesisError::Missing(name));
         }
+        rules.scheduler.validate().map_err(|(name, most)| GenesisError::Scheduler(name, most))?;
         if rules.largest_leaf_bond() == Amount::ZERO {
             return Err(GenesisError::NothingAtStake);
         }

@@ -27,7 +27,7 @@
 //! - In: a `command`, which for a batch or a proof carries a majority's `verdict`. `commands/` has a
 //!   file for each: first what refuses it, then what it does.
 //! - Out: a `receipt` or a `refusal` for the sender, and an `event` for everybody. What is over goes
-//!   to history as `settled`, and `read` gives a `view` of what is not.
+//!   to history as `settled`, and `read` gives a `view` of what is not, and `quote` of what could be.
 //! - `lease/` takes a lease from its offer to its end, and `finality` a batch.
 //! - `provers/` knows who may be offered a job. Which job, and when, is for the `coppice_scheduler` crate
 //!   to propose, and `lease/offer.rs` checks each proposal.
@@ -52,6 +52,7 @@ mod market;
 mod membership;
 mod panel;
 mod provers;
+mod quote;
 mod read;
 mod receipt;
 mod refusal;
@@ -78,6 +79,7 @@ pub use membership::*;
 pub use provers::{
     MAX_MACHINES, MachineReport, Outlook, Performance, ProverPage, ProverReport, ProverSummary,
 };
+pub use quote::{Quote, QuoteQuery, QuotedRefusal};
 pub use receipt::{AbandonReceipt, Admission, Receipt};
 pub use refusal::{Refusal, RefusalCode};
 pub use risk::AtRiskPage;

@@ -66,6 +66,10 @@ pub enum Refusal {
     NothingToAbandon { next: Sequence },
     #[error("that is not a final state of {0}; name a final batch, and the state after it")]
     BadRewind(RollupName),
+    #[error(
+        "only a backend knows the work of {0}'s first batch; give it, or the backend's program"
+    )]
+    UnknownWork(RollupName),
     #[error("the batch is empty; submit at least one transaction")]
     EmptyBatch,
     #[error("{size} bytes is over the limit of {limit}; send something smaller")]

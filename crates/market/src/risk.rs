@@ -42,9 +42,6 @@ impl Market {
         let newest = rollup.next_sequence.0 - 1;
         let numbers = (rollup.next_final.0..newest).take(OLDEST_CHECKED).chain([newest]);
         let id = |number| self.batch_id(rollup.registration.name, Sequence(number));
-        numbers.filter_map(|number| self.batch(id(number)?)).find(|batch| {
-            let deadline = batch.record.admission.deadline;
-            batch.record.late || batch.estimate.is_none_or(|estimate| estimate > deadline)
-        })
+        numbers.filter_map(|number| self.batch(id(number)?)).find(BatchView::is_at_risk)
     }
 }

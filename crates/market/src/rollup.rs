@@ -9,6 +9,7 @@ use coppice_proof::{
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, Contest};
+use crate::quote::RecentBatches;
 use crate::{Refusal, Registration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,7 @@ pub(crate) struct Rollup {
     /// The state after the latest final batch.
     pub final_state: State,
     pub next_cursor: u64,
+    pub recent: RecentBatches,
     /// Batches that are open, and final ones on which a lease is still binding. Copies of
     /// the market share each until it changes, so that taking one hardly holds up the log.
     pub batches: BTreeMap<Sequence, Arc<Batch>>,
@@ -41,6 +43,7 @@ impl Rollup {
             next_sequence: Sequence(0),
             next_final: Sequence(0),
             next_cursor: 0,
+            recent: RecentBatches::default(),
             batches: BTreeMap::new(),
             abandoned: BTreeMap::new(),
         }

@@ -126,6 +126,14 @@ pub struct BatchView {
     pub estimate: Option<Timestamp>,
 }
 
+impl BatchView {
+    /// Whether it is open, and is late, is expected after its deadline, or has no estimate.
+    pub fn is_at_risk(&self) -> bool {
+        let is_in_time = self.estimate.is_some_and(|it| it <= self.record.admission.deadline);
+        self.record.is_open() && (self.record.late || !is_in_time)
+    }
+}
+
 /// How far one level of a tree has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LevelProgress {

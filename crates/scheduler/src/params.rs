@@ -51,17 +51,19 @@ const fn percent(count: u64) -> Ratio {
 }
 
 macro_rules! params {
-    ($($(#[$doc:meta])+ $name:ident: $type:ty = $default:expr,)*) => {
+    ($($(#[doc = $doc:literal])+ $name:ident: $type:ty = $default:expr,)*) => {
         /// The scheduler's numbers. A *path* is a batch's critical path on typical machines.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
         #[serde(default, deny_unknown_fields)]
         pub struct Params {
-            $($(#[$doc])+ pub $name: $type,)*
+            $($(#[doc = $doc])+ pub $name: $type,)*
         }
 
         impl Params {
             /// The shipped values.
             pub const DEFAULT: Params = Params { $($name: $default,)* };
+            /// Each number's name, its type, and its doc comment.
+            pub const DOCS: &[[&str; 3]] = &[$([stringify!($name), stringify!($type), concat!($($doc),+)],)*];
         }
     };
 }
@@ -71,6 +73,10 @@ params! {
     machine_memory: u64 = 24,
     /// Samples in the means of a rollup or a fleet: about half a batch.
     fleet_memory: u64 = 256,
+    /// Batches in the mean slowdown of a rollup, from which its next is quoted.
+    batch_memory: u64 = 12,
+    /// A quote is this many times the expected time, since sooner does less harm than later.
+    quote_margin: Ratio = percent(106),
     /// A proof that takes this many times its time to due was held back. It counts as a miss.
     held_back: Ratio = percent(200),
     /// A rollup's declared work is corrected once its jobs differ from it by this factor.
@@ -194,6 +200,22 @@ impl Default for Params {
 }
 
 impl Params {
+    /// Fails with the name and the upper limit of a count that is zero or too large.
+    /// Ratios and times may be anything, since their arithmetic saturates.
+    pub fn validate(&self) -> Result<(), (&'static str, u64)> {
+        let most_copies = Policy::Race.most_live_leases() as u64;
+        let ranges = [
+            ("machine_memory", self.machine_memory, 1 << 20),
+            ("fleet_memory", self.fleet_memory, 1 << 20),
+            ("batch_memory", self.batch_memory, 1 << 20),
+            ("search_limit", self.search_limit as u64, 1 << 20),
+            ("most_copies", self.most_copies as u64, most_copies),
+            ("leaves_per_trial", self.leaves_per_trial, u64::MAX),
+        ];
+        let wrong = ranges.into_iter().find(|&(_, value, most)| !(1..=most).contains(&value));
+        wrong.map_or(Ok(()), |(name, _, most)| Err((name, most)))
+    }
+
     /// The same, with its own durations divided by `factor`.
     pub fn sped_up(mut self, factor: u32) -> Params {
         let shares = [&mut self.share_interval, &mut self.usage_memory, &mut self.room_memory];

@@ -15,7 +15,7 @@ use crate::race::{self, Want};
 use crate::shares::{Burst, Demand, Shares};
 use crate::timing::Timing;
 use crate::{
-    BatchWork, Ending, LeaseEvent, MachineId, Network, Now, Offer, Params, Purpose, Ratio,
+    BatchWork, Ending, LeaseEvent, MachineId, Network, Now, Offer, Params, Purpose, Ratio, quote,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -284,6 +284,9 @@ impl Pool {
         if purpose != Purpose::Race {
             batch.origin = origin;
         }
+        if is_first && id.position.is_leaf() {
+            batch.started = origin;
+        }
         let job = batch.jobs.entry(id.position).or_default();
         job.offers += 1;
         job.attempts.reserve_exact(1);
@@ -332,6 +335,12 @@ impl Pool {
         }
         if is_win {
             self.batch_mut(id.job.batch).mark_proved(id.job.position);
+        }
+        let forecast = self.forecast(id.job.batch.rollup);
+        let batch = &forecast.rollup.batches[&id.job.batch];
+        if is_win && id.job.position.level == batch.depth() {
+            let (sample, memory) = (quote::slowdown(forecast, batch), self.params.batch_memory);
+            self.learner(id.job).rollup.slowdown.add(sample, Ratio::ONE, memory);
         }
         self.learner(id.job).on_end(&lesson, ending, is_win);
     }

@@ -39,7 +39,7 @@ pub(crate) struct Share {
     pub is_waiting: bool,
     /// The capacity of the slots that its leases hold, and the moving average of that.
     pub held: Ratio,
-    usage: Ratio,
+    pub usage: Ratio,
     pub demand: Demand,
     /// The capacity that is its due while every active rollup wants more.
     pub fair: Ratio,
@@ -52,6 +52,7 @@ pub(crate) struct Share {
 pub(crate) struct Demand {
     /// The capacity that finishes each by [`Params::urgent_from`], and by [`Params::lend_until`].
     pub needs: [Ratio; 2],
+    pub work: Span,
     is_open: bool,
     is_late: bool,
 }
@@ -69,6 +70,11 @@ pub(crate) struct Burst {
 type Turn = (usize, Ratio, u64);
 
 impl Share {
+    /// Whether it has a queue, and needs more than its share to be in time.
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.is_waiting && self.demand.needs[0] > self.fair
+    }
+
     fn turn(&self) -> Option<Turn> {
         let is_short_of = |need: Ratio| match self.demand.is_late {
             true => self.held < self.fair,
@@ -100,7 +106,7 @@ impl Demand {
             demand.is_late |= batch.deadline < forecast.now.time;
             demand.is_open = true;
         }
-        demand
+        Demand { work, ..demand }
     }
 }
 
@@ -180,20 +186,6 @@ impl Shares {
             (share.burst.tolerance, [usage - held, usage + bursts - held])
         });
         self.room = room.collect();
-    }
-
-    /// The capacity that a rollup of this `weight` could count on for a new batch: what the others
-    /// leave if they have no queue, or else its share, or what it may borrow.
-    pub(crate) fn capacity_for(&self, name: RollupName, weight: u64, capacity: Ratio) -> Ratio {
-        let (mut left, mut weights) = (capacity, weight);
-        for (_, other) in self.iter().filter(|&(other, _)| other != name) {
-            match other.is_waiting {
-                true => weights = weights.saturating_add(other.weight),
-                false => left = left - other.held.min(other.usage.max(other.fair)),
-            }
-        }
-        let share = self.get(name);
-        (left * Ratio::of(weight, weights)).max(share.fair).max(share.burst.need.min(capacity))
     }
 
     /// The capacity that must stay idle after the rollup starts a job of this `length`.

@@ -34,6 +34,8 @@ pub(crate) struct RollupTiming {
     pub usual_pace: Estimator,
     /// For leaves and merges: their time over their declared work, on machines of known pace.
     pub true_work: [Estimator; 2],
+    /// Its batches' time from the start of their leaves, over their critical path. Quotes use it.
+    pub slowdown: Estimator,
 }
 
 impl Timing {

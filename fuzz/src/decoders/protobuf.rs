@@ -54,6 +54,8 @@ const READERS: &[fn(&[u8])] = &[
     read_as::<proto::RecentQuery, RecentQuery>,
     read_as::<proto::EntryPage, EntryPage>,
     read_as::<proto::AtRiskPage, AtRiskPage>,
+    read_as::<proto::QuoteQuery, QuoteQuery>,
+    read_as::<proto::Quote, Quote>,
     read_as::<proto::SlashPage, SlashPage>,
     read_as::<proto::BatchesQuery, BatchesQuery>,
     read_as::<proto::TreeUpdate, TreeUpdate>,

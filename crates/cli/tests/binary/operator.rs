@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::network::Network;
-use crate::user::{ABANDONED, BAD_INPUT, FAILED, LATE, REFUSED, UNREACHABLE};
+use crate::user::{ABANDONED, BAD_INPUT, FAILED, LATE, REFUSED, UNREACHABLE, eventually};
 
 #[test]
 fn a_file_of_transactions_gets_a_proof_that_anyone_can_check_offline() {
@@ -166,4 +166,35 @@ fn silence_is_not_taken_for_a_refusal() {
 
     network.nodes.extend([network.start_node(1), network.start_node(2)]);
     assert_eq!(user.json("coppice stake deposit 5 --nonce 1")["stake"], 5);
+}
+
+#[test]
+fn a_dry_run_quotes_a_batch_and_a_submission_warns_of_a_window_that_is_too_short() {
+    let network = Network::start(1);
+    let operator = network.newcomer();
+    operator.run("seq 100 > one.txt");
+    let terms = "--depth 1 --leaf-work 10m --window 1m --backlog-limit 1 --thrifty";
+    let rollup = operator.json(&format!("coppice rollup register demo {terms}"));
+    assert_eq!(rollup["registration"]["thrifty"], true);
+    for read in ["coppice rollup show demo", "coppice rollup list"] {
+        assert!(operator.run(read).contains("thrift"));
+    }
+
+    let (dry_run, balance) = ("coppice batch submit --dry-run one.txt", "coppice wallet balance");
+    let (before, quote) = (operator.json(balance), operator.json(dry_run));
+    assert!(quote["estimate"].is_null() && quote["refusal"].is_null(), "{quote}");
+    assert_eq!(operator.json(balance), before);
+    operator.fails(&format!("{dry_run} --sequence 1 > quote.json"), REFUSED, "sequence_gap");
+
+    let admission = operator.json("coppice batch submit one.txt 2> warning.txt");
+    assert!(operator.read("warning.txt").contains("may miss its window"));
+    for term in ["batch", "fee", "handling_fee"] {
+        assert_eq!(admission[term], quote[term]);
+    }
+    operator.fails(&format!("{dry_run} > quote.json"), REFUSED, "backlog_full");
+
+    operator.run("coppice batch abandon demo/0");
+    let _prover = network.prover();
+    eventually("an estimate", || operator.json(dry_run)["estimate"].is_u64());
+    assert!(operator.run(&format!("{dry_run} 2>&1")).contains("expected to miss its window"));
 }

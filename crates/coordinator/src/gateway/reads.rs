@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use coppice_market::{
-    AccountView, Child, Evidence, Inputs, LeaseId, Membership, ProverReport, ProverView, Refusal,
-    RollupView,
+    AccountView, Child, Evidence, Inputs, LeaseId, Membership, ProverReport, ProverView, Quote,
+    QuoteQuery, Refusal, RollupView,
 };
 use coppice_proof::{Address, JobId, Proof, RollupName};
 use coppice_protocol::log::Record;
@@ -69,6 +69,11 @@ impl Reads {
             .consult(|market| market.rollup(name))
             .await?
             .ok_or(Refusal::UnknownRollup(name))?)
+    }
+
+    /// The terms that a rollup's next batch would get.
+    pub async fn quote(&self, query: QuoteQuery) -> Result<Quote, ApiError> {
+        Ok(self.log.consult(|market| market.quote(&query)).await??)
     }
 
     /// A page of the rollups whose names come `after`.

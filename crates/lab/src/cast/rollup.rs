@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_market::{Amount, BatchFees, Registration, Rules};
+use coppice_market::{Amount, BatchFees, QuoteQuery, Registration, Rules, Timestamp};
 use coppice_proof::{
     Digest, Position, Profile, RollupName, Sequence, Settings, StandIn, StandInSettings, State,
     Transactions, Work,
@@ -136,6 +136,18 @@ impl Rollup {
             return Ok(transactions);
         }
         Ok(transactions.with_leaf_work(&self.leaf_work(sequence))?)
+    }
+
+    /// What its operator asks before it submits a batch.
+    pub(crate) fn quote_query(
+        &self,
+        sequence: Sequence,
+        bytes: u64,
+        sealed_at: Timestamp,
+    ) -> QuoteQuery {
+        let is_stand_in = self.group.system.as_str() == StandIn::NAME;
+        let leaves = if is_stand_in { self.leaf_work(sequence) } else { Vec::new() };
+        QuoteQuery { leaves, sealed_at: Some(sealed_at), ..QuoteQuery::new(self.name, bytes) }
     }
 
     /// Its jobs' work, in scenario time, and its proofs' size.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use coppice_market::{
-    AbandonReceipt, AccountView, Admission, Entry, LeaseId, LeaseOutcome, LeaseTime, RollupEvent,
-    Slash, Span, Timestamp,
+    AbandonReceipt, AccountView, Admission, Entry, LeaseId, LeaseOutcome, LeaseTime, Quote,
+    RollupEvent, Slash, Span, Timestamp,
 };
 use coppice_proof::{Address, BatchId, Digest, Epoch, RollupName, Sequence, SystemName};
 use itertools::Itertools;
@@ -30,6 +30,12 @@ impl Timeline {
     /// What a true clock reads at `moment`.
     pub fn timestamp(self, moment: Duration) -> Timestamp {
         self.epoch + Span::from(moment / self.speedup)
+    }
+
+    /// The seal-to-final time in a `quote` that came when its batch was `age` old. It needs no
+    /// agreement between the market's clock and the operator's.
+    pub fn quoted(self, quote: &Quote, age: Duration) -> Option<Duration> {
+        Some(age.saturating_add(self.length(quote.estimate? - quote.time)))
     }
 
     /// How long the real `span` is in scenario time.
@@ -166,6 +172,8 @@ pub struct Submitted {
     pub sealed: Duration,
     /// When it was first sent.
     pub sent: Duration,
+    /// The seal-to-final time that it was quoted just before, if any.
+    pub quoted: Option<Duration>,
     /// The digest of its transactions.
     pub data: Digest,
     /// Whether it has a leaf that nobody can prove.

@@ -3,7 +3,7 @@
 use coppice_proof::{BatchId, Sequence};
 use serde::Serialize;
 
-use super::Latency;
+use super::{Latency, QuoteAccuracy};
 use crate::cast::Rollup;
 use crate::history::story::{BatchStory, Story};
 
@@ -27,6 +27,8 @@ pub struct Service {
     pub seal_to_final_s: Latency,
     /// From the seal until a reader saw the batch abandoned.
     pub seal_to_abandoned_s: Latency,
+    /// How well quotes foretold seal-to-final.
+    pub quotes: QuoteAccuracy,
     /// The batches that `on_time` is a share of.
     #[serde(skip)]
     counted: u64,
@@ -36,6 +38,8 @@ impl Service {
     pub(super) fn of<'a>(rollups: impl IntoIterator<Item = &'a Rollup>, story: &Story) -> Self {
         let mut service = Self::default();
         let (mut on_time, mut seconds, mut until_abandoned) = (0, Vec::new(), Vec::new());
+        let rollups = Vec::from_iter(rollups);
+        service.quotes = QuoteAccuracy::of(rollups.iter().flat_map(|it| batches_of(it, story)));
         for rollup in rollups {
             for batch in batches_of(rollup, story) {
                 service.refused += batch.refusals;

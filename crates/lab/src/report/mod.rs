@@ -12,6 +12,7 @@ mod judge;
 mod latency;
 mod proofs;
 mod provers;
+mod quotes;
 mod table;
 mod text;
 
@@ -29,6 +30,7 @@ pub use latency::Latency;
 pub(crate) use latency::milliseconds;
 pub use proofs::ProofCost;
 pub use provers::Earnings;
+pub use quotes::QuoteAccuracy;
 pub(crate) use table::{Table, percent};
 
 pub use crate::checker::Violation;

@@ -32,7 +32,15 @@ impl Transcript {
     fn submit(&mut self, sealed: u64, number: u64, answer: Result<Admission, String>) {
         let at = Duration::from_secs(sealed);
         let (batch, data) = (batch(number), Digest::ZERO);
-        let submitted = Submitted { batch, sealed: at, sent: at, data, is_poisoned: false, answer };
+        let submitted = Submitted {
+            batch,
+            sealed: at,
+            sent: at,
+            quoted: None,
+            data,
+            is_poisoned: false,
+            answer,
+        };
         self.at(sealed as f64, Fact::Submitted(Box::new(submitted)));
     }
 

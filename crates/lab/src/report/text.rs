@@ -3,7 +3,9 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::table::{Table, percent};
-use super::{Earnings, FaultReport, Latency, ProofCost, Report, Service, Unmet, Violation};
+use super::{
+    Earnings, FaultReport, Latency, ProofCost, QuoteAccuracy, Report, Service, Unmet, Violation,
+};
 
 /// With more rollups than this, only the worst served are listed. `--json` has them all.
 const MOST_ROLLUPS_LISTED: usize = 12;
@@ -23,6 +25,11 @@ impl Display for Report {
         writeln!(out, "stretch, p99           {:.3}", self.stretch_p99)?;
         writeln!(out, "delivery to offer, p99 {:.1} ms", self.delivery_to_offer_ms.p99)?;
         writeln!(out, "extra work             {}", percent(self.extra_work))?;
+        let QuoteAccuracy { batches, kept, quoted_over_true } = self.service.quotes;
+        if batches > 0 {
+            writeln!(out, "within 1.2 x quote     {}", percent(kept))?;
+            writeln!(out, "quoted over true, p50  {quoted_over_true:.2}")?;
+        }
         writeln!(out, "jobs redone            {}\n", self.redone_jobs)?;
         self.failures().try_for_each(|failure| writeln!(out, "{failure}"))?;
         writeln!(out, "{}", self.verdict())

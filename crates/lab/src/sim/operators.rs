@@ -37,6 +37,8 @@ pub(super) struct SimulatedRollup {
     outbox: Outbox,
     /// When the pending submission was first sent, if it has been.
     sent: Option<Duration>,
+    /// The seal-to-final time that it was quoted then.
+    quoted: Option<Duration>,
     /// Since when a gateway has held it back.
     held_since: Option<Duration>,
     /// The latest admission, as a gateway would find it in history.
@@ -63,6 +65,7 @@ impl SimulatedRollup {
             abandoning: None,
             poisoned_leaves: FxHashSet::default(),
             sent: None,
+            quoted: None,
             held_since: None,
             admitted: None,
             unread: VecDeque::new(),
@@ -158,10 +161,20 @@ impl World<'_> {
             });
         } else if outbox.pending().is_some_and(|pending| pending.sealed <= self.now) {
             *sent = Some(self.now);
+            self.rollups[rollup].quoted = self.ask_for_quote(rollup);
         }
         if let Some(line) = self.connections.line(Client::Rollup(rollup)) {
             self.send_unanswered(line);
         }
+    }
+
+    /// The question takes no time, and goes unanswered while the operator has no connection.
+    fn ask_for_quote(&mut self, number: usize) -> Option<Duration> {
+        self.connections.line(Client::Rollup(number))?;
+        let rollup = &mut self.rollups[number];
+        let (pending, Submission { batch, data, sealed_at, .. }) = rollup.pending();
+        let query = rollup.rollup.quote_query(batch.sequence, data.size, sealed_at);
+        TIMELINE.quoted(&self.market.quote(&query).ok()?, self.now - pending.sealed)
     }
 
     fn send_unanswered(&mut self, line: Line) {
@@ -265,8 +278,8 @@ impl World<'_> {
             Err(_) => rollup.outbox.refused(),
         }
         let answer = answer.map_err(code);
-        let (data, is_poisoned) = (data.digest, poison.is_some());
-        let submitted = Submitted { batch, sealed, sent, data, is_poisoned, answer };
+        let (quoted, data, is_poisoned) = (rollup.quoted, data.digest, poison.is_some());
+        let submitted = Submitted { batch, sealed, sent, quoted, data, is_poisoned, answer };
         self.observe(Fact::Submitted(Box::new(submitted)));
         self.await_seal(number);
     }

@@ -16,3 +16,5 @@ mod orders;
 mod reading;
 mod ready;
 mod submit;
+
+pub(crate) use submit::seal_time;

@@ -15,6 +15,11 @@ use crate::{
 /// back, so that a wrong clock cannot put off being marked late.
 const MAX_SEAL_LEAD: Span = Span::seconds(5);
 
+/// When the window starts, for a batch that says that it was `sealed_at`.
+pub(crate) fn seal_time(sealed_at: Timestamp, now: Timestamp) -> Timestamp {
+    sealed_at.min(now + MAX_SEAL_LEAD)
+}
+
 impl Market {
     /// Whether an operator's clock and a gateway's both say that the market's time is wrong.
     pub fn expects_step(&self, sealed_at: Timestamp, gateway_time: Timestamp) -> bool {
@@ -40,27 +45,33 @@ impl Market {
         if id.sequence > rollup.next_sequence {
             return Err(Refusal::SequenceGap { expected: rollup.next_sequence });
         }
-        if data.size == 0 {
-            return Err(Refusal::EmptyBatch);
-        }
-        if data.size > self.rules.max_batch_bytes {
-            return Err(Refusal::TooLarge { size: data.size, limit: self.rules.max_batch_bytes });
-        }
         let profile = profile_of_batch(&rollup.registration.profile, depth)?;
-        let limit = rollup.registration.backlog_limit;
-        if rollup.backlog() >= u64::from(limit) {
-            let oldest = self
-                .batch_id(id.rollup, rollup.next_final)
-                .and_then(|it| self.scheduler.time_to_final(it));
-            let retry_after =
-                oldest.unwrap_or(self.rules.lease_allowance).max(self.rules.reading_interval);
-            return Err(Refusal::BacklogFull { limit, retry_after });
-        }
+        self.check_size_and_backlog(rollup, data.size)?;
         let settings = StandInSettings::of(&profile).ok();
         let registered_work = |position| settings.map_or(Work(0), |it| it.work(position));
         self.check_fees(signed.account, &profile, registered_work, data.size)?;
         self.check_space(Space::Ample)?;
         Ok(Preview::Vet(BatchTask { profile, start: start_of_next_batch(rollup, rewind)? }))
+    }
+
+    /// Refuses the rollup's next batch if its `size` or the backlog is beyond a limit.
+    pub(crate) fn check_size_and_backlog(&self, rollup: &Rollup, size: u64) -> Result<(), Refusal> {
+        if size == 0 {
+            return Err(Refusal::EmptyBatch);
+        }
+        if size > self.rules.max_batch_bytes {
+            return Err(Refusal::TooLarge { size, limit: self.rules.max_batch_bytes });
+        }
+        let limit = rollup.registration.backlog_limit;
+        if rollup.backlog() >= u64::from(limit) {
+            let oldest = self
+                .batch_id(rollup.registration.name, rollup.next_final)
+                .and_then(|it| self.scheduler.time_to_final(it));
+            let retry_after =
+                oldest.unwrap_or(self.rules.lease_allowance).max(self.rules.reading_interval);
+            return Err(Refusal::BacklogFull { limit, retry_after });
+        }
+        Ok(())
     }
 
     /// The rollup, if the request is signed by its operator or by its operator's hot key.
@@ -121,7 +132,7 @@ impl Market {
             self.check_fees(signed.account, &profile, work, data.size)?;
 
         let now = self.clock.now();
-        let sealed_at = sealed_at.min(now + MAX_SEAL_LEAD);
+        let sealed_at = seal_time(sealed_at, now);
         let rollup = self.rollups.get_mut(id.rollup);
         let deadline = sealed_at + rollup.registration.window;
         let (start, end) = (manifest.start, manifest.end());

@@ -13,6 +13,8 @@ mod ledger;
 mod membership;
 mod money;
 mod names;
+mod params;
+mod quotes;
 mod reputation;
 mod sabotage;
 mod space;

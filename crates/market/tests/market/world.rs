@@ -82,13 +82,13 @@ pub(crate) struct World {
 impl World {
     /// Kestrel is registered with a tree of `levels`, and nobody proves yet.
     pub(crate) fn new(policy: Policy, levels: u8) -> World {
-        let genesis = genesis(policy);
+        World::starting_from(&genesis(policy), levels)
+    }
+
+    pub(crate) fn starting_from(genesis: &Genesis, levels: u8) -> World {
         let mut events = Vec::new();
-        let mut world = World {
-            market: Market::new(&genesis, &mut events),
-            events,
-            workloads: BTreeMap::new(),
-        };
+        let mut world =
+            World { market: Market::new(genesis, &mut events), events, workloads: BTreeMap::new() };
         world.clocks_read(Timestamp(1_000_000));
         let terms = registration(kestrel(0).rollup, levels);
         world.order(OPERATOR, Instruction::Register(terms)).expect("the name is free");

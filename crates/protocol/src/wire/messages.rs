@@ -58,6 +58,11 @@ structs! {
     BatchView as BatchStatus { record, levels, estimate }
     LevelProgress { jobs, leased, proved }
 
+    // quote.proto
+    QuoteQuery { rollup, data_bytes, sealed_at, depth, leaves, leaf_work, merge_work }
+    Quote { batch, time, fee, least_cost, likely_cost, handling_fee, estimate, deadline, refusal }
+    QuotedRefusal { code, message, retry_after }
+
     // lease.proto
     LeaseId { job, attempt }
     Assignment { lease, task, work, reward, bond, offered_at, time_allowed, expires_at, machine }

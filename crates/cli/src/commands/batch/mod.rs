@@ -3,6 +3,7 @@
 mod abandon;
 mod progress;
 mod proof;
+mod quote;
 mod status;
 mod submit;
 mod terms;

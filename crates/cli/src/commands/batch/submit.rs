@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use coppice_client::{BatchOptions, Client, Signer};
-use coppice_market::{Admission, BatchRecord, RefusalCode, Rewind, Span, Timestamp};
+use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Span, Timestamp};
 use coppice_proof::{BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, Transactions};
 use serde::Serialize;
 
+use super::quote::{DryRun, warn_if_at_risk};
 use super::terms::Terms;
 use super::{progress, proof};
 use crate::failure::{Failure, Outcome};
@@ -23,6 +24,7 @@ const MOST_CLASHES: usize = 16;
 const EXAMPLES: &str = "\
 Examples:
   seq 1000 > transactions.txt
+  coppice batch submit --dry-run transactions.txt
   coppice batch submit --wait transactions.txt
   coppice batch submit --rollup demo --sequence 7 --format hex signed.txt --json
   coppice batch submit --depth 2 --work-per-leaf 1s,9s,2s,500ms --wait transactions.txt
@@ -59,6 +61,9 @@ pub(crate) struct Arguments {
     /// as now [default: now]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     sealed_at: Option<SystemTime>,
+    /// Show the cost, when the batch should be final, and any refusal. Nothing is sent or paid
+    #[arg(long, conflicts_with = "wait")]
+    dry_run: bool,
     /// Show progress until the batch is final, then write its proof and check it
     #[arg(long)]
     wait: bool,
@@ -102,12 +107,13 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let registered = signer.client().rollup(rollup).await?.registration.profile;
     let profile = registered.with_depth(arguments.depth.unwrap_or(registered.depth));
     let transactions = arguments.leaf_work.declare(&profile, transactions)?;
-    let admission = submit(&arguments, &signer, rollup, &transactions).await?;
-
-    let Admission { batch, fee, handling_fee, admitted_at, deadline, .. } = admission;
-    if deadline <= admitted_at {
-        tracing::warn!("{batch} is late already: its window had closed before it was accepted");
+    if arguments.dry_run {
+        return dry_run(&arguments, &signer, rollup, &transactions, output).await;
     }
+    let admission = submit(&arguments, &signer, rollup, &transactions).await?;
+    warn_if_at_risk(signer.client(), admission).await;
+
+    let Admission { batch, fee, handling_fee, deadline, .. } = admission;
     let (count, deadline) = (transactions.count(), date(deadline));
     let explorer = signer.client().coordinator().explorer_of(batch);
     let accepted = format!(
@@ -157,9 +163,7 @@ async fn submit(
     rollup: RollupName,
     transactions: &Transactions,
 ) -> Outcome<Admission> {
-    let sealed = arguments.sealed_at.unwrap_or_else(SystemTime::now);
-    let since_epoch = sealed.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    let sealed_at = Timestamp(0) + Span::from(since_epoch);
+    let sealed_at = timestamp(arguments.sealed_at.unwrap_or_else(SystemTime::now));
 
     let rewind = match arguments.rewind_to {
         Some(target) => Some(rewind(signer.client(), rollup, target).await?),
@@ -196,6 +200,29 @@ async fn submit(
             }
         }
     }
+}
+
+async fn dry_run(
+    arguments: &Arguments,
+    signer: &Signer,
+    rollup: RollupName,
+    transactions: &Transactions,
+    output: Output,
+) -> Outcome {
+    let rewind = match arguments.rewind_to {
+        Some(target) => Some(rewind(signer.client(), rollup, target).await?),
+        None => None,
+    };
+    let query = QuoteQuery {
+        sealed_at: arguments.sealed_at.map(timestamp),
+        ..QuoteQuery::new(rollup, transactions.bytes().len() as u64)
+    };
+    let (name, backends) = ((arguments.sequence, arguments.epoch), &arguments.backends);
+    DryRun { query, name, rewind, transactions, backends }.run(signer, output).await
+}
+
+fn timestamp(time: SystemTime) -> Timestamp {
+    Timestamp(0) + Span::from(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
 }
 
 async fn only_rollup(signer: &Signer) -> Outcome<RollupName> {

@@ -1,5 +1,6 @@
 //! A genesis file for people. Founders must agree to every value, once and for good.
 
+use coppice_market::Params;
 use coppice_protocol::GenesisFile;
 
 const MEANINGS: [(&str, &str); 25] = [
@@ -41,10 +42,23 @@ pub(super) fn annotated(genesis: &GenesisFile) -> String {
         let key = line.split(" = ").next();
         match MEANINGS.iter().find(|(name, _)| Some(*name) == key) {
             Some((_, meaning)) => format!("{line:29} # {meaning}\n"),
-            None => format!("{line}\n"),
+            None => format!("{}{line}\n", key.map(scheduler_comment).unwrap_or_default()),
         }
     };
     text.lines().map(annotate).collect()
+}
+
+/// The lines that go above a number of the scheduler: its doc comment, and its unit.
+fn scheduler_comment(key: &str) -> String {
+    let Some(&[_, kind, doc]) = Params::DOCS.iter().find(|[name, ..]| *name == key) else {
+        return String::new();
+    };
+    let unit = match kind {
+        "Ratio" => " (millionths)",
+        "Span" => " (ms)",
+        _ => "",
+    };
+    format!("#{doc}{unit}\n")
 }
 
 #[cfg(test)]
@@ -61,8 +75,9 @@ mod tests {
     fn every_rule_is_explained() {
         let text = annotated(&named("trial"));
         let rules = text.lines().skip_while(|line| *line != "[rules]");
-        for line in rules.filter(|line| line.contains(" = ")) {
-            assert!(line.contains(" # "), "{line}");
+        for (above, line) in rules.clone().zip(rules.skip(1)) {
+            let is_value = line.contains(" = ") && !line.starts_with('#');
+            assert!(!is_value || line.contains(" # ") || above.starts_with("# "), "{line}");
         }
     }
 

@@ -12,6 +12,7 @@ const EXAMPLES: &str = "\
 Examples:
   coppice rollup register heron
   coppice rollup register heron --window 5m --backlog-limit 10 --depth 4
+  coppice rollup register heron --window 1h --thrifty
   coppice rollup register heron --system plonky2 --depth 2";
 
 #[derive(clap::Args)]
@@ -25,6 +26,10 @@ pub(crate) struct Arguments {
     /// The most batches that may be accepted and not yet final
     #[arg(long, value_name = "N", default_value_t = 40)]
     backlog_limit: u32,
+    /// Meet each deadline at the least cost, with no races while there is time [default: hurry, for
+    /// the soonest finality]
+    #[arg(long)]
+    thrifty: bool,
     /// The state before the first batch, as 32 bytes in hexadecimal [default: zero]
     #[arg(long, value_name = "STATE")]
     start: Option<State>,
@@ -35,9 +40,9 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let Arguments { name, window, backlog_limit, start, profile, order } = arguments;
+    let Arguments { name, window, backlog_limit, thrifty, start, profile, order } = arguments;
     let (profile, start) = (profile.profile(), start.unwrap_or(State(Digest::ZERO)));
-    let registration = Registration { name, profile, start, window, backlog_limit, thrifty: false };
+    let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
     let signer = order.signing.signer()?;
     order.give(&signer, Instruction::Register(registration)).await?;
     super::show::show(signer.client(), name, output).await?;

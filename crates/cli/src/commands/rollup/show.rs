@@ -42,17 +42,22 @@ struct Rollup {
 
 pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> Outcome {
     let (view, genesis) = (client.rollup(name).await?, client.genesis().await?);
-    let Registration { profile, window, backlog_limit, .. } = &view.registration;
+    let Registration { profile, window, backlog_limit, thrifty, .. } = &view.registration;
     let fee = StandInSettings::of(profile)
         .map(|settings| genesis.rules.fees(profile, |job| settings.work(job), 0).fee)
         .ok();
 
+    let mode = match thrifty {
+        true => "thrifty: each deadline at the least cost",
+        false => "hurry: the soonest finality",
+    };
     let mut table = Table::default();
     table
         .field("rollup", name)
         .field("operator", view.operator)
         .field("proofs", format!("{} {}", profile.system, ProfileOptions::flags(profile)))
         .field("window", length(*window))
+        .field("mode", mode)
         .field("backlog limit", backlog_limit)
         .field("batches", format!("{} accepted, {} final", view.next_sequence, view.next_final))
         .field("epoch", format!("{}, counting its abandons", view.epoch))

@@ -137,6 +137,10 @@ impl Coordinator for Service {
         give(self.visitor.long_read(self.node.reads.rollups(take(query)?)).await?)
     }
 
+    async fn get_quote(&self, query: Request<proto::QuoteQuery>) -> Answer<proto::Quote> {
+        give(self.node.reads.quote(take(query)?).await?)
+    }
+
     async fn submit_batch(
         &self,
         pieces: Request<Streaming<proto::BatchPiece>>,

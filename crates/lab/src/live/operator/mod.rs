@@ -21,6 +21,9 @@ use crate::cast::{Outbox, Rollup, Submission};
 use crate::history::{Fact, Submitted};
 use crate::live::{Clock, Recorder, Stage};
 
+/// An operator spends at most 1% of a window on waiting for a quote, and then submits without one.
+const QUOTE_TIMEOUTS_PER_WINDOW: u32 = 100;
+
 /// A registered rollup, and its operator's own records of it.
 pub struct Operator {
     rollup: Rollup,
@@ -149,7 +152,9 @@ impl Operator {
                 _ = news.wait_for(has_news) => continue,
                 prepared = prepared => prepared?,
             };
-            if self.send(prepared, recorder).await? { outbox.accepted() } else { outbox.refused() }
+            let quoted = self.ask_for_quote(&prepared, recorder.clock).await;
+            let accepted = self.send(prepared, quoted, recorder).await?;
+            if accepted { outbox.accepted() } else { outbox.refused() }
         }
     }
 
@@ -175,7 +180,7 @@ impl Operator {
         recorder: &Recorder,
     ) -> Result<bool> {
         let submission = Submission { batch: self.batch(sequence), sealed, poison: None };
-        self.send(self.prepare(submission, recorder.clock).await?, recorder).await
+        self.send(self.prepare(submission, recorder.clock).await?, None, recorder).await
     }
 
     /// Makes a batch's transactions, and waits for its seal.
@@ -190,14 +195,29 @@ impl Operator {
         Ok(prepared)
     }
 
+    /// The seal-to-final time that the batch is quoted, unless the answer is slow.
+    async fn ask_for_quote(&self, prepared: &Prepared, clock: Clock) -> Option<Duration> {
+        let Submission { batch, sealed, .. } = prepared.submission;
+        let bytes = prepared.transactions.bytes().len() as u64;
+        let query = self.rollup.quote_query(batch.sequence, bytes, clock.0.timestamp(sealed));
+        let timeout = clock.real(self.rollup.group.window / QUOTE_TIMEOUTS_PER_WINDOW);
+        let quote = tokio::time::timeout(timeout, self.signer.client().quote(query)).await;
+        clock.0.quoted(&quote.ok()?.ok()?, clock.now().saturating_sub(sealed))
+    }
+
     /// Says whether the batch was accepted. The SDK sends it again for as long as there is no answer.
-    async fn send(&self, prepared: Prepared, recorder: &Recorder) -> Result<bool> {
+    async fn send(
+        &self,
+        prepared: Prepared,
+        quoted: Option<Duration>,
+        recorder: &Recorder,
+    ) -> Result<bool> {
         let Prepared { submission: Submission { batch, sealed, poison }, transactions, data } =
             prepared;
         let (sent, sealed_at) = (recorder.clock.now(), recorder.clock.0.timestamp(sealed));
         let answer = answer(self.signer.submit(batch, &transactions, sealed_at).await)?;
         let (accepted, is_poisoned) = (answer.is_ok(), poison.is_some());
-        let submitted = Submitted { batch, sealed, sent, data, is_poisoned, answer };
+        let submitted = Submitted { batch, sealed, sent, quoted, data, is_poisoned, answer };
         recorder.record(Fact::Submitted(Box::new(submitted)));
         Ok(accepted)
     }

@@ -47,3 +47,20 @@ fn only_the_flood_is_late(seed: u64) {
     late_though_sealed_early.dedup();
     assert_eq!(late_though_sealed_early, ["flood"]);
 }
+
+#[test]
+fn batches_are_final_close_to_their_quoted_time() {
+    let cases =
+        [("stragglers", &["kestrel", "mossgate", "tern"][..]), ("shared-hour", &["kestrel"])];
+    let runs = Vec::from_iter((1..=10).flat_map(|seed| cases.map(|case| (seed, case))));
+    runs.into_par_iter().for_each(|(seed, (scenario, rollups))| {
+        let report = simulate(&Scenario { seed, ..shipped(scenario) }, &Rules::default());
+        for &name in rollups {
+            let (quotes, accepted) = (report.rollups[name].quotes, report.rollups[name].accepted);
+            let is_close = quotes.kept >= 0.95 && (0.8..=1.2).contains(&quotes.quoted_over_true);
+            // The first batch may be sealed before any prover has joined.
+            let is_complete = quotes.batches + 1 >= accepted;
+            assert!(is_close && is_complete, "{name} in {scenario}, seed {seed}: {quotes:?}");
+        }
+    });
+}

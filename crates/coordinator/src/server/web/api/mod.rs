@@ -43,6 +43,7 @@ const READS: &[(&str, &str, Form)] = &[
     ("/v1/rollups", "ListRollups", Object),
     ("/v1/rollups/{name}", "GetRollup", Object),
     ("/v1/rollups/{rollup}/events", "WatchRollup", Events(Cursor { items: "events", id: "cursor", from: "cursor" })),
+    ("/v1/rollups/{rollup}/quote", "GetQuote", Object),
     ("/v1/at-risk", "ListBatchesAtRisk", Object),
     ("/v1/batches/{rollup}", "ListBatches", Object),
     ("/v1/batches/{rollup}/{sequence}", "GetBatch", Object),

@@ -1,0 +1,105 @@
+//! `coppice batch submit --dry-run`, and the warning that a real submission gives.
+
+use std::time::Duration;
+
+use coppice_client::{Client, Signer};
+use coppice_market::{Admission, Quote, QuoteQuery, Refusal, Rewind, Timestamp};
+use coppice_proof::{Epoch, Sequence, Transactions};
+
+use crate::failure::{Failure, Outcome};
+use crate::options::BackendOptions;
+use crate::output::Output;
+use crate::table::Table;
+use crate::time::{date, length};
+
+/// An accepted batch is reported after this long, with or without its estimate.
+const ESTIMATE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A submission that will not be sent.
+pub(super) struct DryRun<'a> {
+    pub(super) query: QuoteQuery,
+    /// The number and epoch that the user named.
+    pub(super) name: (Option<Sequence>, Option<Epoch>),
+    pub(super) rewind: Option<Rewind>,
+    pub(super) transactions: &'a Transactions,
+    pub(super) backends: &'a BackendOptions,
+}
+
+impl DryRun<'_> {
+    /// Prints the quote, and then fails as the submission would.
+    pub(super) async fn run(self, signer: &Signer, output: Output) -> Outcome {
+        let (client, name) = (signer.client(), self.query.rollup);
+        let (rollup, genesis) = (client.rollup(name).await?, client.genesis().await?);
+        let (systems, system) =
+            (self.backends.checkers(&genesis)?, rollup.registration.profile.system);
+        if let Some(reason) = systems.get(system).ok().and_then(|it| it.outage()) {
+            if self.backends.programs().contains_key(&system) {
+                return Err(Failure::bad_backend(system, reason));
+            }
+            tracing::warn!("without --backend, this quotes the work of {name}'s last final batch");
+        }
+        let start = self.rewind.map(|rewind| rewind.state);
+        let mut quote =
+            client.quote_transactions(self.query, systems, start, self.transactions).await?;
+
+        let (next, (sequence, epoch)) = (quote.batch, self.name);
+        if sequence.is_some_and(|sequence| sequence < next.sequence) {
+            let advice =
+                format!("only the next batch, {next}, has a quote; try `coppice batch status`");
+            return Err(Failure::bad_input("already_submitted", advice));
+        }
+        let refusals = [
+            (rollup.operator != signer.account()).then_some(Refusal::NotYourRollup(name)),
+            epoch.filter(|&it| it != next.epoch).map(|_| Refusal::WrongEpoch(name)),
+            sequence
+                .filter(|&it| it > next.sequence)
+                .map(|_| Refusal::SequenceGap { expected: next.sequence }),
+            self.rewind
+                .filter(|it| it.after >= Some(rollup.next_final))
+                .map(|_| Refusal::BadRewind(name)),
+        ];
+        quote.refusal = refusals.into_iter().flatten().next().map(Into::into).or(quote.refusal);
+
+        output.print(&quote, format!("{}\nNothing was sent or paid.", table(&quote)));
+        if quote.is_at_risk() {
+            tracing::warn!("{next} {}", risk(quote.estimate, quote.deadline));
+        }
+        quote.refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
+    }
+}
+
+fn table(quote: &Quote) -> Table {
+    let Quote { batch, time, fee, least_cost, likely_cost, handling_fee, .. } = *quote;
+    let when = |at: Timestamp| match at < time {
+        true => format!("{}, which has passed", date(at)),
+        false => format!("{}, in {}", date(at), length(at - time)),
+    };
+    let mut table = Table::default();
+    table
+        .field("batch", batch)
+        .field("fee", format!("{fee} in escrow; what provers do not earn is refunded"))
+        .field("cost", format!("{likely_cost} likely, and at least {least_cost}"))
+        .field("handling fee", format!("{handling_fee} more, burnt"))
+        .field("final at about", quote.estimate.map_or("unknown".into(), when))
+        .field("deadline", when(quote.deadline));
+    table
+}
+
+fn risk(estimate: Option<Timestamp>, deadline: Timestamp) -> String {
+    match estimate {
+        Some(at) => format!("is expected to miss its window by {}", length(at - deadline)),
+        None => "may miss its window: no prover is available".into(),
+    }
+}
+
+/// Warns if a batch that has just been accepted is not expected to be final by its deadline.
+pub(super) async fn warn_if_at_risk(client: &Client, admission: Admission) {
+    let Admission { batch, admitted_at, deadline, .. } = admission;
+    if deadline <= admitted_at {
+        tracing::warn!("{batch} is late already: its window had closed before it was accepted");
+    } else if let Ok(Ok(status)) = tokio::time::timeout(ESTIMATE_TIMEOUT, client.batch(batch)).await
+        && status.is_at_risk()
+    {
+        tracing::warn!("{batch} {}", risk(status.estimate, deadline));
+    }
+}

@@ -1,0 +1,40 @@
+//! What a batch would cost, and when it should be final, before any of it is sent.
+
+use coppice_market::{Quote, QuoteQuery};
+use coppice_proof::{CheckError, State, Systems, Transactions};
+use coppice_protocol::ApiError;
+
+use crate::{Client, Error, transport::call};
+
+impl Client {
+    /// The terms that a rollup's next batch would get, with any refusal. Nothing is reserved or paid.
+    pub async fn quote(&self, query: QuoteQuery) -> Result<Quote, Error> {
+        call!(self, get_quote, query).await
+    }
+
+    /// The same, with each job's work found on this machine by running `transactions` from `start`,
+    /// or else from the rollup's latest state. If `systems` cannot run the rollup's backend, the
+    /// work is left as `query` has it.
+    pub async fn quote_transactions(
+        &self,
+        query: QuoteQuery,
+        systems: Systems,
+        start: Option<State>,
+        transactions: &Transactions,
+    ) -> Result<Quote, Error> {
+        let (rollup, transactions) = (self.rollup(query.rollup).await?, transactions.clone());
+        let mut profile = rollup.registration.profile;
+        let depth = query.depth.unwrap_or(profile.depth);
+        profile.depth = depth;
+        let describe = tokio::task::spawn_blocking(move || {
+            let system = systems.get(profile.system)?;
+            system.wait_until_started();
+            system.describe(&profile, start.unwrap_or(rollup.state), &transactions)
+        });
+        match describe.await.expect("a proof system never panics") {
+            Ok(manifest) => self.quote(query.with_work(depth, &manifest)).await,
+            Err(CheckError::Unavailable(_)) => self.quote(query).await,
+            Err(rejected) => Err(ApiError::from(rejected).into()),
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! What a rollup's next batch would cost, and when it should be final. It reserves nothing.
+
+use coppice_proof::{BatchId, Depth, Manifest, Position, RollupName, StandInSettings, Work};
+use serde::{Deserialize, Serialize};
+
+use crate::batch::timed_work;
+use crate::commands::seal_time;
+use crate::rollup::Rollup;
+use crate::{Amount, BatchFees, Market, Refusal, Space, Span, Timestamp};
+
+/// A batch that has not been sent. What is left out is as usual for its rollup: as registered for
+/// the stand-in, and as in the latest final batch for a backend.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QuoteQuery {
+    /// Its rollup.
+    pub rollup: RollupName,
+    /// The size of its encoded transactions.
+    pub data_bytes: u64,
+    /// When its window started, if not now.
+    pub sealed_at: Option<Timestamp>,
+    /// Its tree, if that is smaller than the rollup's.
+    pub depth: Option<Depth>,
+    /// The work of each leaf from the left, if they differ.
+    pub leaves: Vec<Work>,
+    /// Otherwise, the work of every leaf.
+    pub leaf_work: Option<Work>,
+    /// The work of every merge.
+    pub merge_work: Option<Work>,
+}
+
+impl QuoteQuery {
+    /// A batch of the rollup's usual work, sealed now.
+    pub fn new(rollup: RollupName, data_bytes: u64) -> QuoteQuery {
+        let (sealed_at, depth, leaves, leaf_work, merge_work) = Default::default();
+        QuoteQuery { rollup, data_bytes, sealed_at, depth, leaves, leaf_work, merge_work }
+    }
+
+    /// The same with the tree and the work of a `manifest`.
+    #[must_use]
+    pub fn with_work(self, depth: Depth, manifest: &Manifest) -> QuoteQuery {
+        let leaves = (0..depth.leaves()).map(|it| manifest.work(Position::leaf(it))).collect();
+        QuoteQuery { depth: Some(depth), leaves, merge_work: Some(manifest.merge_work), ..self }
+    }
+}
+
+/// The terms that a batch would get if it were submitted now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quote {
+    /// The name that it must have.
+    pub batch: BatchId,
+    /// The majority time of this quote.
+    pub time: Timestamp,
+    /// What it would escrow, which is the most that provers can earn.
+    pub fee: Amount,
+    /// What provers earn if no race is won.
+    pub least_cost: Amount,
+    /// What they earn if races win as often as in the rollup's latest batches.
+    pub likely_cost: Amount,
+    /// What it would burn besides.
+    pub handling_fee: Amount,
+    /// When it should be final. Nothing while no prover is available.
+    pub estimate: Option<Timestamp>,
+    /// When it would become late.
+    pub deadline: Timestamp,
+    /// Why it would be refused, if it would.
+    pub refusal: Option<QuotedRefusal>,
+}
+
+impl Quote {
+    /// Whether the batch is expected after its deadline, or has no estimate.
+    pub fn is_at_risk(&self) -> bool {
+        self.estimate.is_none_or(|estimate| estimate > self.deadline)
+    }
+}
+
+/// A [`Refusal`] that a submission would meet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotedRefusal {
+    /// The name of its [`crate::RefusalCode`].
+    pub code: String,
+    /// What to do about it, for people.
+    pub message: String,
+    /// How long until it should pass, if waiting is all that it needs.
+    pub retry_after: Option<Span>,
+}
+
+impl From<Refusal> for QuotedRefusal {
+    fn from(refusal: Refusal) -> QuotedRefusal {
+        let (code, retry_after) = (<&str>::from(refusal.code()).into(), refusal.retry_after());
+        QuotedRefusal { code, message: refusal.to_string(), retry_after }
+    }
+}
+
+/// What a rollup's latest final batches were like.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecentBatches {
+    /// The last one's mean leaf, and its merge.
+    work: Option<(Work, Work)>,
+    /// Exponentially weighted sums of their escrows, and of what provers earned.
+    escrowed: Amount,
+    earned: Amount,
+}
+
+/// How many batches those sums remember. One batch has too few races to go by.
+const COST_MEMORY: u64 = 8;
+
+impl RecentBatches {
+    pub(crate) fn add(&mut self, depth: Depth, manifest: &Manifest, fee: Amount, refund: Amount) {
+        let leaves = (0..depth.leaves()).map(|it| manifest.work(Position::leaf(it)).0);
+        let mean_leaf = leaves.fold(0, u64::saturating_add) / u64::from(depth.leaves());
+        self.work = Some((Work(mean_leaf), manifest.merge_work));
+        for (sum, sample) in [(&mut self.escrowed, fee.0), (&mut self.earned, fee.0 - refund.0)] {
+            sum.0 = (sum.0 - sum.0 / COST_MEMORY).saturating_add(sample);
+        }
+    }
+}
+
+impl Market {
+    /// The terms that a rollup's next batch would get. It fails only if the query names no such batch.
+    pub fn quote(&self, query: &QuoteQuery) -> Result<Quote, Refusal> {
+        let (rules, rollup) = (&self.rules, self.rollups.find(query.rollup)?);
+        let mut profile = rollup.registration.profile.clone();
+        let most = profile.depth.get().into();
+        profile.depth = query.depth.unwrap_or(profile.depth);
+        Refusal::check_range("the depth", profile.depth.get().into(), 0, most)?;
+        let work = work_of(query, rollup, profile.depth)?;
+
+        let BatchFees { fee, handling_fee } = rules.fees(&profile, work, query.data_bytes);
+        let rewards = profile.depth.positions().map(|job| rules.reward(work(job)).0);
+        let least_cost = Amount(rewards.fold(0, u64::saturating_add));
+        let RecentBatches { escrowed, earned, .. } = rollup.recent;
+        let refusal = self
+            .check_size_and_backlog(rollup, query.data_bytes)
+            .and_then(|()| self.ledger.check_balance_for_both(rollup.operator, fee, handling_fee))
+            .and_then(|()| self.check_space(Space::Ample));
+
+        let time = self.now();
+        let batch =
+            BatchId { rollup: query.rollup, sequence: rollup.next_sequence, epoch: rollup.epoch };
+        let deadline =
+            seal_time(query.sealed_at.unwrap_or(time), time) + rollup.registration.window;
+        let duration =
+            self.scheduler.quote(batch, timed_work(rules, profile.depth, work), deadline);
+        Ok(Quote {
+            batch,
+            time,
+            fee,
+            least_cost,
+            likely_cost: fee.scaled(earned.0, escrowed.0).clamp(least_cost, fee),
+            handling_fee,
+            estimate: duration.map(|duration| time + duration),
+            deadline,
+            refusal: refusal.err().map(Into::into),
+        })
+    }
+}
+
+/// The work of each job, from the query or else as usual for the rollup.
+fn work_of(
+    query: &QuoteQuery,
+    rollup: &Rollup,
+    depth: Depth,
+) -> Result<impl Fn(Position) -> Work + Copy, Refusal> {
+    let settings = StandInSettings::of(&rollup.registration.profile).ok();
+    let usual = settings.map(|it| (it.leaf_work, it.merge_work)).or(rollup.recent.work);
+    let leaves = query.leaves.as_slice();
+    if !leaves.is_empty() {
+        let count = depth.leaves().into();
+        Refusal::check_range("the number of leaves", leaves.len() as u64, count, count)?;
+    }
+    let leaf = query.leaf_work.or(usual.map(|it| it.0)).or(leaves.first().copied());
+    let merge = query.merge_work.or(usual.map(|it| it.1));
+    let (leaf, merge) = leaf.zip(merge).ok_or(Refusal::UnknownWork(query.rollup))?;
+    Ok(move |job: Position| match job.level {
+        0 => leaves.get(usize::from(job.index)).copied().unwrap_or(leaf),
+        _ => merge,
+    })
+}
