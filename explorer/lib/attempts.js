@@ -19,9 +19,10 @@ export const STATES = {
   forged: ['Forged', 'forged'],
 };
 
-const common = ({ lease, prover, offered_at, term }) => ({
+const common = ({ lease, prover, machine, offered_at, term }) => ({
   lease,
   prover,
+  machine,
   offeredAt: Number(offered_at),
   claimedAt: term && Number(term.claimed_at),
   expiresAt: term && Number(term.expires_at),

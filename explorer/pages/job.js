@@ -7,7 +7,7 @@ import { count, jobName, length, plural } from '../lib/format.js';
 import { to, withQuery } from '../lib/links.js';
 import { card, figures, heading, link, muted, pager, table } from '../parts/layout.js';
 import { badge, state } from '../parts/marks.js';
-import { proverLink, trailTo } from '../parts/names.js';
+import { name, proverLink, trailTo } from '../parts/names.js';
 import { empty } from '../parts/states.js';
 import { timeline } from '../parts/timeline.js';
 
@@ -83,7 +83,7 @@ function list(attempts, now) {
   };
   return card('Offers and leases', null, table(attempts, [
     ['Attempt', attempt => attempt.lease.attempt, 'wide'],
-    ['Prover', attempt => proverLink(attempt.prover)],
+    ['Prover', attempt => [proverLink(attempt.prover), attempt.machine && [' ', name(attempt.machine)]]],
     ['Outcome', attempt => state(STATES[attempt.state])],
     ['Offered at', attempt => length(attempt.offeredAt - attempts[0].offeredAt), 'number wide'],
     ['Claimed after', ifClaimed(it => it.claimedAt - it.offeredAt), 'number wide'],

@@ -40,6 +40,7 @@ export async function proverPage({ address: given, before }, { signal, draw }) {
       heading({ trail: [link('#/provers', 'Provers')], title: [prover ? 'Prover ' : 'Account ', hex(address)], lead: longHex(address) }),
       (prover || account.stake !== '0') && outlook(report),
       summary(report),
+      report.machines.some(machine => machine.name) && machines(report),
       h('div.split', {},
         h('div.stack', {},
           card(prover ? 'Earnings and payments' : 'Payments', null,
@@ -62,6 +63,19 @@ function summary({ account, prover }) {
     ['Earned', count(rewards), `for ${plural(won, 'job')}`],
     ['Lost', count(slashed), `${plural(expired, 'expiry', 'expiries')}, ${plural(forged, 'forgery', 'forgeries')}`],
     ['Balance', count(account.balance), account.hot_key ? ['hot key ', hex(account.hot_key)] : 'free to spend']);
+}
+
+function machines({ machines: all }) {
+  const each = cell => ({ performance }) => performance.map(cell).join(', ');
+  return card('Machines', `${plural(all.length, 'machine')} under one stake`, table(all, [
+    ['Name', it => (it.name ? name(it.name) : muted('no name'))],
+    ['Outlook', it => state(OUTLOOKS[variant(it.outlook, 'OUTLOOK')]), 'wraps'],
+    ['Slots in use', it => `${it.busy_slots} of ${it.slots}`, 'number'],
+    ['Speed', each(it => (it.pace === null ? '–' : speed(it.pace))), 'number wide'],
+    ['Reliability', each(it => percent(it.reliability / 1000)), 'number wide'],
+    ['Earned', it => count(it.tally.rewards), 'number wide'],
+    ['Lost', it => count(it.tally.slashed), 'number wide'],
+  ]));
 }
 
 function record({ performance }) {

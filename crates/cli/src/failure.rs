@@ -143,6 +143,10 @@ impl From<DaemonError> for Failure {
         match error {
             DaemonError::Refused(refusal) => refusal.into(),
             DaemonError::HotKeyCannotStake => Self::bad_input("owner_only", error),
+            DaemonError::NameTaken => Self::bad_input(
+                "machine_in_use",
+                format!("{error}; give each its own with --machine"),
+            ),
         }
     }
 }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use coppice_market::{AccountView, BatchView, LeaseId, ProverReport, ProverView, RollupView};
 use coppice_proof::{Address, BatchQuery, JobId, RollupName};
 use coppice_protocol::{
-    ApiError, ErrorCode, JobInputs, LedgerPage, LedgerQuery, MarketStatus, NodeStatus, SlashReport,
-    Wire,
+    ApiError, ErrorCode, JobInputs, LedgerPage, LedgerQuery, MachineQuery, MarketStatus,
+    NodeStatus, SlashReport, Wire,
 };
 
 use crate::{
@@ -40,15 +40,28 @@ impl Client {
         }
     }
 
-    /// A prover as each of `count` different coordinators sees it, or all of them if there are
+    /// One machine of a prover, if the prover has ever announced itself.
+    pub async fn machine(&self, query: MachineQuery) -> Result<Option<ProverView>, Error> {
+        match call!(self, get_machine, query).await {
+            Err(error) if error.is(ErrorCode::NotFound) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+
+    /// One machine's record, and why it is or is not getting work.
+    pub async fn machine_report(&self, query: MachineQuery) -> Result<ProverReport, Error> {
+        call!(self, get_machine_report, query).await
+    }
+
+    /// A machine as each of `count` different coordinators sees it, or all of them if there are
     /// fewer. It gives nothing if too few answer at the first try.
-    pub async fn prover_according_to(
+    pub async fn machine_according_to(
         &self,
         count: usize,
-        address: Address,
+        query: MachineQuery,
     ) -> Option<Vec<ProverView>> {
         let ask = |mut stub: Stub| async move {
-            decode(stub.get_prover(tonic::Request::new(address.to_wire())).await?.into_inner())
+            decode(stub.get_machine(tonic::Request::new(query.to_wire())).await?.into_inner())
         };
         self.transport.canvass(count, ask).await
     }

@@ -8,10 +8,10 @@ use coppice_market::{
     Instruction, LeaseOutcome, LeaseTime, Order, Receipt, Refusal, RefusalCode, Rewind, Submission,
     Timestamp,
 };
-use coppice_proof::{Address, BatchId, SystemName, Transactions};
+use coppice_proof::{Address, BatchId, MachineName, SystemName, Transactions};
 use coppice_protocol::{
-    Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, Malformed, NetworkId, ProofUpload,
-    SignedRequest,
+    Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, MachineQuery, Malformed, NetworkId,
+    ProofUpload, SignedRequest,
 };
 use tokio::sync::Mutex;
 
@@ -26,6 +26,8 @@ pub struct Signer {
     client: Client,
     account: Address,
     key: Key,
+    machine: Option<MachineName>,
+    instance: u64,
     /// The last order, if its fate is unknown. Holding the lock is the turn to give an order.
     in_doubt: Arc<Mutex<Option<Order>>>,
     /// The work stream on which it makes its calls when it can.
@@ -40,7 +42,29 @@ impl Signer {
 
     /// Acts for `account` with the hot key that it authorized, which can do all but give orders.
     pub fn with_hot_key(client: Client, account: Address, key: Key) -> Self {
-        Self { client, account, key, in_doubt: Arc::default(), shortcut: None }
+        let in_doubt = Arc::default();
+        Self { client, account, key, machine: None, instance: 0, in_doubt, shortcut: None }
+    }
+
+    /// Announces itself and gets work as one of the account's machines, which each have a name.
+    pub fn on_machine(self, name: impl Into<Option<MachineName>>) -> Self {
+        Self { machine: name.into(), ..self }
+    }
+
+    /// Draws an [instance](Announcement::instance), by which a process that has the same machine
+    /// name can be noticed.
+    pub fn with_new_instance(self) -> Self {
+        Self { instance: self.client.transport.draw(), ..self }
+    }
+
+    /// The machine that it acts as.
+    pub fn machine(&self) -> MachineQuery {
+        MachineQuery { address: self.account, machine: self.machine }
+    }
+
+    /// The instance in its announcements, or zero if it has drawn none.
+    pub fn instance(&self) -> u64 {
+        self.instance
     }
 
     /// The client that it sends through.
@@ -98,16 +122,21 @@ impl Signer {
         }
     }
 
-    /// Says how many jobs this prover can hold, and of which systems. It also lifts a pause.
+    /// Gives an order only if it is the account's next, so an order that was decided from one read
+    /// of the account is refused with a nonce conflict if another process has acted since.
+    pub async fn order_at(&self, nonce: u64, instruction: Instruction) -> Result<(), Error> {
+        let _turn = self.in_doubt.lock().await;
+        self.send(Order { nonce, instruction }).await.map(drop)
+    }
+
+    /// Says how many jobs this machine can hold, and of which systems. It also lifts a pause.
     pub async fn announce(&self, slots: u32, systems: Vec<SystemName>) -> Result<(), Error> {
         let mut clashes = 0;
         loop {
-            let prover = self.client.prover(self.account).await?;
+            let prover = self.client.machine(self.machine()).await?;
             let serial = prover.map_or(0, |prover| prover.announcement_serial).saturating_add(1);
-            match self
-                .send(Announcement { serial, slots, systems: systems.clone(), machine: None })
-                .await
-            {
+            let (systems, machine, instance) = (systems.clone(), self.machine, self.instance);
+            match self.send(Announcement { serial, slots, systems, machine, instance }).await {
                 Err(error) if error.is(RefusalCode::StaleAnnouncement) && clashes < MAX_CLASHES => {
                     clashes += 1;
                 }
@@ -116,7 +145,7 @@ impl Signer {
         }
     }
 
-    /// Opens this prover's work stream. It connects when its first notice is asked for.
+    /// Opens this machine's work stream. It connects when its first notice is asked for.
     pub fn work(&self) -> WorkStream {
         WorkStream::new(self.clone())
     }

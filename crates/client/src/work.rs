@@ -118,7 +118,8 @@ impl Feed for Line {
             stream::select(outbox.map(WorkReport::Errand), heartbeats(self.beat.subscribe()));
         // Each coordinator gets a hello of its own, which outranks those that others have seen.
         let Span(serial) = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().into();
-        let hello = self.signer.sign_for(self.network, Hello { serial });
+        let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
+        let hello = self.signer.sign_for(self.network, Hello { serial, machine, instance });
         let reports = stream::iter([WorkReport::Hello(hello)]).chain(later);
         let reports = reports.map(Wire::<proto::WorkReport>::to_wire).take_until(abandoned);
         let updates = stub.work(reports).await?.into_inner().inspect(move |_| _ = &reading);

@@ -96,8 +96,13 @@ impl World {
         world.tick();
         for prover in addresses {
             world.order(prover, Instruction::Stake(Amount(1 << 30)));
-            let announcement =
-                Announcement { serial: 1, slots: 1, systems: vec![system()], machine: None };
+            let announcement = Announcement {
+                serial: 1,
+                slots: 1,
+                systems: vec![system()],
+                machine: None,
+                instance: 0,
+            };
             world.apply(Command::Announce(signed(prover, announcement)));
         }
         for number in 0..provers / PROVERS_PER_ROLLUP {

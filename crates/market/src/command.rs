@@ -118,6 +118,9 @@ pub struct Announcement {
     pub systems: Vec<SystemName>,
     /// Which of the prover's machines it is. A prover with one machine needs no name for it.
     pub machine: Option<MachineName>,
+    /// A random number that the process drew as it started, or zero. The latest to announce itself
+    /// has the name, so two processes that were given one name find that out.
+    pub instance: u64,
 }
 
 /// A prover's promise to deliver the job that it was offered.

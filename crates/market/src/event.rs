@@ -24,6 +24,15 @@ pub enum Event {
     Unfinished(Box<BatchView>),
     /// A final or abandoned batch's last lease has ended, so the market needs none of its bytes any more.
     Closed(BatchId),
+    /// Another process has announced itself as this machine: its daemon restarted, or two have one name.
+    TakenOver {
+        /// The machine's owner.
+        prover: Address,
+        /// Its name.
+        machine: Option<MachineName>,
+        /// The process that has the name now.
+        instance: u64,
+    },
     /// A job was offered to a prover.
     Offered(Box<Assignment>),
     /// An offer became a lease.

@@ -9,7 +9,7 @@ use crate::lease::Phase;
 use crate::provers::Prover;
 use crate::rollup::Rollup;
 use crate::{
-    AccountView, Assignment, BatchView, Blob, CoordinatorView, Headroom, Inputs, LeaseId,
+    AccountView, Assignment, BatchView, Blob, CoordinatorView, FarmSize, Headroom, Inputs, LeaseId,
     LeaseTime, LevelProgress, Market, Membership, Pot, ProverView, Refusal, RollupView, Rules,
     Span, Supply, Timestamp, WaitingBond,
 };
@@ -70,10 +70,29 @@ impl Market {
         Some(self.view_of(prover, &Vec::from_iter(prover.indexes())))
     }
 
-    /// A prover as one of its machines sees it: only that machine's slots, standing and assignments.
+    /// A prover as one of its machines sees it: only that machine's slots, standing, tally and
+    /// assignments. A name that has not announced itself has none of them.
     pub fn machine(&self, address: Address, name: Option<MachineName>) -> Option<ProverView> {
         let prover = self.provers.find(address)?;
-        Some(self.view_of(prover, prover.index_of(name).as_slice()))
+        let index = prover.index_of(name);
+        let machine = index.map(|index| prover.machine(index));
+        let (tally, instance) = machine.map(|it| (it.tally, it.instance)).unwrap_or_default();
+        Some(ProverView { tally, instance, ..self.view_of(prover, index.as_slice()) })
+    }
+
+    /// Whether the prover has a machine of this name.
+    pub fn has_machine(&self, address: Address, name: Option<MachineName>) -> bool {
+        self.provers.find(address).is_some_and(|prover| prover.index_of(name).is_some())
+    }
+
+    /// How many machines an account has stake for. Names are free, so their number says nothing.
+    pub fn farm_size(&self, address: Address) -> FarmSize {
+        let Some(prover) = self.provers.find(address) else { return FarmSize::default() };
+        let stakes = self.ledger.amount(Pot::Stake(address)).0 / self.rules.minimum_stake.0.max(1);
+        FarmSize {
+            staked_machines: stakes.min(prover.machines.len() as u64) as usize,
+            bonded_machines: prover.bonds.len().min(prover.machines.len()),
+        }
     }
 
     fn view_of(&self, prover: &Prover, indexes: &[u16]) -> ProverView {
@@ -91,6 +110,7 @@ impl Market {
             tally: prover.tally,
             assignments: bonds().filter_map(|id| self.assignment(id)).collect(),
             waiting_bonds: bonds().filter_map(|id| self.waiting_bond(id)).collect(),
+            instance: 0,
         }
     }
 

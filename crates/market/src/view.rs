@@ -46,6 +46,17 @@ pub struct ProverView {
     pub assignments: Vec<Assignment>,
     /// The leases that it gave back late, and that have not ended.
     pub waiting_bonds: Vec<WaitingBond>,
+    /// In the view of one machine, the process that announced it last. Otherwise zero.
+    pub instance: u64,
+}
+
+/// The size of a prover, by which gateways scale their limits for one account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FarmSize {
+    /// How many of its machines could each have been a prover, had the stake been divided.
+    pub staked_machines: usize,
+    /// At most so many of its machines have a bond locked.
+    pub bonded_machines: usize,
 }
 
 /// A bond that stays locked after a give-back, until it is known whether the job can be proved.

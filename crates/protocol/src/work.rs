@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_market::{Assignment, LeaseId, LeaseRecord, LeaseTime, ProverView, Receipt, Span};
-use coppice_proof::{JobId, Proof};
+use coppice_proof::{JobId, MachineName, Proof};
 
 use crate::{ApiError, ProofUpload, SignedRequest};
 
@@ -11,14 +11,19 @@ pub const MAX_ERRAND_PROOF_BYTES: usize = 8 << 10;
 /// The most that a [`Notice::Slowdown`] may ask for.
 pub const MAX_SLOWDOWN: u32 = 8;
 
-/// Opens the work stream of the request's account.
+/// Opens the work stream of one machine of the request's account.
 ///
 /// It never expires, so that a wrong clock locks nobody out. Whoever replays it sees offers, which
 /// are public, and can send heartbeats, which move no expiry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Hello {
-    /// Greater for each new stream. When an account has too many, that with the lowest gives way.
+    /// Greater for each new stream. When a machine has too many, that with the lowest gives way.
     pub serial: u64,
+    /// The stream tells only of this machine's offers and leases.
+    pub machine: Option<MachineName>,
+    /// As in the machine's announcements. Unless it is zero, the stream ends when another process
+    /// takes the name.
+    pub instance: u64,
 }
 
 /// The leases that a prover is working on.
@@ -109,7 +114,7 @@ pub struct Welcome {
     pub now: LeaseTime,
     /// How often to send a heartbeat while holding any lease.
     pub heartbeat_interval: Span,
-    /// The prover, with its open offers and leases, if it has ever announced itself.
+    /// The machine, with its open offers and leases, if its prover has ever announced itself.
     pub prover: Option<ProverView>,
     /// How many errands may be unanswered at once on this stream.
     pub max_errands: u32,

@@ -29,9 +29,12 @@ pub enum DaemonError {
     /// A stake target needs the owner's key.
     #[error("a hot key cannot stake; stake with the owner's key, and run without a stake target")]
     HotKeyCannotStake,
+    /// A process that started later has announced itself under the same machine name.
+    #[error("another daemon has started on this account under the same machine name")]
+    NameTaken,
 }
 
-/// One prover. It is a single future with a task for each job, so thousands fit in a process.
+/// One machine of a prover. It is a single future with a task for each job, so thousands fit in a process.
 #[must_use]
 pub struct Daemon {
     signer: Signer,
@@ -42,8 +45,10 @@ pub struct Daemon {
 }
 
 impl Daemon {
-    /// A daemon that works for `signer`'s account, with its own key or its hot key.
+    /// A daemon that works for `signer`'s account, with its own key or its hot key. Daemons
+    /// that share an account each need a name: see [`Signer::on_machine`].
     pub fn new(signer: Signer, worker: Arc<dyn Worker>, config: Config) -> Self {
+        let signer = signer.with_new_instance();
         Self { signer, worker, config, observer: None, caution: None }
     }
 
@@ -78,6 +83,6 @@ impl Daemon {
         let prudence = caution.map(Prudence::new);
         let session = Session::new(signer, worker, observer, prudence, &upkeep, config.slots);
         let (refusal, ()) = tokio::try_join!(keep_up, session.run(&draining))?;
-        refusal.map_or(Ok(()), |refusal| Err(refusal.into()))
+        refusal.map_or(Ok(()), Err)
     }
 }

@@ -1,6 +1,6 @@
 //! The prover daemon.
 //!
-//! A [`Daemon`] speaks for one account. It stakes, opens a work stream to any coordinator and
+//! A [`Daemon`] speaks for one machine of one account. It stakes, opens a work stream to any coordinator and
 //! announces its slots. Each offer then goes the same way:
 //!
 //! ```text

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use coppice_client::Signer;
 use coppice_market::{Assignment, Claim, LeaseId, ProverView, Span};
+use coppice_proof::Digest;
 use tokio::time::Instant;
 
 /// The least time between two looks.
@@ -95,16 +96,17 @@ impl Promises {
     }
 }
 
-/// From a quarter to a third of a lease, by the prover's address. A batch's leaves are all offered
-/// at one instant, and their provers must not all knock at the next.
+/// From a quarter to a third of a lease, by the prover's address and the machine's name. A batch's
+/// leaves are all offered at one instant, and their provers must not all knock at the next.
 fn slack(assignment: &Assignment) -> Span {
-    let [lot, ..] = assignment.prover().0;
+    let name = assignment.machine.map(|name| Digest::of(name.as_str().as_bytes()));
+    let lot = assignment.prover().0[0] ^ name.map_or(0, |name| name.as_bytes()[0]);
     assignment.time_allowed.scaled(3 * 256 + u64::from(lot), 12 * 256)
 }
 
 async fn look(signer: Signer, doubted: BTreeSet<LeaseId>) -> Finding {
     let ask = async |count| {
-        let views = signer.client().prover_according_to(count, signer.account()).await?;
+        let views = signer.client().machine_according_to(count, signer.machine()).await?;
         let listed = views.into_iter().flat_map(|view: ProverView| view.assignments);
         Some(listed.filter(|open| doubted.contains(&open.lease)).collect::<Vec<_>>())
     };

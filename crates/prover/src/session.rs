@@ -47,7 +47,7 @@ pub(crate) struct Session<'a> {
     /// ended its lease, because cutting it off would save the coordinator nothing.
     tasks: JoinSet<(LeaseId, Done)>,
     proving: BTreeMap<LeaseId, AbortHandle>,
-    /// The prover's totals at the latest welcome.
+    /// The machine's totals at the latest welcome.
     tally: Option<Tally>,
 }
 

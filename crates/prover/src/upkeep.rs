@@ -1,9 +1,13 @@
 //! Keeping the prover fit for offers: staked, announced and not paused.
 //!
 //! The upkeep remembers nothing that it sent. It reads how things stand and mends what differs, so
-//! a lost answer, a restart and a lapse all take the same path. While all is well it sends nothing.
+//! a lost answer, a restart and a lapse all take the same path. While all is well it writes nothing.
+//!
+//! A machine's name belongs to the process that announced itself last, as with the fencing of static
+//! members in Kafka. So a restart needs no timeout, and of two live daemons the older one stops.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use coppice_client::{Error, Signer};
@@ -12,10 +16,14 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::retry::until_answered;
-use crate::{Config, Worker};
+use crate::{Config, DaemonError, Worker};
 
-/// How often a prover that is short of its stake target looks for money that was sent to it.
+/// How often a prover that is short of its stake target looks for money that was sent to it, and
+/// one machine of a farm for slashes of the others.
 const FUNDS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// How often to read the account again because another order came first.
+const STAKING_TRIES: usize = 16;
 
 /// How long leaving may be held up by saying so. If the market never hears, one offer lapses.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -26,11 +34,14 @@ pub(crate) struct Upkeep {
     worker: Arc<dyn Worker>,
     doubt: Notify,
     income: Notify,
+    /// Whether the market has had this process's announcement.
+    had_name: AtomicBool,
 }
 
 impl Upkeep {
     pub(crate) fn new(signer: Signer, config: Config, worker: Arc<dyn Worker>) -> Self {
-        Self { signer, config, worker, doubt: Notify::new(), income: Notify::new() }
+        let (doubt, income, had_name) = Default::default();
+        Self { signer, config, worker, doubt, income, had_name }
     }
 
     /// Asks for a look, because something may be amiss.
@@ -46,32 +57,55 @@ impl Upkeep {
     /// Whether the market sees the prover as it should.
     pub(crate) fn is_announced(&self, prover: Option<&ProverView>) -> bool {
         prover.is_some_and(|prover| {
-            prover.slots == self.config.slots
+            prover.instance == self.signer.instance()
+                && prover.slots == self.config.slots
                 && prover.systems == self.worker.systems()
                 && prover.standing != Standing::Paused
         })
     }
 
-    /// Runs until the network refuses something. The first look waits to be asked for, so that
+    /// Whether another process has announced itself as this machine since this one did. A machine
+    /// that was replaced while it was away has no instance, and no slots.
+    fn is_superseded(&self, view: &ProverView) -> bool {
+        self.had_name.load(Relaxed)
+            && view.instance != self.signer.instance()
+            && (view.instance != 0 || view.slots > 0)
+    }
+
+    /// Runs until the network refuses something, or the name is taken. The first look waits to be asked for, so that
     /// the work stream is open before any offer is made.
-    pub(crate) async fn run(&self) -> Error {
+    pub(crate) async fn run(&self) -> DaemonError {
         let (mut short, mut systems) = (false, self.worker.systems());
+        let shares_stake = self.signer.machine().machine.and(self.config.stake_target).is_some();
         loop {
             tokio::select! {
                 biased;
                 () = self.doubt.notified() => {}
                 () = self.worker.systems_change_from(&systems) => {}
                 () = self.income.notified(), if short => {}
-                () = sleep(FUNDS_INTERVAL), if short => {}
+                () = sleep(FUNDS_INTERVAL), if short || shares_stake => {}
             }
             systems = self.worker.systems();
             match until_answered(|| self.mend()).await {
-                Ok(shortfall) => short = shortfall > Amount::ZERO,
+                Ok(Some(shortfall)) => short = shortfall > Amount::ZERO,
+                // One coordinator's word must not stop a prover.
+                Ok(None) => {
+                    match self.signer.client().machine_according_to(2, self.signer.machine()).await
+                    {
+                        Some(views) if views.iter().all(|view| self.is_superseded(view)) => {
+                            return DaemonError::NameTaken;
+                        }
+                        _ => {
+                            self.signer.client().move_on();
+                            short = true;
+                        }
+                    }
+                }
                 Err(error) if error.is(RefusalCode::OutOfSpace) => {
                     tracing::warn!(%error, "will try again");
                     short = true;
                 }
-                Err(refusal) => return refusal,
+                Err(refusal) => return refusal.into(),
             }
         }
     }
@@ -79,7 +113,7 @@ impl Upkeep {
     /// Asks the market for no more offers.
     pub(crate) async fn retire(&self) {
         let farewell = async {
-            if self.view().await?.is_some_and(|prover| prover.slots > 0) {
+            if self.view().await?.is_some_and(|view| view.slots > 0 && !self.is_superseded(&view)) {
                 self.signer.announce(0, self.worker.systems()).await?;
             }
             Ok::<_, Error>(())
@@ -89,10 +123,13 @@ impl Upkeep {
         }
     }
 
-    /// Returns how much stake is still missing.
-    async fn mend(&self) -> Result<Amount, Error> {
+    /// Returns how much stake is still missing, or nothing if the name is said to be taken.
+    async fn mend(&self) -> Result<Option<Amount>, Error> {
         let topped_up = self.top_up().await;
         let prover = self.view().await?;
+        if prover.as_ref().is_some_and(|view| self.is_superseded(view)) {
+            return Ok(None);
+        }
         let shortfall = match topped_up {
             // Only a first announcement needs the stake.
             Err(error) if error.is(RefusalCode::OutOfSpace) && prover.is_some() => {
@@ -108,37 +145,39 @@ impl Upkeep {
             self.signer.announce(slots, systems.clone()).await?;
             tracing::info!(slots, ?systems, "announced");
         }
-        Ok(shortfall)
+        self.had_name.store(true, Relaxed);
+        Ok(Some(shortfall))
     }
 
+    /// Each order has the nonce that was read with the stake, as in compare-and-swap. So of several
+    /// daemons that see one shortfall, only one makes it up.
     async fn top_up(&self) -> Result<Amount, Error> {
         let Some(target) = self.config.stake_target else { return Ok(Amount::ZERO) };
-        let account = self.signer.client().account(self.signer.account()).await?;
-        let shortfall = target.saturating_sub(account.stake);
-        let staked = match self.stake(shortfall.min(account.balance)).await? {
-            Some(staked) => Some(staked),
-            // The owner spent the balance meanwhile, or has given so many orders that this has a fee.
-            None => {
-                let fee = self.signer.client().genesis().await?.rules.order_fee;
-                self.stake(shortfall.min(account.balance.saturating_sub(fee))).await?
+        let (client, mut fee, mut shortfall) = (self.signer.client(), Amount::ZERO, target);
+        for _ in 0..STAKING_TRIES {
+            let account = client.account(self.signer.account()).await?;
+            shortfall = target.saturating_sub(account.stake);
+            let amount = shortfall.min(account.balance.saturating_sub(fee));
+            if amount == Amount::ZERO {
+                break;
             }
-        };
-        Ok(shortfall - staked.unwrap_or_default())
-    }
-
-    /// Gives back the `amount`, unless the balance did not cover it.
-    async fn stake(&self, amount: Amount) -> Result<Option<Amount>, Error> {
-        if amount > Amount::ZERO {
-            match self.signer.order(Instruction::Stake(amount)).await {
-                Ok(()) => tracing::info!(%amount, "staked"),
-                Err(error) if error.is(RefusalCode::InsufficientFunds) => return Ok(None),
+            match self.signer.order_at(account.next_nonce, Instruction::Stake(amount)).await {
+                Ok(()) => {
+                    tracing::info!(%amount, "staked");
+                    return Ok(shortfall - amount);
+                }
+                Err(error) if error.is(RefusalCode::NonceConflict) => {}
+                // The owner spent the balance meanwhile, or has given so many orders that this has a fee.
+                Err(error) if error.is(RefusalCode::InsufficientFunds) => {
+                    fee = client.genesis().await?.rules.order_fee;
+                }
                 Err(error) => return Err(error),
             }
         }
-        Ok(Some(amount))
+        Ok(shortfall)
     }
 
     async fn view(&self) -> Result<Option<ProverView>, Error> {
-        self.signer.client().prover(self.signer.account()).await
+        self.signer.client().machine(self.signer.machine()).await
     }
 }

@@ -79,6 +79,7 @@ impl Clients {
             slots,
             systems: systems().into(),
             machine: None,
+            instance: 0,
         }
     }
 

@@ -104,6 +104,10 @@ impl Clients {
     fn announce(&mut self, dice: &mut Dice) {
         let (prover, slots) = (anyone(dice), dice.or_edge(2, 2) as u32);
         let mut announcement = self.announcement(prover, slots);
+        if dice.one_in(2) {
+            announcement.machine = dice.pick(&["north", "south", "east"]).parse().ok();
+            announcement.instance = dice.pick(&[0, 1, 2]);
+        }
         announcement.serial = dice.or_edge(announcement.serial, 16);
         if dice.one_in(3) {
             announcement.systems = (0..dice.below(4)).map(|_| dice.pick(&systems())).collect();

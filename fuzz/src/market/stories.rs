@@ -52,9 +52,10 @@ impl Stories {
         for event in events {
             match event {
                 Event::Offered(offer) => self.offered(offer),
-                Event::Claimed { lease, prover, expires_at, .. } => {
+                Event::Claimed { lease, prover, machine, expires_at } => {
                     let offer = self.open.get_mut(lease).expect("only an open offer is claimed");
                     assert_eq!((offer.prover(), offer.expires_at), (*prover, None));
+                    assert_eq!(offer.machine, *machine);
                     assert_eq!(*expires_at, market.lease_time() + offer.time_allowed);
                     offer.expires_at = Some(*expires_at);
                 }

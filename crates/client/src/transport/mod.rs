@@ -157,6 +157,11 @@ impl Transport {
     pub(crate) fn jitter(&self, span: Duration) -> Duration {
         self.state.lock().jitter(span)
     }
+
+    /// A random number other than zero.
+    pub(crate) fn draw(&self) -> u64 {
+        self.state.lock().random.random_range(1..=u64::MAX)
+    }
 }
 
 impl State {

@@ -3,7 +3,7 @@
 //! A request that has been answered shows nothing, since anybody may have a copy: a slash's
 //! evidence is public.
 
-use coppice_market::{Amount, Preview};
+use coppice_market::{Amount, FarmSize, Preview};
 use coppice_proof::Address;
 use coppice_protocol::log::Request;
 use coppice_protocol::{Action, ApiError, SignedRequest};
@@ -30,6 +30,11 @@ impl Writes {
             }
         };
         is_working.then_some(account)
+    }
+
+    /// How much the account has at stake, in machines.
+    pub(crate) fn farm_size(&self, account: Address) -> FarmSize {
+        self.replica.market().farm_size(account)
     }
 
     /// The account behind a delivery whose proof is wanted, or nothing if it has its answer.

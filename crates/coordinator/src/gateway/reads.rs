@@ -9,7 +9,7 @@ use coppice_market::{
 use coppice_proof::{Address, JobId, Proof, RollupName};
 use coppice_protocol::log::Record;
 use coppice_protocol::{
-    ApiError, JobInputs, LedgerPage, LedgerQuery, MAX_PAGE, MarketStatus, SlashReport,
+    ApiError, JobInputs, LedgerPage, LedgerQuery, MAX_PAGE, MachineQuery, MarketStatus, SlashReport,
 };
 
 use crate::log::Log;
@@ -60,6 +60,18 @@ impl Reads {
     /// An account's stake and record, and why it is or is not getting work.
     pub async fn prover_report(&self, address: Address) -> Result<ProverReport, ApiError> {
         self.log.consult(|market| market.prover_report(address)).await
+    }
+
+    /// One machine of a prover that has announced itself.
+    pub async fn machine(&self, query: MachineQuery) -> Result<ProverView, ApiError> {
+        let MachineQuery { address, machine } = query;
+        let view = self.log.consult(|market| market.machine(address, machine)).await?;
+        view.ok_or_else(|| ApiError::not_found(format!("prover {address}")))
+    }
+
+    /// How one machine is doing.
+    pub async fn machine_report(&self, query: MachineQuery) -> Result<ProverReport, ApiError> {
+        self.log.consult(|market| market.machine_report(query.address, query.machine)).await
     }
 
     /// One rollup.

@@ -4,7 +4,6 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_proof::Address;
 use coppice_protocol::{
     ApiError, Heartbeat, Hello, MAX_PAGE, NetworkId, Notice, PULSE, SignedRequest, Welcome,
 };
@@ -14,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use crate::log::Log;
-use crate::replica::{Letter, Replica};
+use crate::replica::{Letter, MachineKey, Replica};
 use crate::strain::Strain;
 
 /// How long a stream with no news stays silent. Thousands are idle at once, so not much less than
@@ -31,7 +30,7 @@ pub type Feed<T> = BoxStream<'static, Result<T, ApiError>>;
 /// One open work stream.
 struct Line {
     work: Work,
-    prover: Address,
+    machine: MachineKey,
     notices: mpsc::Receiver<Letter>,
     heartbeats: Fuse<BoxStream<'static, Heartbeat>>,
     /// What the prover was last told.
@@ -48,7 +47,7 @@ pub struct Work {
 }
 
 impl Work {
-    /// Opens the work stream of the account that signed `hello`.
+    /// Opens the work stream of the machine that sent `hello`.
     pub async fn open(
         &self,
         hello: SignedRequest,
@@ -65,22 +64,23 @@ impl Work {
         heartbeats: impl Stream<Item = Heartbeat> + Send + 'static,
     ) -> Result<Feed<Vec<Letter>>, ApiError> {
         let hello = hello.open::<Hello>(self.network)?;
-        let prover = hello.account;
+        let machine @ (prover, name) = (hello.account, hello.request.machine);
         // Nothing is applied between the welcome and the first notice, so none is missed.
         let connected = self.log.consult(|market| {
             market.may_work(prover, hello.signer)?;
             let has_stake = market.account(prover).stake >= market.rules().working_stake();
+            let is_announced = market.has_machine(prover, name);
             let welcome = Welcome {
                 now: market.lease_time(),
                 heartbeat_interval: market.rules().heartbeat_interval,
-                prover: market.prover(prover),
+                prover: market.machine(prover, name),
                 max_errands: MAX_ERRANDS,
             };
-            self.replica.switchboard.lock().connect(&hello, has_stake, welcome)
+            self.replica.switchboard.lock().connect(&hello, has_stake, is_announced, welcome)
         });
         let notices = connected.await??;
         let heartbeats = heartbeats.boxed().fuse();
-        let line = Line { work: self.clone(), prover, notices, heartbeats, slowdown: 1 };
+        let line = Line { work: self.clone(), machine, notices, heartbeats, slowdown: 1 };
         let updates = stream::try_unfold(line, |mut line| async move {
             line.next_update().await.map(|notices| Some((notices, line)))
         });
@@ -110,7 +110,7 @@ impl Line {
                 }
                 () = &mut quiet => return self.work.replica.serve(async { Ok(notices) }).await,
                 Some(heartbeat) = self.heartbeats.next() => {
-                    self.work.replica.switchboard.lock().hear(self.prover, &heartbeat.leases);
+                    self.work.replica.switchboard.lock().hear(self.machine.0, &heartbeat.leases);
                 }
             }
         }
@@ -120,6 +120,6 @@ impl Line {
 impl Drop for Line {
     fn drop(&mut self) {
         self.notices.close();
-        self.work.replica.switchboard.lock().tidy(self.prover);
+        self.work.replica.switchboard.lock().tidy(self.machine);
     }
 }

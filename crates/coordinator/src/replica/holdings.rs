@@ -83,7 +83,13 @@ impl Holdings {
         let expires_at = market.lease_time() + market.rules().verdict_lifetime;
         let holding = Holding::new(blob.size.max(LEAST_CHARGE), expires_at);
         let account = self.accounts.entry(request.account()).or_default();
-        account.add(request.digest(), holding, self.limit)
+        // A farm's machines may all finish at once, so each that has a bond adds room for one proof.
+        let machines = match request {
+            Request::Deliver(signed) => market.farm_size(signed.account).bonded_machines as u64,
+            _ => 0,
+        };
+        let for_farm = machines.saturating_sub(1).saturating_mul(market.rules().max_proof_bytes);
+        account.add(request.digest(), holding, self.limit.saturating_add(for_farm))
     }
 
     /// What is remembered of a request that is still held.

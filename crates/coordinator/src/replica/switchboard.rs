@@ -1,19 +1,25 @@
-//! Which provers are connected to this node, and when each of their leases was last heard of.
+//! Which provers' machines are connected to this node, and when each of their leases was last heard of.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{Event, Inputs, LeaseId, Market, OrderRecord, Rules, Signed};
-use coppice_proof::Address;
+use coppice_market::{Event, Inputs, LeaseId, MAX_MACHINES, Market, OrderRecord, Rules, Signed};
+use coppice_proof::{Address, MachineName};
 use coppice_protocol::{ApiError, Hello, Notice, Welcome};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-/// Beyond this, only accounts that have stake, or had it to announce themselves, are let in.
+/// Beyond so many machines, only those of accounts that have stake, or had it to announce
+/// themselves, are let in.
 const MAX_PROVERS: usize = 100_000;
-/// A prover that reconnects may leave a dead stream behind, and its hello can be replayed. So a
+/// As many names as the market keeps, and as many again that wait to announce themselves.
+const MAX_NAMES_PER_PROVER: usize = 2 * MAX_MACHINES;
+/// A machine that reconnects may leave a dead stream behind, and its hello can be replayed. So a
 /// new stream does not displace the last one, and beyond these it displaces the earliest hello's.
-const MAX_LINES_PER_PROVER: usize = 4;
+const MAX_LINES_PER_MACHINE: usize = 4;
+
+/// A prover, and the name of one of its machines.
+pub(crate) type MachineKey = (Address, Option<MachineName>);
 
 /// A notice, and for an offer where its job's inputs are and how many bytes it moves. So passing it
 /// on needs no look at the market, which by then is busy with the next entry.
@@ -32,7 +38,7 @@ impl From<Notice> for Letter {
 pub(crate) struct Switchboard {
     /// A stream that falls this far behind is dropped. Its next welcome replaces what it missed.
     backlog: usize,
-    lines: BTreeMap<Address, Vec<Jack>>,
+    lines: BTreeMap<MachineKey, Vec<Jack>>,
     /// A lease stays here when its prover's stream drops, which is how that is noticed.
     watched: BTreeMap<LeaseId, Watched>,
 }
@@ -41,6 +47,7 @@ pub(crate) struct Switchboard {
 struct Jack {
     signer: Address,
     serial: u64,
+    instance: u64,
     letters: mpsc::Sender<Letter>,
 }
 
@@ -59,11 +66,18 @@ impl Switchboard {
         &mut self,
         hello: &Signed<Hello>,
         has_stake: bool,
+        is_announced: bool,
         welcome: Welcome,
     ) -> Result<mpsc::Receiver<Letter>, ApiError> {
-        let &Signed { account: prover, signer, request: Hello { serial }, .. } = hello;
+        let &Signed { account: prover, signer, request, .. } = hello;
+        let Hello { serial, machine, instance } = request;
         if self.lines.len() >= MAX_PROVERS && !has_stake && welcome.prover.is_none() {
             return Err(ApiError::busy("this coordinator has too many provers connected"));
+        }
+        // Names are free. Those that the market knows are bounded there, and are always let in.
+        let is_new = !is_announced && !self.lines.contains_key(&(prover, machine));
+        if is_new && self.machines_of(prover).count() >= MAX_NAMES_PER_PROVER {
+            return Err(ApiError::busy("this prover has too many machines connected"));
         }
         let assignments = welcome.prover.iter().flat_map(|prover| &prover.assignments);
         for held in assignments.filter(|assignment| assignment.expires_at.is_some()) {
@@ -71,12 +85,12 @@ impl Switchboard {
         }
         let (letters, notices) = mpsc::channel(self.backlog);
         letters.try_send(Notice::Welcome(welcome).into()).expect("a new line has room");
-        let lines = self.lines.entry(prover).or_default();
-        if lines.len() == MAX_LINES_PER_PROVER {
+        let lines = self.lines.entry((prover, machine)).or_default();
+        if lines.len() == MAX_LINES_PER_MACHINE {
             lines.sort_by_key(|line| line.serial);
             lines.remove(0);
         }
-        lines.push(Jack { signer, serial, letters });
+        lines.push(Jack { signer, serial, instance, letters });
         Ok(notices)
     }
 
@@ -84,9 +98,13 @@ impl Switchboard {
         self.lines.len()
     }
 
-    /// Forgets those of a prover's lines that have closed.
-    pub(crate) fn tidy(&mut self, prover: Address) {
-        self.retain_lines(prover, |line| !line.letters.is_closed());
+    fn machines_of(&self, prover: Address) -> impl Iterator<Item = MachineKey> {
+        self.lines.range((prover, None)..).map(|(&key, _)| key).take_while(move |it| it.0 == prover)
+    }
+
+    /// Forgets those of a machine's lines that have closed.
+    pub(crate) fn tidy(&mut self, machine: MachineKey) {
+        self.retain_lines(machine, |line| !line.letters.is_closed());
     }
 
     /// Drops every stream. A node that has missed events knows nothing of who has gone quiet.
@@ -95,41 +113,51 @@ impl Switchboard {
         self.watched.clear();
     }
 
-    /// Passes an event on to the prover that it concerns.
+    /// Passes an event on to the machine that it concerns.
     pub(crate) fn tell(&mut self, event: &Event, market: &Market) {
         match event {
-            Event::Offered(offer) => self.notify(offer.prover(), || Letter {
+            Event::Offered(offer) => self.notify((offer.prover(), offer.machine), || Letter {
                 notice: Notice::Offered(offer.clone()),
                 inputs: market.inputs(offer.lease.job).map(Box::new),
                 bytes_to_move: market.bytes_to_move(offer.lease.job).unwrap_or(0),
             }),
-            Event::Lapsed { lease, prover, .. } => {
-                self.notify(*prover, || Notice::Lapsed(*lease).into())
+            &Event::Lapsed { lease, prover, machine } => {
+                self.notify((prover, machine), || Notice::Lapsed(lease).into())
             }
-            Event::Claimed { lease, prover, .. } if self.lines.contains_key(prover) => {
-                self.watch(*lease, *prover);
+            &Event::Claimed { lease, prover, machine, .. }
+                if self.lines.contains_key(&(prover, machine)) =>
+            {
+                self.watch(lease, prover);
+            }
+            // The process that has lost the name reconnects, and learns of that from its welcome.
+            &Event::TakenOver { prover, machine, instance } => {
+                self.retain_lines((prover, machine), |it| [0, instance].contains(&it.instance));
             }
             Event::Ended(record) => {
                 self.watched.remove(&record.lease);
-                self.notify(record.prover, || Notice::Ended(record.clone()).into());
+                self.notify((record.prover, record.machine), || {
+                    Notice::Ended(record.clone()).into()
+                });
             }
             // It may have revoked a hot key.
             &Event::Order(OrderRecord { account, .. }) => {
-                self.retain_lines(account, |line| market.may_work(account, line.signer).is_ok());
+                for machine in Vec::from_iter(self.machines_of(account)) {
+                    self.retain_lines(machine, |it| market.may_work(account, it.signer).is_ok());
+                }
             }
             _ => {}
         }
     }
 
-    fn notify(&mut self, prover: Address, letter: impl Fn() -> Letter) {
-        self.retain_lines(prover, |line| line.letters.try_send(letter()).is_ok());
+    fn notify(&mut self, machine: MachineKey, letter: impl Fn() -> Letter) {
+        self.retain_lines(machine, |line| line.letters.try_send(letter()).is_ok());
     }
 
-    fn retain_lines(&mut self, prover: Address, keep: impl FnMut(&Jack) -> bool) {
-        let Some(lines) = self.lines.get_mut(&prover) else { return };
+    fn retain_lines(&mut self, machine: MachineKey, keep: impl FnMut(&Jack) -> bool) {
+        let Some(lines) = self.lines.get_mut(&machine) else { return };
         lines.retain(keep);
         if lines.is_empty() {
-            self.lines.remove(&prover);
+            self.lines.remove(&machine);
         }
     }
 
@@ -172,7 +200,23 @@ mod tests {
         let (envelope, request, now, heartbeat_interval) = Default::default();
         let hello = Signed { account, signer: account, digest, envelope, request };
         let welcome = Welcome { now, heartbeat_interval, prover: None, max_errands: 0 };
-        switchboard.connect(&hello, has_stake, welcome).is_ok()
+        switchboard.connect(&hello, has_stake, false, welcome).is_ok()
+    }
+
+    #[test]
+    fn one_account_s_free_names_are_bounded_and_cannot_keep_out_its_announced_machines() {
+        let mut switchboard = Switchboard::new(&Rules::default());
+        let mut connect = |number: usize, is_announced| {
+            let (account, digest, envelope) = (Address::ZERO, Digest::ZERO, Default::default());
+            let request = Hello { machine: number.to_string().parse().ok(), ..Hello::default() };
+            let hello = Signed { account, signer: account, digest, envelope, request };
+            let (now, heartbeat_interval) = Default::default();
+            let welcome = Welcome { now, heartbeat_interval, prover: None, max_errands: 0 };
+            switchboard.connect(&hello, true, is_announced, welcome).is_ok()
+        };
+        assert!((0..MAX_NAMES_PER_PROVER).all(|number| connect(number, false)));
+        assert!(!connect(MAX_NAMES_PER_PROVER, false));
+        assert!(connect(0, false) && connect(MAX_NAMES_PER_PROVER, true));
     }
 
     #[test]

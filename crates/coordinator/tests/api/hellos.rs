@@ -8,6 +8,10 @@ use coppice_protocol::{Hello, Key, Notice};
 use crate::errands::Line;
 use crate::scene::{Scene, transactions};
 
+fn hello(serial: u64) -> Hello {
+    Hello { serial, ..Hello::default() }
+}
+
 /// Whether `line` stays open until it has told of an offer.
 async fn hears_an_offer(line: &mut Line) -> bool {
     let is_offer = |notice: &Notice| matches!(notice, Notice::Offered(_));
@@ -35,10 +39,10 @@ async fn revoking_a_hot_key_ends_its_streams_and_no_others() -> Result<()> {
 #[tokio::test]
 async fn replays_of_earlier_hellos_displace_only_each_other() -> Result<()> {
     let mut scene = Scene::start().await?;
-    let mut own = Line::greet(&scene, scene.prover.sign(Hello { serial: 100 }).await?).await?;
+    let mut own = Line::greet(&scene, scene.prover.sign(hello(100)).await?).await?;
     let mut replays = Vec::new();
     for serial in 0..20 {
-        replays.push(Line::greet(&scene, scene.prover.sign(Hello { serial }).await?).await?);
+        replays.push(Line::greet(&scene, scene.prover.sign(hello(serial)).await?).await?);
     }
 
     scene.operator.submit(&transactions("first")).await?;
@@ -50,11 +54,11 @@ async fn replays_of_earlier_hellos_displace_only_each_other() -> Result<()> {
 #[tokio::test]
 async fn a_prover_whose_clock_was_set_back_is_let_in() -> Result<()> {
     let mut scene = Scene::start().await?;
-    let (earlier, mut replays) = (scene.prover.sign(Hello { serial: u64::MAX }).await?, Vec::new());
+    let (earlier, mut replays) = (scene.prover.sign(hello(u64::MAX)).await?, Vec::new());
     for _ in 0..5 {
         replays.push(Line::greet(&scene, earlier.clone()).await?);
     }
-    let mut own = Line::greet(&scene, scene.prover.sign(Hello { serial: 1 }).await?).await?;
+    let mut own = Line::greet(&scene, scene.prover.sign(hello(1)).await?).await?;
 
     scene.operator.submit(&transactions("first")).await?;
     assert!(hears_an_offer(&mut own).await);

@@ -74,6 +74,7 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
         slots: 1,
         systems: vec![kestrel().profile.system],
         machine: None,
+        instance: 0,
     };
     transcript.add(&scene, Request::Plain(by_prover(announcement.into()).await?)).await?;
 

@@ -68,7 +68,8 @@ async fn a_replica_that_misses_a_payment_stops() {
 #[tokio::test(start_paused = true)]
 async fn a_replica_whose_state_differs_in_silence_stops() {
     let systems = vec![coppice_proof::StandIn::NAME.parse().unwrap()];
-    let why = mishear(Announcement { serial: 2, slots: 2, systems, machine: None }).await;
+    let why =
+        mishear(Announcement { serial: 2, slots: 2, systems, machine: None, instance: 0 }).await;
     assert!(why.contains("the state after log entry"), "{why}");
 }
 

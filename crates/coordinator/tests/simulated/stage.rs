@@ -268,7 +268,8 @@ impl Stage {
         let prover = Key::from_seed(name.as_bytes());
         self.open_account(&prover, Instruction::Stake(FUNDS)).await;
         let systems = self.nodes[0].genesis().market().systems.into_iter().collect();
-        self.send(&prover, Announcement { serial: 1, slots, systems, machine: None }).await;
+        self.send(&prover, Announcement { serial: 1, slots, systems, machine: None, instance: 0 })
+            .await;
         prover
     }
 

@@ -41,9 +41,14 @@ impl Prover {
         Self { number, owner: number - u32::from(place), group, speed, seed }
     }
 
+    /// Its place among its account's machines.
+    pub fn place(&self) -> u16 {
+        (self.number - self.owner) as u16
+    }
+
     /// Its name. An account's only machine has none.
     pub fn machine(&self) -> Option<MachineName> {
-        let name = || format!("machine-{}", self.number - self.owner).parse().expect("it is short");
+        let name = || format!("machine-{}", self.place()).parse().expect("it is short");
         (self.group.machines > 1).then(name)
     }
 

@@ -1,4 +1,6 @@
 //! A lease has one holder, and a job has no more live leases than its policy allows.
+//!
+//! A holder is one machine. Two machines of one prover may race each other, under two leases.
 
 use std::time::Duration;
 
@@ -15,6 +17,11 @@ impl Promise for OneHolder {
         for (first, second) in job.leases.iter().tuple_combinations() {
             if first.id == second.id {
                 found.add(format!("both {} and {} had {}", first.prover, second.prover, first.id));
+            }
+        }
+        for LeaseStory { id, prover, machines, .. } in &job.leases {
+            if let [Some(first), Some(second)] = machines {
+                found.add(format!("both machines {first} and {second} of {prover} had {id}"));
             }
         }
         let policy = story.run.rules.policy;

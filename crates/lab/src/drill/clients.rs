@@ -64,6 +64,7 @@ impl Clients {
             sleep(SETTLING_INTERVAL).await;
         }
         let (provers, has_poison) = (stage.cast.provers.iter(), stage.scenario.has_poison());
+        let provers = provers.filter(|prover| prover.is_first());
         for prover in provers.filter(|prover| has_poison || prover.group.give_back > 0.0) {
             let account = prover_key(stage.cast.seed, prover.owner).address();
             while self.readers[0]

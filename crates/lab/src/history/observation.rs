@@ -118,6 +118,8 @@ pub enum Fact {
     Lease {
         /// Its account.
         prover: Address,
+        /// Which of that account's machines, by its place in the cast.
+        machine: u16,
         /// The offer or lease.
         lease: LeaseId,
         /// What happened.

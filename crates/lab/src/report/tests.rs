@@ -61,7 +61,7 @@ impl Transcript {
 
     fn step(&mut self, attempt: u32, step: Step) {
         let lease = LeaseId { job: batch(0).job(Position::leaf(0)), attempt };
-        self.at(1.0, Fact::Lease { prover: Address([attempt as u8; 20]), lease, step });
+        self.at(1.0, Fact::Lease { prover: Address([attempt as u8; 20]), machine: 0, lease, step });
     }
 
     fn probe(&mut self, times: &[f64]) {
@@ -155,7 +155,7 @@ fn a_merge_waits_from_its_second_child_s_first_valid_proof_until_its_first_offer
         (9.0, left.parent(), offered),
     ] {
         let lease = LeaseId { job: batch(0).job(position), attempt: 0 };
-        run.at(at, Fact::Lease { prover: Address::ZERO, lease, step });
+        run.at(at, Fact::Lease { prover: Address::ZERO, machine: 0, lease, step });
     }
     assert_eq!(run.0.finish().delivery_to_offer_ms, Latency { p50: 250.0, p99: 250.0, max: 250.0 });
 }

@@ -321,6 +321,7 @@ impl World<'_> {
     }
 
     fn note(&mut self, prover: usize, lease: LeaseId, step: Step) {
-        self.observe(Fact::Lease { prover: self.provers[prover].account, lease, step });
+        let machine = self.cast.provers[prover].place();
+        self.observe(Fact::Lease { prover: self.provers[prover].account, machine, lease, step });
     }
 }

@@ -107,7 +107,8 @@ impl World<'_> {
         prover.announcements += 1;
         let (serial, slots) = (prover.announcements, self.cast.provers[number].group.slots.into());
         let machine = prover.machine;
-        let announcement = Announcement { serial, slots, systems: vec![stand_in()], machine };
+        let announcement =
+            Announcement { serial, slots, systems: vec![stand_in()], machine, instance: 0 };
         let command = Command::Announce(signed(prover.account, serial, announcement));
         // A prover that the rules turn away just gets no offers.
         self.apply(command).ok();

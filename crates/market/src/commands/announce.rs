@@ -1,7 +1,7 @@
 //! A prover says how many jobs one of its machines can hold, and of which proof systems.
 
 use crate::provers::MAX_MACHINES;
-use crate::{Announcement, Market, Pot, Preview, Receipt, Refusal, Signed, Space};
+use crate::{Announcement, Event, Market, Pot, Preview, Receipt, Refusal, Signed, Space};
 
 /// How far a serial may leap past the last one, or past the time in milliseconds. Unbounded, a stolen
 /// hot key could take the last serial there is, and stop its prover for good.
@@ -14,7 +14,7 @@ impl Market {
         signed: &Signed<Announcement>,
     ) -> Result<Preview<()>, Refusal> {
         self.may_work(signed.account, signed.signer)?;
-        let Announcement { serial, slots, systems, machine } = &signed.request;
+        let Announcement { serial, slots, systems, machine, .. } = &signed.request;
         let latest = match self.provers.find(signed.account) {
             Some(prover) => {
                 match prover.index_of(*machine).map(|it| prover.machine(it).announced) {
@@ -52,6 +52,12 @@ impl Market {
     pub(crate) fn announce(&mut self, signed: Signed<Announcement>) -> Result<Receipt, Refusal> {
         if let Preview::Answered(receipt) = self.preview_announcement(&signed)? {
             return Ok(receipt);
+        }
+        let (prover, Announcement { machine, instance, .. }) = (signed.account, &signed.request);
+        let known =
+            self.provers.find(prover).and_then(|it| Some(it.machine(it.index_of(*machine)?)));
+        if known.is_some_and(|known| known.instance != *instance) {
+            self.events.push(Event::TakenOver { prover, machine: *machine, instance: *instance });
         }
         self.update_prover(signed.account, |prover, scheduler| {
             Some(prover.announce(signed.request, signed.digest, scheduler))

@@ -113,6 +113,7 @@ impl Market {
         let system = self.rollups.system(id.job);
         self.update_prover(lease.prover, |prover, _| {
             prover.tally.add(outcome);
+            prover.machine_mut(lease.machine).tally.add(outcome);
             prover.career_mut(system).stuck_leases -= u32::from(lease.stuck_since().is_some());
             prover.machine_mut(lease.machine).open_leases -= 1;
             prover.hold(id, lease.machine, lease.bond, [lease.phase, Phase::Lapsed]);

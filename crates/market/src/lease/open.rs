@@ -1,6 +1,6 @@
 //! Offers and leases that have not ended, as onlookers see them.
 
-use coppice_proof::{Address, BatchId, JobId};
+use coppice_proof::{Address, BatchId, JobId, MachineName};
 use serde::{Deserialize, Serialize};
 
 use super::{Lease, Phase};
@@ -23,6 +23,8 @@ pub struct OpenLease {
     pub lease: LeaseId,
     /// Whose.
     pub prover: Address,
+    /// Which of that prover's machines.
+    pub machine: Option<MachineName>,
     /// How it stands.
     pub phase: OpenPhase,
     /// When it was offered.
@@ -98,6 +100,7 @@ fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
     OpenLease {
         lease: LeaseId { job, attempt },
         prover,
+        machine: lease.machine_name,
         phase,
         offered_at,
         due_at,

@@ -34,6 +34,8 @@ pub(crate) struct Machine {
     pub name: Option<MachineName>,
     /// The serial and digest of its latest announcement.
     pub announced: (u64, Digest),
+    /// The process that sent that announcement.
+    pub instance: u64,
     pub slots: u32,
     /// Every system that it has ever announced, and whether it runs it now.
     systems: Vec<(SystemName, bool)>,
@@ -42,6 +44,8 @@ pub(crate) struct Machine {
     pub busy_slots: u32,
     /// Its offers and leases that have not ended, lapsed ones included.
     pub open_leases: u32,
+    /// Its part of its prover's tally.
+    pub tally: Tally,
     /// Its part of its prover's `slots`.
     counted: Slots,
 }
@@ -108,10 +112,11 @@ impl Prover {
         digest: Digest,
         to: &mut Scheduler,
     ) -> u16 {
-        let Announcement { serial, slots, systems, machine: name } = said;
+        let Announcement { serial, slots, systems, machine: name, instance } = said;
         let index = self.index_of(name).unwrap_or_else(|| self.add_machine(name, to));
         let (id, machine) = (self.id(index), &mut self.machines[usize::from(index)]);
         (machine.announced, machine.slots, machine.paused_by) = ((serial, digest), slots, None);
+        machine.instance = instance;
         for &system in &systems {
             if machine.systems.iter().all(|&(known, _)| known != system) {
                 machine.systems.push((system, true));
@@ -133,18 +138,20 @@ impl Prover {
         let id = self.id(index);
         if let Some(replaced) = self.machines.get_mut(usize::from(index)) {
             self.replaced_serial = self.replaced_serial.max(Some(replaced.announced.0));
-            replaced.name = name;
+            (replaced.name, replaced.tally) = (name, Tally::default());
             replaced.systems.iter().for_each(|&(system, _)| scheduler.add_machine(system, id));
         } else {
             self.machines.reserve_exact(1);
             self.machines.push(Machine {
                 name,
                 announced: (0, Digest::ZERO),
+                instance: 0,
                 slots: 0,
                 systems: Vec::new(),
                 paused_by: None,
                 busy_slots: 0,
                 open_leases: 0,
+                tally: Tally::default(),
                 counted: Slots::default(),
             });
         }

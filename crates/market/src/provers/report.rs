@@ -7,6 +7,7 @@ use coppice_proof::{Address, MachineName, SystemName};
 use coppice_scheduler::Ratio;
 use serde::{Deserialize, Serialize};
 
+use super::prover::Machine;
 use super::{Outlook, Prover};
 use crate::{AccountView, Amount, LeaseTime, Market, Pot, ProverView, Standing, Tally};
 
@@ -44,6 +45,8 @@ pub struct MachineReport {
     pub outlook: Outlook,
     /// The same in a sentence or two.
     pub explanation: String,
+    /// What it has done so far.
+    pub tally: Tally,
 }
 
 /// What the market has measured of a prover in one proof system, in thousandths.
@@ -95,24 +98,39 @@ pub(super) type Demand = BTreeSet<SystemName>;
 impl Market {
     /// How an account is doing as a prover. Any address has a report.
     pub fn prover_report(&self, address: Address) -> ProverReport {
+        let machines = self.provers.find(address).map_or(0..0, Prover::indexes);
+        self.report_on(address, machines, self.prover(address))
+    }
+
+    /// The same report, as if the account had only this machine.
+    pub fn machine_report(&self, address: Address, name: Option<MachineName>) -> ProverReport {
+        let index = self.provers.find(address).and_then(|prover| prover.index_of(name));
+        let machines = index.map_or(0..0, |index| index..index + 1);
+        self.report_on(address, machines, self.machine(address, name))
+    }
+
+    fn report_on(
+        &self,
+        address: Address,
+        indexes: Range<u16>,
+        view: Option<ProverView>,
+    ) -> ProverReport {
         let (prover, demand) = (self.provers.find(address), self.demand());
         let report = |prover: &Prover, index| {
             let (outlook, explanation) = self.outlook(address, prover, index, &demand);
             let performance = self.performance(prover, index..index + 1, &demand);
-            let machine = prover.machine(index);
-            let (name, slots, busy_slots) = (machine.name, machine.slots, machine.busy_slots);
-            MachineReport { name, slots, busy_slots, performance, outlook, explanation }
+            let &Machine { name, slots, busy_slots, tally, .. } = prover.machine(index);
+            MachineReport { name, slots, busy_slots, performance, outlook, explanation, tally }
         };
-        let machines = prover.iter().flat_map(|it| it.indexes().map(|index| report(it, index)));
+        let machines = prover.iter().flat_map(|it| indexes.clone().map(|index| report(it, index)));
         let machines = Vec::from_iter(machines);
         let best = machines.iter().max_by_key(|machine| machine.outlook);
         let (outlook, explanation) = best
             .map_or_else(|| self.before_start(address), |it| (it.outlook, it.explanation.clone()));
         ProverReport {
             account: self.account(address),
-            prover: self.prover(address),
-            performance: prover
-                .map_or(Vec::new(), |it| self.performance(it, it.indexes(), &demand)),
+            prover: view,
+            performance: prover.map_or(Vec::new(), |it| self.performance(it, indexes, &demand)),
             outlook,
             explanation,
             lease_time: self.lease_time(),

@@ -123,7 +123,13 @@ fn a_stolen_hot_key_cannot_use_up_the_announcements() {
     world.order(ADA, Authorize(Some(STRANGER))).unwrap();
     let last = signed(
         ADA,
-        Announcement { serial: u64::MAX, slots: 0, systems: Vec::new(), machine: None },
+        Announcement {
+            serial: u64::MAX,
+            slots: 0,
+            systems: Vec::new(),
+            machine: None,
+            instance: 0,
+        },
     );
     let lockout = Command::Announce(Signed { signer: STRANGER, ..last });
     assert_eq!(refused(world.apply(lockout)), RefusalCode::OutOfRange);

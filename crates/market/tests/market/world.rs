@@ -163,7 +163,8 @@ impl World {
         systems: &[SystemName],
     ) -> Answer {
         let serial = self.market.prover(prover).map_or(1, |view| view.announcement_serial + 1);
-        let announcement = Announcement { serial, slots, systems: systems.into(), machine: None };
+        let announcement =
+            Announcement { serial, slots, systems: systems.into(), machine: None, instance: 0 };
         self.apply(Command::Announce(signed(prover, announcement)))
     }
 

@@ -6,7 +6,7 @@ mod tree;
 
 use bytes::Bytes;
 use coppice_market::{Entry, Headroom, LeaseTime, Slash, Supply, Timestamp};
-use coppice_proof::{Address, RollupName};
+use coppice_proof::{Address, MachineName, RollupName};
 use serde::{Deserialize, Serialize};
 
 pub use self::cluster::{BackendStatus, Cluster, MemberStatus, NodeStatus};
@@ -26,6 +26,15 @@ pub struct MarketStatus {
     pub headroom: Headroom,
     /// The ledger's totals.
     pub supply: Supply,
+}
+
+/// Names one of a prover's machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MachineQuery {
+    /// The prover.
+    pub address: Address,
+    /// The machine's name, if it has one.
+    pub machine: Option<MachineName>,
 }
 
 /// Where to start following a rollup.

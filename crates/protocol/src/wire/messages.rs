@@ -73,11 +73,11 @@ structs! {
     LeaseRecord { lease, prover, machine, offered_at, term, ended_at, outcome, proof }
 
     // work.proto
-    Announcement { serial, slots, systems, machine }
-    ProverView as Prover { announcement_serial, slots, systems, standing, tally, assignments, waiting_bonds }
+    Announcement { serial, slots, systems, machine, instance }
+    ProverView as Prover { announcement_serial, slots, systems, standing, tally, assignments, waiting_bonds, instance }
     WaitingBond { lease, bond }
     Tally { won, expired, forged, rewards, slashed }
-    Hello { serial }
+    Hello { serial, machine, instance }
     Heartbeat { leases }
     Welcome { now, heartbeat_interval, prover, max_errands }
     Enclosure { job, inputs }
@@ -93,13 +93,14 @@ structs! {
 
     // tree.proto
     TreeUpdate { status, time, lease_time, open, ended, more, critical_path }
-    OpenLease { lease, prover, phase, offered_at, due_at, term, reward, bond }
+    OpenLease { lease, prover, machine, phase, offered_at, due_at, term, reward, bond }
     AttemptsQuery { job, from }
     AttemptPage { lease_time, open, ended, next }
 
     // fleet.proto
     ProverReport { account, prover, performance, outlook, explanation, lease_time, machines }
-    MachineReport { name, slots, busy_slots, performance, outlook, explanation }
+    MachineReport { name, slots, busy_slots, performance, outlook, explanation, tally }
+    MachineQuery { address, machine }
     Performance { system, pace, usual_pace, reliability }
     ProversQuery { from, limit }
     ProverPage { provers, next, total }

@@ -22,7 +22,7 @@ const LONGEST_REST: Duration = Duration::from_mins(10);
 /// How careful a prover's owner wants it to be.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Caution {
-    /// The most for its bonds, in hand or waiting after a give-back, plus what it has lost since it
+    /// The most for this machine's bonds, in hand or waiting after a give-back, plus what it has lost since it
     /// started and not earned back.
     pub max_at_risk: Option<Amount>,
     /// For each proof system, this machine's time over the reference prover's, with all slots busy.
@@ -53,7 +53,7 @@ pub(crate) struct Prudence {
     waiting: BTreeMap<LeaseId, Amount>,
     /// What has been lost, and not earned back since.
     deficit: Amount,
-    /// The prover's lifetime slashes, as far as `deficit` has taken them in.
+    /// The machine's lifetime slashes, as far as `deficit` has taken them in.
     slashed: Option<Amount>,
     rest: Duration,
     rests_until: Option<Instant>,

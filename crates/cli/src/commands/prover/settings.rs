@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use coppice_backend::{Programs, Purpose};
 use coppice_market::Amount;
-use coppice_proof::{Address, StandIn, SystemName, Systems};
+use coppice_proof::{Address, MachineName, StandIn, SystemName, Systems};
 use coppice_protocol::{GenesisFile, NetworkId};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,7 @@ pub(super) struct Settings {
     pub(super) owner: Option<Address>,
     pub(super) rpc_url: Vec<String>,
     pub(super) network: Option<NetworkId>,
+    pub(super) machine: Option<MachineName>,
     pub(super) slots: Option<u32>,
     pub(super) stake: Option<Amount>,
     pub(super) max_at_risk: Option<Amount>,
@@ -94,6 +95,9 @@ impl FileOption {
 /// The flags that `init` and `run` share.
 #[derive(clap::Args)]
 pub(super) struct WorkOptions {
+    /// This daemon's name among the account's machines [default: from the host's name]
+    #[arg(long, env = "COPPICE_MACHINE", value_name = "NAME")]
+    machine: Option<MachineName>,
     /// How many jobs to hold at once; each of the stand-in's takes one core
     #[arg(long, env = "COPPICE_SLOTS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -101,7 +105,7 @@ pub(super) struct WorkOptions {
     /// Keep the stake topped up to this amount, out of the balance
     #[arg(long, env = "COPPICE_STAKE", value_name = "AMOUNT")]
     stake: Option<Amount>,
-    /// Take no job that would bring its locked bonds, plus losses not yet earned back, above this
+    /// Take no job that would bring this machine's bonds, plus its losses not yet earned back, above this
     #[arg(long, env = "COPPICE_MAX_AT_RISK", value_name = "AMOUNT")]
     max_at_risk: Option<Amount>,
     /// Serve /healthz, /readyz and /metrics here, such as 127.0.0.1:7600
@@ -117,6 +121,7 @@ pub(super) struct WorkOptions {
 impl WorkOptions {
     pub(super) fn over(self, file: Settings) -> Settings {
         Settings {
+            machine: self.machine.or(file.machine),
             slots: self.slots.or(file.slots),
             stake: self.stake.or(file.stake),
             max_at_risk: self.max_at_risk.or(file.max_at_risk),
@@ -169,6 +174,7 @@ mod tests {
             owner: Some(Address::ZERO),
             rpc_url: vec!["https://oak:7400".into()],
             network: Some(NetworkId(coppice_proof::Digest::ZERO)),
+            machine: "gpu-7".parse().ok(),
             slots: Some(3),
             stake: Some(Amount(2)),
             max_at_risk: Some(Amount(1)),

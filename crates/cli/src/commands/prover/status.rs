@@ -1,6 +1,8 @@
 //! `coppice prover status`
 
-use coppice_market::{Evidence, Outlook, Performance, ProverReport, ProverView, Slash, Tally};
+use coppice_market::{
+    Evidence, MachineReport, Outlook, Performance, ProverReport, ProverView, Slash, Tally,
+};
 use coppice_protocol::RecentQuery;
 use serde::Serialize;
 
@@ -40,6 +42,7 @@ struct Status {
     performance: Vec<Performance>,
     outlook: Outlook,
     explanation: String,
+    machines: Vec<MachineReport>,
     latest_slashes: Vec<Slash>,
 }
 
@@ -51,14 +54,18 @@ pub(crate) async fn run(
     network.fall_back_on(&settings.rpc_url, settings.network);
     let client = network.client()?;
     let address = whose.address_or(settings.owner, settings.keystore.as_deref())?;
-    let ProverReport { account, prover, performance, outlook, explanation, .. } =
+    let ProverReport { account, prover, performance, outlook, explanation, machines, .. } =
         client.prover_report(address).await?;
     let query = RecentQuery { account: Some(address), before: None, limit: SLASHES_SHOWN };
     let latest_slashes = client.recent_slashes(query).await?.slashes;
 
     let account = Account { address, view: account };
-    let status = Status { account, prover, performance, outlook, explanation, latest_slashes };
-    output.print(&status, format!("{}\n{}", status.table(), status.explanation));
+    let status =
+        Status { account, prover, performance, outlook, explanation, machines, latest_slashes };
+    output.print(
+        &status,
+        format!("{}\n{}{}", status.table(), status.machine_table(), status.explanation),
+    );
     Ok(())
 }
 
@@ -78,12 +85,31 @@ impl Status {
         table.field("slots", format!("{} of {slots} in use", assignments.len()));
         for job in assignments {
             let kind = if job.expires_at.is_some() { "lease" } else { "offer" };
-            table.field(kind, format!("{}, reward {}, bond {}", job.lease, job.reward, job.bond));
+            let on = job.machine.map(|machine| format!(" on {machine}")).unwrap_or_default();
+            table.field(
+                kind,
+                format!("{}{on}, reward {}, bond {}", job.lease, job.reward, job.bond),
+            );
         }
         for slash in &self.latest_slashes {
             table.field("slash", reason(slash));
         }
         table
+    }
+
+    fn machine_table(&self) -> String {
+        let header = ["machine", "outlook", "slots in use", "won", "earned", "lost", "record"];
+        let mut table = Table::with_header(&header);
+        for MachineReport { name, slots, busy_slots, performance, outlook, tally, .. } in
+            &self.machines
+        {
+            let name = name.map_or("(no name)".into(), |name| name.to_string());
+            let slots = format!("{busy_slots} of {slots}");
+            let records = Vec::from_iter(performance.iter().map(record)).join("; ");
+            let Tally { won, rewards, slashed, .. } = tally;
+            table.row(&[&name, outlook, &slots, won, rewards, slashed, &records]);
+        }
+        if self.machines.is_empty() { String::new() } else { format!("{table}\n") }
     }
 }
 

@@ -103,7 +103,7 @@ async fn screen_delivery(service: &Service, mut intake: Intake) -> Result<Intake
     let start = intake.peek(SMALL_MESSAGE_BYTES).await?;
     let Some((field, sealed)) = first_field(start) else { return Ok(intake) };
     match service.node.writes.screen_delivery(&sealed).await? {
-        Some(account) => service.visitor.promote(account),
+        Some(account) => service.promote(account),
         None => {
             let mut message = BytesMut::zeroed(1);
             message.put_u32(field.len() as u32);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use coppice_market::FarmSize;
 use coppice_proof::Address;
 use tokio::time::Instant;
 
@@ -12,7 +13,15 @@ use super::{Allowance, Class, Door, Visitor};
 use crate::Limits;
 
 /// One stake buys only so much. The oldest gives way, as it may well be dead.
-const MAX_REGULARS_PER_ACCOUNT: usize = 8;
+const REGULARS_PER_STAKE: usize = 8;
+/// A machine at work has its stream, and perhaps a dead one, or a call that was hedged to this node.
+const REGULARS_PER_BOND: usize = 2;
+
+/// How many regulars one account may have. A farm gets what its stake would buy if it were divided,
+/// or else enough for every machine that the market has given work to.
+fn most_regulars(FarmSize { staked_machines, bonded_machines }: FarmSize) -> usize {
+    (REGULARS_PER_STAKE * staked_machines.max(1)).max(REGULARS_PER_BOND * bonded_machines)
+}
 
 /// Counts connections in the order of their coming.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,13 +97,13 @@ impl Lobby {
     }
 
     /// Makes a stranger a regular of `account`.
-    pub(super) fn promote(&mut self, number: Number, account: Address) {
+    pub(super) fn promote(&mut self, number: Number, account: Address, size: FarmSize) {
         if self.seats.get(&number).is_none_or(|seat| seat.account.is_some()) {
             return;
         }
         let regulars = self.regulars.entry(account).or_default();
         regulars.push_back(number);
-        if regulars.len() > MAX_REGULARS_PER_ACCOUNT
+        if regulars.len() > most_regulars(size)
             && let Some(oldest) = regulars.pop_front()
         {
             self.reseat(oldest, None);
@@ -180,7 +189,9 @@ mod tests {
     }
 
     fn regular(door: &Arc<Door>, account: u8) -> Arc<Visitor> {
-        enter(door, 1).inspect(|visitor| visitor.promote([account; 20].into())).unwrap()
+        enter(door, 1)
+            .inspect(|visitor| visitor.promote([account; 20].into(), FarmSize::default))
+            .unwrap()
     }
 
     fn stays(visitor: &Visitor) -> bool {
@@ -203,6 +214,17 @@ mod tests {
         assert_eq!(replays.iter().filter(|it| it.class() == Class::Regular).count(), 8);
         let others = [2, 3].map(|account| regular(&door, account));
         assert!(enter(&door, 2).is_none() && others.iter().all(|other| stays(other)));
+    }
+
+    #[test]
+    fn a_farm_has_seats_for_its_stake_or_for_its_machines_at_work() {
+        let regulars = |staked_machines, bonded_machines| {
+            let (door, size) = (door(1_000, 1_000), FarmSize { staked_machines, bonded_machines });
+            let farm: Vec<_> = (0..500).filter_map(|_| enter(&door, 1)).collect();
+            farm.iter().for_each(|machine| machine.promote(Address::ZERO, || size));
+            farm.iter().filter(|machine| machine.class() == Class::Regular).count()
+        };
+        assert_eq!([regulars(1, 1), regulars(10, 0), regulars(1, 250)], [8, 80, 500]);
     }
 
     #[test]

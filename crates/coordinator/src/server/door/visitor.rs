@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use coppice_market::FarmSize;
 use coppice_proof::Address;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -80,9 +81,10 @@ impl Visitor {
     }
 
     /// Makes it a regular, for acting for `account`.
-    pub(in crate::server) fn promote(&self, account: Address) {
+    pub(in crate::server) fn promote(&self, account: Address, size: impl FnOnce() -> FarmSize) {
         if self.class() == Class::Stranger {
-            self.door.lobby.lock().promote(self.number, account);
+            let size = size();
+            self.door.lobby.lock().promote(self.number, account, size);
         }
     }
 

@@ -63,7 +63,7 @@ async fn attend(
     socket.peek(&mut [0]).await.ok().filter(|count| *count > 0 && visitor.may_shake_hands())?;
     let stream = tls.accept(buffered(socket)).await.ok()?;
     let sender = tls::holder(stream.get_ref().1.peer_certificates()?.first()?)?;
-    visitor.promote(sender);
+    visitor.promote(sender, Default::default);
     // A lane may be silent for hours. Pings tell whether it is alive.
     let _never_idle = visitor.hold(1);
     let is_heavy = stream.get_ref().1.server_name() == Some(HEAVY_NAME);

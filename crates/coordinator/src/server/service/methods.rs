@@ -237,6 +237,17 @@ impl Coordinator for Service {
         give(self.visitor.long_read(self.node.reads.prover_report(take(query)?)).await?)
     }
 
+    async fn get_machine(&self, query: Request<proto::MachineQuery>) -> Answer<proto::Prover> {
+        give(self.visitor.long_read(self.node.reads.machine(take(query)?)).await?)
+    }
+
+    async fn get_machine_report(
+        &self,
+        query: Request<proto::MachineQuery>,
+    ) -> Answer<proto::ProverReport> {
+        give(self.visitor.long_read(self.node.reads.machine_report(take(query)?)).await?)
+    }
+
     async fn list_provers(&self, query: Request<proto::ProversQuery>) -> Answer<proto::ProverPage> {
         give(self.visitor.long_read(self.node.reads.provers(take(query)?)).await?)
     }

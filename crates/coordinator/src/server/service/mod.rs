@@ -7,6 +7,7 @@ mod work;
 use std::sync::Arc;
 
 use coppice_market::Receipt;
+use coppice_proof::Address;
 use coppice_protocol::{ApiError, SignedRequest};
 
 use super::door::{CALL, Class, Visitor};
@@ -28,8 +29,13 @@ impl Service {
         if self.visitor.class() == Class::Stranger
             && let Some(account) = self.node.writes.worker_behind(request)
         {
-            self.visitor.promote(account);
+            self.promote(account);
         }
+    }
+
+    /// Makes the connection a regular of `account`.
+    pub(super) fn promote(&self, account: Address) {
+        self.visitor.promote(account, || self.node.writes.farm_size(account));
     }
 
     /// Does what `Send` does.

@@ -95,7 +95,7 @@ impl WorkStream {
             match &notice {
                 Notice::Offered(offer) => {
                     let (Service { node, visitor }, job) = (&self.service, offer.lease.job);
-                    visitor.promote(offer.prover());
+                    self.service.promote(offer.prover());
                     visitor.credit(OFFER_CREDIT + bytes_to_move);
                     let inputs =
                         inputs.and_then(|inputs| node.reads.inputs_at_hand(*inputs, &mut room));

@@ -55,7 +55,11 @@ impl Chapter {
                 let command = forged_proof(slash).map(|_| command.clone());
                 Record::Slash(Box::new(SlashRecord { slash: (**slash).clone(), command }))
             }
-            Event::Closed(_) | Event::Offered(_) | Event::Claimed { .. } | Event::Lapsed { .. } => {
+            Event::Closed(_)
+            | Event::TakenOver { .. }
+            | Event::Offered(_)
+            | Event::Claimed { .. }
+            | Event::Lapsed { .. } => {
                 return;
             }
         });

@@ -70,7 +70,11 @@ impl<R: Rogue> Court<R> {
 
         let offer = stage.assignments(&forger).await.remove(0);
         let systems = node.genesis().systems().names().collect();
-        self.send(&forger, Announcement { serial: 2, slots: 0, systems, machine: None }).await;
+        self.send(
+            &forger,
+            Announcement { serial: 2, slots: 0, systems, machine: None, instance: 0 },
+        )
+        .await;
         let outcome = self.work(&forger, &offer, "trust me".into()).await;
         assert!(matches!(outcome, Some(LeaseOutcome::Forged { .. })), "{outcome:?}");
 

@@ -75,7 +75,7 @@ mod tests {
         let lease = format!("bench-0/0/0.{leaf}/0").parse().unwrap();
         let observe = |(milliseconds, step)| Observation {
             at: Duration::from_millis(milliseconds),
-            fact: Fact::Lease { prover: Address::from([1; 20]), lease, step },
+            fact: Fact::Lease { prover: Address::from([1; 20]), machine: 0, lease, step },
         };
         let sent = (sent_ms, Step::Delivering { valid: true });
         [sent, (answered_ms, Step::Ended(outcome))].map(observe).into()

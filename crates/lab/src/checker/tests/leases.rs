@@ -40,6 +40,14 @@ fn one_lease_with_two_holders() {
 }
 
 #[test]
+fn one_lease_on_two_machines_of_its_holder() {
+    let mut history = truth();
+    let (at, (lease, prover)) = history.won_lease();
+    history.add(at, Fact::Lease { prover, machine: 1, lease, step: Step::Claiming });
+    history.breaks("one_holder", &format!("machines 0 and 1 of {prover} had {lease}"));
+}
+
+#[test]
 fn more_live_leases_than_the_policy_allows() {
     let mut history = truth();
     let (_, staller) = history.expired_lease();

@@ -86,7 +86,7 @@ impl History {
     }
 
     fn add_step(&mut self, at: Duration, (lease, prover): Holding, step: Step) {
-        self.add(at, Fact::Lease { prover, lease, step });
+        self.add(at, Fact::Lease { prover, machine: 0, lease, step });
     }
 
     fn remove(&mut self, unwanted: impl Fn(&Fact) -> bool) {
@@ -135,7 +135,7 @@ impl History {
     /// The first lease that ended in a wanted way, and when its prover heard.
     fn lease(&mut self, wanted: impl Fn(LeaseOutcome) -> bool) -> (Duration, Holding) {
         let (at, holding) = self.first(|fact| match *fact {
-            Fact::Lease { prover, lease, step: Step::Ended(outcome) } if wanted(outcome) => {
+            Fact::Lease { prover, lease, step: Step::Ended(outcome), .. } if wanted(outcome) => {
                 Some((lease, prover))
             }
             _ => None,

@@ -23,6 +23,8 @@ pub(crate) struct JobStory {
 pub(crate) struct LeaseStory {
     pub(crate) id: LeaseId,
     pub(crate) prover: Address,
+    /// The machine that first knew of it, and another of the same prover if one did too.
+    pub(crate) machines: [Option<u16>; 2],
     pub(crate) time_allowed: Option<Span>,
     pub(crate) claim_sent: Option<Duration>,
     /// When the claim was known to be granted, and the expiry that it stated.
@@ -99,6 +101,7 @@ impl LeaseStory {
         Self {
             id,
             prover,
+            machines: [None; 2],
             time_allowed: None,
             claim_sent: None,
             granted: None,
@@ -118,9 +121,12 @@ impl LeaseStory {
         }
     }
 
-    pub(super) fn absorb(&mut self, at: Duration, step: Step) {
+    pub(super) fn absorb(&mut self, at: Duration, machine: u16, step: Step) {
         fn first<T>(known: &mut Option<T>, value: T) {
             known.get_or_insert(value);
+        }
+        if *self.machines[0].get_or_insert(machine) != machine {
+            first(&mut self.machines[1], machine);
         }
         match step {
             Step::Offered { time_allowed } => first(&mut self.time_allowed, time_allowed),

@@ -87,7 +87,9 @@ impl Story {
     pub(crate) fn absorb(&mut self, &Observation { at, ref fact }: &Observation) {
         self.now = self.now.max(at);
         match fact {
-            Fact::Lease { prover, lease, step } => self.lease(*lease, *prover).absorb(at, *step),
+            &Fact::Lease { prover, machine, lease, step } => {
+                self.lease(lease, prover).absorb(at, machine, step)
+            }
             Fact::Submitted(submitted) => self.batch(submitted.batch).submitted(at, submitted),
             Fact::Event { event, .. } => self.batch(event.batch.admission.batch).told(at, event),
             Fact::Joined { prover, group } => drop(self.provers.insert(*prover, group.clone())),

@@ -24,6 +24,7 @@ use crate::live::Recorder;
 /// A prover's pace and vices.
 pub(super) struct Actor {
     address: Address,
+    machine: u16,
     speed: f64,
     burn: bool,
     expects_poison: bool,
@@ -53,6 +54,7 @@ impl Actor {
         let honest = HonestWorker::new(systems);
         Self {
             address,
+            machine: prover.place(),
             speed: prover.speed,
             burn: troupe.burn,
             expects_poison: troupe.has_poison,
@@ -66,7 +68,12 @@ impl Actor {
     }
 
     fn record(&self, lease: LeaseId, step: Step) {
-        self.recorder.record(Fact::Lease { prover: self.address, lease, step });
+        self.recorder.record(Fact::Lease {
+            prover: self.address,
+            machine: self.machine,
+            lease,
+            step,
+        });
     }
 
     /// Makes the proof that `plan` calls for, in the time that it allows.

@@ -1,4 +1,4 @@
-//! One prover, from when it joins to when it has its stake back.
+//! One prover's machine, from when it joins to when it has its stake back.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -48,7 +48,8 @@ impl Life {
         let address = prover_key(self.troupe.seed, self.prover.owner).address();
         let actor = Actor::new(&self.prover, address, &self.troupe, self.recorder.clone());
         let actor = Arc::new(actor);
-        let mut joined = Some(Fact::Joined { prover: address, group: group.name.clone() });
+        let joined = Fact::Joined { prover: address, group: group.name.clone() };
+        let mut joined = self.prover.is_first().then_some(joined);
         for visit in self.prover.visits() {
             // Those who are there from the start use the lead time to stake and connect.
             if !visit.from.is_zero() {
@@ -57,7 +58,7 @@ impl Life {
             joined.take().into_iter().for_each(|fact| self.recorder.record(fact));
             self.visit(visit, &actor).await?;
         }
-        if let Some(leave) = group.leave {
+        if let Some(leave) = group.leave.filter(|_| self.prover.is_first()) {
             clock.sleep_until(leave).await;
             self.take_stake_back().await?;
         }
@@ -117,6 +118,7 @@ impl Life {
         let client = Client::builder(&self.troupe.urls).network(self.troupe.network);
         let client = client.patience(Duration::MAX).seed(self.prover.number.into());
         let client = client.dialer(self.dialer.clone()).build()?;
-        Ok(Signer::new(client, prover_key(self.troupe.seed, self.prover.owner)))
+        let key = prover_key(self.troupe.seed, self.prover.owner);
+        Ok(Signer::new(client, key).on_machine(self.prover.machine()))
     }
 }

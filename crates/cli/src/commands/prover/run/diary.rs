@@ -1,11 +1,12 @@
 //! The prover's log and metrics: what each lease earned or cost, and why work does or does not come.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use coppice_client::Client;
 use coppice_market::{Amount, LeaseId, LeaseOutcome, Outlook, ProverReport};
-use coppice_proof::Address;
+use coppice_protocol::MachineQuery;
 use coppice_prover::{Observer, Step};
 use coppice_telemetry::{Monitored, Scrape};
 use parking_lot::Mutex;
@@ -86,13 +87,18 @@ impl Pages {
 }
 
 impl Diary {
-    /// Asks how the prover stands at each `interval`, and logs when the reason for no work changes.
-    pub(super) async fn keep_up(&self, client: &Client, prover: Address, interval: Duration) {
+    /// Asks how the machine stands at each `interval`, and logs when the reason for no work changes.
+    pub(super) async fn keep_up(
+        &self,
+        client: &Client,
+        machine: MachineQuery,
+        interval: Duration,
+    ) -> Infallible {
         let mut said = None;
         loop {
             sleep(interval).await;
             let report =
-                timeout(PATIENCE, client.prover_report(prover)).await.ok().and_then(Result::ok);
+                timeout(PATIENCE, client.machine_report(machine)).await.ok().and_then(Result::ok);
             let idle = report.as_ref().filter(|report| report.outlook < Outlook::InReserve);
             if let Some(report) = idle.filter(|report| Some(report.outlook) != said) {
                 tracing::info!(outlook = %report.outlook, "{}", report.explanation);

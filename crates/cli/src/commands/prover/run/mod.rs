@@ -1,17 +1,19 @@
 //! `coppice prover run`
 
 mod diary;
+mod name;
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_prover::{Caution, Config, Daemon, HonestWorker};
+use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestWorker};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use self::diary::Diary;
+use self::name::Name;
 use super::settings::{FileOption, Settings, WorkOptions};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::options::SignerOptions;
@@ -26,12 +28,15 @@ const EXAMPLES: &str = "\
 It reads the config file of `coppice prover init`, if there is one. Flags and variables override it.
 With neither, it holds one job at a time, and leaves its stake as it is.
 
+Any number of daemons may work for one account, on one host or on many. Each gets its own jobs.
+
 On SIGTERM or Ctrl-C it takes no more jobs, and finishes those that it holds. A second signal stops
 it at once. Once it has started, it waits out any outage of the network.
 
 Examples:
   coppice prover run --stake 5000000 --slots 4 --max-at-risk 200000
   coppice prover run --backend 'plonky2=coppice-plonky2 --threads 4'
+  coppice prover run --machine gpu-7
   coppice prover run --account hot --owner 0x5aAe.. --rpc-url https://oak:7400,https://ash:7400";
 
 #[derive(clap::Args)]
@@ -59,7 +64,11 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let (account, client) = (signer.account(), signer.client().clone());
     let (genesis, slots) = (client.genesis().await?, settings.slots.unwrap_or(1));
     tokio::spawn(client.clone().follow_membership());
-    let signals = StopSignals::listen()?;
+    let mut name = match settings.machine {
+        Some(machine) => Name::given(account, machine)?,
+        None => Name::at_start(&client, account).await?,
+    };
+    let mut signals = StopSignals::listen()?;
 
     let (diary, mut interval) = (Arc::new(Diary::default()), USUAL_INTERVAL);
     if let Some(address) = settings.metrics_listen {
@@ -70,16 +79,34 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         tokio::spawn(coppice_telemetry::serve(listener, diary.clone()));
         interval = WATCHED_INTERVAL;
     }
-    let keeper = diary.clone();
-    tokio::spawn(async move { keeper.keep_up(&client, account, interval).await });
 
     let worker = Arc::new(HonestWorker::new(settings.systems(&genesis)?));
-    let text = format!("Proving for {account} on {}. Ctrl-C stops.", genesis.name);
-    output.print(&json!({ "account": account, "network": genesis.id(), "slots": slots }), text);
-    let daemon = Daemon::new(signer, worker, Config { slots, stake_target: *stake })
-        .with_caution(Caution { max_at_risk: *max_at_risk, paces: settings.paces.clone() })
-        .observed_by(diary.clone());
-    work_until_signalled(daemon, signals).await?;
+    let shutdown = CancellationToken::new();
+    loop {
+        let (machine, network) = (name.machine, genesis.id());
+        let text = format!("Proving for {account} as {machine} on {}. Ctrl-C stops.", genesis.name);
+        let start =
+            json!({ "account": account, "machine": machine, "network": network, "slots": slots });
+        output.print(&start, text);
+        let signer = signer.clone().on_machine(machine);
+        let watch = diary.keep_up(&client, signer.machine(), interval);
+        let daemon = Daemon::new(signer, worker.clone(), Config { slots, stake_target: *stake })
+            .with_caution(Caution { max_at_risk: *max_at_risk, paces: settings.paces.clone() })
+            .observed_by(diary.clone());
+        let ended = tokio::select! {
+            ended = work_until_signalled(daemon, &mut signals, &shutdown) => ended?,
+            never = watch => match never {},
+        };
+        match ended {
+            Err(DaemonError::NameTaken)
+                if settings.machine.is_none() && !shutdown.is_cancelled() =>
+            {
+                tracing::warn!(%machine, "a daemon on a host like this one has taken the name");
+                name = Name::unused(&client, account).await?;
+            }
+            ended => break ended?,
+        }
+    }
 
     let (earned, lost) = diary.summary();
     let text = format!("Stopped with no lease open. This run earned {earned}, and lost {lost}.");
@@ -87,12 +114,15 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     Ok(())
 }
 
-async fn work_until_signalled(daemon: Daemon, mut signals: StopSignals) -> Outcome {
-    let shutdown = CancellationToken::new();
+async fn work_until_signalled(
+    daemon: Daemon,
+    signals: &mut StopSignals,
+    shutdown: &CancellationToken,
+) -> Outcome<Result<(), DaemonError>> {
     let mut daemon = pin!(daemon.run(shutdown.clone()));
     loop {
         tokio::select! {
-            ended = &mut daemon => return Ok(ended?),
+            ended = &mut daemon => return Ok(ended),
             () = signals.next() => {}
         }
         if shutdown.is_cancelled() {

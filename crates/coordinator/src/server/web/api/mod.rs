@@ -37,6 +37,8 @@ const READS: &[(&str, &str, Form)] = &[
     ("/v1/provers", "ListProvers", Object),
     ("/v1/provers/{address}", "GetProver", Object),
     ("/v1/provers/{address}/report", "GetProverReport", Object),
+    ("/v1/provers/{address}/machines/{machine}", "GetMachine", Object),
+    ("/v1/provers/{address}/machines/{machine}/report", "GetMachineReport", Object),
     ("/v1/ledger", "GetLedger", Object),
     ("/v1/ledger/recent", "ListEntries", Object),
     ("/v1/ledger/events", "FollowLedger", Events(Cursor { items: "entries", id: "serial", from: "from" })),
