@@ -39,6 +39,7 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [The first ten minutes, from the README alone](first-ten-minutes.md) · `ccd4498`
 - [The daemon passes on offers, and then rests](prudence.md) · `bc98a61`
 - [When the daemon gives a job back](giving-back-in-the-daemon.md) · `d5db04a`
+- [Farms: a name for each daemon, and who has it](farms.md)
 - [Probes, metrics and a ceremony with no signatures](operations.md) · `bf894b3`
 
 ## Coordinators

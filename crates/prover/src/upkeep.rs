@@ -83,7 +83,12 @@ impl Upkeep {
                 () = self.doubt.notified() => {}
                 () = self.worker.systems_change_from(&systems) => {}
                 () = self.income.notified(), if short => {}
-                () = sleep(FUNDS_INTERVAL), if short || shares_stake => {}
+                () = sleep(FUNDS_INTERVAL), if short => {}
+                // Only the stake: a daemon that is resting must stay paused.
+                () = sleep(FUNDS_INTERVAL), if shares_stake && !short => {
+                    _ = self.top_up().await;
+                    continue;
+                }
             }
             systems = self.worker.systems();
             match until_answered(|| self.mend()).await {

@@ -126,6 +126,7 @@ impl Stories {
 
     fn ended(&mut self, record: &LeaseRecord, command: &Command, market: &Market) {
         let lease = self.open.remove(&record.lease).expect("a lease ends once");
+        assert_eq!((record.prover, record.machine), (lease.prover(), lease.machine));
         let found_valid = match command {
             Command::Deliver(vetted) if vetted.signed.request.lease == lease.lease => {
                 assert_eq!(vetted.signed.account, lease.prover());

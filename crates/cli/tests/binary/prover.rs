@@ -43,9 +43,9 @@ fn a_prover_stakes_earns_with_a_hot_key_and_takes_its_money_home() {
 }
 
 /// Makes a second of declared work into minutes of real hashing, so that no job gets finished.
-const HOPELESS: (&str, u64) = ("hashes_per_second", 10_000_000_000);
+pub(crate) const HOPELESS: (&str, u64) = ("hashes_per_second", 10_000_000_000);
 
-const ONE_LONG_JOB: &str = "coppice rollup register demo --depth 0 --leaf-work 100s \
+pub(crate) const ONE_LONG_JOB: &str = "coppice rollup register demo --depth 0 --leaf-work 100s \
     && seq 10 > batch.txt && coppice batch submit batch.txt";
 
 #[test]

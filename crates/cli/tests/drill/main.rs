@@ -98,6 +98,16 @@ fn uneven_leaves_are_proved_and_their_final_proofs_pass() {
 }
 
 #[test]
+fn the_machines_of_a_farm_each_prove_their_own_jobs() {
+    let (code, report, _) =
+        Drill::start("farms.toml", "--speedup 4 --provers-per-process 20").finish();
+
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!((code, &report["finalized"]), (Some(0), &json!(2)));
+    assert!(["steady", "flaky"].iter().all(|farm| report["provers"][farm]["jobs_won"] != 0));
+}
+
+#[test]
 fn skew_acts_on_running_nodes_and_is_forgotten_once_it_ends() {
     let (code, report, _) = Drill::start("skew.toml", "").finish();
 

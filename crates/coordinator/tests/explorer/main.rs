@@ -223,6 +223,20 @@ async fn idle_prover(cluster: &Cluster, slots: u32) -> Signer {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_farm_s_page_lists_its_machines() {
+    let Some(mut browser) = Browser::open().await else { return };
+    let cluster = Cluster::builder(1).genesis(unhurried).start().await;
+    let owner = idle_prover(&cluster, 1).await;
+    let machine = owner.clone().on_machine("gpu-7".parse().ok());
+    machine.announce(4, vec!["stand-in".parse().unwrap()]).await.unwrap();
+    let explorer = first_coordinator(&cluster).explorer();
+    browser.go(&format!("{explorer}#/prover/{}", owner.account())).await;
+    browser.sees("td", "gpu-7").await;
+    browser.sees("td", "0 of 4").await;
+    browser.close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_overview_judges_every_rollup_and_not_only_the_busiest() {
     let Some(mut browser) = Browser::open().await else { return };
     let cluster = Cluster::builder(1).genesis(unhurried).start().await;

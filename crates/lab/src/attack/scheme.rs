@@ -27,10 +27,36 @@ pub(crate) trait Scheme: Sync {
         false
     }
 
+    /// What each of its provers does with machine names.
+    fn names(&self) -> Names {
+        Names::default()
+    }
+
     /// How many times longer its rollup's jobs take than the market was told.
     fn understatement(&self) -> f64 {
         1.0
     }
+}
+
+/// One daemon's use of machine names, which cost nothing.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Names {
+    /// How many it announces with no slots while its record is still clean, to use later.
+    pub(crate) in_stock: u32,
+    /// How many more it announces with slots, although it is only one machine.
+    pub(crate) in_service: u32,
+    /// When it drops a name for the next.
+    pub(crate) renames: Renames,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Renames {
+    #[default]
+    Never,
+    /// When an offer lapses, or a lease that it will not deliver falls due.
+    AfterMiss,
+    /// Whenever an offer or lease ends.
+    AfterEachJob,
 }
 
 /// An offer to one of the attacker's provers.

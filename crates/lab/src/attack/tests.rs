@@ -58,6 +58,8 @@ do_not_pay! {
     throwaways_that_decline_do_not_pay_or_shut_newcomers_out: ThrowawaysDeclining,
     hoarding_does_not_pay: Hoarding,
     declining_does_not_pay: Declining,
+    declining_under_new_machine_names_does_not_pay: RenamingDecliners,
+    sleepers_with_a_stock_of_machine_names_do_not_pay: StockOfNames,
     cherry_picking_does_not_pay: CherryPicking,
     sleeping_does_not_pay: Sleepers,
     laundering_does_not_pay: Laundering,

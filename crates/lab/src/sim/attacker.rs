@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use coppice_market::{Amount, Event, LeaseId, LeaseOutcome};
+use coppice_market::{Amount, Assignment, Event, LeaseId, LeaseOutcome};
 use coppice_proof::JobId;
 use rustc_hash::FxHashMap;
 
 use super::leases::Request;
 use super::{Happening, World};
 use crate::adversary::Plan;
-use crate::attack::scheme::{Answer, Offer, Race, Scheme, is_attacker};
+use crate::attack::scheme::{Answer, Offer, Race, Renames, Scheme, is_attacker};
 
 /// How long before expiry a withheld proof is sent, whatever the scheme would like.
 const TIME_TO_DELIVER: Duration = Duration::from_secs(1);
@@ -33,9 +33,24 @@ impl Attacker {
 }
 
 impl World<'_> {
+    pub(super) fn plan_attack(&mut self) {
+        self.attacker.iter().for_each(|it| self.agenda.add(it.start, Happening::AttackStarts));
+    }
+
+    pub(super) fn start_attack(&mut self) {
+        for prover in 0..self.provers.len() {
+            if let Some(&Attacker { scheme, .. }) = self.attacker_of(prover) {
+                self.stock_names(prover, scheme.names());
+            }
+        }
+    }
+
     pub(super) fn spy(&mut self, event: &Event) {
+        self.rename_after(event);
         let Some(attacker) = &mut self.attacker else { return };
         let is_own = |it| is_attacker(&self.cast.provers[self.prover_numbers[&it]].group.name);
+        let keeps_name =
+            attacker.scheme.names().renames == Renames::Never || self.now < attacker.start;
         match *event {
             Event::Offered(ref offer) => {
                 let copies = attacker.outsiders.entry(offer.lease.job).or_default();
@@ -46,11 +61,26 @@ impl World<'_> {
                 attacker.outsiders.remove(&record.lease.job);
             }
             Event::Ended(ref record) => attacker.forget(record.lease),
-            Event::Lapsed { prover, machine, .. } if is_own((prover, machine)) => {
+            Event::Lapsed { prover, machine, .. } if keeps_name && is_own((prover, machine)) => {
                 self.send(self.prover_numbers[&(prover, machine)], Request::Announce);
             }
             Event::Lapsed { lease, .. } => attacker.forget(lease),
             _ => {}
+        }
+    }
+
+    fn rename_after(&mut self, event: &Event) {
+        let Some(renames) = self.attacker.as_ref().map(|it| it.scheme.names().renames) else {
+            return;
+        };
+        let machine = match *event {
+            Event::Lapsed { prover, machine, .. } if renames != Renames::Never => (prover, machine),
+            Event::Ended(ref it) if renames == Renames::AfterEachJob => (it.prover, it.machine),
+            _ => return,
+        };
+        let prover = self.prover_numbers[&machine];
+        if self.attacker_of(prover).is_some() {
+            self.send(prover, Request::Rename(machine.1));
         }
     }
 
@@ -64,7 +94,7 @@ impl World<'_> {
     pub(super) fn scheme(
         &mut self,
         prover: usize,
-        lease: LeaseId,
+        &Assignment { lease, machine, .. }: &Assignment,
         plan: Plan,
         expires_in: Duration,
     ) -> Option<(Plan, Duration)> {
@@ -74,7 +104,12 @@ impl World<'_> {
         let chance = self.provers[prover].character.chance();
         let due_in = self.time_to_due(lease);
         match scheme.answer(&Offer { lease, plan, expires_in, due_in, chance }) {
-            Answer::Take(plan) => Some((plan, Duration::ZERO)),
+            Answer::Take(plan) => {
+                if plan.delivers_after.is_none() && scheme.names().renames == Renames::AfterMiss {
+                    self.send_after(due_in, prover, Request::Rename(machine));
+                }
+                Some((plan, Duration::ZERO))
+            }
             Answer::TakeLate(plan, delay) => Some((plan, delay)),
             Answer::TakeAndFlee(plan) => {
                 self.owner(prover).stake = Amount::ZERO;

@@ -10,6 +10,7 @@ use crate::history::Fact;
 /// Something that is due at some moment. Provers, rollups, nodes and faults go by their numbers.
 pub(super) enum Happening {
     RollCall,
+    AttackStarts,
     FaultStarts(usize),
     FaultEnds(usize),
     Booted(usize),
@@ -65,6 +66,7 @@ impl World<'_> {
             }
 
             RollCall => self.roll_call(),
+            AttackStarts => self.start_attack(),
             FaultStarts(fault) => self.start_fault(fault),
             FaultEnds(fault) => self.end_fault(fault),
             Booted(node) => self.boot(node),

@@ -7,7 +7,7 @@ use coppice_market::{
     Assignment, Blob, Claim, Command, Delivery, FailureCause, GiveBack, LeaseId, LeaseOutcome,
     LeaseRecord, LeaseTime, ProofFinding, Receipt, Refusal, Vetted,
 };
-use coppice_proof::{Digest, ProofId};
+use coppice_proof::{Digest, MachineName, ProofId};
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
@@ -23,6 +23,8 @@ const SECOND_THOUGHTS: Duration = Duration::from_millis(100);
 pub(super) enum Request {
     Announce,
     TopUp,
+    /// An attacker drops this machine name for another.
+    Rename(Option<MachineName>),
     Claim(LeaseId),
     GiveBack(LeaseId),
     Deliver {
@@ -149,7 +151,7 @@ impl World<'_> {
         let opportunity =
             Opportunity { now: self.now, level, work, expires_in, due_in, is_poisoned };
         let plan = self.provers[prover].character.plan(opportunity);
-        let Some((plan, hesitation)) = self.scheme(prover, id, plan, expires_in) else {
+        let Some((plan, hesitation)) = self.scheme(prover, assignment, plan, expires_in) else {
             return self.note(prover, id, Step::Offered { time_allowed });
         };
 
@@ -230,7 +232,7 @@ impl World<'_> {
         self.send_after(Duration::ZERO, prover, request);
     }
 
-    fn send_after(&mut self, wait: Duration, prover: usize, request: Request) {
+    pub(super) fn send_after(&mut self, wait: Duration, prover: usize, request: Request) {
         if let Some(line) = self.connections.line(Client::Prover(prover)) {
             let delay = wait + self.delays.hop() + self.ordering(line.gateway);
             self.after(delay, Happening::Request(line, request));
@@ -241,6 +243,7 @@ impl World<'_> {
         let prover = line.client.number();
         let answer = match request {
             Request::Announce => return self.announce(prover),
+            Request::Rename(old) => return self.rename(prover, old),
             Request::TopUp => return self.top_up(prover),
             Request::Claim(lease) => self.commit_claim(prover, lease),
             Request::GiveBack(lease) => self.commit_give_back(prover, lease),

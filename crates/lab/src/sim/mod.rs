@@ -24,6 +24,7 @@ mod operators;
 mod probe;
 mod proofs;
 mod provers;
+mod renaming;
 pub mod sizing;
 mod vetting;
 
@@ -186,6 +187,7 @@ impl<'run> World<'run> {
             self.agenda.add(fault.at, Happening::FaultStarts(index));
             self.agenda.add(fault.end(), Happening::FaultEnds(index));
         }
+        self.plan_attack();
         self.dial(Client::Probe, Duration::ZERO);
         self.agenda.add(Duration::ZERO, Happening::ProbeWrites);
         self.agenda.add(self.scenario.duration, Happening::RollCall);

@@ -8,6 +8,7 @@ use coppice_proof::{Address, MachineName};
 use super::connections::{Client, Line};
 use super::coordinators::signed;
 use super::leases::{Held, Request};
+use super::renaming::Aliases;
 use super::{Happening, World, address};
 use crate::adversary::Character;
 use crate::cast::{Prover, Seed, Visit};
@@ -29,7 +30,9 @@ pub(super) struct SimulatedProver {
     pub(super) is_short: bool,
     visits: Box<dyn Iterator<Item = Visit>>,
     has_joined: bool,
-    announcements: u64,
+    pub(super) announcements: u64,
+    /// Set once an attacker's daemon has used another machine name.
+    pub(super) aliases: Option<Box<Aliases>>,
 }
 
 impl SimulatedProver {
@@ -44,6 +47,7 @@ impl SimulatedProver {
             visits: Box::new(prover.visits()),
             has_joined: !prover.is_first(),
             announcements: 0,
+            aliases: None,
         }
     }
 }

@@ -6,6 +6,7 @@ mod abandoning;
 mod batches;
 mod checkers;
 mod clock;
+mod farms;
 mod fees;
 mod give_back;
 mod leases;

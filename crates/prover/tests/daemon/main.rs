@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod farms;
 mod lying_gateway;
 mod rig;
 

@@ -12,6 +12,7 @@ mod hoarding;
 mod last_instant;
 mod laundering;
 mod loafing;
+mod machine_names;
 mod many_rollups;
 mod self_rescue;
 mod short_window;
@@ -24,6 +25,7 @@ mod understating;
 use serde::Serialize;
 use strum::{Display, EnumString, VariantArray, VariantNames};
 
+use self::machine_names::MachineNames;
 use super::arena::Arena;
 use super::scheme::{Answer, Offer, Race, Scheme};
 use crate::adversary::Plan;
@@ -77,6 +79,18 @@ pub enum Attack {
     SlowProofs,
     /// Passing for slower, to get steadier work.
     Loafing,
+    /// Fake progress, under a new machine name after each miss.
+    RenamingStallers,
+    /// Declining, under a new machine name after each miss.
+    RenamingDecliners,
+    /// Sleepers, under a new machine name after each miss.
+    RenamingSleepers,
+    /// The same, with a thousand names announced in advance.
+    StockOfNames,
+    /// Thousands of new machine names that take up the trials.
+    NameFlood,
+    /// Slow provers that take a new machine name after each job, to get trials.
+    TrialFarming,
     /// A rollup that declares a short window.
     ShortWindow,
     /// A rollup whose jobs are harder than it pays for.
@@ -116,6 +130,12 @@ impl Attack {
             Self::SlowClaims => &slow_claims::SlowClaims,
             Self::SlowProofs => &slow_proofs::SlowProofs,
             Self::Loafing => &loafing::Loafing,
+            Self::RenamingStallers => &MachineNames::RenamingStallers,
+            Self::RenamingDecliners => &MachineNames::RenamingDecliners,
+            Self::RenamingSleepers => &MachineNames::RenamingSleepers,
+            Self::StockOfNames => &MachineNames::Stock,
+            Self::NameFlood => &MachineNames::Flood,
+            Self::TrialFarming => &MachineNames::TrialFarming,
             Self::ShortWindow => &short_window::ShortWindow,
             Self::Understating => &understating::Understating,
             Self::Dust => &dust::Dust,

@@ -1,0 +1,103 @@
+//! An owner of several machines.
+
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::network::Network;
+use crate::prover::{HOPELESS, ONE_LONG_JOB};
+use crate::user::{BAD_INPUT, Terminal, User, eventually};
+
+const RUN: &str = "coppice prover run --json --account hot --owner default";
+
+fn owner(network: &Network) -> User {
+    let owner = network.newcomer();
+    owner.run("coppice stake deposit 5000000");
+    owner.run("coppice wallet new hot && coppice wallet authorize hot");
+    owner
+}
+
+/// Starts a daemon, and gives the name that it took.
+fn start(owner: &User, flags: &str) -> (Terminal, String) {
+    let daemon = owner.start(&format!("{RUN} {flags}"));
+    let line = daemon.read_until("machine").pop().unwrap();
+    let name = serde_json::from_str::<Value>(&line).unwrap()["machine"].as_str().unwrap().into();
+    (daemon, name)
+}
+
+fn machine(owner: &User, name: &str) -> Value {
+    let status = owner.json("coppice prover status");
+    let machines = status["machines"].as_array().unwrap();
+    machines.iter().find(|machine| machine["name"] == name).cloned().unwrap_or_default()
+}
+
+#[test]
+fn three_daemons_with_no_set_up_share_the_jobs_and_one_may_stop() {
+    let network = Network::start(1);
+    let (owner, operator) = (owner(&network), network.newcomer());
+    let mut farm = [(); 3].map(|()| start(&owner, ""));
+    eventually("all three are in", || owner.json("coppice prover status")["prover"]["slots"] == 3);
+    operator.run("coppice rollup register demo --depth 3; seq 10 > batch.txt");
+    operator.run("coppice batch submit --wait batch.txt");
+
+    let won = |name: &str| machine(&owner, name)["tally"]["won"].as_u64().unwrap();
+    assert_eq!(farm.iter().map(|(_, name)| won(name)).sum::<u64>(), 15);
+    let table = owner.run("coppice prover status");
+    assert!(farm.iter().all(|(_, name)| table.contains(name)), "{table}");
+
+    let (stopped, name) = &mut farm[0];
+    assert_eq!(stopped.stop(Signal::SIGTERM), Some(0));
+    assert_eq!(stopped.log().matches("\"ending\":\"won\"").count() as u64, won(name));
+    assert_eq!(machine(&owner, name)["outlook"], "stopped");
+    operator.run("seq 20 > batch.txt; coppice batch submit --wait batch.txt");
+}
+
+#[test]
+fn a_crashed_daemon_gets_its_name_and_lease_back_though_an_earlier_name_is_free() {
+    let network = Network::with_rules(1, &[HOPELESS]);
+    let owner = owner(&network);
+    let [(mut first, _), (mut second, name)] = [(); 2].map(|()| start(&owner, ""));
+    eventually("both are in", || owner.json("coppice prover status")["prover"]["slots"] == 2);
+    assert_eq!(first.stop(Signal::SIGTERM), Some(0));
+    network.newcomer().run(ONE_LONG_JOB);
+    let lease = || owner.json("coppice prover status")["prover"]["assignments"][0].clone();
+    eventually("the second holds a lease", || lease()["expires_at"].is_u64());
+
+    second.stop(Signal::SIGKILL);
+    let (restarted, same_name) = start(&owner, "");
+    assert_eq!(same_name, name);
+    eventually("it resumes", || restarted.log().contains("took up a lease from an earlier run"));
+}
+
+#[test]
+fn a_name_that_is_in_use_on_this_host_is_refused() {
+    let network = Network::start(1);
+    let owner = owner(&network);
+    let (_first, name) = start(&owner, "--machine gpu-7");
+    assert_eq!(name, "gpu-7");
+    owner.fails(
+        "coppice prover run --account hot --owner default --machine gpu-7",
+        BAD_INPUT,
+        "machine_in_use",
+    );
+}
+
+/// Deleting a daemon's lock makes the next one act as if it ran on a clone of this host.
+#[test]
+fn on_two_hosts_a_default_name_gives_way_and_a_chosen_name_is_an_error() {
+    let network = Network::start(1);
+    let owner = owner(&network);
+    let account = owner.run("coppice wallet address");
+    let clash = |flags: &str| {
+        let (older, name) = start(&owner, flags);
+        eventually("it is in", || machine(&owner, &name)["slots"] == 1);
+        std::fs::remove_file(format!("/dev/shm/coppice-{}-{name}.lock", account.trim())).unwrap();
+        let (newer, same_name) = start(&owner, flags);
+        assert_eq!(same_name, name);
+        (older, newer)
+    };
+
+    let (mut older, _newer) = clash("--machine gpu-7");
+    assert_eq!(older.end(), Some(BAD_INPUT));
+    let _both = clash("");
+    eventually("three are in", || owner.json("coppice prover status")["prover"]["slots"] == 3);
+}
