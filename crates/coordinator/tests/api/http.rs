@@ -313,7 +313,7 @@ async fn another_machine_may_read_in_cleartext_but_not_speak_grpc() -> Result<()
 #[tokio::test]
 async fn a_rollup_s_name_cannot_break_the_metrics() -> Result<()> {
     let scene = Scene::start().await?;
-    let registration = Registration { name: r#"a", thrifty: false } 1 \"#.parse()?, ..kestrel() };
+    let registration = Registration { name: r#"a"} 1 \"#.parse()?, ..kestrel() };
     let mut operator = Operator::register(scene.owner.clone(), registration).await?;
     let batch = operator.submit(&transactions("first")).await?.batch;
     scene.cluster.client_of(0).batch(batch).await?;
