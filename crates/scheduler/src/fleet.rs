@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use coppice_proof::LeaseTime;
+use coppice_proof::{LeaseTime, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::estimator::Estimator;
@@ -134,6 +134,7 @@ impl Fleet {
     pub(crate) fn note_offer(
         &mut self,
         id: MachineId,
+        refund: Span,
         is_merge: bool,
         now: LeaseTime,
         params: &Params,
@@ -144,6 +145,7 @@ impl Fleet {
         }
         let machine = self.machines.get_mut(&id).expect("the market has added the machine");
         (machine.used_at, machine.is_offered) = (now, true);
+        machine.record.lost_work = machine.record.lost_work - refund;
     }
 
     /// Changes the miss rate of a machine and of its owner alike.
@@ -172,11 +174,6 @@ impl Fleet {
     /// The capacity of the busy slots, and of the free ones.
     pub(crate) fn capacity(&self, params: &Params) -> [Ratio; 2] {
         self.index.totals.map(|(known, unknown)| known + unknown / self.prior_score(params))
-    }
-
-    /// How many slots are busy on machines of which nothing is known.
-    pub(crate) fn unknown_busy_slots(&self) -> u64 {
-        self.index.totals[0].1.thousandths() / 1_000
     }
 
     pub(crate) fn has_free_slot(&self) -> bool {

@@ -13,7 +13,7 @@ use crate::fleet::Fleet;
 use crate::timing::{Timing, kind};
 use crate::{MachineId, Network, Now, Params, Policy, Ratio};
 
-const LEAF: usize = 0;
+pub(crate) const LEAF: usize = 0;
 const MERGE: usize = 1;
 
 /// A read-only view of all that bears on one rollup's times.
@@ -49,11 +49,15 @@ impl Forecast<'_> {
         evidence.iter().find_map(Estimator::get).unwrap_or(Ratio::ONE)
     }
 
+    /// The pace of the machines that urgent jobs get.
+    pub(crate) fn best_pace(&self) -> Ratio {
+        self.fleet.best_pace.get().unwrap_or(Ratio::MAX).min(self.usual_pace())
+    }
+
     /// How long a fresh start takes for `declared` work, on the machines that get urgent jobs.
-    fn sprint(&self, declared: Span, kind: usize) -> Span {
+    pub(crate) fn sprint(&self, declared: Span, kind: usize) -> Span {
         let work = declared * self.rollup.timing.correction(kind, self.params);
-        let pace = self.fleet.best_pace.get().unwrap_or(Ratio::MAX).min(self.usual_pace());
-        self.expected(work, pace) * self.params.raced_time
+        self.expected(work, self.best_pace()) * self.params.raced_time
     }
 
     pub(crate) fn fresh_start(&self, batch: &Batch, position: Position) -> Span {
@@ -88,10 +92,10 @@ impl Forecast<'_> {
     }
 
     /// What a stall of a typical job costs: the time until it is noticed.
-    pub(crate) fn one_stall(&self, batch: &Batch) -> Span {
+    pub(crate) fn one_stall(&self, batch: &Batch, pace: Ratio) -> Span {
         let due = |declared: Span, kind| {
             let work = declared * self.rollup.timing.correction(kind, self.params);
-            self.due_at_pace(work, self.usual_pace(), Ratio::ONE)
+            self.due_at_pace(work, pace, Ratio::ONE)
         };
         let merge = if batch.depth() > 0 { due(batch.merge(), MERGE) } else { Span::ZERO };
         due(batch.mean_leaf, LEAF).max(merge)
@@ -128,18 +132,18 @@ impl Forecast<'_> {
     }
 
     /// The time to due by declared work, which is all there is before the first proof. The more
-    /// leases are out, the likelier that the fleet is slow, and not that all have stalled.
-    fn due_if_declared(&self, work: Span, leases: u64) -> Span {
+    /// leaves are out, the likelier that the fleet is slow, and not that all have stalled.
+    fn due_if_declared(&self, work: Span, leases: u16) -> Span {
         let patience = if self.network.policy == Policy::Race { leases.max(1).ilog2() } else { 0 };
         self.due_at_pace(work, Ratio::ONE, Ratio::ONE).scaled((1 + patience).min(8).into(), 1)
     }
 
     /// When the attempt is overdue, by all that has been measured up to now.
-    pub(crate) fn due_at(&self, work: Span, attempt: &Attempt) -> LeaseTime {
+    pub(crate) fn due_at(&self, batch: &Batch, work: Span, attempt: &Attempt) -> LeaseTime {
         let own = self.due_if_measured(work, attempt.machine);
         // A machine's first proof is the quickest of those that it had in hand.
         let prior = self.due_if_unmeasured(work).filter(|_| attempt.known != Known::Machine);
-        let declared = || self.due_if_declared(work, self.fleet.unknown_busy_slots());
+        let declared = || self.due_if_declared(work, batch.leaves() - batch.queued[0]);
         attempt.offered_at + own.max(prior).unwrap_or_else(declared)
     }
 
@@ -152,7 +156,7 @@ impl Forecast<'_> {
             None => {
                 let (declared, prior) =
                     (self.due_if_declared(work, 1), self.due_if_unmeasured(work));
-                let cold = || self.due_if_declared(work, self.fleet.unknown_busy_slots());
+                let cold = || self.due_if_declared(work, batch.leaves() - batch.queued[0]);
                 let base = declared.max(prior.unwrap_or_default());
                 (prior.map_or_else(cold, |_| base), base, params.first_expiry)
             }
@@ -176,11 +180,6 @@ impl Forecast<'_> {
         let [busy, free] = self.fleet.capacity(self.params);
         self.timing.miss_rate > self.params.choking_misses
             && free < busy * self.params.choking_misses
-    }
-
-    /// The batch's deadline on the lease clock, if there is no outage until then.
-    pub(crate) fn deadline(&self, batch: &Batch) -> LeaseTime {
-        self.now.lease + (batch.deadline - self.now.time)
     }
 
     /// How long from now until this `share` of the batch's window has passed.

@@ -65,6 +65,8 @@ pub struct Offer {
     pub machine: MachineId,
     /// Why this machine.
     pub purpose: Purpose,
+    /// Whether it should pay the premium: it is a race, or its machine has lost work in races.
+    pub has_premium: bool,
     /// From the offer until the lease binds its prover, even if another wins the job.
     pub to_due: Span,
     /// From the claim until expiry.
@@ -76,8 +78,6 @@ pub struct Offer {
 pub enum Purpose {
     /// The job has no lease to count on.
     Prove,
-    /// The same, and it has no slack either. It gets the best machine.
-    Urgent,
     /// The job has one, and cannot afford to see it fail. This lease will probably lose.
     Race,
     /// The machine has to be measured.

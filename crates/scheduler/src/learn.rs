@@ -26,7 +26,7 @@ impl Lesson {
         let (batch, position) = (&forecast.rollup.batches[&job.batch], job.position);
         let (work, taken) =
             (forecast.work(batch, position), forecast.now.lease - attempt.offered_at);
-        let due = || forecast.due_at(work, &attempt) - attempt.offered_at;
+        let due = || forecast.due_at(batch, work, &attempt) - attempt.offered_at;
         let is_held_back = attempt.state != State::Timely
             && attempt.known == Known::Machine
             && taken > due() * forecast.params.held_back;
@@ -92,7 +92,13 @@ impl Learner<'_> {
         if is_win {
             self.on_win(lesson);
         } else if self.hurry && miss.is_none() {
-            self.timing.count_work(Span::ZERO, self.wasted(lesson, ending), params);
+            let wasted = self.wasted(lesson, ending);
+            self.timing.count_work(Span::ZERO, wasted, params);
+            if ending == Ending::Outrun && state == State::Timely {
+                let lost = wasted * params.refund;
+                self.fleet
+                    .update(machine, params, |it| it.record.lost_work = it.record.lost_work + lost);
+            }
         }
     }
 

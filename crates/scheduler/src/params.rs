@@ -127,6 +127,8 @@ params! {
 
     /// A batch aims to finish one stall and this share of a path after it could.
     cushion: Ratio = Ratio::of(42, 1_000),
+    /// That stall is shortened by this share of the time by which the longest leaf exceeds the mean.
+    hidden_stall: Ratio = percent(35),
     /// A job may start this share of a path behind the target before the target follows it.
     trail: Ratio = percent(10),
     /// The first of two copies beats the mean, so a path counts as this share of its mean time.
@@ -143,8 +145,8 @@ params! {
     budget: Ratio = Ratio::of(49, 1_000),
     /// The share of a path by which an exhausted budget puts targets off.
     most_ease: Ratio = percent(60),
-    /// The share of a path that a target keeps before its deadline, whatever the budget.
-    deadline_margin: Ratio = percent(25),
+    /// A batch aims to finish within this share of its window, whatever the budget.
+    finish_by: Ratio = percent(85),
 
     /// A rollup lends its share while it can still finish within this share of its window.
     lend_until: Ratio = percent(40),
@@ -167,10 +169,16 @@ params! {
     thrift_margin: Ratio = percent(150),
     /// How many machines are drawn by lot for a job. Each failure of the job halves it.
     draws: usize = 32,
-    /// A machine drawn by lot may take this many times as long as the best.
-    slowest_draw: Ratio = percent(250),
+    /// A machine is no substitute for the best if it takes this many times as long.
+    far_slower: Ratio = percent(250),
     /// The reserve is this many slots for each that is likely to miss.
     reserve: Ratio = percent(100),
+    /// A merge with slack leaves the best machines to leaves. Its own may be this much slower than those.
+    slack_machine: Ratio = percent(125),
+    /// It must be able to take this many times as long, and still finish before the last call.
+    slack_margin: Ratio = percent(200),
+    /// Premiums pay a machine this multiple of the work that it loses in races. It also idles for them.
+    refund: Ratio = percent(250),
     /// A batch has one trial for this many leaves.
     leaves_per_trial: u64 = 8,
     /// A trial's job gets another machine after this share of its typical time to due.

@@ -58,9 +58,15 @@ impl Placement<'_> {
         let (untouched, position) = (Job::default(), place.position);
         let job = batch.jobs.get(&position).unwrap_or(&untouched);
         let work = forecast.work(batch, position);
+        // The target will move by as long as a leaf has waited for its first offer.
+        let start = if position.is_leaf() && job.offers == 0 { batch.origin } else { now.lease };
+        // The budget is left out. It is there to save races, and a slower machine saves none.
+        let time_left = race::last_call(forecast, batch, position, Ratio::ZERO) - start;
+        let has_time = |score| forecast.expected(work, score) < time_left;
         if job.offers == 0
             && batch.trials_left > 0
-            && position.level == batch.depth().min(1)
+            && (position.level == batch.depth().min(1)
+                || !position.is_leaf() && has_time(forecast.usual_pace() * params.slack_margin))
             && let Some(machine) = fleet.owed_a_trial(now.lease)
         {
             return Some(Decision::Offer(id, machine, Purpose::Trial));
@@ -73,12 +79,12 @@ impl Placement<'_> {
         };
         let by_lot = |draws| fleet.by_lot(params).take(draws).filter(|it| is_other_owner(it.1));
         let leaves_room = |score| self.leaves_room(id, work, score);
-        let mut slowest = score * params.slowest_draw;
+        let mut slowest = score * params.far_slower;
         if place.is_race {
             let useful = forecast.fresh_start(batch, position) * params.useful_copy;
             slowest = Ratio::of((useful - forecast.overhead()).0, work.0);
-            if score > slowest || !leaves_room(score) {
-                return Some(Decision::Defer(id));
+            if score > slowest {
+                return None;
             }
         } else if !forecast.rollup.terms.hurry || !leaves_room(score) {
             let merges = batch.merge().scaled((batch.depth() - position.level).into(), 1);
@@ -93,31 +99,34 @@ impl Placement<'_> {
         }
         // A few misses put a machine behind its equals. They are no reason to leave it idle.
         let pace =
-            fleet.get(best).record.pace.get().unwrap_or(score).max(score / params.slowest_draw);
+            fleet.get(best).record.pace.get().unwrap_or(score).max(score / params.far_slower);
         if !leaves_room(score)
             || !place.is_race && self.calendar.is_sooner(forecast, work, pace, rank)
         {
             return None;
         }
 
-        let spare =
-            fleet.after_reserve(score, forecast.timing.miss_rate, params).unwrap_or((score, best));
-        let has_slack = position.is_leaf() && job.offers == 0
-            || now.lease + forecast.expected(work, spare.0)
-                < race::planned_call(forecast, batch, position);
+        let spare = match fleet.get(best).score {
+            Some(_) => fleet.after_reserve(score, forecast.timing.miss_rate, params),
+            None => None,
+        };
+        let mut spare = spare.unwrap_or((score, best));
+        if job.offers == 0 && !position.is_leaf() {
+            let slowest = forecast.usual_pace() * params.slack_machine;
+            let fits = |it: &(Ratio, _)| {
+                it.0 >= spare.0 && it.0 <= slowest && has_time(it.0 * params.slack_margin)
+            };
+            spare = by_lot(params.draws / 4).find(fits).unwrap_or(spare);
+        }
         let machine = match job.offers {
-            0 if has_slack => spare.1,
+            0 if has_time(spare.0) => spare.1,
             0 | 1 => best,
             _ => {
                 let drawn = by_lot((params.draws >> job.failures().min(8)).max(2)).min();
                 drawn.filter(|drawn| drawn.0 <= slowest).map_or(best, |drawn| drawn.1)
             }
         };
-        let purpose = match (place.is_race, has_slack) {
-            (true, _) => Purpose::Race,
-            (false, true) => Purpose::Prove,
-            (false, false) => Purpose::Urgent,
-        };
+        let purpose = if place.is_race { Purpose::Race } else { Purpose::Prove };
         Some(Decision::Offer(id, machine, purpose))
     }
 
@@ -129,14 +138,14 @@ impl Placement<'_> {
         let fresh = fleet.best(params, |it| is_free(it) && !job.failed_by.contains(&it));
         let Some((score, _)) = fresh else { return fleet.best(params, is_free) };
         let other = fleet.best(params, is_other);
-        other.filter(|other| other.0 <= score * params.slowest_draw).or(fresh)
+        other.filter(|other| other.0 <= score * params.far_slower).or(fresh)
     }
 
     /// Machines far slower than the typical are of no use to a short window, so they keep no room.
     fn leaves_room(&self, job: JobId, work: Span, score: Ratio) -> bool {
         let Forecast { params, fleet, .. } = self.forecast;
-        let room = self.shares.room(job.batch.rollup, self.forecast.expected(work, score));
-        let is_slow = fleet.usual_pace.get().is_some_and(|pace| score > pace * params.slowest_draw);
+        let room = self.shares.room(job.batch.rollup, work);
+        let is_slow = fleet.usual_pace.get().is_some_and(|pace| score > pace * params.far_slower);
         room == Ratio::ZERO || is_slow || fleet.capacity(params)[1] >= room + Ratio::ONE / score
     }
 }

@@ -15,7 +15,8 @@ use crate::race::{self, Want};
 use crate::shares::{Burst, Demand, Shares};
 use crate::timing::Timing;
 use crate::{
-    BatchWork, Ending, LeaseEvent, MachineId, Network, Now, Offer, Params, Purpose, Ratio, quote,
+    BatchWork, Ending, LeaseEvent, MachineId, Network, Now, Offer, Params, Policy, Purpose, Ratio,
+    quote,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,9 +95,11 @@ impl Pool {
         let rollup = self.rollups.get_mut(&id.rollup).expect("a rollup is never removed");
         rollup.batches.insert(id, batch.into());
 
-        let (weight, demand) = (rollup.terms.weight, Demand::of(self.forecast(id.rollup)));
-        self.shares
-            .update(id.rollup, |it| (it.weight, it.burst, it.demand) = (weight, burst, demand));
+        let (terms, demand) = (rollup.terms, Demand::of(self.forecast(id.rollup)));
+        self.shares.update(id.rollup, |share| {
+            (share.weight, share.window) = (terms.weight, terms.window);
+            (share.burst, share.demand) = (burst, demand);
+        });
         self.change_queue(id, |batch| {
             (0..batch.leaves()).for_each(|index| batch.enqueue(Position::leaf(index), Some(false)));
         });
@@ -147,7 +150,7 @@ impl Pool {
         let next_look = |attempt: &Attempt| match attempt.known {
             // The first proofs may show at any moment that it is overdue.
             Known::Nobody => now + (now - attempt.offered_at).scaled(1, 16).max(self.network.tick),
-            Known::Others | Known::Machine => forecast.due_at(work, attempt),
+            Known::Others | Known::Machine => forecast.due_at(batch, work, attempt),
         };
         let looks = job.attempts.iter().filter(|it| it.state == State::Timely).map(next_look);
         let (is_race, wish) = match want {
@@ -179,7 +182,8 @@ impl Pool {
         let work = forecast.work(batch, job.position);
         let attempts = batch.jobs[&job.position].attempts.iter();
         let timely = attempts.filter(|attempt| attempt.state == State::Timely);
-        let overdue = timely.filter(|attempt| forecast.due_at(work, attempt) <= self.now.lease);
+        let overdue =
+            timely.filter(|attempt| forecast.due_at(batch, work, attempt) <= self.now.lease);
         for attempt in Vec::from_iter(overdue.map(|attempt| attempt.number)) {
             self.advance(LeaseId { job, attempt }, State::Overdue, true);
         }
@@ -246,7 +250,10 @@ impl Pool {
         let forecast = self.forecast(job.batch.rollup);
         let batch = &forecast.rollup.batches[&job.batch];
         let [to_due, to_expiry] = forecast.limits(batch, job.position, machine);
-        Offer { job, machine, purpose, to_due, to_expiry }
+        let is_owed = self.fleet.get(machine).record.lost_work >= premium(batch, job.position);
+        let has_premium = purpose == Purpose::Race
+            || is_owed && forecast.rollup.terms.hurry && self.network.policy == Policy::Race;
+        Offer { job, machine, purpose, has_premium, to_due, to_expiry }
     }
 
     pub(crate) fn lease_started(&mut self, offer: &Offer, number: u32, offered_at: LeaseTime) {
@@ -275,10 +282,12 @@ impl Pool {
             is_silent: false,
         };
 
+        let is_refund = offer.has_premium && purpose != Purpose::Race;
+        let refund = if is_refund { premium(batch, id.position) } else { Span::ZERO };
         (self.offers, self.live_leases) = (self.offers + 1, self.live_leases + 1);
         self.calendar.set(&attempt, true);
         self.shares.take_slot(id.batch.rollup, Ratio::ONE / score);
-        self.fleet.note_offer(machine, !id.position.is_leaf(), self.now.lease, &params);
+        self.fleet.note_offer(machine, refund, !id.position.is_leaf(), self.now.lease, &params);
         let batch = self.batch_mut(id.batch);
         batch.trials_left -= u64::from(purpose == Purpose::Trial);
         if purpose != Purpose::Race {
@@ -369,4 +378,9 @@ impl Pool {
         }
         assert!(self.alarms == alarms && self.calendar == calendar);
     }
+}
+
+/// The market's premium is half of a job's reward, so it pays for half of its work.
+fn premium(batch: &Batch, position: Position) -> Span {
+    batch.declared(position).scaled(1, 2).max(Span(1))
 }

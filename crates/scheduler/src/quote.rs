@@ -72,7 +72,8 @@ fn capacity_for<'a>(
 /// What is left once every leaf has started. Until a batch has been measured, one stall is assumed.
 fn time_in_flight(forecast: Forecast<'_>, batch: &Batch) -> Span {
     let Some(level) = batch.lowest_unproved() else { return Span::ZERO };
-    let (slowdown, stall) = (forecast.rollup.timing.slowdown, forecast.one_stall(batch));
+    let (slowdown, stall) =
+        (forecast.rollup.timing.slowdown, forecast.one_stall(batch, forecast.usual_pace()));
     let factor = slowdown.get().map(|it| (it + slowdown.deviation) * forecast.params.quote_margin);
     let slowed = |path| factor.map_or(path + stall, |factor| path * factor);
     let (whole, rest) = (slowed(forecast.path_from(batch, 0)), forecast.path_from(batch, level));

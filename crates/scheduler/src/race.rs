@@ -14,7 +14,7 @@
 use coppice_proof::{LeaseTime, Position};
 
 use crate::batch::{Attempt, Batch, Job, Known, State};
-use crate::forecast::Forecast;
+use crate::forecast::{Forecast, LEAF};
 use crate::{Policy, Purpose, Ratio};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +39,7 @@ pub(crate) fn want(forecast: Forecast<'_>, batch: &Batch, position: Position, jo
     let work = forecast.work(batch, position);
     let trusted_until = |attempt: &Attempt| match attempt.purpose {
         _ if attempt.is_silent || attempt.state != State::Timely => LeaseTime(0),
-        Purpose::Prove | Purpose::Urgent | Purpose::Race => LeaseTime(u64::MAX),
+        Purpose::Prove | Purpose::Race => LeaseTime(u64::MAX),
         Purpose::Trial => {
             let due = forecast.due_at_pace(work, forecast.usual_pace(), Ratio::ONE);
             attempt.offered_at + due * params.trial_patience
@@ -50,9 +50,14 @@ pub(crate) fn want(forecast: Forecast<'_>, batch: &Batch, position: Position, jo
 
     // A new fleet's first proofs are its quickest, so its first targets are too early.
     let first_wave = trusted().filter(|attempt| attempt.known == Known::Nobody);
-    let last_call = first_wave
-        .map(|attempt| forecast.due_at(work, attempt))
-        .fold(target(forecast, batch).before(forecast.to_root(batch, position)), LeaseTime::max);
+    let patience = forecast.sprint(batch.mean_leaf, LEAF) * params.far_slower;
+    let wave_ends = |attempt: &Attempt| {
+        forecast
+            .due_at(batch, work.min(batch.mean_leaf), attempt)
+            .min(attempt.offered_at + patience)
+    };
+    let last_call = last_call(forecast, batch, position, forecast.timing.ease(params));
+    let last_call = first_wave.map(wave_ends).fold(last_call, LeaseTime::max);
     if now < last_call {
         return Want::Nothing(Some(last_call.min(trust_ends)));
     }
@@ -70,30 +75,34 @@ pub(crate) fn want(forecast: Forecast<'_>, batch: &Batch, position: Position, jo
     }
 }
 
-/// The soonest that a batch aims for, whatever its deadline. So a short window buys no more racing
-/// than hurry does.
-pub(crate) fn soonest_target(forecast: Forecast<'_>, batch: &Batch) -> LeaseTime {
-    let path = forecast.path_from(batch, 0);
-    batch.origin + path + forecast.one_stall(batch) + path * forecast.params.cushion
-}
-
-/// The job's last call if the budget does not put the target off. That is there to save races,
-/// and a slower machine saves none.
-pub(crate) fn planned_call(forecast: Forecast<'_>, batch: &Batch, position: Position) -> LeaseTime {
-    let aim = if forecast.rollup.terms.hurry { soonest_target } else { target };
-    aim(forecast, batch).before(forecast.to_root(batch, position))
-}
-
-pub(crate) fn target(forecast: Forecast<'_>, batch: &Batch) -> LeaseTime {
+/// When the batch would finish after one stall at this `pace`, and `ease`, a share of a path, later.
+fn with_one_stall(forecast: Forecast<'_>, batch: &Batch, pace: Ratio, ease: Ratio) -> LeaseTime {
     let (params, path) = (forecast.params, forecast.path_from(batch, 0));
-    let soonest = soonest_target(forecast, batch);
-    let eased = soonest + path * forecast.timing.ease(params);
-    let latest = forecast.deadline(batch).before(path * params.deadline_margin).max(soonest);
-    match forecast.rollup.terms.hurry {
-        _ if batch.deadline < forecast.now.time => eased,
-        true => eased.min(latest),
-        false => latest,
+    // The longest leaves are raced from the start, and their time hides the others' stalls.
+    let excess = forecast.sprint(batch.longest_leaf, LEAF) - forecast.sprint(batch.mean_leaf, LEAF);
+    let stall = forecast.one_stall(batch, pace) - excess * params.hidden_stall;
+    batch.origin + path + stall + (path - excess) * (params.cushion + ease)
+}
+
+/// The batch's target, where the budget puts it off by `ease`.
+pub(crate) fn target(forecast: Forecast<'_>, batch: &Batch, ease: Ratio) -> LeaseTime {
+    let hurried = with_one_stall(forecast, batch, forecast.usual_pace(), ease);
+    if batch.deadline < forecast.now.time {
+        return hurried;
     }
+    // However short a window is, it buys no target that the best machines could not meet.
+    let safe = forecast.now.lease + forecast.time_until(batch, forecast.params.finish_by);
+    let latest = safe.max(with_one_stall(forecast, batch, forecast.best_pace(), Ratio::ZERO));
+    if forecast.rollup.terms.hurry { hurried.min(latest) } else { latest }
+}
+
+pub(crate) fn last_call(
+    forecast: Forecast<'_>,
+    batch: &Batch,
+    position: Position,
+    ease: Ratio,
+) -> LeaseTime {
+    target(forecast, batch, ease).before(forecast.to_root(batch, position))
 }
 
 /// The batch's origin, once the job has started with no other lease to count on.
@@ -108,7 +117,10 @@ pub(crate) fn origin_after_start(
     // A wait in the queue moves the target in full. A mishap first uses up the room for one.
     let planned = match position.is_leaf() && is_first_offer {
         true => batch.origin + path,
-        false => soonest_target(forecast, batch) + path * forecast.params.trail,
+        false => {
+            with_one_stall(forecast, batch, forecast.usual_pace(), Ratio::ZERO)
+                + path * forecast.params.trail
+        }
     };
     batch.origin + (root_at - planned)
 }

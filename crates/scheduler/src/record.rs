@@ -2,7 +2,7 @@
 //!
 //! Only the market's own clock goes into a record. Nothing that a prover says of itself does.
 
-use coppice_proof::LeaseTime;
+use coppice_proof::{LeaseTime, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::estimator::Estimator;
@@ -18,6 +18,8 @@ pub(crate) struct Record {
     /// The leases that have gone overdue or been declined since its last proof. Like a circuit
     /// breaker, this stops a hoarder at once, and is reset when a machine is back from an outage.
     pub streak: u16,
+    /// The work that it has lost in races, less what premiums have paid back.
+    pub lost_work: Span,
     /// For how many more proofs its silence is ignored.
     pub false_alarm: u8,
 }

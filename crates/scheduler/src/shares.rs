@@ -6,8 +6,9 @@
 //! bound for list scheduling: `work / (time - critical path)`.
 //!
 //! A rollup whose need is below its share could start later and still be in time, so it *lends*: it
-//! claims nothing. One that needs more than its share borrows. Once every lender needs its share
-//! back, they are equals, so no window takes another rollup's share.
+//! claims nothing. One that needs more than its share borrows, up to the shares of the rollups with
+//! longer windows. A lender that needs its share back is the borrower's equal, and holds less, so it
+//! gets that share. A rollup that is already late borrows nothing.
 //!
 //! A job keeps its slot until it is done, so turns alone cannot protect a short window from long
 //! jobs. Those leave *room*: what the rollups that cannot outwait them use, and some headroom.
@@ -27,8 +28,8 @@ pub(crate) struct Shares {
     active: BTreeMap<RollupName, Share>,
     /// Those with a job waiting, in the order of their turns.
     turns: BTreeSet<(Turn, RollupName)>,
-    /// For jobs longer than each time: the capacity to leave idle, without headroom and with it.
-    room: Vec<(Span, [Ratio; 2])>,
+    /// For jobs of more than each work: the capacity to leave idle, by how well their rollup can wait.
+    room: Vec<(Span, [Ratio; 3])>,
     offers: u64,
     pub refreshed_at: LeaseTime,
 }
@@ -36,6 +37,7 @@ pub(crate) struct Shares {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Share {
     pub weight: u64,
+    pub window: Span,
     pub is_waiting: bool,
     /// The capacity of the slots that its leases hold, and the moving average of that.
     pub held: Ratio,
@@ -43,6 +45,8 @@ pub(crate) struct Share {
     pub demand: Demand,
     /// The capacity that is its due while every active rollup wants more.
     pub fair: Ratio,
+    /// That, and the shares of all rollups with longer windows: the most that it may borrow.
+    entitled: Ratio,
     pub burst: Burst,
     last_offer: u64,
 }
@@ -62,7 +66,7 @@ pub(crate) struct Demand {
 pub(crate) struct Burst {
     at: LeaseTime,
     need: Ratio,
-    /// The longest job that it can outwait.
+    /// The most work in a job that it can outwait.
     tolerance: Span,
 }
 
@@ -75,21 +79,24 @@ impl Share {
         self.is_waiting && self.demand.needs[0] > self.fair
     }
 
+    /// How many of its needs are met, the most urgent first.
+    fn patience(&self) -> usize {
+        let most = if self.demand.is_late { self.fair } else { self.entitled };
+        let is_met = |need: &&Ratio| **need <= self.fair || self.held >= most.min(**need);
+        self.demand.needs.iter().take_while(is_met).count()
+    }
+
     fn turn(&self) -> Option<Turn> {
-        let is_short_of = |need: Ratio| match self.demand.is_late {
-            true => self.held < self.fair,
-            false => need > self.fair && self.held < need,
-        };
-        let patience = self.demand.needs.iter().take_while(|&&need| !is_short_of(need)).count();
         let load = self.held / Ratio::of(self.weight, 1);
-        self.is_waiting.then_some((patience, load, self.last_offer))
+        self.is_waiting.then(|| (self.patience(), load, self.last_offer))
     }
 }
 
 /// The capacity that gets `work`, which ends with this batch, done by `share` of its window.
 fn need(forecast: Forecast<'_>, batch: &Batch, work: Span, share: Ratio) -> Ratio {
     let path = forecast.path_from(batch, batch.lowest_unproved().unwrap_or_default());
-    let time = forecast.time_until(batch, share) - path - forecast.one_stall(batch);
+    let time =
+        forecast.time_until(batch, share) - path - forecast.one_stall(batch, forecast.usual_pace());
     if time == Span::ZERO { Ratio::MAX } else { Ratio::of(work.0, time.0) }
 }
 
@@ -114,11 +121,10 @@ impl Burst {
     pub(crate) fn of(forecast: Forecast<'_>, batch: &Batch) -> Burst {
         let params = forecast.params;
         let slack = forecast.time_until(batch, params.urgent_from) - forecast.path_from(batch, 0);
-        let own = forecast.path_from(batch, 0) - forecast.path_from(batch, batch.depth().min(1));
-        let own = own.max(forecast.one_stall(batch));
+        let own = batch.longest_leaf.max(batch.merge());
         let all_leaves = Ratio::of(batch.leaves().into(), 1) / forecast.usual_pace();
         let need = need(forecast, batch, forecast.work_left(batch), params.urgent_from);
-        let tolerance = slack.scaled(1, 2).max(own * params.long_job);
+        let tolerance = (slack.scaled(1, 2) / forecast.usual_pace()).max(own * params.long_job);
         Burst { at: forecast.now.lease, need: need.min(all_leaves), tolerance }
     }
 }
@@ -164,11 +170,20 @@ impl Shares {
     ) {
         let elapsed = now - std::mem::replace(&mut self.refreshed_at, now);
         let gain = Ratio::of(elapsed.0, params.usage_memory.0).min(Ratio::ONE);
-        let weights = self.active.values().map(|share| share.weight).fold(0, u64::saturating_add);
+        // For each window, the weight of the rollups with longer ones.
+        let (mut longer, mut all) = (BTreeMap::new(), 0_u64);
+        for share in self.active.values() {
+            let weight: &mut u64 = longer.entry(share.window).or_default();
+            *weight = weight.saturating_add(share.weight);
+        }
+        for weight in longer.values_mut().rev() {
+            (*weight, all) = (all, all.saturating_add(*weight));
+        }
         for (name, demand) in demands {
             self.update(name, |share| {
-                let fair = capacity * Ratio::of(share.weight, weights.max(share.weight));
-                (share.demand, share.fair) = (demand, fair);
+                let part = |weight| capacity * Ratio::of(weight, all);
+                (share.demand, share.fair) = (demand, part(share.weight));
+                share.entitled = share.fair + part(longer[&share.window]);
                 share.usage.approach(share.held, gain);
             });
         }
@@ -179,29 +194,23 @@ impl Shares {
 
         let mut shares = Vec::from_iter(self.active.values());
         shares.sort_by_key(|share| share.burst.tolerance);
-        let [mut held, mut usage, mut bursts] = [Ratio::ZERO; 3];
+        let [mut held, mut usage, mut bursts, mut used, mut wanted] = [Ratio::ZERO; 5];
         let room = shares.into_iter().map(|share| {
             (held, usage) = (held + share.held, usage + share.usage);
             bursts = (bursts + share.burst.need).min(capacity * params.most_headroom);
-            (share.burst.tolerance, [usage - held, usage + bursts - held])
+            // Against a rollup that cannot wait, nobody keeps more than its share.
+            used = used + share.usage.min(share.fair);
+            wanted = wanted + (share.usage + share.burst.need).min(share.fair);
+            let all = usage + bursts;
+            (share.burst.tolerance, [used, wanted.min(all), all].map(|room| room - held))
         });
         self.room = room.collect();
     }
 
-    /// The capacity that must stay idle after the rollup starts a job of this `length`.
-    pub(crate) fn room(&self, name: RollupName, length: Span) -> Ratio {
-        let shorter = self.room.partition_point(|&(tolerance, _)| tolerance < length);
-        let Some(&(_, [used, with_headroom])) = self.room[..shorter].last() else {
-            return Ratio::ZERO;
-        };
-        let Share { held, fair, demand: Demand { needs: [need, soft], is_late, .. }, .. } =
-            self.get(name);
-        if held < soft.min(fair) {
-            Ratio::ZERO
-        } else if held < need && !is_late {
-            used
-        } else {
-            with_headroom
-        }
+    /// The capacity that must stay idle after the rollup starts a job of this `work`.
+    pub(crate) fn room(&self, name: RollupName, work: Span) -> Ratio {
+        let shorter = self.room.partition_point(|&(tolerance, _)| tolerance < work);
+        let patience = || self.get(name).patience();
+        self.room[..shorter].last().map_or(Ratio::ZERO, |(_, room)| room[patience()])
     }
 }

@@ -6,10 +6,10 @@
 
 use bytes::Bytes;
 use coppice_proof::{Address, JobId};
-use coppice_scheduler::{Ending, LeaseEvent, Offer, Purpose};
+use coppice_scheduler::{Ending, LeaseEvent, Offer};
 
 use super::{Lease, Phase};
-use crate::{Amount, Event, LeaseId, LeaseOutcome, LeaseTime, Market, Policy, Span};
+use crate::{Amount, Event, LeaseId, LeaseOutcome, LeaseTime, Market, Span};
 
 /// How many of a job's lapsed offers are kept for a late claim.
 const MAX_LAPSED: usize = 4;
@@ -55,10 +55,7 @@ impl Market {
         let batch = self.rollups.batch_mut(job.batch);
         self.checkers.book(batch.profile.system, now);
         let (work, machine) = (batch.manifest.work(job.position), offer.machine.index);
-        let premium = match offer.purpose {
-            Purpose::Urgent | Purpose::Race if rules.policy == Policy::Race => rules.premium(work),
-            _ => Amount::ZERO,
-        };
+        let premium = if offer.has_premium { rules.premium(work) } else { Amount::ZERO };
         let for_bytes = Span::seconds(batch.bytes_to_move(job.position) / BYTES_PER_SECOND);
         let time_allowed = offer.to_expiry.max(rules.least_time_allowed()) + for_bytes;
         let id = LeaseId { job, attempt: batch.contest_mut(job.position).next_attempt };
