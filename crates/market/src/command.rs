@@ -4,7 +4,8 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, BatchId, Depth, Digest, Epoch, MachineName, Profile, RollupName, Sequence, State, SystemName,
+    Address, BatchId, Depth, Digest, Epoch, MachineName, Profile, RollupName, Sequence, State,
+    SystemName,
 };
 use serde::{Deserialize, Serialize};
 

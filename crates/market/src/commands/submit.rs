@@ -1,8 +1,6 @@
 //! An operator submits a sealed batch.
 
-use coppice_proof::{
-    Address, Depth, Position, Profile, RollupName, StandInSettings, State, Work,
-};
+use coppice_proof::{Address, Depth, Position, Profile, RollupName, StandInSettings, State, Work};
 
 use crate::batch::Batch;
 use crate::rollup::Rollup;
