@@ -21,6 +21,7 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [The market forgets settled work, and history answers for it](market-memory.md) · `bf91061`
 - [What a command costs the market](market-cost.md) · `f86bbd8`
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
+- [A quote is a queue model, and a measured slowdown](quotes.md)
 
 ## Proofs, clients and the command line
 

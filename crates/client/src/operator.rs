@@ -119,11 +119,19 @@ impl Operator {
     /// would be refused. [`Quote::is_at_risk`] says whether they would miss the window. None of them
     /// is sent. To have a backend find their work, use [`crate::Client::quote_transactions`].
     pub async fn quote(&self, transactions: &Transactions) -> Result<Quote, Error> {
-        let client = self.signer.client();
-        let query = QuoteQuery::new(self.registration.name, transactions.bytes().len() as u64);
-        client
-            .quote_transactions(query, client.genesis().await?.systems(), None, transactions)
-            .await
+        self.quote_with(BatchOptions::default(), transactions).await
+    }
+
+    /// Does as [`Operator::quote`], with these options.
+    pub async fn quote_with(
+        &self,
+        BatchOptions { rewind, depth }: BatchOptions,
+        transactions: &Transactions,
+    ) -> Result<Quote, Error> {
+        let (client, bytes) = (self.signer.client(), transactions.bytes().len() as u64);
+        let query = QuoteQuery { depth, ..QuoteQuery::new(self.registration.name, bytes) };
+        let (systems, start) = (client.genesis().await?.systems(), rewind.map(|it| it.state));
+        client.quote_transactions(query, systems, start, transactions).await
     }
 
     /// Gives up the batch numbered `from` and every batch after it. The next batch takes that number.

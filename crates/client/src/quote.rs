@@ -23,9 +23,8 @@ impl Client {
         transactions: &Transactions,
     ) -> Result<Quote, Error> {
         let (rollup, transactions) = (self.rollup(query.rollup).await?, transactions.clone());
-        let mut profile = rollup.registration.profile;
-        let depth = query.depth.unwrap_or(profile.depth);
-        profile.depth = depth;
+        let depth = query.depth.unwrap_or(rollup.registration.profile.depth);
+        let profile = rollup.registration.profile.with_depth(depth);
         let describe = tokio::task::spawn_blocking(move || {
             let system = systems.get(profile.system)?;
             system.wait_until_started();

@@ -2,4 +2,4 @@
 
 /// `cargo xtask layout` raises it when a stored type has changed, and notes their fingerprint here.
 /// For any other change to what is on disk, raise it by hand.
-pub(crate) const LAYOUT: u32 = 17; // 91648f25d47db5aa
+pub(crate) const LAYOUT: u32 = 18; // 08890a2a20b3641d

@@ -4,7 +4,7 @@ use coppice_proof::{BatchId, Depth, Manifest, Position, RollupName, StandInSetti
 use serde::{Deserialize, Serialize};
 
 use crate::batch::timed_work;
-use crate::commands::seal_time;
+use crate::commands::{profile_of_batch, seal_time};
 use crate::rollup::Rollup;
 use crate::{Amount, BatchFees, Market, Refusal, Space, Span, Timestamp};
 
@@ -119,10 +119,7 @@ impl Market {
     /// The terms that a rollup's next batch would get. It fails only if the query names no such batch.
     pub fn quote(&self, query: &QuoteQuery) -> Result<Quote, Refusal> {
         let (rules, rollup) = (&self.rules, self.rollups.find(query.rollup)?);
-        let mut profile = rollup.registration.profile.clone();
-        let most = profile.depth.get().into();
-        profile.depth = query.depth.unwrap_or(profile.depth);
-        Refusal::check_range("the depth", profile.depth.get().into(), 0, most)?;
+        let profile = profile_of_batch(&rollup.registration.profile, query.depth)?;
         let work = work_of(query, rollup, profile.depth)?;
 
         let BatchFees { fee, handling_fee } = rules.fees(&profile, work, query.data_bytes);

@@ -3,6 +3,7 @@
 use coppice_proof::{JobId, LeaseTime, Position, Span};
 
 use crate::batch::{Attempt, Known, State};
+use crate::estimator::Estimator;
 use crate::fleet::Fleet;
 use crate::forecast::Forecast;
 use crate::record::Miss;
@@ -99,6 +100,19 @@ impl Learner<'_> {
                 self.fleet
                     .update(machine, params, |it| it.record.lost_work = it.record.lost_work + lost);
             }
+        }
+    }
+
+    /// A batch took `slowdown` times its critical path. An outage at most doubles the sample.
+    pub(crate) fn on_root(&mut self, slowdown: Ratio) {
+        let (own, all) =
+            (&mut self.rollup.slowdown, &mut self.timing.slowdown[usize::from(self.hurry)]);
+        if own.get().is_none() {
+            *own = Estimator { weight: all.weight.min(Ratio::of(2, 1)), ..*all };
+        }
+        for estimator in [own, all] {
+            let most = estimator.mean.max(Ratio::ONE).times(2);
+            estimator.add(slowdown.min(most), Ratio::ONE, self.params.batch_memory);
         }
     }
 

@@ -16,7 +16,6 @@ use crate::shares::{Burst, Demand, Shares};
 use crate::timing::Timing;
 use crate::{
     BatchWork, Ending, LeaseEvent, MachineId, Network, Now, Offer, Params, Policy, Purpose, Ratio,
-    quote,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -348,8 +347,9 @@ impl Pool {
         let forecast = self.forecast(id.job.batch.rollup);
         let batch = &forecast.rollup.batches[&id.job.batch];
         if is_win && id.job.position.level == batch.depth() {
-            let (sample, memory) = (quote::slowdown(forecast, batch), self.params.batch_memory);
-            self.learner(id.job).rollup.slowdown.add(sample, Ratio::ONE, memory);
+            let taken = self.now.lease - batch.started;
+            let slowdown = Ratio::of(taken.0, forecast.path_from(batch, 0).0);
+            self.learner(id.job).on_root(slowdown);
         }
         self.learner(id.job).on_end(&lesson, ending, is_win);
     }

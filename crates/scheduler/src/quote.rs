@@ -33,18 +33,18 @@ pub(crate) fn time_to_final(
 
     let ahead = earlier().fold(Span::ZERO, |sum, it| sum + forecast.work_left(it));
     let leaf = batch.mean_leaf * rollup.timing.correction(0, params);
-    let (wave, held) = (leaf * forecast.usual_pace(), shares.get(id.rollup).held);
-    let work = ahead - wave * held + leaf.scaled(batch.queued[0].into(), 1);
+    let (wave, share) = (leaf * forecast.usual_pace(), shares.get(id.rollup));
+    let work = ahead - wave * share.held + leaf.scaled(batch.queued[0].into(), 1);
     let time = |work: Span, rate: Ratio| in_flight + (work - wave * free.min(rate)) / rate;
     let others = || shares.iter().filter(|it| it.0 != id.rollup).map(|it| it.1);
     let rate_beside = |is_rival| capacity_for(rollup.terms.weight, capacity, others(), is_rival);
 
     // It takes equal turns, or borrows while that saves its window, or lends while it has slack.
     let in_turn = time(work, rate_beside(|_| true));
-    let first = time(work, rate_beside(Share::is_urgent));
+    let first = time(work, rate_beside(Share::is_urgent).min(share.entitled));
     let borrowing = first.max(forecast.time_until(batch, params.lend_until)).min(in_turn);
     let own = if first <= forecast.time_until(batch, Ratio::ONE) { borrowing } else { in_turn };
-    let urgent = others().filter(|it| it.is_urgent());
+    let urgent = others().filter(|it| it.is_urgent() && it.window < rollup.terms.window);
     let lent = urgent.fold(Span::ZERO, |sum, it| sum + it.demand.work);
     let lending = time(work + lent, capacity).min(forecast.time_until(batch, params.urgent_from));
     Some(own.max(lending).max(oldest))
@@ -69,20 +69,19 @@ fn capacity_for<'a>(
     (left * Ratio::of(weight, rivals)).max(capacity * Ratio::of(weight, all))
 }
 
-/// What is left once every leaf has started. Until a batch has been measured, one stall is assumed.
+/// What is left once every leaf has started. Until a batch is measured, a large tree has one stall.
 fn time_in_flight(forecast: Forecast<'_>, batch: &Batch) -> Span {
     let Some(level) = batch.lowest_unproved() else { return Span::ZERO };
-    let (slowdown, stall) =
-        (forecast.rollup.timing.slowdown, forecast.one_stall(batch, forecast.usual_pace()));
+    let own = forecast.rollup.timing.slowdown;
+    let stall = forecast.one_stall(batch, forecast.usual_pace());
+    let all = forecast.timing.slowdown[usize::from(forecast.rollup.terms.hurry)];
+    let slowdown = if own.get().is_some() { own } else { all };
     let factor = slowdown.get().map(|it| (it + slowdown.deviation) * forecast.params.quote_margin);
-    let slowed = |path| factor.map_or(path + stall, |factor| path * factor);
+    let expects_stall =
+        forecast.timing.miss_rate.times(2 * u64::from(batch.leaves())) >= Ratio::ONE;
+    let guess = |path| path / forecast.params.raced_time + stall.scaled(expects_stall.into(), 1);
+    let slowed = |path| factor.map_or(guess(path), |factor| path * factor);
     let (whole, rest) = (slowed(forecast.path_from(batch, 0)), forecast.path_from(batch, level));
     let elapsed = if batch.queued[0] > 0 { Span::ZERO } else { forecast.now.lease - batch.started };
     (whole - elapsed).min(slowed(rest) + stall).max(rest.scaled(1, 2))
-}
-
-/// The slowdown of a batch whose root has just been proved. An outage at most doubles the sample.
-pub(crate) fn slowdown(forecast: Forecast<'_>, batch: &Batch) -> Ratio {
-    let taken = Ratio::of((forecast.now.lease - batch.started).0, forecast.path_from(batch, 0).0);
-    taken.min(forecast.rollup.timing.slowdown.mean.max(Ratio::ONE).times(2))
 }

@@ -46,7 +46,7 @@ pub(crate) struct Share {
     /// The capacity that is its due while every active rollup wants more.
     pub fair: Ratio,
     /// That, and the shares of all rollups with longer windows: the most that it may borrow.
-    entitled: Ratio,
+    pub entitled: Ratio,
     pub burst: Burst,
     last_offer: u64,
 }

@@ -15,6 +15,8 @@ pub(crate) struct Timing {
     pub claim_delay: Estimator,
     /// The share of leases that let their job down.
     pub miss_rate: Ratio,
+    /// The slowdown of all thrifty batches, and of all hurried ones. A new rollup starts from it.
+    pub slowdown: [Estimator; 2],
     /// The racing budget, a token bucket of work. It holds the allowance that is not spent yet, or
     /// the waste beyond the allowance. Either is at most `open_work`, the delay of its feedback.
     savings: Span,
@@ -45,6 +47,7 @@ impl Timing {
             noise: Estimator { mean: Ratio::ONE, deviation, weight },
             claim_delay: Estimator::default(),
             miss_rate: params.budget,
+            slowdown: Default::default(),
             savings: Span::ZERO,
             debt: Span::ZERO,
             open_work: Span::ZERO,

@@ -184,6 +184,9 @@ fn a_dry_run_quotes_a_batch_and_a_submission_warns_of_a_window_that_is_too_short
     let (before, quote) = (operator.json(balance), operator.json(dry_run));
     assert!(quote["estimate"].is_null() && quote["refusal"].is_null(), "{quote}");
     assert_eq!(operator.json(balance), before);
+    for (tree, least_cost) in [("--depth 0", 600_000), ("--depth 0 --work-per-leaf 3s", 3_000)] {
+        assert_eq!(operator.json(&format!("{dry_run} {tree}"))["least_cost"], least_cost);
+    }
     operator.fails(&format!("{dry_run} --sequence 1 > quote.json"), REFUSED, "sequence_gap");
 
     let admission = operator.json("coppice batch submit one.txt 2> warning.txt");

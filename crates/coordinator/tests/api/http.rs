@@ -162,6 +162,9 @@ async fn a_batch_can_be_followed_to_its_proof_in_json() -> Result<()> {
     assert_eq!(inputs, json!({ "leaf": "0x000000066a736f6e2032000000066a736f6e2033" }));
     assert_eq!(ok(&scene, "/v1/rollups?after=kestrel").await, json!({ "rollups": [] }));
     assert_eq!(ok(&scene, "/v1/rollups/%6bestrel").await["next_sequence"], "1");
+    let quote = ok(&scene, "/v1/rollups/kestrel/quote?data_bytes=0&depth=0&leaf_work=3000").await;
+    assert_eq!((&quote["least_cost"], &quote["fee"]), (&json!("3000"), &json!("4500")));
+    assert_eq!(quote["refusal"]["code"], "empty_batch");
     assert_eq!(ok(&scene, "/v1/network").await["id"], scene.cluster.genesis().id().to_string());
     assert_eq!(ok(&scene, "/v1").await["/v1/market"], "GetMarket");
     for path in ["/v1/node", "/v1/market", "/v1/membership", "/v1/membership?local=true"] {

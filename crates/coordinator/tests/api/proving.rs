@@ -18,7 +18,9 @@ async fn an_operator_gets_proofs_in_order_that_cover_its_own_transactions() -> R
     let mut scene = Scene::start().await?;
     let large = Transactions::new((0..40_000).map(|number| format!("{number:150}")))?;
     let small = transactions("second");
-    scene.operator.submit(&large).await?;
+    let quote = scene.operator.quote(&large).await?;
+    let admission = scene.operator.submit(&large).await?;
+    assert_eq!((quote.fee, quote.handling_fee), (admission.fee, admission.handling_fee));
     scene.operator.submit(&small).await?;
 
     let operator = Operator::register(scene.owner.clone(), kestrel()).await?;

@@ -31,16 +31,10 @@ impl Transcript {
 
     fn submit(&mut self, sealed: u64, number: u64, answer: Result<Admission, String>) {
         let at = Duration::from_secs(sealed);
-        let (batch, data) = (batch(number), Digest::ZERO);
-        let submitted = Submitted {
-            batch,
-            sealed: at,
-            sent: at,
-            quoted: None,
-            data,
-            is_poisoned: false,
-            answer,
-        };
+        let (batch, data, quoted) =
+            (batch(number), Digest::ZERO, Some(Duration::from_millis(17_500)));
+        let submitted =
+            Submitted { batch, sealed: at, sent: at, quoted, data, is_poisoned: false, answer };
         self.at(sealed as f64, Fact::Submitted(Box::new(submitted)));
     }
 
@@ -119,6 +113,7 @@ fn refusals_count_against_the_worst_rollup_only() {
         "accepted": 2, "finalized": 2, "late": 1, "refused": 2, "on_time": 0.5,
         "seal_to_final_s": { "p50": 20.0, "p99": 700.0, "max": 700.0 },
         "abandoned": 0, "seal_to_abandoned_s": { "p50": 0.0, "p99": 0.0, "max": 0.0 },
+        "quotes": { "batches": 2, "kept": 0.5, "quoted_over_true": 0.025 },
     });
     assert_eq!(json["rollups"]["tern"], service);
     assert!(service.as_object().unwrap().iter().all(|(key, value)| json[key] == *value));

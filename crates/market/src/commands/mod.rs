@@ -17,4 +17,4 @@ mod reading;
 mod ready;
 mod submit;
 
-pub(crate) use submit::seal_time;
+pub(crate) use submit::{profile_of_batch, seal_time};

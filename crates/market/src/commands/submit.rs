@@ -172,7 +172,10 @@ impl Market {
     }
 }
 
-fn profile_of_batch(registered: &Profile, depth: Option<Depth>) -> Result<Profile, Refusal> {
+pub(crate) fn profile_of_batch(
+    registered: &Profile,
+    depth: Option<Depth>,
+) -> Result<Profile, Refusal> {
     let depth = depth.unwrap_or(registered.depth);
     if depth > registered.depth {
         let most = registered.depth.get().into();

@@ -215,6 +215,7 @@ async fn dry_run(
     };
     let query = QuoteQuery {
         sealed_at: arguments.sealed_at.map(timestamp),
+        depth: arguments.depth,
         ..QuoteQuery::new(rollup, transactions.bytes().len() as u64)
     };
     let (name, backends) = ((arguments.sequence, arguments.epoch), &arguments.backends);
