@@ -17,7 +17,7 @@ use crate::{MachineId, Params, Ratio, Slots};
 pub(crate) struct Machine {
     pub slots: Slots,
     pub record: Record,
-    /// When it was last offered a job, or when it joined.
+    /// When it was last offered a job, or when it is owed its first.
     pub used_at: LeaseTime,
     pub is_offered: bool,
     /// The rest is its place in the indexes. It has no score while nothing is known of it.
@@ -30,8 +30,7 @@ pub(crate) struct Machine {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fleet {
     machines: BTreeMap<MachineId, Machine>,
-    /// Each prover's misses over all its machines. None of them counts as more reliable.
-    owners: BTreeMap<u32, MissRate>,
+    owners: BTreeMap<u32, Owner>,
     index: Index,
     /// The paces of first proofs, and how often first leases miss: the prior for a new machine.
     pub first_pace: Estimator,
@@ -41,6 +40,14 @@ pub(crate) struct Fleet {
     /// The mean pace of the best idle machine when a merge is offered.
     pub best_pace: Estimator,
     pub random: Random,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Owner {
+    /// Over all its machines. None of them counts as more reliable.
+    misses: MissRate,
+    /// When its next new machine is owed a trial.
+    next_trial: LeaseTime,
 }
 
 /// The machines that have a free slot, and the totals over all.
@@ -92,10 +99,11 @@ impl Fleet {
     }
 
     pub(crate) fn owner_miss_rate(&self, id: MachineId) -> Ratio {
-        self.owners.get(&id.prover).map_or(Ratio::ZERO, |misses| misses.rate)
+        self.owners.get(&id.prover).map_or(Ratio::ZERO, |owner| owner.misses.rate)
     }
 
-    /// Starts a machine afresh. It takes on its owner's worst record, so a new name sheds no miss.
+    /// Starts a machine afresh. It takes on its owner's worst record and latest turn for a trial, so a
+    /// new name sheds no miss and buys no trial.
     pub(crate) fn enroll(&mut self, id: MachineId, now: LeaseTime, params: &Params) {
         let records = || self.machines_of(id.prover).map(|(_, machine)| machine.record);
         let record = Record {
@@ -103,7 +111,12 @@ impl Fleet {
             false_alarm: records().map(|record| record.false_alarm).max().unwrap_or_default(),
             ..Record::default()
         };
-        self.update(id, params, |it| *it = Machine { record, used_at: now, ..Machine::default() });
+        let in_use = self.machines_of(id.prover).map(|it| it.1).filter(|it| it.is_offered);
+        let turn = in_use.max_by_key(|it| it.used_at).map_or(now, |latest| latest.trial_at.max(now));
+        let owner = self.owners.entry(id.prover).or_default();
+        let used_at = turn.max(owner.next_trial);
+        owner.next_trial = used_at + params.first_trial_interval;
+        self.update(id, params, |it| *it = Machine { record, used_at, ..Machine::default() });
     }
 
     /// Changes a machine, and brings its place in the indexes up to date.
@@ -150,7 +163,7 @@ impl Fleet {
 
     /// Changes the miss rate of a machine and of its owner alike.
     pub(crate) fn rate(&mut self, id: MachineId, params: &Params, change: impl Fn(&mut MissRate)) {
-        let owner = self.owners.entry(id.prover).or_default();
+        let owner = &mut self.owners.entry(id.prover).or_default().misses;
         let before = penalty(owner.rate, params);
         change(owner);
         let is_news = penalty(owner.rate, params) != before;
@@ -161,10 +174,12 @@ impl Fleet {
         }
     }
 
-    /// The score of a machine of which nothing is known. It loses a tie with a measured one.
+    /// The score of a machine of which nothing is known. It loses a tie with a measured one,
+    /// and beats one that has failed its first lease.
     pub(crate) fn prior_score(&self, params: &Params) -> Ratio {
         let pace = self.first_pace.get().unwrap_or(Ratio::ONE);
-        pace * (Ratio::ONE + params.initial_deviation) * penalty(self.first_misses, params)
+        let penalty = penalty(self.first_misses, params).min(params.far_slower);
+        pace * (Ratio::ONE + params.initial_deviation) * penalty
     }
 
     pub(crate) fn score(&self, id: MachineId, params: &Params) -> Ratio {

@@ -69,7 +69,7 @@ impl Forecast<'_> {
     }
 
     /// From a fresh start of the job until the root is proved.
-    pub(crate) fn to_root(&self, batch: &Batch, position: Position) -> Span {
+    pub(crate) fn way_to_root(&self, batch: &Batch, position: Position) -> Span {
         self.fresh_start(batch, position) + self.merges_above(batch, position.level)
     }
 
@@ -136,6 +136,13 @@ impl Forecast<'_> {
     fn due_if_declared(&self, work: Span, leases: u16) -> Span {
         let patience = if self.network.policy == Policy::Race { leases.max(1).ilog2() } else { 0 };
         self.due_at_pace(work, Ratio::ONE, Ratio::ONE).scaled((1 + patience).min(8).into(), 1)
+    }
+
+    /// For how long a job counts on a machine that is on trial.
+    pub(crate) fn trial_time(&self, work: Span, score: Ratio) -> Span {
+        let is_poor = score > self.usual_pace() * self.params.slack_machine;
+        let due = self.due_at_pace(work, self.usual_pace(), Ratio::ONE);
+        due * if is_poor { self.params.trial_patience } else { Ratio::ONE }
     }
 
     /// When the attempt is overdue, by all that has been measured up to now.

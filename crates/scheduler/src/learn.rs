@@ -57,7 +57,7 @@ impl Learner<'_> {
         self.note_first_lease(lesson, true);
         self.fleet.update(lesson.attempt.machine, self.params, |machine| {
             machine.record.streak = machine.record.streak.saturating_add(1);
-            machine.record.unfinished_pace = machine.record.unfinished_pace.max(guess);
+            machine.record.unfinished_pace = machine.record.unfinished_pace.times(2).max(guess);
         });
     }
 
@@ -87,7 +87,8 @@ impl Learner<'_> {
             }
             _ => {}
         }
-        if matches!(ending, Ending::Proved | Ending::Expired | Ending::Forged) {
+        let is_judged = matches!(ending, Ending::Proved | Ending::Expired | Ending::Forged);
+        if is_judged && lesson.attempt.known == Known::Machine {
             self.timing.lease_ended(miss.is_some(), params);
         }
         if is_win {
@@ -186,7 +187,7 @@ impl Learner<'_> {
 
     fn note_first_lease(&mut self, lesson: &Lesson, missed: bool) {
         if lesson.attempt.known != Known::Machine {
-            let gain = Ratio::of(4, self.params.fleet_memory);
+            let gain = Ratio::of(1, self.params.machine_memory);
             self.fleet.first_misses.approach(Ratio::of(missed.into(), 1), gain);
         }
     }

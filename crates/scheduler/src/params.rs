@@ -128,13 +128,13 @@ params! {
     /// A batch aims to finish one stall and this share of a path after it could.
     cushion: Ratio = Ratio::of(42, 1_000),
     /// That stall is shortened by this share of the time by which the longest leaf exceeds the mean.
-    hidden_stall: Ratio = percent(35),
+    hidden_stall: Ratio = percent(30),
     /// A job may start this share of a path behind the target before the target follows it.
     trail: Ratio = percent(10),
     /// The first of two copies beats the mean, so a path counts as this share of its mean time.
     raced_time: Ratio = percent(97),
-    /// This share of a path after its last call, a job gets one more copy.
-    well_past: Ratio = percent(5),
+    /// This share of one stall after its last call, a job gets one more copy.
+    well_past: Ratio = percent(16),
     /// After its last call a job gets copies until the chance that all miss is below this.
     negligible: Ratio = Ratio::of(2, 1_000),
     /// The most copies for that reason, and the most that repeated failure adds.
@@ -178,15 +178,17 @@ params! {
     /// It must be able to take this many times as long, and still finish before the last call.
     slack_margin: Ratio = percent(200),
     /// Premiums pay a machine this multiple of the work that it loses in races. It also idles for them.
-    refund: Ratio = percent(250),
+    refund: Ratio = percent(300),
     /// A batch has one trial for this many leaves.
     leaves_per_trial: u64 = 8,
-    /// A trial's job gets another machine after this share of its typical time to due.
-    trial_patience: Ratio = percent(100),
+    /// The job of a machine on trial with a poor score gets another after this share of the usual time to due.
+    trial_patience: Ratio = percent(75),
     /// An idle machine is owed a trial after this, times the fourth power of its relative score.
     trial_interval: Span = Span::seconds(120),
     /// The same for a machine whose latest leases all failed, which may have been one outage.
     outage_trial_interval: Span = Span::seconds(10),
+    /// The time between the first trials of one prover's machines, so that names buy no trials.
+    first_trial_interval: Span = Span::seconds(30),
     /// The most that the relative score multiplies either by.
     most_trial_backoff: Ratio = percent(3_000),
     /// How many entries of an index one decision reads. It bounds the cost of a command.
@@ -227,7 +229,11 @@ impl Params {
     /// The same, with its own durations divided by `factor`.
     pub fn sped_up(mut self, factor: u32) -> Params {
         let shares = [&mut self.share_interval, &mut self.usage_memory, &mut self.room_memory];
-        let trials = [&mut self.trial_interval, &mut self.outage_trial_interval];
+        let trials = [
+            &mut self.trial_interval,
+            &mut self.outage_trial_interval,
+            &mut self.first_trial_interval,
+        ];
         for span in shares.into_iter().chain(trials) {
             *span = span.scaled(1, factor.into());
         }

@@ -123,7 +123,12 @@ impl Placement<'_> {
             0 | 1 => best,
             _ => {
                 let drawn = by_lot((params.draws >> job.failures().min(8)).max(2)).min();
-                drawn.filter(|drawn| drawn.0 <= slowest).map_or(best, |drawn| drawn.1)
+                drawn
+                    .filter(|drawn| {
+                        drawn.0 <= slowest
+                            || job.failures() > 1 && drawn.0 <= score * params.far_slower
+                    })
+                    .map_or(best, |drawn| drawn.1)
             }
         };
         let purpose = if place.is_race { Purpose::Race } else { Purpose::Prove };

@@ -248,7 +248,12 @@ impl Pool {
     pub(crate) fn terms(&self, job: JobId, machine: MachineId, purpose: Purpose) -> Offer {
         let forecast = self.forecast(job.batch.rollup);
         let batch = &forecast.rollup.batches[&job.batch];
-        let [to_due, to_expiry] = forecast.limits(batch, job.position, machine);
+        let [mut to_due, to_expiry] = forecast.limits(batch, job.position, machine);
+        if purpose == Purpose::Trial {
+            // A trial runs to its end, even if it is outrun, or it would measure nothing.
+            let (work, score) = (forecast.work(batch, job.position), self.fleet.score(machine, &self.params));
+            to_due = to_due.min(forecast.trial_time(work, score));
+        }
         let is_owed = self.fleet.get(machine).record.lost_work >= premium(batch, job.position);
         let has_premium = purpose == Purpose::Race
             || is_owed && forecast.rollup.terms.hurry && self.network.policy == Policy::Race;

@@ -40,10 +40,7 @@ pub(crate) fn want(forecast: Forecast<'_>, batch: &Batch, position: Position, jo
     let trusted_until = |attempt: &Attempt| match attempt.purpose {
         _ if attempt.is_silent || attempt.state != State::Timely => LeaseTime(0),
         Purpose::Prove | Purpose::Race => LeaseTime(u64::MAX),
-        Purpose::Trial => {
-            let due = forecast.due_at_pace(work, forecast.usual_pace(), Ratio::ONE);
-            attempt.offered_at + due * params.trial_patience
-        }
+        Purpose::Trial => attempt.offered_at + forecast.trial_time(work, attempt.score),
     };
     let trusted = || job.live().filter(|attempt| now < trusted_until(attempt));
     let Some(trust_ends) = trusted().map(trusted_until).max() else { return Want::Machine };
@@ -64,7 +61,7 @@ pub(crate) fn want(forecast: Forecast<'_>, batch: &Batch, position: Position, jo
 
     let all_miss = |copies| (0..copies).fold(Ratio::ONE, |all, _| all * forecast.timing.miss_rate);
     let safe = (1..params.most_copies).find(|&copies| all_miss(copies) <= params.negligible);
-    let well_past = last_call + forecast.path_from(batch, 0) * params.well_past;
+    let well_past = last_call + forecast.one_stall(batch, forecast.best_pace()) * params.well_past;
     let more = job.failures().saturating_sub(1).min(params.most_copies);
     let wanted = safe.unwrap_or(params.most_copies) + more.max((now >= well_past).into());
     let useful_until = now + forecast.fresh_start(batch, position) * params.useful_copy;
@@ -80,8 +77,8 @@ fn with_one_stall(forecast: Forecast<'_>, batch: &Batch, pace: Ratio, ease: Rati
     let (params, path) = (forecast.params, forecast.path_from(batch, 0));
     // The longest leaves are raced from the start, and their time hides the others' stalls.
     let excess = forecast.sprint(batch.longest_leaf, LEAF) - forecast.sprint(batch.mean_leaf, LEAF);
-    let stall = forecast.one_stall(batch, pace) - excess * params.hidden_stall;
-    batch.origin + path + stall + (path - excess) * (params.cushion + ease)
+    let slack = forecast.one_stall(batch, pace) + (path - excess) * (params.cushion + ease);
+    batch.origin + path + (slack - excess * params.hidden_stall)
 }
 
 /// The batch's target, where the budget puts it off by `ease`.
@@ -102,7 +99,7 @@ pub(crate) fn last_call(
     position: Position,
     ease: Ratio,
 ) -> LeaseTime {
-    target(forecast, batch, ease).before(forecast.to_root(batch, position))
+    target(forecast, batch, ease).before(forecast.way_to_root(batch, position))
 }
 
 /// The batch's origin, once the job has started with no other lease to count on.
@@ -112,7 +109,7 @@ pub(crate) fn origin_after_start(
     position: Position,
     is_first_offer: bool,
 ) -> LeaseTime {
-    let root_at = forecast.now.lease + forecast.to_root(batch, position);
+    let root_at = forecast.now.lease + forecast.way_to_root(batch, position);
     let path = forecast.path_from(batch, 0);
     // A wait in the queue moves the target in full. A mishap first uses up the room for one.
     let planned = match position.is_leaf() && is_first_offer {
