@@ -80,6 +80,8 @@ pub(crate) struct Job {
     /// Whether it is proved or abandoned.
     pub is_over: bool,
     pub not_before: LeaseTime,
+    /// Whether it has stood aside since its latest offer.
+    pub was_deferred: bool,
     pub alarm: Option<LeaseTime>,
 }
 

@@ -13,6 +13,9 @@ use crate::estimator::Estimator;
 use crate::record::{MissRate, Record, penalty};
 use crate::{MachineId, Params, Ratio, Slots};
 
+/// A machine, with its score.
+pub(crate) type Scored = (Ratio, MachineId);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Machine {
     pub slots: Slots,
@@ -112,7 +115,8 @@ impl Fleet {
             ..Record::default()
         };
         let in_use = self.machines_of(id.prover).map(|it| it.1).filter(|it| it.is_offered);
-        let turn = in_use.max_by_key(|it| it.used_at).map_or(now, |latest| latest.trial_at.max(now));
+        let turn =
+            in_use.max_by_key(|it| it.used_at).map_or(now, |latest| latest.trial_at.max(now));
         let owner = self.owners.entry(id.prover).or_default();
         let used_at = turn.max(owner.next_trial);
         owner.next_trial = used_at + params.first_trial_interval;
@@ -200,7 +204,7 @@ impl Fleet {
         &self,
         params: &Params,
         accepts: impl Fn(MachineId) -> bool,
-    ) -> Option<(Ratio, MachineId)> {
+    ) -> Option<Scored> {
         let known = self.index.by_score.iter().map(|&(score, _, id, _)| (score, id));
         let unknown = self.index.unknown.iter().map(|entry| (self.prior_score(params), entry.3));
         let known = known.take(params.search_limit).find(|&(_, id)| accepts(id));
@@ -215,7 +219,7 @@ impl Fleet {
         best: Ratio,
         share: Ratio,
         params: &Params,
-    ) -> Option<(Ratio, MachineId)> {
+    ) -> Option<Scored> {
         let mut left = Ratio::of(self.index.slots, 1) * share * params.reserve;
         let near = self.index.by_score.iter().take_while(|it| it.0 <= best * params.useful_copy);
         let reached = near.take(params.search_limit).take_while(|it| {
@@ -227,7 +231,7 @@ impl Fleet {
     }
 
     /// The idle machines, in a random order.
-    pub(crate) fn by_lot(&self, params: &Params) -> impl Iterator<Item = (Ratio, MachineId)> {
+    pub(crate) fn by_lot(&self, params: &Params) -> impl Iterator<Item = Scored> {
         let start = ({ self.random }.draw(), MachineId::default());
         let round = self.index.by_ticket.range(start..).chain(self.index.by_ticket.range(..start));
         round.map(|&(_, id)| (self.score(id, params), id))

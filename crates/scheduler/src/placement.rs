@@ -8,149 +8,182 @@
 //! |---|---|
 //! | a batch's first few merges, which have the most slack | one that is owed a trial |
 //! | a thrifty batch's job | any that has time for it, by lot |
-//! | a job that has slack | the best outside the *reserve*, which is one slot for each likely miss |
+//! | a merge with time to spare | one of about the usual pace, by lot |
+//! | any other job with slack | the best outside the *reserve*, one slot for each likely miss |
 //! | a job's third offer, and later ones | the best of a few by lot, so that no owner holds every copy |
 
 use coppice_proof::{JobId, Span};
 
 use crate::batch::{Batch, Job, Place};
 use crate::calendar::Calendar;
+use crate::fleet::Scored;
 use crate::forecast::Forecast;
 use crate::shares::Shares;
 use crate::{MachineId, Purpose, Ratio, race};
 
 pub(crate) enum Decision {
     Offer(JobId, MachineId, Purpose),
-    /// No idle machine is of use to this job. It should not hold up those behind it.
+    /// No idle machine may take this job. It should not hold up those behind it.
     Defer(JobId),
 }
 
-/// One rollup's view of the machines.
-pub(crate) struct Placement<'a> {
-    pub forecast: Forecast<'a>,
-    pub shares: &'a Shares,
-    pub calendar: &'a Calendar,
+/// The first of a rollup's jobs that should start now, with `ahead` jobs in front of them.
+pub(crate) fn decide(
+    forecast: Forecast<'_>,
+    shares: &Shares,
+    calendar: &Calendar,
+    mut ahead: u64,
+) -> Option<Decision> {
+    let untouched = Job::default();
+    for id in forecast.rollup.waiting.iter().take(forecast.params.search_limit) {
+        let batch = &*forecast.rollup.batches[id];
+        let decide = |Place { position, is_race, .. }, rank| {
+            let (id, job) = (id.job(position), batch.jobs.get(&position).unwrap_or(&untouched));
+            let work = forecast.work(batch, position);
+            // The target will move by as long as a leaf has waited for its first offer.
+            let is_first = position.is_leaf() && job.offers == 0;
+            let start = if is_first { batch.origin } else { forecast.now.lease };
+            // The budget is left out. It is there to save races, and a slower machine saves none.
+            let slack = race::last_call(forecast, batch, position, Ratio::ZERO) - start;
+            let room = shares.room(id.batch.rollup, work);
+            Candidate { forecast, batch, id, job, is_race, work, slack, room }
+                .decide(calendar, rank)
+        };
+        let first = *batch.queue.first().expect("a waiting batch has a job in its queue");
+        let decision =
+            decide(first, ahead + u64::from(batch.queued[usize::from(first.position.level)]));
+        ahead += batch.queue.len() as u64;
+        let last = batch.queue.iter().rev().find(|place| !place.is_race).filter(|&&it| it != first);
+        if let Some(decision) = decision.or_else(|| decide(*last?, ahead)) {
+            return Some(decision);
+        }
+    }
+    None
 }
 
-impl Placement<'_> {
-    /// The first of the rollup's jobs that should start now, with `ahead` jobs in front of them.
-    pub(crate) fn decide(&self, mut ahead: u64) -> Option<Decision> {
-        let Forecast { rollup, params, .. } = self.forecast;
-        for &id in rollup.waiting.iter().take(params.search_limit) {
-            let batch = &rollup.batches[&id];
-            let first = *batch.queue.first().expect("a waiting batch has a job in its queue");
-            let peers = u64::from(batch.queued[usize::from(first.position.level)]);
-            let decision = self.place(id.job(first.position), batch, first, ahead + peers);
-            ahead += batch.queue.len() as u64;
-            let last = batch.queue.iter().rev().find(|place| !place.is_race);
-            let last = last.filter(|&&last| last != first);
-            let by_last = || self.place(id.job(last?.position), batch, *last?, ahead);
-            if let Some(decision) = decision.or_else(by_last) {
-                return Some(decision);
-            }
-        }
-        None
-    }
+/// A waiting job.
+struct Candidate<'a> {
+    forecast: Forecast<'a>,
+    batch: &'a Batch,
+    id: JobId,
+    job: &'a Job,
+    is_race: bool,
+    work: Span,
+    /// The time until its last call.
+    slack: Span,
+    /// The capacity that it has to leave idle.
+    room: Ratio,
+}
 
-    /// What to do with a job that would be number `rank` in line for a faster machine.
-    fn place(&self, id: JobId, batch: &Batch, place: Place, rank: u64) -> Option<Decision> {
-        let forecast @ Forecast { params, fleet, now, .. } = self.forecast;
-        let (untouched, position) = (Job::default(), place.position);
-        let job = batch.jobs.get(&position).unwrap_or(&untouched);
-        let work = forecast.work(batch, position);
-        // The target will move by as long as a leaf has waited for its first offer.
-        let start = if position.is_leaf() && job.offers == 0 { batch.origin } else { now.lease };
-        // The budget is left out. It is there to save races, and a slower machine saves none.
-        let time_left = race::last_call(forecast, batch, position, Ratio::ZERO) - start;
-        let has_time = |score| forecast.expected(work, score) < time_left;
-        if job.offers == 0
-            && batch.trials_left > 0
-            && (position.level == batch.depth().min(1)
-                || !position.is_leaf() && has_time(forecast.usual_pace() * params.slack_margin))
-            && let Some(machine) = fleet.owed_a_trial(now.lease)
-        {
-            return Some(Decision::Offer(id, machine, Purpose::Trial));
+impl Candidate<'_> {
+    /// What to do with it, if it is number `rank` in line for a faster machine.
+    fn decide(&self, calendar: &Calendar, rank: u64) -> Option<Decision> {
+        let forecast @ Forecast { params, fleet, .. } = self.forecast;
+        let purpose = if self.is_race { Purpose::Race } else { Purpose::Prove };
+        let offer = |(_, machine): Scored| Decision::Offer(self.id, machine, purpose);
+        if let Some(machine) = self.trial() {
+            return Some(Decision::Offer(self.id, machine, Purpose::Trial));
         }
-
-        let involved = || job.holders().chain(job.failed_by.iter().copied());
-        let is_other_owner = |it: MachineId| involved().all(|other| other.prover != it.prover);
-        let Some((score, best)) = self.best(job, is_other_owner) else {
-            return Some(Decision::Defer(id));
+        let Some(best @ (score, machine)) = self.best() else {
+            return Some(Decision::Defer(self.id));
         };
-        let by_lot = |draws| fleet.by_lot(params).take(draws).filter(|it| is_other_owner(it.1));
-        let leaves_room = |score| self.leaves_room(id, work, score);
-        let mut slowest = score * params.far_slower;
-        if place.is_race {
-            let useful = forecast.fresh_start(batch, position) * params.useful_copy;
-            slowest = Ratio::of((useful - forecast.overhead()).0, work.0);
-            if score > slowest {
-                return None;
-            }
-        } else if !forecast.rollup.terms.hurry || !leaves_room(score) {
-            let merges = batch.merge().scaled((batch.depth() - position.level).into(), 1);
-            let (needed, time) = (
-                (work + merges) * params.thrift_margin,
-                forecast.time_until(batch, params.lend_until),
-            );
-            let fits = |&(score, _): &_| needed * score <= time && leaves_room(score);
-            if let Some((_, machine)) = by_lot(params.draws).find(fits) {
-                return Some(Decision::Offer(id, machine, Purpose::Prove));
-            }
+        let is_patient = !forecast.rollup.terms.hurry || !self.leaves_room(score);
+        if is_patient
+            && !self.is_race
+            && let Some(any) = self.any_with_time()
+        {
+            return Some(offer(any));
         }
         // A few misses put a machine behind its equals. They are no reason to leave it idle.
         let pace =
-            fleet.get(best).record.pace.get().unwrap_or(score).max(score / params.far_slower);
-        if !leaves_room(score)
-            || !place.is_race && self.calendar.is_sooner(forecast, work, pace, rank)
-        {
-            return None;
-        }
+            fleet.get(machine).record.pace.get().unwrap_or(score).max(score / params.far_slower);
+        let should_wait = match self.is_race {
+            true => !self.is_useful(score),
+            false => calendar.is_sooner(forecast, self.work, pace, rank),
+        };
+        (!should_wait && self.leaves_room(score)).then(|| match self.job.offers {
+            0 => offer(self.spare(best).unwrap_or(best)),
+            1 => offer(best),
+            _ => offer(self.best_by_lot(score).unwrap_or(best)),
+        })
+    }
 
-        let spare = match fleet.get(best).score {
-            Some(_) => fleet.after_reserve(score, forecast.timing.miss_rate, params),
-            None => None,
-        };
-        let mut spare = spare.unwrap_or((score, best));
-        if job.offers == 0 && !position.is_leaf() {
-            let slowest = forecast.usual_pace() * params.slack_machine;
-            let fits = |it: &(Ratio, _)| {
-                it.0 >= spare.0 && it.0 <= slowest && has_time(it.0 * params.slack_margin)
-            };
-            spare = by_lot(params.draws / 4).find(fits).unwrap_or(spare);
-        }
-        let machine = match job.offers {
-            0 if has_time(spare.0) => spare.1,
-            0 | 1 => best,
-            _ => {
-                let drawn = by_lot((params.draws >> job.failures().min(8)).max(2)).min();
-                drawn
-                    .filter(|drawn| {
-                        drawn.0 <= slowest
-                            || job.failures() > 1 && drawn.0 <= score * params.far_slower
-                    })
-                    .map_or(best, |drawn| drawn.1)
-            }
-        };
-        let purpose = if place.is_race { Purpose::Race } else { Purpose::Prove };
-        Some(Decision::Offer(id, machine, purpose))
+    fn has_slack_on(&self, score: Ratio) -> bool {
+        self.forecast.expected(self.work, score) < self.slack
+    }
+
+    fn is_useful(&self, score: Ratio) -> bool {
+        let fresh = self.forecast.fresh_start(self.batch, self.id.position);
+        self.forecast.expected(self.work, score) <= fresh * self.forecast.params.useful_copy
+    }
+
+    /// Machines far slower than the usual are of no use to a short window, so they keep no room.
+    fn leaves_room(&self, score: Ratio) -> bool {
+        let Forecast { params, fleet, .. } = self.forecast;
+        self.room == Ratio::ZERO
+            || fleet.usual_pace.get().is_some_and(|pace| score > pace * params.far_slower)
+            || fleet.capacity(params)[1] >= self.room + Ratio::ONE / score
+    }
+
+    fn is_other_owner(&self, machine: MachineId) -> bool {
+        let mut involved = self.job.holders().chain(self.job.failed_by.iter().copied());
+        involved.all(|other| other.prover != machine.prover)
+    }
+
+    fn by_lot(&self, draws: usize) -> impl Iterator<Item = Scored> {
+        let drawn = self.forecast.fleet.by_lot(self.forecast.params).take(draws);
+        drawn.filter(|&(_, machine)| self.is_other_owner(machine))
+    }
+
+    fn trial(&self) -> Option<MachineId> {
+        let (forecast, level) = (self.forecast, self.id.position.level);
+        let lowest = self.batch.depth().min(1);
+        let margin = if level == lowest { Ratio::ONE } else { forecast.params.slack_margin };
+        let is_fit = self.job.offers == 0 && self.batch.trials_left > 0 && level >= lowest;
+        let is_fit = is_fit && self.has_slack_on(forecast.usual_pace() * margin);
+        forecast.fleet.owed_a_trial(forecast.now.lease).filter(|_| is_fit)
     }
 
     /// The best machine of another owner, unless one of the same owner is far better. A machine that
-    /// has failed the job is the last resort.
-    fn best(&self, job: &Job, is_other: impl Fn(MachineId) -> bool) -> Option<(Ratio, MachineId)> {
-        let Forecast { params, fleet, .. } = self.forecast;
+    /// has failed the job is the last resort, once other jobs have had a turn at it.
+    fn best(&self) -> Option<Scored> {
+        let (Forecast { params, fleet, .. }, job) = (self.forecast, self.job);
         let is_free = |machine| job.holders().all(|holder| holder != machine);
         let fresh = fleet.best(params, |it| is_free(it) && !job.failed_by.contains(&it));
-        let Some((score, _)) = fresh else { return fleet.best(params, is_free) };
-        let other = fleet.best(params, is_other);
+        let Some((score, machine)) = fresh else {
+            return fleet.best(params, is_free).filter(|_| job.was_deferred);
+        };
+        let other = || fleet.best(params, |it| self.is_other_owner(it));
+        let other = if self.is_other_owner(machine) { None } else { other() };
         other.filter(|other| other.0 <= score * params.far_slower).or(fresh)
     }
 
-    /// Machines far slower than the typical are of no use to a short window, so they keep no room.
-    fn leaves_room(&self, job: JobId, work: Span, score: Ratio) -> bool {
-        let Forecast { params, fleet, .. } = self.forecast;
-        let room = self.shares.room(job.batch.rollup, work);
-        let is_slow = fleet.usual_pace.get().is_some_and(|pace| score > pace * params.far_slower);
-        room == Ratio::ZERO || is_slow || fleet.capacity(params)[1] >= room + Ratio::ONE / score
+    /// A machine on which the rest of the job's path fits well inside the time to lend.
+    fn any_with_time(&self) -> Option<Scored> {
+        let (params, levels) = (self.forecast.params, self.batch.depth() - self.id.position.level);
+        let path = (self.work + self.batch.merge().scaled(levels.into(), 1)) * params.thrift_margin;
+        let time = self.forecast.time_until(self.batch, params.lend_until);
+        self.by_lot(params.draws)
+            .find(|&(score, _)| path * score <= time && self.leaves_room(score))
+    }
+
+    /// A machine other than the `best` that does not use up the job's slack.
+    fn spare(&self, (best, machine): Scored) -> Option<Scored> {
+        let forecast @ Forecast { params, fleet, timing, .. } = self.forecast;
+        fleet.get(machine).score?;
+        let first = fleet.after_reserve(best, timing.miss_rate, params).unwrap_or((best, machine));
+        let scores = first.0..=forecast.usual_pace() * params.slack_machine;
+        let fits =
+            |it: &Scored| scores.contains(&it.0) && self.has_slack_on(it.0 * params.slack_margin);
+        let draws = if self.id.position.is_leaf() { 0 } else { params.draws / 4 };
+        self.by_lot(draws).find(fits).or(Some(first).filter(|it| self.has_slack_on(it.0)))
+    }
+
+    /// The more a job has failed, the fewer are drawn: whoever sabotages it has a fine record.
+    fn best_by_lot(&self, best: Ratio) -> Option<Scored> {
+        let (params, failures) = (self.forecast.params, self.job.failures());
+        let (score, machine) = self.by_lot((params.draws >> failures.min(8)).max(2)).min()?;
+        let is_useful = !self.is_race || failures > 1 || self.is_useful(score);
+        (is_useful && score <= best * params.far_slower).then_some((score, machine))
     }
 }

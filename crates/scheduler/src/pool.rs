@@ -10,7 +10,7 @@ use crate::calendar::Calendar;
 use crate::fleet::Fleet;
 use crate::forecast::Forecast;
 use crate::learn::{Learner, Lesson};
-use crate::placement::{Decision, Placement};
+use crate::placement::{self, Decision};
 use crate::race::{self, Want};
 use crate::shares::{Burst, Demand, Shares};
 use crate::timing::Timing;
@@ -225,7 +225,7 @@ impl Pool {
             let (Pool { shares, calendar, .. }, mut ahead) = (&*self, 0);
             let decision = shares.in_turn().take(self.params.search_limit).find_map(|name| {
                 let forecast = self.forecast(name);
-                let decision = Placement { forecast, shares, calendar }.decide(ahead);
+                let decision = placement::decide(forecast, shares, calendar, ahead);
                 ahead += forecast.rollup.waiting_jobs;
                 decision
             });
@@ -237,7 +237,8 @@ impl Pool {
                     return Some(self.terms(job, machine, purpose));
                 }
                 Decision::Defer(job) => {
-                    self.job_mut(job).not_before = self.now.lease + self.network.tick;
+                    let (until, deferred) = (self.now.lease + self.network.tick, self.job_mut(job));
+                    (deferred.not_before, deferred.was_deferred) = (until, true);
                     self.review(job);
                 }
             }
@@ -251,7 +252,8 @@ impl Pool {
         let [mut to_due, to_expiry] = forecast.limits(batch, job.position, machine);
         if purpose == Purpose::Trial {
             // A trial runs to its end, even if it is outrun, or it would measure nothing.
-            let (work, score) = (forecast.work(batch, job.position), self.fleet.score(machine, &self.params));
+            let (work, score) =
+                (forecast.work(batch, job.position), self.fleet.score(machine, &self.params));
             to_due = to_due.min(forecast.trial_time(work, score));
         }
         let is_owed = self.fleet.get(machine).record.lost_work >= premium(batch, job.position);
@@ -301,7 +303,7 @@ impl Pool {
             batch.started = origin;
         }
         let job = batch.jobs.entry(id.position).or_default();
-        job.offers += 1;
+        (job.offers, job.was_deferred) = (job.offers + 1, false);
         job.attempts.reserve_exact(1);
         job.attempts.push(attempt);
         self.review(id);

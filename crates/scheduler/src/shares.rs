@@ -57,7 +57,6 @@ pub(crate) struct Demand {
     /// The capacity that finishes each by [`Params::urgent_from`], and by [`Params::lend_until`].
     pub needs: [Ratio; 2],
     pub work: Span,
-    is_open: bool,
     is_late: bool,
 }
 
@@ -111,7 +110,6 @@ impl Demand {
                 *most = need(forecast, batch, work, share).max(*most);
             }
             demand.is_late |= batch.deadline < forecast.now.time;
-            demand.is_open = true;
         }
         Demand { work, ..demand }
     }
@@ -188,7 +186,8 @@ impl Shares {
             });
         }
         self.active.retain(|_, share| {
-            let is_busy = share.demand.is_open || share.is_waiting || share.held > Ratio::ZERO;
+            let is_busy =
+                share.demand.work > Span::ZERO || share.is_waiting || share.held > Ratio::ZERO;
             is_busy || now < share.burst.at + params.room_memory
         });
 

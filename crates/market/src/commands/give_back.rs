@@ -48,6 +48,7 @@ impl Market {
         }
         let now = self.clock.lease_time();
         let lease = self.lease_mut(id);
+        let held_for = now - lease.offered_at;
         let is_early = now <= lease.offered_at + lease.time_to_due().scaled(1, FREE_DIVISOR);
         match (lease.phase, lease.machine) {
             (Phase::Held(term), _) if !is_early => self.start_waiting_slash(id, prover, term),
@@ -62,7 +63,7 @@ impl Market {
                 self.end_lease(id, LeaseOutcome::GivenBack, None);
             }
         }
-        self.count_report(id.job, prover, cause);
+        self.count_report(id.job, prover, cause, held_for);
         self.job_changed(id.job);
         Ok(Receipt::Applied)
     }

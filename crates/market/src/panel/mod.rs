@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::lottery::Lottery;
 use crate::provers::Prover;
-use crate::{Amount, BatchChange, Failing, FailureCause, Market, Reading};
+use crate::{Amount, BatchChange, Failing, FailureCause, Market, Policy, Reading, Span};
 
 const SEATS: usize = 16;
 /// How many reports on a job start a panel. One report is most likely the fault of one machine.
@@ -101,7 +101,13 @@ impl Market {
     }
 
     /// Counts a prover's report that it cannot prove the job.
-    pub(crate) fn count_report(&mut self, job: JobId, prover: Address, cause: FailureCause) {
+    pub(crate) fn count_report(
+        &mut self,
+        job: JobId,
+        prover: Address,
+        cause: FailureCause,
+        held_for: Span,
+    ) {
         let (now, is_failing) = (self.clock.lease_time(), self.is_failing(job));
         let batch = self.rollups.batch(job.batch);
         let is_decided = batch.record.failing.is_some() || batch.proof(job.position).is_some();
@@ -122,6 +128,10 @@ impl Market {
         if let Some(seat) = seats.find(|seat| seat.prover == prover) {
             seat.report = Some(cause);
             self.panels.waiting.remove(&(prover, Some(job.batch)));
+        }
+        if self.rules.policy != Policy::Race && panel.position == job.position {
+            // These policies have no lease to spare, so ordinary offers would keep the panel out.
+            self.scheduler.job_ready(job, now + held_for.scaled(2, 1));
         }
     }
 
