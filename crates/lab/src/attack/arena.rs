@@ -72,6 +72,23 @@ impl Arena {
         RollupGroup { name: ATTACKER.to_owned(), count: 1, start: self.start(), ..model }
     }
 
+    /// The shortest window of the scenario's own rollups.
+    pub(super) fn shortest_window(&self) -> Duration {
+        let own = self.scenario.rollups.iter().filter(|it| !is_attacker(&it.name));
+        own.map(|it| it.window).min().expect("a valid scenario has rollups")
+    }
+
+    /// How long all the scenario's provers would take over one batch of `rollup`.
+    pub(super) fn time_per_batch(&self, rollup: &RollupGroup) -> Duration {
+        let capacity = |it: &ProverGroup| {
+            let slots = f64::from(it.count) * f64::from(it.machines) * f64::from(it.slots);
+            slots * it.speed[0].midpoint(it.speed[1])
+        };
+        let capacity: f64 = self.scenario.provers.iter().map(capacity).sum();
+        let (work, leaves) = (self.scenario.work, u32::from(rollup.depth.leaves()));
+        (leaves * work.leaf + (leaves - 1) * work.merge).mul_f64(rollup.weight / capacity)
+    }
+
     pub(super) fn add_provers(&mut self, group: ProverGroup) {
         let name = format!("{ATTACKER} {}", self.scenario.provers.len());
         self.scenario.provers.push(ProverGroup { name, ..group });

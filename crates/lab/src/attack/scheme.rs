@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use coppice_market::LeaseId;
+use coppice_proof::JobId;
 
 use super::arena::Arena;
 pub(crate) use super::arena::is_attacker;
@@ -32,8 +33,8 @@ pub(crate) trait Scheme: Sync {
         Names::default()
     }
 
-    /// How many times longer its rollup's jobs take than the market was told.
-    fn understatement(&self) -> f64 {
+    /// How many times longer a job of its rollup takes than the market was told.
+    fn understatement(&self, _job: JobId) -> f64 {
         1.0
     }
 }
@@ -68,6 +69,10 @@ pub(crate) struct Offer {
     pub(crate) expires_in: Duration,
     /// How long from now it falls due.
     pub(crate) due_in: Duration,
+    /// The job's declared work, over that of its rollup's mean leaf.
+    pub(crate) size: f64,
+    /// How long the newest copy in honest hands has been running.
+    pub(crate) outsider: Option<Duration>,
     /// A fresh draw between 0 and 1.
     pub(crate) chance: f64,
 }

@@ -60,6 +60,11 @@ do_not_pay! {
     declining_does_not_pay: Declining,
     declining_under_new_machine_names_does_not_pay: RenamingDecliners,
     sleepers_with_a_stock_of_machine_names_do_not_pay: StockOfNames,
+    stalling_under_new_machine_names_does_not_pay: RenamingStallers,
+    a_flood_of_machine_names_does_not_pay_or_shut_newcomers_out: NameFlood,
+    farming_trials_does_not_pay: TrialFarming,
+    free_riding_on_every_race_does_not_pay: FreeRiding,
+    free_riding_on_lost_races_does_not_pay: CarefulFreeRiding,
     cherry_picking_does_not_pay: CherryPicking,
     sleeping_does_not_pay: Sleepers,
     laundering_does_not_pay: Laundering,
@@ -144,6 +149,80 @@ fn a_flood_of_tiny_jobs_gets_one_share_of_the_fleet_and_pays_for_it() {
 fn a_flood_under_many_names_pays_the_full_price() {
     let Comparison { honest, hostile, .. } = on_stragglers(Attack::ManyRollups);
     assert!(hostile.attacker.fees > honest.attacker.fees.scaled(95, 100));
+}
+
+/// Plays an attack by a rollup, which may make only itself late, and must get nobody else refused.
+#[track_caller]
+fn hurts_no_bystander(attack: Attack, scenario: &Scenario) -> Comparison {
+    let comparison = attack.compare(scenario, &Rules::default());
+    let report = &comparison.hostile.report;
+    assert_eq!(report.violations, []);
+    for (name, service) in report.rollups.iter().filter(|it| !arena::is_attacker(it.0)) {
+        assert_eq!((service.late, service.refused), (0, 0), "{attack}: {name} (late, refused)");
+    }
+    comparison
+}
+
+fn for_minutes(minutes: u64, name: &str) -> Scenario {
+    Scenario { duration: Duration::from_mins(minutes), ..shipped(name) }
+}
+
+#[track_caller]
+fn makes_only_itself_late(attack: Attack, scenario: &Scenario) {
+    let report = hurts_no_bystander(attack, scenario).hostile.report;
+    assert!(report.service.late > 0, "{attack} was too weak to overload the fleet");
+}
+
+#[test]
+fn a_flood_that_may_borrow_makes_only_itself_late() {
+    makes_only_itself_late(Attack::BorrowingFlood, &for_minutes(10, "stragglers"));
+}
+
+#[test]
+fn a_flood_of_long_jobs_makes_only_itself_late() {
+    makes_only_itself_late(Attack::LongJobFlood, &for_minutes(10, "stragglers"));
+}
+
+#[test]
+fn a_flood_of_tiny_jobs_makes_only_itself_late() {
+    // The flood is one window's work, so a short window keeps the number of jobs down.
+    let mut scenario = for_minutes(2, "stragglers");
+    scenario.rollups.iter_mut().for_each(|it| it.window = Duration::from_mins(2));
+    makes_only_itself_late(Attack::TinyJobFlood, &scenario);
+}
+
+#[test]
+fn a_steady_overload_makes_only_itself_late() {
+    makes_only_itself_late(Attack::SteadyOverload, &for_minutes(10, "stragglers"));
+}
+
+#[test]
+fn huge_leaves_make_nobody_else_late_and_cost_more() {
+    let Comparison { honest, hostile, .. } = on_stragglers(Attack::HugeLeaves);
+    assert!(hostile.mean_s < 1.15 * honest.mean_s, "{} s", hostile.mean_s);
+    assert!(hostile.attacker.fees > honest.attacker.fees);
+}
+
+/// Plays an attack by a rollup on provers that never miss.
+#[track_caller]
+fn gets_nobody_slashed(attack: Attack, scenario: &Scenario) {
+    for (name, group) in hurts_no_bystander(attack, scenario).hostile.groups {
+        assert_eq!(group.slashed, Amount::ZERO, "{attack}: {name}");
+    }
+}
+
+#[test]
+fn gradually_overstated_work_gets_nobody_slashed() {
+    gets_nobody_slashed(Attack::Overstating, &for_minutes(6, "calm"));
+}
+
+#[test]
+fn declining_long_or_short_leaves_does_not_pay() {
+    for attack in [Attack::DecliningLongLeaves, Attack::DecliningShortLeaves] {
+        let Comparison { honest, hostile, .. } =
+            hurts_no_bystander(attack, &for_minutes(10, "uneven-leaves"));
+        assert!(hostile.attacker.profit() < honest.attacker.profit(), "{attack}");
+    }
 }
 
 macro_rules! honest_provers_do_well_in {

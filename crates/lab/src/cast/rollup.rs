@@ -81,7 +81,13 @@ impl Rollup {
     /// The work of each leaf of one batch, from the left. It is drawn as the transactions are.
     pub(crate) fn leaf_work(&self, sequence: Sequence) -> Vec<Work> {
         let (mean, leaves) = (self.settings().leaf_work, self.group.depth.leaves().into());
-        if self.leaf_spread == 0.0 {
+        if let Some(huge) = self.group.huge_leaves {
+            let huge = usize::from(huge).clamp(1, leaves);
+            let mut work = vec![Work(1); leaves];
+            let each = Work(mean.0 * leaves as u64 / huge as u64).min(StandInSettings::MOST_WORK);
+            work[..huge].fill(each);
+            return work;
+        } else if self.leaf_spread == 0.0 {
             return vec![mean; leaves];
         }
         let factors = LogNormal::from_mean_cv(1.0, self.leaf_spread);

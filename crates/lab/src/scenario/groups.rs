@@ -53,6 +53,9 @@ pub struct RollupGroup {
     /// The proof system. Only a drill that is given its backend can play any but the stand-in.
     #[serde(default = "stand_in")]
     pub system: SystemName,
+    /// Puts all the work of a batch's leaves into so many of them. Only an attack sets this.
+    #[serde(skip)]
+    pub huge_leaves: Option<u16>,
 }
 
 impl RollupGroup {

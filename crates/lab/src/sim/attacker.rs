@@ -87,23 +87,26 @@ impl World<'_> {
     /// What `job` really takes, where the market was told `declared`.
     pub(super) fn true_work(&self, job: JobId, declared: Duration) -> Duration {
         let attacker = self.attacker.as_ref().filter(|_| is_attacker(job.batch.rollup.as_str()));
-        attacker.map_or(declared, |attacker| declared.mul_f64(attacker.scheme.understatement()))
+        attacker.map_or(declared, |attacker| declared.mul_f64(attacker.scheme.understatement(job)))
     }
 
     /// What `prover` will really do with an offer and how long it waits to claim, unless it declines.
     pub(super) fn scheme(
         &mut self,
         prover: usize,
-        &Assignment { lease, machine, .. }: &Assignment,
+        &Assignment { lease, machine, work, .. }: &Assignment,
         plan: Plan,
         expires_in: Duration,
     ) -> Option<(Plan, Duration)> {
-        let Some(&Attacker { scheme, .. }) = self.attacker_of(prover) else {
+        let Some(&Attacker { scheme, ref outsiders, .. }) = self.attacker_of(prover) else {
             return Some((plan, Duration::ZERO));
         };
+        let outsider = outsiders.get(&lease.job).and_then(|it| Some(self.now - it.last()?.1));
+        let rollup = &self.rollups[self.rollup_numbers[&lease.job.batch.rollup]];
+        let size = work.0 as f64 / rollup.settings.leaf_work.0 as f64;
         let chance = self.provers[prover].character.chance();
         let due_in = self.time_to_due(lease);
-        match scheme.answer(&Offer { lease, plan, expires_in, due_in, chance }) {
+        match scheme.answer(&Offer { lease, plan, expires_in, due_in, size, outsider, chance }) {
             Answer::Take(plan) => {
                 if plan.delivers_after.is_none() && scheme.names().renames == Renames::AfterMiss {
                     self.send_after(due_in, prover, Request::Rename(machine));

@@ -1,6 +1,7 @@
 //! A file for each attack.
 
 mod absconding;
+mod borrowing;
 mod cherry_picking;
 mod declining;
 mod dust;
@@ -8,12 +9,17 @@ mod every_copy;
 mod fake_progress;
 mod false_alarms;
 mod false_reports;
+mod free_riding;
 mod hoarding;
+mod huge_leaves;
+mod idle_room;
 mod last_instant;
 mod laundering;
 mod loafing;
 mod machine_names;
 mod many_rollups;
+mod overstating;
+mod picking_leaves;
 mod self_rescue;
 mod short_window;
 mod sleepers;
@@ -99,6 +105,32 @@ pub enum Attack {
     Dust,
     /// A flood under many names.
     ManyRollups,
+    /// A flood with a window a little shorter than everybody's.
+    BorrowingFlood,
+    /// The same with long jobs.
+    LongJobFlood,
+    /// The same with jobs longer than everybody's window.
+    OverlongJobFlood,
+    /// The same with tiny jobs.
+    TinyJobFlood,
+    /// More work than the fleet can do, in a window that cannot be met.
+    SteadyOverload,
+    /// A few cheap rollups with very short windows, for which the others leave room.
+    IdleRoom,
+    /// A rollup that puts all its work into a few leaves.
+    HugeLeaves,
+    /// A rollup whose jobs get ever easier than it declares.
+    Overstating,
+    /// Small rollups with easy jobs, each gone before its work is corrected.
+    OverstatingNames,
+    /// Letting the offers of long leaves lapse.
+    DecliningLongLeaves,
+    /// Letting the offers of short leaves lapse.
+    DecliningShortLeaves,
+    /// Claiming every race, and doing no work on it.
+    FreeRiding,
+    /// The same, but only where an honest copy is about to win.
+    CarefulFreeRiding,
 }
 
 impl Attack {
@@ -140,6 +172,19 @@ impl Attack {
             Self::Understating => &understating::Understating,
             Self::Dust => &dust::Dust,
             Self::ManyRollups => &many_rollups::ManyRollups,
+            Self::BorrowingFlood => &borrowing::Borrowing::Flood,
+            Self::LongJobFlood => &borrowing::Borrowing::LongJobs,
+            Self::OverlongJobFlood => &borrowing::Borrowing::OverlongJobs,
+            Self::TinyJobFlood => &borrowing::Borrowing::TinyJobs,
+            Self::SteadyOverload => &borrowing::Borrowing::Overload,
+            Self::IdleRoom => &idle_room::IdleRoom,
+            Self::HugeLeaves => &huge_leaves::HugeLeaves,
+            Self::Overstating => &overstating::Overstating::Gradually,
+            Self::OverstatingNames => &overstating::Overstating::UnderManyNames,
+            Self::DecliningLongLeaves => &picking_leaves::Declines::Long,
+            Self::DecliningShortLeaves => &picking_leaves::Declines::Short,
+            Self::FreeRiding => &free_riding::FreeRiding::EveryRace,
+            Self::CarefulFreeRiding => &free_riding::FreeRiding::LostRaces,
         }
     }
 }

@@ -4,6 +4,8 @@
 //! The stand-in leaves no way to do this, since the work declared is the difficulty. This plays a
 //! proof system whose measure of a batch can be fooled.
 
+use coppice_proof::JobId;
+
 use super::{Arena, Scheme};
 
 const FACTOR: f64 = 3.0;
@@ -19,7 +21,7 @@ impl Scheme for Understating {
         arena.change_rollup(|rollup| rollup.weight /= FACTOR);
     }
 
-    fn understatement(&self) -> f64 {
+    fn understatement(&self, _: JobId) -> f64 {
         FACTOR
     }
 }
