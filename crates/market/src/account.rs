@@ -1,32 +1,91 @@
 //! Who may act for an account. Its money is in the ledger.
 
+use std::collections::BTreeMap;
+
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, Market, Refusal, Timestamp};
+use crate::clock::Clock;
+use crate::ledger::Ledger;
+use crate::{AccountView, Amount, LeaseTime, Pot, Refusal, Span, Timestamp};
 
 /// What the market remembers of an account that has given an order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Account {
-    pub next_nonce: u64,
-    pub hot_key: Option<Address>,
+struct Account {
+    next_nonce: u64,
+    hot_key: Option<Address>,
     /// Each unbonding restarts the delay for all of the account's unbonding stake.
-    pub withdrawable_at: LeaseTime,
+    withdrawable_at: LeaseTime,
     /// The time that this was expected to be.
-    pub withdrawable_date: Timestamp,
+    withdrawable_date: Timestamp,
 }
 
-impl Market {
-    /// Whether `signer` may prove and submit batches for `account`.
-    pub fn may_work(&self, account: Address, signer: Address) -> Result<(), Refusal> {
-        if signer == account || self.account_state(account).hot_key == Some(signer) {
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Accounts(BTreeMap<Address, Account>);
+
+impl Accounts {
+    fn get(&self, account: Address) -> Account {
+        self.0.get(&account).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn may_work(&self, account: Address, signer: Address) -> Result<(), Refusal> {
+        if signer == account || self.get(account).hot_key == Some(signer) {
             Ok(())
         } else {
             Err(Refusal::NotAuthorized { account, signer })
         }
     }
 
-    pub(crate) fn account_state(&self, account: Address) -> Account {
-        self.accounts.get(&account).copied().unwrap_or_default()
+    /// An account takes memory on every replica, so a key that never had money cannot open one.
+    pub(crate) fn check_authorize(&self, account: Address, ledger: &Ledger) -> Result<(), Refusal> {
+        if self.0.contains_key(&account) {
+            Ok(())
+        } else {
+            ledger.check_balance(account, Amount(1))
+        }
+    }
+
+    /// Names a hot key, which lives on the proving machine and cannot take money off it.
+    pub(crate) fn authorize(&mut self, account: Address, hot_key: Option<Address>) {
+        self.0.entry(account).or_default().hot_key = hot_key;
+    }
+
+    pub(crate) fn use_nonce(&mut self, account: Address) {
+        self.0.entry(account).or_default().next_nonce += 1;
+    }
+
+    pub(crate) fn start_unbonding(&mut self, account: Address, delay: Span, clock: &Clock) {
+        let state = self.0.entry(account).or_default();
+        state.withdrawable_at = clock.lease_time() + delay;
+        state.withdrawable_date = clock.now() + delay;
+    }
+
+    /// How long until its unbonding stake may be withdrawn. Zero once it may.
+    pub(crate) fn unbonding_left(&self, account: Address, now: LeaseTime) -> Span {
+        self.get(account).withdrawable_at - now
+    }
+
+    pub(crate) fn view(
+        &self,
+        address: Address,
+        ledger: &Ledger,
+        bonded: Amount,
+        clock: &Clock,
+    ) -> AccountView {
+        let account = self.get(address);
+        AccountView {
+            next_nonce: account.next_nonce,
+            balance: ledger.amount(Pot::Balance(address)),
+            stake: ledger.amount(Pot::Stake(address)),
+            bonded,
+            unbonding: ledger.amount(Pot::Unbonding(address)),
+            withdrawable_at: clock.date(account.withdrawable_at, account.withdrawable_date),
+            hot_key: account.hot_key,
+        }
+    }
+
+    /// Whether every nonce that `earlier` has used is used here too.
+    pub(crate) fn could_follow(&self, earlier: &Accounts) -> bool {
+        earlier.0.iter().all(|(&it, then)| self.get(it).next_nonce >= then.next_nonce)
     }
 }

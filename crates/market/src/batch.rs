@@ -1,11 +1,14 @@
 //! One batch's tree of jobs.
 
 use coppice_proof::{Address, BatchId, Depth, Manifest, Position, Profile, Statement, Task, Work};
-use coppice_scheduler::BatchWork;
+use coppice_scheduler::{BatchWork, Scheduler};
 use serde::{Deserialize, Serialize};
 
 use crate::lease::{Lease, Phase};
-use crate::{AcceptedProof, BatchRecord, Blob, Child, Inputs, LeaseTime, Rules, Span};
+use crate::{
+    AcceptedProof, Amount, BatchRecord, BatchView, Blob, Child, Inputs, LeaseTime, LevelProgress,
+    Rules, Span, Timestamp,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -36,7 +39,7 @@ pub(crate) struct Contest {
     pub next_attempt: u32,
     /// How often it has been given back.
     pub reports: u32,
-    /// This job's entry among the market's alarms.
+    /// This job's entry among the alarms.
     pub alarm: Option<LeaseTime>,
 }
 
@@ -114,6 +117,10 @@ impl Batch {
         self.abandoned_at.is_none() && self.proved(position).is_none()
     }
 
+    pub(crate) fn is_failing(&self, position: Position) -> bool {
+        self.record.failing.is_some_and(|failing| failing.position == position)
+    }
+
     /// Whether the job is in this tree and has its inputs.
     pub(crate) fn is_ready(&self, position: Position) -> bool {
         let mut children = position.children().into_iter().flatten();
@@ -165,6 +172,36 @@ impl Batch {
         let proofs = jobs().filter_map(Position::children).flatten().chain(root);
         let data = jobs().any(Position::is_leaf).then_some(self.record.data);
         proofs.filter_map(|job| Some(self.proof(job)?.blob)).chain(data)
+    }
+
+    /// The most that its open offers and leases can earn: one reward for each unproved job.
+    pub(crate) fn most_rewards_owed(&self) -> Amount {
+        let unproved = self.depth().positions().filter(|&job| self.proof(job).is_none());
+        let contests = unproved.filter_map(|job| self.contest(job));
+        contests.filter_map(|contest| contest.leases.iter().map(|lease| lease.reward).max()).sum()
+    }
+
+    pub(crate) fn view(&self, scheduler: &Scheduler, now: Timestamp) -> BatchView {
+        let time_left = self.record.is_open().then(|| scheduler.time_to_final(self.id())).flatten();
+        let estimate = time_left.map(|span| now + span);
+        BatchView { record: self.record, levels: self.progress(), estimate }
+    }
+
+    fn progress(&self) -> Vec<LevelProgress> {
+        let mut levels = vec![LevelProgress::default(); usize::from(self.depth().get()) + 1];
+        for position in self.depth().positions() {
+            let level = &mut levels[usize::from(position.level)];
+            level.jobs += 1;
+            if self.proof(position).is_some() {
+                level.proved += 1;
+            } else if self
+                .contest(position)
+                .is_some_and(|contest| contest.active().next().is_some())
+            {
+                level.leased += 1;
+            }
+        }
+        levels
     }
 
     /// One stalled lease can outlast finality by a minute, and must not keep the whole tree.

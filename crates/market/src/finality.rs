@@ -1,35 +1,16 @@
 //! Batches become final in order, late on time, and forgotten when nothing needs them.
 
-use std::sync::Arc;
-
 use coppice_proof::{BatchId, RollupName};
 
-use crate::{BatchChange, Event, Finality, Market, Pot, ProvedBatch, Reason, RollupEvent};
+use crate::{Amount, BatchChange, Event, Market, Pot, Reason};
 
 impl Market {
     /// Finalizes the rollup's oldest batches for as long as their roots are proved.
     pub(crate) fn finalize(&mut self, name: RollupName) {
-        loop {
-            let rollup = self.rollups.get_mut(name);
-            let Some(batch) = rollup.batches.get_mut(&rollup.next_final) else { return };
-            let Some(root) = batch.proof(batch.depth().root()) else { return };
-            let batch = Arc::make_mut(batch);
-            rollup.next_final = rollup.next_final.next();
-            rollup.final_state = batch.record.admission.end;
-
-            let (id, operator) = (batch.id(), rollup.operator);
-            let refund = self.ledger.amount(Pot::Escrow(id));
-            rollup.recent.add(batch.depth(), &batch.manifest, batch.record.admission.fee, refund);
-            batch.record.finality = Some(Finality { at: self.clock.now(), refund, root: root.id });
-            self.deadlines.remove(&(batch.record.admission.deadline, id));
-            let proof = |position| batch.proof(position).expect("a root stands on every job");
-            self.events.push(Event::Proved(Box::new(ProvedBatch {
-                batch: id,
-                profile: batch.profile.clone(),
-                data: batch.record.data,
-                proofs: batch.depth().positions().map(proof).collect(),
-            })));
-            self.pay(Pot::Escrow(id), Pot::Balance(operator), refund, Reason::Refund);
+        while let Some(proved) = self.rollups.finalize_next(name, self.clock.now(), &self.ledger) {
+            let id = proved.batch;
+            self.events.push(Event::Proved(Box::new(proved)));
+            self.refund_all_but(id, Amount::ZERO);
             self.tell_readers(id, BatchChange::Final);
             self.close_if_settled(id);
         }
@@ -37,10 +18,7 @@ impl Market {
 
     /// Marks every batch whose deadline has passed. Nothing else about it changes.
     pub(crate) fn mark_late(&mut self) {
-        let now = self.clock.now();
-        while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline < now) {
-            self.deadlines.pop_first();
-            self.rollups.batch_mut(id).record.late = true;
+        while let Some(id) = self.rollups.mark_next_late(self.clock.now()) {
             self.tell_readers(id, BatchChange::Late);
         }
     }
@@ -51,20 +29,27 @@ impl Market {
             return;
         }
         if batch.abandoned_at.is_some() {
-            self.close_abandoned(id);
-        } else {
-            self.rollups.get_mut(id.rollup).batches.remove(&id.sequence);
+            // What its leases did not earn goes back, and history gets the batch as it stands.
+            let rest = self.refund_all_but(id, Amount::ZERO);
+            let mut view = self.batch(id).expect("it has not been closed yet");
+            let abandonment = view.record.abandonment.as_mut().expect("it has been abandoned");
+            (abandonment.refund, abandonment.reserved) = (abandonment.refund + rest, Amount::ZERO);
+            self.events.push(Event::Unfinished(Box::new(view)));
         }
+        self.rollups.close(id);
         self.scheduler.remove_batch(id);
         self.events.push(Event::Closed(id));
     }
 
+    pub(crate) fn refund_all_but(&mut self, id: BatchId, reserved: Amount) -> Amount {
+        let refund = self.ledger.amount(Pot::Escrow(id)) - reserved;
+        let operator = self.rollups.get(id.rollup).operator;
+        self.pay(Pot::Escrow(id), Pot::Balance(operator), refund, Reason::Refund);
+        refund
+    }
+
     pub(crate) fn tell_readers(&mut self, id: BatchId, change: BatchChange) {
-        let batch = self.rollups.batch(id).record;
-        let rollup = self.rollups.get_mut(id.rollup);
-        let event =
-            RollupEvent { cursor: rollup.next_cursor, time: self.clock.now(), change, batch };
-        rollup.next_cursor += 1;
+        let event = self.rollups.next_event(id, change, self.clock.now());
         self.events.push(Event::Rollup(Box::new(event)));
     }
 }

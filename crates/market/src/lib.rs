@@ -28,12 +28,22 @@
 //!   file for each: first what refuses it, then what it does.
 //! - Out: a `receipt` or a `refusal` for the sender, and an `event` for everybody. What is over goes
 //!   to history as `settled`, and `read` gives a `view` of what is not, and `quote` of what could be.
-//! - `lease/` takes a lease from its offer to its end, and `finality` a batch.
-//! - `provers/` knows who may be offered a job. Which job, and when, is for the `coppice_scheduler` crate
-//!   to propose, and `lease/offer.rs` checks each proposal.
-//! - `panel/` finds out whether a job that provers give back can be proved at all.
-//! - `backpressure/` keeps offers and slashes in step with the coordinators' checks.
-//! - `ledger/` holds the money, `clock/` the time, and `membership/` the coordinators.
+//! - Steps that several commands share: `lease/` takes a lease from its offer to its end, and
+//!   `finality` a batch. `lease/offer.rs` checks each offer that the scheduler proposes.
+//!
+//! The state is in parts. No part knows the `Market`: each takes what else it needs as arguments.
+//!
+//! | part | what it holds |
+//! |---|---|
+//! | `ledger/` | the money |
+//! | `account` | nonces, hot keys and unbonding delays |
+//! | `rollup/` | rollups, each open `batch` with its leases, and the deadlines and alarms of those |
+//! | `provers/` | who may be offered a job, and the slots and bonds that each has in use |
+//! | `coppice_scheduler` | which job to offer next, and to which machine |
+//! | `panel/` | whether a job that provers give back can be proved at all |
+//! | `backpressure/` | how many offers, slashes and batches the coordinators can keep up with |
+//! | `clock/` | the time |
+//! | `membership/` | the coordinators, with the two commands that change them |
 
 mod account;
 mod amount;
@@ -56,7 +66,6 @@ mod quote;
 mod read;
 mod receipt;
 mod refusal;
-mod risk;
 mod rollup;
 mod rules;
 mod settled;
@@ -82,8 +91,7 @@ pub use provers::{
 pub use quote::{Quote, QuoteQuery, QuotedRefusal};
 pub use receipt::{AbandonReceipt, Admission, Receipt};
 pub use refusal::{Refusal, RefusalCode};
-pub use risk::AtRiskPage;
-pub use rollup::look_of;
+pub use rollup::{AtRiskPage, look_of};
 pub use rules::{BatchFees, Rules};
 pub use settled::*;
 pub use verdict::*;

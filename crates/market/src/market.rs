@@ -1,21 +1,21 @@
-//! The state, and the one way to change it.
+//! The parts, the one way to change them, and the few steps that keep them in agreement.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use coppice_proof::{Address, BatchId, JobId, SystemName};
+use coppice_proof::{Address, JobId, SystemName};
 use coppice_scheduler::{Network, Scheduler};
 use serde::{Deserialize, Serialize};
 
-use crate::account::Account;
-use crate::backpressure::{Checkers, Congestion, Pacer, Presence};
+use crate::account::Accounts;
+use crate::backpressure::Backpressure;
 use crate::clock::Clock;
+use crate::lease::{Lease, Phase};
 use crate::ledger::Ledger;
 use crate::panel::Panels;
-use crate::provers::Provers;
+use crate::provers::{Prover, Provers};
 use crate::rollup::Rollups;
 use crate::{
-    Amount, Command, Event, Genesis, LeaseTime, Membership, Pot, Reason, Receipt, Refusal, Rules,
-    Timestamp,
+    Amount, Command, Event, Genesis, LeaseId, Membership, Pot, Reason, Receipt, Refusal, Rules,
 };
 
 /// The replicated state machine. Its size depends on accounts and open work, never on history.
@@ -27,19 +27,12 @@ pub struct Market {
     pub(crate) membership: Membership,
     pub(crate) clock: Clock,
     pub(crate) ledger: Ledger,
-    pub(crate) accounts: BTreeMap<Address, Account>,
+    pub(crate) accounts: Accounts,
     pub(crate) rollups: Rollups,
     pub(crate) provers: Provers,
     pub(crate) scheduler: Scheduler,
     pub(crate) panels: Panels,
-    pub(crate) congestion: Congestion,
-    pub(crate) pacer: Pacer,
-    pub(crate) checkers: Checkers,
-    pub(crate) presence: Presence,
-    /// When each job with open leases next needs a look.
-    pub(crate) alarms: BTreeSet<(LeaseTime, JobId)>,
-    /// The batches that are open, and not late yet.
-    pub(crate) deadlines: BTreeSet<(Timestamp, BatchId)>,
+    pub(crate) backpressure: Backpressure,
     /// What the command being applied has caused so far. Empty between commands.
     #[serde(skip)]
     pub(crate) events: Vec<Event>,
@@ -64,17 +57,12 @@ impl Market {
             clock: Clock::new(membership.quorum()),
             membership,
             ledger: Ledger::default(),
-            accounts: BTreeMap::new(),
+            accounts: Accounts::default(),
             rollups: Rollups::default(),
             provers: Provers::default(),
             scheduler: Scheduler::new(scheduler, network, genesis.systems.iter().copied()),
             panels: Panels::default(),
-            congestion: Congestion::default(),
-            pacer: Pacer::default(),
-            checkers: Checkers::default(),
-            presence: Presence::default(),
-            alarms: BTreeSet::new(),
-            deadlines: BTreeSet::new(),
+            backpressure: Backpressure::default(),
             events: Vec::new(),
         };
         for (&account, &amount) in &genesis.balances {
@@ -95,8 +83,8 @@ impl Market {
             Command::Deliver(delivery) => self.deliver(delivery),
             Command::Reading(reading) => self.reading(reading),
             Command::Hint(hint) => self.hint(hint),
-            Command::Consent(consent) => self.consent(consent),
-            Command::Ready(readiness) => self.ready(readiness),
+            Command::Consent(consent) => self.membership.consent(consent, &self.clock),
+            Command::Ready(readiness) => self.membership.ready(readiness, &mut self.clock),
             Command::Checkup(checkup) => self.checkup(checkup),
             Command::GiveBack(report) => self.give_back(report),
         };
@@ -118,5 +106,51 @@ impl Market {
             let entry = self.ledger.post(self.clock.high_water(), from, to, amount, reason);
             self.events.push(Event::Entry(entry));
         }
+    }
+
+    /// Changes a lease's phase, and takes or frees its machine's slot and its prover's bond to match.
+    pub(crate) fn enter_phase(&mut self, id: LeaseId, phase: Phase) {
+        let lease = self.rollups.lease_mut(id);
+        let before = std::mem::replace(&mut lease.phase, phase);
+        let &mut Lease { prover, machine, bond, .. } = lease;
+        let holdings = |phase: Phase| (phase.takes_a_slot(), phase.locks_a_bond());
+        if holdings(before) != holdings(phase) {
+            self.update_prover(prover, |it, _| it.hold(id, machine, bond, [before, phase]));
+        }
+    }
+
+    /// To be called after any change to a job's leases. It may close the job's batch.
+    pub(crate) fn job_changed(&mut self, job: JobId) {
+        self.rollups.set_alarm(job, &self.rules);
+        self.panels.job_changed(job);
+        self.close_if_settled(job.batch);
+    }
+
+    /// Changes a prover. `change` returns the machine that it has changed, if it has changed one.
+    pub(crate) fn update_prover(
+        &mut self,
+        address: Address,
+        change: impl FnOnce(&mut Prover, &mut Scheduler) -> Option<u16>,
+    ) {
+        let (stake, needed) = (self.ledger.amount(Pot::Stake(address)), self.rules.working_stake());
+        let bondable = |prover: &Prover| stake.saturating_sub(prover.bonded()) >= needed;
+        let prover = self.provers.update(address, bondable, &mut self.scheduler, change);
+        self.panels.prover_changed(
+            address,
+            prover,
+            if stake >= needed { stake } else { Amount::ZERO },
+        );
+    }
+
+    /// Notes that an account's stake has changed, if it is a prover's.
+    pub(crate) fn stake_changed(&mut self, account: Address) {
+        if self.provers.find(account).is_some() {
+            self.update_prover(account, |_, _| None);
+        }
+    }
+
+    /// The stake that no bond has locked.
+    pub(crate) fn free_stake(&self, account: Address) -> Amount {
+        self.ledger.amount(Pot::Stake(account)) - self.provers.bonded(account)
     }
 }

@@ -129,7 +129,7 @@ impl Market {
         let refusal = self
             .check_size_and_backlog(rollup, query.data_bytes)
             .and_then(|()| self.ledger.check_balance_for_both(rollup.operator, fee, handling_fee))
-            .and_then(|()| self.check_space(Space::Ample));
+            .and_then(|()| self.backpressure.check_space(Space::Ample));
 
         let time = self.now();
         let batch =

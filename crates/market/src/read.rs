@@ -1,17 +1,13 @@
 //! Questions that change nothing.
 
-use std::collections::BTreeSet;
-
 use coppice_proof::{Address, BatchId, JobId, MachineName, RollupName, Sequence};
 
-use crate::batch::Batch;
 use crate::lease::Phase;
-use crate::provers::Prover;
 use crate::rollup::Rollup;
 use crate::{
-    AccountView, Assignment, BatchView, Blob, CoordinatorView, FarmSize, Headroom, Inputs, LeaseId,
-    LeaseTime, LevelProgress, Market, Membership, Pot, ProverView, Refusal, RollupView, Rules,
-    Span, Supply, Timestamp, WaitingBond,
+    AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
+    FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview, ProverView,
+    Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
 };
 
 impl Market {
@@ -49,35 +45,58 @@ impl Market {
         self.coordinator(address).ok_or(Refusal::NotCoordinator(address))
     }
 
+    /// The mean time from an offer to its claim, over all rollups.
+    pub fn claim_delay(&self) -> Span {
+        self.backpressure.claim_delay()
+    }
+
+    /// How many offers have ever been made.
+    pub fn offers_made(&self) -> u64 {
+        self.backpressure.offers_made()
+    }
+
+    /// The best state that a majority of the coordinators is in. An absent one has no space.
+    pub fn space(&self) -> Space {
+        self.backpressure.space()
+    }
+
+    /// The bytes that the open batches have yet to store on each coordinator.
+    pub fn space_reserved(&self) -> u64 {
+        self.rollups.iter().map(|it| it.space_reserved(&self.rules)).fold(0, u64::saturating_add)
+    }
+
+    /// The bytes that the open batches of one operator have stored, or have yet to. An abandoned
+    /// batch counts for as long as a held lease keeps its data on the disk.
+    pub fn space_taken_by(&self, operator: Address) -> u64 {
+        let own = self.rollups.iter().filter(|rollup| rollup.operator == operator);
+        own.map(|rollup| rollup.space_taken(&self.rules)).fold(0, u64::saturating_add)
+    }
+
+    /// Whether `signer` may prove and submit batches for `account`.
+    pub fn may_work(&self, account: Address, signer: Address) -> Result<(), Refusal> {
+        self.accounts.may_work(account, signer)
+    }
+
+    /// What applying this consent would do.
+    pub fn preview_consent(&self, signed: &Signed<Consent>) -> Result<Preview<()>, Refusal> {
+        self.membership.preview_consent(signed, &self.clock)
+    }
+
     /// An account's money and settings.
     pub fn account(&self, address: Address) -> AccountView {
-        let account = self.account_state(address);
-        AccountView {
-            next_nonce: account.next_nonce,
-            balance: self.ledger.amount(Pot::Balance(address)),
-            stake: self.ledger.amount(Pot::Stake(address)),
-            bonded: self.provers.bonded(address),
-            unbonding: self.ledger.amount(Pot::Unbonding(address)),
-            withdrawable_at: self.clock.date(account.withdrawable_at, account.withdrawable_date),
-            hot_key: account.hot_key,
-        }
+        self.accounts.view(address, &self.ledger, self.provers.bonded(address), &self.clock)
     }
 
     /// A prover, if it has ever announced itself, with the sum of its machines' slots and the best
     /// of their standings.
     pub fn prover(&self, address: Address) -> Option<ProverView> {
-        let prover = self.provers.find(address)?;
-        Some(self.view_of(prover, &Vec::from_iter(prover.indexes())))
+        Some(self.provers.find(address)?.view(&self.rollups))
     }
 
     /// A prover as one of its machines sees it: only that machine's slots, standing, tally and
     /// assignments. A name that has not announced itself has none of them.
     pub fn machine(&self, address: Address, name: Option<MachineName>) -> Option<ProverView> {
-        let prover = self.provers.find(address)?;
-        let index = prover.index_of(name);
-        let machine = index.map(|index| prover.machine(index));
-        let (tally, instance) = machine.map(|it| (it.tally, it.instance)).unwrap_or_default();
-        Some(ProverView { tally, instance, ..self.view_of(prover, index.as_slice()) })
+        Some(self.provers.find(address)?.machine_view(name, &self.rollups))
     }
 
     /// Whether the prover has a machine of this name.
@@ -89,29 +108,7 @@ impl Market {
     pub fn farm_size(&self, address: Address) -> FarmSize {
         let Some(prover) = self.provers.find(address) else { return FarmSize::default() };
         let stakes = self.ledger.amount(Pot::Stake(address)).0 / self.rules.minimum_stake.0.max(1);
-        FarmSize {
-            staked_machines: stakes.min(prover.machines.len() as u64) as usize,
-            bonded_machines: prover.bonds.len().min(prover.machines.len()),
-        }
-    }
-
-    fn view_of(&self, prover: &Prover, indexes: &[u16]) -> ProverView {
-        let machines = || indexes.iter().map(|&index| prover.machine(index));
-        let is_own = |id: &&LeaseId| {
-            self.find_lease(**id).is_ok_and(|it| indexes.binary_search(&it.1.machine).is_ok())
-        };
-        let bonds = || prover.bonds.iter().filter(is_own).copied();
-        let serials = machines().map(|machine| machine.announced.0).chain(prover.replaced_serial);
-        ProverView {
-            announcement_serial: serials.max().unwrap_or(0),
-            slots: machines().map(|machine| machine.slots).sum(),
-            systems: Vec::from_iter(BTreeSet::from_iter(machines().flat_map(|it| it.systems()))),
-            standing: prover.best_standing(indexes.iter().copied()),
-            tally: prover.tally,
-            assignments: bonds().filter_map(|id| self.assignment(id)).collect(),
-            waiting_bonds: bonds().filter_map(|id| self.waiting_bond(id)).collect(),
-            instance: 0,
-        }
+        prover.farm_size(stakes)
     }
 
     /// How many of a rollup's batches have a job that is failing.
@@ -120,31 +117,25 @@ impl Market {
         batches.filter(|batch| batch.record.failing.is_some()).count()
     }
 
-    fn waiting_bond(&self, id: LeaseId) -> Option<WaitingBond> {
-        let (_, lease) = self.find_lease(id).ok()?;
-        let is_waiting = matches!(lease.phase, Phase::GivenBack { .. });
-        is_waiting.then_some(WaitingBond { lease: id, bond: lease.bond })
-    }
-
     /// An offer or lease that its prover should be working on: not lapsed, expired or ended.
     pub fn assignment(&self, id: LeaseId) -> Option<Assignment> {
-        let (batch, lease) = self.find_lease(id).ok()?;
+        let (batch, lease) = self.rollups.find_lease(id).ok()?;
         lease.phase.takes_a_slot().then(|| lease.assignment(id, batch))
     }
 
     /// Whether a lease has expired, and has neither been slashed nor saved yet.
     pub fn awaits_slash(&self, id: LeaseId) -> bool {
-        self.find_lease(id).is_ok_and(|(_, lease)| matches!(lease.phase, Phase::Expired(_)))
+        self.rollups.find_lease(id).is_ok_and(|(_, lease)| matches!(lease.phase, Phase::Expired(_)))
     }
 
     /// One rollup.
     pub fn rollup(&self, name: RollupName) -> Option<RollupView> {
-        self.rollups.find(name).ok().map(rollup_view)
+        self.rollups.find(name).ok().map(Rollup::view)
     }
 
     /// Every rollup, by name.
     pub fn rollups(&self) -> impl Iterator<Item = RollupView> {
-        self.rollups.iter().map(rollup_view)
+        self.rollups.iter().map(Rollup::view)
     }
 
     /// The deadline of a rollup's oldest batch that is not final, if it has one.
@@ -160,10 +151,23 @@ impl Market {
 
     /// A batch's progress. Once it has been closed, only history knows it.
     pub fn batch(&self, id: BatchId) -> Option<BatchView> {
+        Some(self.rollups.find_batch(id)?.view(&self.scheduler, self.now()))
+    }
+
+    /// The batches at risk, in a page of the rollups whose names come `after`.
+    pub fn batches_at_risk(&self, after: Option<RollupName>) -> AtRiskPage {
+        self.rollups.at_risk(after, &self.scheduler, self.now())
+    }
+
+    /// The attempts at a job, until its batch is closed.
+    pub fn attempts(&self, job: JobId) -> Option<Attempts> {
+        Some(self.rollups.find_batch(job.batch)?.attempts(job.position, self.lease_time()))
+    }
+
+    /// The same for each job of a batch, in the order of [`coppice_proof::Depth::positions`].
+    pub fn tree(&self, id: BatchId) -> Option<Vec<Attempts>> {
         let batch = self.rollups.find_batch(id)?;
-        let time_left = batch.record.is_open().then(|| self.scheduler.time_to_final(id)).flatten();
-        let estimate = time_left.map(|span| self.now() + span);
-        Some(BatchView { record: batch.record, levels: progress(batch), estimate })
+        Some(batch.depth().positions().map(|job| batch.attempts(job, self.lease_time())).collect())
     }
 
     /// Where the inputs of a job are stored, once it is ready and for as long as they are needed.
@@ -203,41 +207,14 @@ impl Market {
                 now.next_final >= then.next_final && now.next_cursor >= then.next_cursor
             })
         };
-        let mut accounts = earlier.accounts.iter();
         self.supply().next_serial >= earlier.supply().next_serial
             && self.membership.eras.starts_with(&earlier.membership.eras)
             && earlier.rollups.iter().all(keeps_batches)
-            && accounts.all(|(it, then)| self.account_state(*it).next_nonce >= then.next_nonce)
+            && self.accounts.could_follow(&earlier.accounts)
     }
 
     /// The ledger's totals.
     pub fn supply(&self) -> Supply {
         self.ledger.supply()
     }
-}
-
-fn rollup_view(rollup: &Rollup) -> RollupView {
-    RollupView {
-        registration: rollup.registration.clone(),
-        operator: rollup.operator,
-        next_sequence: rollup.next_sequence,
-        next_final: rollup.next_final,
-        state: rollup.state,
-        next_cursor: rollup.next_cursor,
-        epoch: rollup.epoch,
-    }
-}
-
-fn progress(batch: &Batch) -> Vec<LevelProgress> {
-    let mut levels = vec![LevelProgress::default(); usize::from(batch.depth().get()) + 1];
-    for position in batch.depth().positions() {
-        let level = &mut levels[usize::from(position.level)];
-        level.jobs += 1;
-        if batch.proof(position).is_some() {
-            level.proved += 1;
-        } else if batch.contest(position).is_some_and(|contest| contest.active().next().is_some()) {
-            level.leased += 1;
-        }
-    }
-    levels
 }

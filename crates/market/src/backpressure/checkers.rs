@@ -13,7 +13,7 @@ use crate::LeaseTime;
 use crate::clock::Clock;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Checkers(BTreeMap<SystemName, Panel>);
+pub(super) struct Checkers(BTreeMap<SystemName, Panel>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Panel {
@@ -28,7 +28,7 @@ struct Panel {
 }
 
 impl Checkers {
-    pub(crate) fn report(&mut self, system: SystemName, by: Address, at: LeaseTime, rate: u32) {
+    pub(super) fn report(&mut self, system: SystemName, by: Address, at: LeaseTime, rate: u32) {
         let latest = self.0.entry(system).or_default().reports.entry(by).or_default();
         if at >= latest.0 {
             *latest = (at, rate);
@@ -36,7 +36,7 @@ impl Checkers {
     }
 
     /// Works out what each majority can check.
-    pub(crate) fn take_stock(&mut self, clock: &Clock, presence: &Presence) {
+    pub(super) fn take_stock(&mut self, clock: &Clock, presence: &Presence) {
         for Panel { reports, rate, .. } in self.0.values_mut() {
             *rate = presence.reached_by_majority(clock, 0, |member| {
                 reports.get(&member).map_or(u32::MAX, |it| it.1)
@@ -45,23 +45,23 @@ impl Checkers {
     }
 
     /// Whether one more of the system's proofs could be checked by `horizon`.
-    pub(crate) fn have_time(&self, system: SystemName, horizon: impl Fn() -> LeaseTime) -> bool {
-        self.0.get(&system).is_none_or(|it| can_book(it.booked_until, it.rate, horizon()))
+    pub(super) fn have_time(&self, system: SystemName, horizon: LeaseTime) -> bool {
+        self.0.get(&system).is_none_or(|it| can_book(it.booked_until, it.rate, horizon))
     }
 
-    pub(crate) fn book(&mut self, system: SystemName, now: LeaseTime) {
+    pub(super) fn book(&mut self, system: SystemName, now: LeaseTime) {
         if let Some(Panel { rate, booked_until, .. }) = self.0.get_mut(&system) {
             book(booked_until, *rate, now);
         }
     }
 
-    pub(crate) fn note_verdict(&mut self, system: SystemName, now: LeaseTime) {
+    pub(super) fn note_verdict(&mut self, system: SystemName, now: LeaseTime) {
         if let Some(panel) = self.0.get_mut(&system) {
             panel.last_verdict_at = now;
         }
     }
 
-    pub(crate) fn gave_a_verdict_after(&self, system: SystemName, time: LeaseTime) -> bool {
+    pub(super) fn gave_a_verdict_after(&self, system: SystemName, time: LeaseTime) -> bool {
         self.0.get(&system).is_some_and(|panel| panel.last_verdict_at > time)
     }
 }

@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, Market, Rules, Span};
+use crate::{LeaseTime, Rules, Span};
 
 /// How many claims the mean is taken over.
 const MEMORY: u64 = 256;
@@ -18,27 +18,20 @@ const TAIL: u64 = 20;
 const LINGER: u64 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Congestion {
+pub(super) struct Congestion {
     /// The mean time from an offer to its claim, times [`MEMORY`].
     total_delay: Span,
     /// When the grace will have shrunk to nothing.
     clears_at: LeaseTime,
 }
 
-impl Market {
-    /// The mean time from an offer to its claim, over all rollups.
-    pub fn claim_delay(&self) -> Span {
-        self.congestion.usual_delay()
-    }
-}
-
 impl Congestion {
-    fn usual_delay(&self) -> Span {
+    pub(super) fn usual_delay(&self) -> Span {
         self.total_delay.scaled(1, MEMORY)
     }
 
     /// A claim counts as no more than twice the mean and a tick, so a few slow provers move little.
-    pub(crate) fn claimed_after(&mut self, delay: Span, now: LeaseTime, rules: &Rules) {
+    pub(super) fn claimed_after(&mut self, delay: Span, now: LeaseTime, rules: &Rules) {
         let mean = self.usual_delay();
         let credible = mean.scaled(2, 1) + rules.reading_interval;
         self.total_delay = (self.total_delay - mean) + delay.min(credible);
@@ -46,14 +39,14 @@ impl Congestion {
     }
 
     /// Lengthens the grace, if it is too short for a network in which requests wait for `delay`.
-    pub(crate) fn allow_for(&mut self, delay: Span, now: LeaseTime, rules: &Rules) {
+    pub(super) fn allow_for(&mut self, delay: Span, now: LeaseTime, rules: &Rules) {
         let uncovered = delay.scaled(TAIL, 1) - rules.lease_allowance;
         let grace = uncovered.min(rules.longest_slash_delay().scaled(1, 2));
         self.clears_at = self.clears_at.max(now + grace.scaled(LINGER, 1));
     }
 
     /// How far past its expiry a proof may now arrive. Usually not at all.
-    pub(crate) fn grace(&self, now: LeaseTime) -> Span {
+    pub(super) fn grace(&self, now: LeaseTime) -> Span {
         (self.clears_at - now).scaled(1, LINGER)
     }
 }

@@ -15,15 +15,116 @@ mod presence;
 mod space;
 mod workload;
 
-pub(crate) use self::checkers::Checkers;
-pub(crate) use self::congestion::Congestion;
-pub(crate) use self::presence::Presence;
+use coppice_proof::{Address, SystemName};
+use serde::{Deserialize, Serialize};
+
+use self::checkers::Checkers;
+use self::congestion::Congestion;
+use self::presence::Presence;
 pub use self::space::Space;
-pub(crate) use self::workload::Pacer;
 pub use self::workload::Workload;
-use crate::LeaseTime;
+use crate::clock::Clock;
+use crate::{LeaseTime, Refusal, Rules, Span, Term};
 
 const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Backpressure {
+    congestion: Congestion,
+    /// What a majority reports.
+    majority: Workload,
+    /// Each offer books the coordinators' time, as if its proof were to come at once. This is in
+    /// microseconds of lease time.
+    booked_until: u64,
+    offers_made: u64,
+    checkers: Checkers,
+    presence: Presence,
+}
+
+impl Backpressure {
+    /// Takes in the coordinator's reading that the `clock` has just applied.
+    pub(crate) fn note_reading(&mut self, coordinator: Address, clock: &Clock, rules: &Rules) {
+        self.presence.heard_from(coordinator, clock.lease_time(), rules);
+        self.majority = self.majority.of_majority(clock, &self.presence);
+        self.congestion.allow_for(self.queue_delay(), clock.lease_time(), rules);
+        self.checkers.take_stock(clock, &self.presence);
+    }
+
+    /// Takes in how many proofs of each system a coordinator can check in a second.
+    pub(crate) fn note_rates(
+        &mut self,
+        coordinator: Address,
+        signed_at: LeaseTime,
+        rates: impl IntoIterator<Item = (SystemName, u32)>,
+        clock: &Clock,
+    ) {
+        for (system, rate) in rates {
+            self.checkers.report(system, coordinator, signed_at, rate);
+        }
+        self.checkers.take_stock(clock, &self.presence);
+    }
+
+    pub(crate) fn note_offer(&mut self, system: SystemName, now: LeaseTime) {
+        self.offers_made += 1;
+        book(&mut self.booked_until, self.majority.checks_per_second, now);
+        self.checkers.book(system, now);
+    }
+
+    pub(crate) fn note_claim(&mut self, offered_at: LeaseTime, now: LeaseTime, rules: &Rules) {
+        self.congestion.claimed_after(now - offered_at, now, rules);
+    }
+
+    pub(crate) fn note_verdict(&mut self, system: SystemName, now: LeaseTime) {
+        self.checkers.note_verdict(system, now);
+    }
+
+    pub(crate) fn gave_a_verdict_after(&self, system: SystemName, time: LeaseTime) -> bool {
+        self.checkers.gave_a_verdict_after(system, time)
+    }
+
+    /// Whether the coordinators could take in one more proof, of any system, by `horizon`.
+    pub(crate) fn has_time(&self, horizon: LeaseTime) -> bool {
+        can_book(self.booked_until, self.majority.checks_per_second, horizon)
+    }
+
+    /// Whether they could also check it, if it is of this system.
+    pub(crate) fn has_time_for(&self, system: SystemName, horizon: LeaseTime) -> bool {
+        self.has_time(horizon) && self.checkers.have_time(system, horizon)
+    }
+
+    /// When a valid proof is too late for this term: at its expiry, or later under congestion.
+    pub(crate) fn cut_off(&self, term: Term, now: LeaseTime) -> LeaseTime {
+        term.expires_at + self.congestion.grace(now)
+    }
+
+    /// Whether a lease that is past its slash delay may yet be saved by a proof that came in time.
+    pub(crate) fn may_yet_save(&self, term: Term, now: LeaseTime, rules: &Rules) -> bool {
+        (now < self.cut_off(term, now) || self.majority.cleared_until <= term.expires_at)
+            && now < term.expires_at + rules.longest_slash_delay()
+    }
+
+    pub(crate) fn offers_made(&self) -> u64 {
+        self.offers_made
+    }
+
+    pub(crate) fn claim_delay(&self) -> Span {
+        self.congestion.usual_delay()
+    }
+
+    /// How long a majority of the coordinators say that a request waits.
+    pub(crate) fn queue_delay(&self) -> Span {
+        self.majority.delay
+    }
+
+    pub(crate) fn space(&self) -> Space {
+        self.majority.space
+    }
+
+    /// Refuses unless a majority has at least this much space.
+    pub(crate) fn check_space(&self, needed: Space) -> Result<(), Refusal> {
+        if self.space() >= needed { Ok(()) } else { Err(Refusal::OUT_OF_SPACE) }
+    }
+}
 
 /// Whether checkers that do `rate` a second could start on one more by `horizon`. They are booked
 /// in microseconds of lease time, since a check may take far less than a millisecond.

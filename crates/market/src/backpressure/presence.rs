@@ -18,10 +18,10 @@ const LEAST_STEPS: u64 = 5;
 
 /// The lease time until which each coordinator counts as present.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Presence(BTreeMap<Address, LeaseTime>);
+pub(super) struct Presence(BTreeMap<Address, LeaseTime>);
 
 impl Presence {
-    pub(crate) fn heard_from(&mut self, coordinator: Address, now: LeaseTime, rules: &Rules) {
+    pub(super) fn heard_from(&mut self, coordinator: Address, now: LeaseTime, rules: &Rules) {
         let timeout = TIMEOUT.max(rules.lease_clock_step.scaled(LEAST_STEPS, 1));
         self.0.insert(coordinator, now + timeout);
     }

@@ -3,11 +3,11 @@
 //! Each coordinator reserves space for all that the open batches have yet to store, and reports its
 //! [`Space`] with its readings. The market goes by the best state that a majority is in.
 
-use coppice_proof::{Address, Profile, StandInSettings};
+use coppice_proof::{Profile, StandInSettings};
 use serde::{Deserialize, Serialize};
 
 use crate::rollup::Rollup;
-use crate::{Market, Refusal, Rules, Span};
+use crate::{Refusal, Rules, Span};
 
 /// The history that is reserved for one job, in bytes. A job leaves about 630, its part of the
 /// stand-in's final proof included. The rest is for repeated leases, and for compaction.
@@ -40,39 +40,22 @@ impl Rules {
     }
 }
 
-impl Market {
-    /// The best state that a majority of the coordinators is in. An absent one has no space.
-    pub fn space(&self) -> Space {
-        self.pacer.majority.space
-    }
-
-    /// The bytes that the open batches have yet to store on each coordinator.
-    pub fn space_reserved(&self) -> u64 {
-        self.rollups.iter().map(|rollup| self.reserved_for(rollup)).fold(0, u64::saturating_add)
-    }
-
-    /// The bytes that the open batches of one operator have stored, or have yet to. An abandoned
-    /// batch counts for as long as a held lease keeps its data on the disk.
-    pub fn space_taken_by(&self, operator: Address) -> u64 {
-        let rollups = self.rollups.iter().filter(|rollup| rollup.operator == operator);
-        let open = rollups.clone().flat_map(|rollup| rollup.batches.range(rollup.next_final..));
-        let open = open.map(|(_, it)| self.rules.space_for_batch(&it.profile, it.record.data.size));
-        let abandoned = rollups.flat_map(|rollup| rollup.abandoned.values());
-        let kept = abandoned.flat_map(|batch| batch.needed_blobs()).map(|blob| blob.size);
-        open.chain(kept).fold(0, u64::saturating_add)
-    }
-
-    /// An abandoned batch still takes the proofs of the leases that are held.
-    fn reserved_for(&self, rollup: &Rollup) -> u64 {
-        let open = rollup.batches.range(rollup.next_final..).map(|(_, batch)| batch.jobs_left);
-        open.chain(rollup.abandoned.values().map(|batch| batch.open_leases))
-            .map(|jobs| self.rules.space_for_jobs(&rollup.registration.profile, jobs.into()))
+impl Rollup {
+    /// The bytes that its batches have yet to store. An abandoned batch still takes the proofs of
+    /// the leases that are held.
+    pub(crate) fn space_reserved(&self, rules: &Rules) -> u64 {
+        let open = self.batches.range(self.next_final..).map(|(_, batch)| batch.jobs_left);
+        open.chain(self.abandoned.values().map(|batch| batch.open_leases))
+            .map(|jobs| rules.space_for_jobs(&self.registration.profile, jobs.into()))
             .fold(0, u64::saturating_add)
     }
 
-    /// Refuses unless a majority has at least this much space.
-    pub(crate) fn check_space(&self, needed: Space) -> Result<(), Refusal> {
-        if self.space() >= needed { Ok(()) } else { Err(Refusal::OUT_OF_SPACE) }
+    /// The bytes that its batches have stored, or have yet to.
+    pub(crate) fn space_taken(&self, rules: &Rules) -> u64 {
+        let open = self.batches.range(self.next_final..);
+        let open = open.map(|(_, it)| rules.space_for_batch(&it.profile, it.record.data.size));
+        let kept = self.abandoned.values().flat_map(|batch| batch.needed_blobs());
+        open.chain(kept.map(|blob| blob.size)).fold(0, u64::saturating_add)
     }
 }
 

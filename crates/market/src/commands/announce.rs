@@ -22,7 +22,7 @@ impl Market {
                         return Ok(Preview::Answered(Receipt::Applied));
                     }
                     Some((latest, _)) => Some(latest),
-                    None if prover.vacancy().is_some() => prover.replaced_serial,
+                    None if prover.vacancy().is_some() => prover.replaced_serial(),
                     None => return Err(Refusal::TooManyMachines { limit: MAX_MACHINES }),
                 }
             }
@@ -42,7 +42,7 @@ impl Market {
         Refusal::check_range("the serial", *serial, 0, reached.saturating_add(MAX_SERIAL_LEAP))?;
         Refusal::check_range("slots", (*slots).into(), 0, self.rules.max_slots.into())?;
         // It leaves no history, but costs nothing, and a flood of them would lengthen the log.
-        self.check_space(Space::Short)?;
+        self.backpressure.check_space(Space::Short)?;
         match systems.iter().find(|system| !self.systems.contains(system)) {
             Some(&unknown) => Err(Refusal::UnknownSystem(unknown)),
             None => Ok(Preview::Vet(())),

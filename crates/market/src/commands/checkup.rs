@@ -1,8 +1,15 @@
 //! A coordinator says how its checkers are doing. Only what a majority says has any effect.
 
-use crate::{Checkup, Market, Receipt, Refusal};
+use coppice_proof::Address;
+
+use crate::{Abstention, Checkup, LeaseId, Market, Receipt, Refusal};
 
 impl Market {
+    /// Whether `coordinator`'s abstention on this lease would be news.
+    pub fn heeds_abstention(&self, coordinator: Address, id: LeaseId) -> bool {
+        self.rollups.find_lease(id).is_ok_and(|(_, lease)| lease.heeds_abstention(coordinator))
+    }
+
     pub(crate) fn checkup(&mut self, checkup: Checkup) -> Result<Receipt, Refusal> {
         let Checkup { coordinator, signed_at, rates, abstentions } = checkup;
         self.check_enrolled(coordinator)?;
@@ -10,11 +17,17 @@ impl Market {
         {
             return Err(Refusal::UnknownSystem(unknown));
         }
-        for (system, rate) in rates {
-            self.checkers.report(system, coordinator, signed_at, rate);
+        self.backpressure.note_rates(coordinator, signed_at, rates, &self.clock);
+        for Abstention { lease: id, proof } in abstentions {
+            // A lease may well have ended while the word was on its way.
+            if self.heeds_abstention(coordinator, id)
+                && self.rollups.lease_mut(id).abstain(coordinator, proof, &self.clock)
+            {
+                let (prover, system) =
+                    (self.rollups.lease_mut(id).prover, self.rollups.system(id.job));
+                self.update_prover(prover, |it, _| it.add_stuck_lease(system));
+            }
         }
-        self.checkers.take_stock(&self.clock, &self.presence);
-        abstentions.into_iter().for_each(|abstention| self.abstain(coordinator, abstention));
         Ok(Receipt::Applied)
     }
 }

@@ -14,7 +14,7 @@ impl Market {
     pub fn preview_claim(&self, signed: &Signed<Claim>) -> Result<Preview<()>, Refusal> {
         self.may_work(signed.account, signed.signer)?;
         let id = signed.request.lease;
-        match self.find_own_lease(signed.request, signed.account) {
+        match self.rollups.find_own_lease(signed.request, signed.account) {
             Ok((_, lease)) => Ok(match lease.phase.term() {
                 Some(term) => Preview::Answered(Receipt::Leased { expires_at: term.expires_at }),
                 None => Preview::Vet(()),
@@ -31,13 +31,13 @@ impl Market {
             return Ok(receipt);
         }
         let (id, prover) = (signed.request.lease, signed.account);
-        let found = self.find_lease(id).ok().map(|(_, lease)| (lease.phase, lease.machine));
+        let found = self.rollups.find_lease(id).ok().map(|(_, lease)| (lease.phase, lease.machine));
         let Some((phase, machine)) = found else {
             self.unpause(prover, self.paused_by(id, prover).expect("the preview has found it"));
             return Ok(Receipt::NotNeeded);
         };
-        let (now, offered_at) = (self.clock.lease_time(), self.lease_mut(id).offered_at);
-        self.congestion.claimed_after(now - offered_at, now, &self.rules);
+        let (now, offered_at) = (self.clock.lease_time(), self.rollups.lease_mut(id).offered_at);
+        self.backpressure.note_claim(offered_at, now, &self.rules);
         if phase == Phase::Lapsed {
             // However late, a claim shows that the machine is there.
             self.unpause(prover, machine);
@@ -51,7 +51,7 @@ impl Market {
 
         self.scheduler.lease_changed(id, LeaseEvent::Claimed);
         let claimed_at = now;
-        let lease = self.lease_mut(id);
+        let lease = self.rollups.lease_mut(id);
         let expires_at = claimed_at + lease.time_allowed;
         let machine = lease.machine_name;
         lease.claim = signed.envelope;
@@ -63,14 +63,10 @@ impl Market {
 
     /// The prover's machine that this lapsed offer keeps paused.
     fn paused_by(&self, id: LeaseId, prover: Address) -> Option<u16> {
-        let prover = self.provers.find(prover)?;
-        prover.indexes().find(|&index| prover.machine(index).paused_by == Some(id))
+        self.provers.find(prover)?.paused_by(id)
     }
 
     pub(super) fn unpause(&mut self, prover: Address, machine: u16) {
-        self.update_prover(prover, |prover, _| {
-            prover.machine_mut(machine).paused_by = None;
-            Some(machine)
-        });
+        self.update_prover(prover, |it, _| it.set_pause(machine, None));
     }
 }

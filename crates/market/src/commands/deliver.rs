@@ -26,7 +26,8 @@ impl Market {
     fn deliverable(&self, signed: &Signed<Delivery>) -> Result<(Task, Phase), Refusal> {
         self.may_work(signed.account, signed.signer)?;
         let Delivery { lease: id, terms, proof } = signed.request;
-        let (batch, lease) = self.find_own_lease(Claim { lease: id, terms }, signed.account)?;
+        let (batch, lease) =
+            self.rollups.find_own_lease(Claim { lease: id, terms }, signed.account)?;
         match lease.phase {
             Phase::Offered | Phase::Lapsed => return Err(Refusal::NotClaimed(id)),
             Phase::GivenBack { .. } => return Err(Refusal::GivenBack(id)),
@@ -52,17 +53,17 @@ impl Market {
         }
         self.clock.check_majority(&verdicts)?;
         if let (Phase::Expired(term), Some(_)) = (phase, finding.valid)
-            && !self.find_lease(id)?.1.is_stuck_on(proof, self.clock.quorum())
+            && !self.rollups.find_lease(id)?.1.is_stuck_on(proof, self.clock.quorum())
         {
             // It takes a majority to call a proof late, so no one coordinator can cost a bond.
-            let cut_off = term.expires_at + self.congestion.grace(self.clock.lease_time());
+            let cut_off = self.backpressure.cut_off(term, self.clock.lease_time());
             let late = verdicts.iter().filter(|verdict| verdict.received_at >= cut_off);
             if self.clock.check_majority(late).is_ok() {
                 return Err(Refusal::LeaseExpired(id));
             }
         }
 
-        self.checkers.note_verdict(task.profile.system, self.clock.lease_time());
+        self.backpressure.note_verdict(task.profile.system, self.clock.lease_time());
         let already_won = self.rollups.batch(id.job.batch).proof(id.job.position).is_some();
         let outcome = match finding.valid {
             None => self.punish_forgery(id, signed.envelope, task, proof),

@@ -13,7 +13,8 @@ use coppice_scheduler::{Ending, LeaseEvent};
 
 use crate::lease::{Lease, Phase};
 use crate::{
-    Claim, GiveBack, LeaseId, LeaseOutcome, Market, Preview, Receipt, Refusal, Signed, Term,
+    Claim, FailureCause, GiveBack, LeaseId, LeaseOutcome, Market, Policy, Preview, Receipt,
+    Refusal, Signed, Span, Term,
 };
 
 /// A report is free for one part in this many of the time to due.
@@ -26,7 +27,7 @@ impl Market {
     pub fn preview_give_back(&self, signed: &Signed<GiveBack>) -> Result<Preview<()>, Refusal> {
         self.may_work(signed.account, signed.signer)?;
         let GiveBack { lease: id, terms, .. } = signed.request;
-        let (_, lease) = self.find_own_lease(Claim { lease: id, terms }, signed.account)?;
+        let (_, lease) = self.rollups.find_own_lease(Claim { lease: id, terms }, signed.account)?;
         match lease.phase {
             // Its proof may be what stops the checkers, and a report would spare it the strike.
             Phase::Held(_) if lease.stuck_since().is_some() => Err(Refusal::DeliveryConflict(id)),
@@ -47,7 +48,7 @@ impl Market {
             return Ok(Receipt::Applied);
         }
         let now = self.clock.lease_time();
-        let lease = self.lease_mut(id);
+        let lease = self.rollups.lease_mut(id);
         let held_for = now - lease.offered_at;
         let is_early = now <= lease.offered_at + lease.time_to_due().scaled(1, FREE_DIVISOR);
         match (lease.phase, lease.machine) {
@@ -58,7 +59,8 @@ impl Market {
             }
             _ => {
                 let declined = LeaseEvent::Ended(Ending::Declined);
-                let event = if self.is_failing(id.job) { LeaseEvent::GivenBack } else { declined };
+                let is_failing = self.rollups.batch(id.job.batch).is_failing(id.job.position);
+                let event = if is_failing { LeaseEvent::GivenBack } else { declined };
                 self.scheduler.lease_changed(id, event);
                 self.end_lease(id, LeaseOutcome::GivenBack, None);
             }
@@ -66,6 +68,25 @@ impl Market {
         self.count_report(id.job, prover, cause, held_for);
         self.job_changed(id.job);
         Ok(Receipt::Applied)
+    }
+
+    /// Counts the report towards a panel, and puts off the job's next offer where that is due.
+    fn count_report(&mut self, job: JobId, prover: Address, cause: FailureCause, held_for: Span) {
+        self.rollups.contest_mut(job).reports += 1;
+        let (now, batch) = (self.clock.lease_time(), self.rollups.batch(job.batch));
+        if batch.is_failing(job.position) {
+            // Exponential backoff from the deadline on, up to one attempt in each window.
+            let late_by = self.clock.now() - batch.record.admission.deadline;
+            let window = self.rollups.get(job.batch.rollup).registration.window;
+            self.scheduler.job_ready(job, now + late_by.min(window));
+        }
+        let is_decided = batch.record.failing.is_some() || batch.proof(job.position).is_some();
+        let reports = batch.contest(job.position).map_or(0, |contest| contest.reports);
+        let has_panel = !is_decided && self.panels.count_report(job, prover, cause, reports);
+        if has_panel && self.rules.policy != Policy::Race {
+            // These policies have no lease to spare, so ordinary offers would keep the panel out.
+            self.scheduler.job_ready(job, now + held_for.scaled(2, 1));
+        }
     }
 
     /// Frees the slot and keeps the bond, for one window.
@@ -97,7 +118,7 @@ impl Market {
         is_void: impl Fn(usize, &Lease) -> bool,
     ) {
         for (newer, (id, _)) in self.waiting_slashes(job).into_iter().rev().enumerate() {
-            if is_void(newer, self.lease_mut(id)) {
+            if is_void(newer, self.rollups.lease_mut(id)) {
                 self.void_waiting_slash(id);
             }
         }

@@ -13,7 +13,7 @@ impl Market {
         self.check_enrolled(hint.coordinator)?;
         for id in hint.leases {
             if self.heeds(hint.coordinator, id) {
-                self.lease_mut(id).hinted_by = Some(hint.coordinator);
+                self.rollups.lease_mut(id).hinted_by = Some(hint.coordinator);
                 self.scheduler.lease_changed(id, LeaseEvent::Silent);
             }
         }
@@ -24,7 +24,7 @@ impl Market {
     /// each rescuer in turn, until the whole fleet was working on that job.
     fn heeds(&self, coordinator: Address, id: LeaseId) -> bool {
         // A lease may well have ended while the hint was on its way.
-        let Ok((batch, lease)) = self.find_lease(id) else { return false };
+        let Ok((batch, lease)) = self.rollups.find_lease(id) else { return false };
         let now = self.clock.lease_time();
         let mut rivals = batch.contest(id.job.position).into_iter().flat_map(|it| it.active());
         lease.phase.takes_a_slot()

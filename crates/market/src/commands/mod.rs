@@ -1,4 +1,4 @@
-//! A file for each command.
+//! A file for each command that spans several parts. The other two are in `membership/`.
 //!
 //! Each has a preview, which holds every reason to refuse and changes nothing, and then the change
 //! itself, which cannot fail. Coordinators run the same previews to keep junk out of the log and
@@ -8,13 +8,11 @@ mod abandon;
 mod announce;
 mod checkup;
 mod claim;
-mod consent;
 mod deliver;
 mod give_back;
 mod hint;
 mod orders;
 mod reading;
-mod ready;
 mod submit;
 
 pub(crate) use submit::{profile_of_batch, seal_time};

@@ -2,7 +2,7 @@
 
 use coppice_scheduler::Now;
 
-use crate::{Market, Reading, Receipt, Refusal};
+use crate::{BatchChange, Market, Reading, Receipt, Refusal};
 
 impl Market {
     pub(crate) fn reading(&mut self, reading: Reading) -> Result<Receipt, Refusal> {
@@ -13,17 +13,17 @@ impl Market {
         let before = self.now();
         self.clock.advance(reading, &self.rules);
         if self.now() < before {
-            // They are dated by the time, so one that had expired would count again.
-            self.membership.pledges.clear();
+            self.membership.time_stepped_back();
         }
-        self.presence.heard_from(reading.coordinator, self.clock.lease_time(), &self.rules);
-        self.note_workloads();
-        self.checkers.take_stock(&self.clock, &self.presence);
+        self.backpressure.note_reading(reading.coordinator, &self.clock, &self.rules);
         self.mark_late();
         let (time, lease) = (self.clock.now(), self.clock.lease_time());
-        self.scheduler.tick(Now { time, lease, queue_delay: self.queue_delay() });
+        self.scheduler.tick(Now { time, lease, queue_delay: self.backpressure.queue_delay() });
         self.ring_alarms();
-        self.advance_panels(&reading);
+        for (id, failing) in self.panels.advance(&reading, &self.rollups, &self.provers) {
+            self.rollups.batch_mut(id).record.failing = Some(failing);
+            self.tell_readers(id, BatchChange::Failing);
+        }
         Ok(Receipt::Applied)
     }
 }

@@ -48,7 +48,7 @@ impl Market {
         let settings = StandInSettings::of(&profile).ok();
         let registered_work = |position| settings.map_or(Work(0), |it| it.work(position));
         self.check_fees(signed.account, &profile, registered_work, data.size)?;
-        self.check_space(Space::Ample)?;
+        self.backpressure.check_space(Space::Ample)?;
         Ok(Preview::Vet(BatchTask { profile, start: start_of_next_batch(rollup, rewind)? }))
     }
 
@@ -131,8 +131,7 @@ impl Market {
 
         let now = self.clock.now();
         let sealed_at = seal_time(sealed_at, now);
-        let rollup = self.rollups.get_mut(id.rollup);
-        let deadline = sealed_at + rollup.registration.window;
+        let deadline = sealed_at + self.rollups.get(id.rollup).registration.window;
         let (start, end) = (manifest.start, manifest.end());
         let rewind = signed.request.effective_rewind();
         let admission = Admission {
@@ -157,14 +156,11 @@ impl Market {
             abandonment: None,
             failing: None,
         };
-        rollup.batches.insert(id.sequence, Batch::new(record, profile, manifest).into());
-        rollup.next_sequence = id.sequence.next();
-        rollup.state = end;
+        self.rollups.admit(Batch::new(record, profile, manifest));
 
         self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);
         self.pay(Pot::Balance(signed.account), Pot::Burnt, handling_fee, Reason::HandlingFee(id));
         self.tell_readers(id, BatchChange::Admitted);
-        self.deadlines.insert((deadline, id));
         self.mark_late();
         let work = self.rollups.batch(id).work(&self.rules);
         self.scheduler.add_batch(id, work, deadline);

@@ -1,15 +1,15 @@
-//! What the passing of time does to leases. Each job has one alarm, set for its next such moment.
+//! What the passing of time does to leases.
 
-use coppice_proof::JobId;
-use coppice_scheduler::LeaseEvent;
+use coppice_scheduler::{Ending, LeaseEvent};
 
 use super::Phase;
-use crate::{LeaseId, LeaseTime, Market};
+use super::unchecked::excused_at;
+use crate::{LeaseId, LeaseOutcome, LeaseTime, Market, Term};
 
 impl Market {
     pub(crate) fn ring_alarms(&mut self) {
         let now = self.clock.lease_time();
-        while let Some(&(_, job)) = self.alarms.first().filter(|(at, _)| *at <= now) {
+        while let Some(job) = self.rollups.due_alarm(now) {
             let leases = &self.rollups.contest_mut(job).leases;
             for attempt in leases.iter().map(|lease| lease.attempt).collect::<Vec<_>>() {
                 self.age(LeaseId { job, attempt }, now);
@@ -18,32 +18,13 @@ impl Market {
         }
     }
 
-    /// To be called after any change to a job's leases. It may close the job's batch.
-    pub(crate) fn job_changed(&mut self, job: JobId) {
-        self.set_alarm(job);
-        self.panels.job_changed(job);
-        self.close_if_settled(job.batch);
-    }
-
-    /// Sets the job's alarm for its leases' next moment.
-    pub(crate) fn set_alarm(&mut self, job: JobId) {
-        let contest = self.rollups.contest_mut(job);
-        let next = contest.leases.iter().filter_map(|it| it.phase_ends_at(&self.rules)).min();
-        let before = std::mem::replace(&mut contest.alarm, next);
-        if before != next {
-            if let Some(at) = before {
-                self.alarms.remove(&(at, job));
-            }
-            self.alarms.extend(next.map(|at| (at, job)));
-        }
-    }
-
     fn age(&mut self, id: LeaseId, now: LeaseTime) {
         // One lapse can push an older lapsed offer out of the list.
-        let Ok((_, lease)) = self.find_lease(id) else { return };
+        let Ok((_, lease)) = self.rollups.find_lease(id) else { return };
         let phase = lease.phase;
         let phase_ends = lease.phase_ends_at(&self.rules).is_some_and(|at| at <= now);
-        let is_spared = phase.term().is_some_and(|term| self.is_beyond_judgement(lease, term));
+        let is_spared =
+            phase.term().is_some_and(|term| lease.is_beyond_judgement(term, &self.clock));
         match phase {
             Phase::Offered if phase_ends => self.lapse(id),
             Phase::Held(term) if phase_ends => {
@@ -51,13 +32,30 @@ impl Market {
                 self.scheduler.lease_changed(id, LeaseEvent::Expired);
             }
             Phase::Expired(term) if phase_ends && is_spared => self.hold_or_excuse(id, term),
-            Phase::Expired(term) if phase_ends && self.may_yet_be_saved(term) => {
-                self.lease_mut(id).reprieved_until = now + self.rules.lease_clock_step;
+            Phase::Expired(term)
+                if phase_ends && self.backpressure.may_yet_save(term, now, &self.rules) =>
+            {
+                self.rollups.lease_mut(id).reprieved_until = now + self.rules.lease_clock_step;
             }
             Phase::Expired(term) if phase_ends => self.settle_expiry(id, term),
             Phase::GivenBack { term, void_at: None } if phase_ends => self.settle_expiry(id, term),
             Phase::GivenBack { .. } if phase_ends => self.void_waiting_slash(id),
             _ => {}
         }
+    }
+
+    fn hold_or_excuse(&mut self, id: LeaseId, term: Term) {
+        let (now, system) = (self.clock.lease_time(), self.rollups.system(id.job));
+        let lease = self.rollups.lease_mut(id);
+        let (prover, stuck_since) = (lease.prover, lease.stuck_since());
+        if now < excused_at(term, self.provers.get(prover).career(system).strikes, &self.rules) {
+            lease.reprieved_until = now + self.rules.lease_clock_step;
+            return;
+        }
+        if stuck_since.is_some_and(|since| self.backpressure.gave_a_verdict_after(system, since)) {
+            self.update_prover(prover, |it, _| it.add_strike(system));
+            self.scheduler.lease_changed(id, LeaseEvent::Ended(Ending::Forged));
+        }
+        self.end_lease(id, LeaseOutcome::Excused, None);
     }
 }

@@ -14,7 +14,7 @@ impl Market {
     /// Pays the job's one reward, pins its proof, and lets the other provers go.
     pub(crate) fn win(&mut self, id: LeaseId, proof_id: ProofId, blob: Blob) -> LeaseOutcome {
         let JobId { batch: batch_id, position } = id.job;
-        let &mut Lease { prover, reward, .. } = self.lease_mut(id);
+        let &mut Lease { prover, reward, .. } = self.rollups.lease_mut(id);
         let batch = self.rollups.batch_mut(batch_id);
         let entropy = proof_id.0.as_bytes().first_chunk().expect("a digest has eight bytes");
         self.scheduler.add_entropy(batch.profile.system, u64::from_le_bytes(*entropy));
@@ -22,22 +22,22 @@ impl Market {
 
         self.pay(Pot::Escrow(batch_id), Pot::Balance(prover), reward, Reason::Reward(id));
         self.end_lease(id, LeaseOutcome::Won { reward }, Some(blob));
-        self.release_losers(id.job);
+        // One that is stuck stays, or a quick rival would let a poisoner off.
+        let now = self.clock.lease_time();
+        self.release(id.job, |loser| !loser.is_overdue(now) && loser.stuck_since().is_none());
         self.confirm_waiting_slashes(id.job);
-        self.clear_reports(id.job);
+        self.panels.job_proved(id.job);
+        self.rollups.batch_mut(batch_id).record.failing.take_if(|it| it.position == position);
         LeaseOutcome::Won { reward }
     }
 
-    fn release_losers(&mut self, job: JobId) {
-        let now = self.clock.lease_time();
+    /// Ends the job's unclaimed offers, and those of its held leases that `may_go`.
+    pub(crate) fn release(&mut self, job: JobId, may_go: impl Fn(&Lease) -> bool) {
         let leases = self.rollups.contest_mut(job).leases.iter();
         let released = leases.filter_map(|lease| match lease.phase {
             Phase::Lapsed => Some((lease.attempt, LeaseOutcome::Lapsed)),
             Phase::Offered => Some((lease.attempt, LeaseOutcome::Cancelled)),
-            // One that is stuck stays, or a quick rival would let a poisoner off.
-            Phase::Held(_) if !lease.is_overdue(now) && lease.stuck_since().is_none() => {
-                Some((lease.attempt, LeaseOutcome::Cancelled))
-            }
+            Phase::Held(_) if may_go(lease) => Some((lease.attempt, LeaseOutcome::Cancelled)),
             Phase::Held(_) | Phase::Expired(_) | Phase::GivenBack { .. } => None,
         });
         for (attempt, outcome) in released.collect::<Vec<_>>() {
@@ -48,14 +48,14 @@ impl Market {
     pub(super) fn settle_expiry(&mut self, id: LeaseId, term: Term) {
         // A lease that expires after its batch was abandoned has held nothing up.
         if self.rollups.batch(id.job.batch).abandoned_at.is_some_and(|at| at < term.expires_at) {
-            let outcome = match self.lease_mut(id).phase {
+            let outcome = match self.rollups.lease_mut(id).phase {
                 Phase::GivenBack { .. } => LeaseOutcome::GivenBack,
                 _ => LeaseOutcome::Cancelled,
             };
             return self.end_lease(id, outcome, None);
         }
         let settled_at = self.clock.lease_time();
-        let lease = self.lease_mut(id);
+        let lease = self.rollups.lease_mut(id);
         let (prover, bond) = (lease.prover, lease.bond);
         let evidence = Evidence::Expiry { claim: lease.claim.clone(), term, settled_at };
         self.slash(id, prover, bond, evidence);
@@ -69,7 +69,7 @@ impl Market {
         task: Task,
         proof: Blob,
     ) -> LeaseOutcome {
-        let lease = self.lease_mut(id);
+        let lease = self.rollups.lease_mut(id);
         let (prover, bond) = (lease.prover, lease.bond);
         // The bonds of its other leases are spoken for.
         let within_reach =
@@ -87,7 +87,7 @@ impl Market {
 
     /// Burns stake, so that nobody gains by causing a slash.
     fn slash(&mut self, lease: LeaseId, prover: Address, amount: Amount, evidence: Evidence) {
-        let from_stake = amount.min(self.lease_mut(lease).bond + self.free_stake(prover));
+        let from_stake = amount.min(self.rollups.lease_mut(lease).bond + self.free_stake(prover));
         self.pay(Pot::Stake(prover), Pot::Burnt, from_stake, Reason::Slash(lease));
         self.pay(Pot::Unbonding(prover), Pot::Burnt, amount - from_stake, Reason::Slash(lease));
         let time = self.clock.high_water();
@@ -97,7 +97,7 @@ impl Market {
     /// Frees what the lease held and forgets it. The caller calls `job_changed` afterwards.
     pub(crate) fn end_lease(&mut self, id: LeaseId, outcome: LeaseOutcome, proof: Option<Blob>) {
         let ended_at = self.clock.lease_time();
-        let lease = self.lease_mut(id).clone();
+        let lease = self.rollups.remove_lease(id);
         let record = LeaseRecord {
             lease: id,
             prover: lease.prover,
@@ -111,20 +111,7 @@ impl Market {
         let ending = self.ending(id, &lease, outcome, proof);
         self.scheduler.lease_changed(id, LeaseEvent::Ended(ending));
         let system = self.rollups.system(id.job);
-        self.update_prover(lease.prover, |prover, _| {
-            prover.tally.add(outcome);
-            prover.machine_mut(lease.machine).tally.add(outcome);
-            prover.career_mut(system).stuck_leases -= u32::from(lease.stuck_since().is_some());
-            prover.machine_mut(lease.machine).open_leases -= 1;
-            prover.hold(id, lease.machine, lease.bond, [lease.phase, Phase::Lapsed]);
-            Some(lease.machine)
-        });
-
-        let batch = self.rollups.batch_mut(id.job.batch);
-        batch.open_leases -= 1;
-        let leases = &mut batch.contest_mut(id.job.position).leases;
-        leases.retain(|lease| lease.attempt != id.attempt);
-        leases.shrink_to_fit();
+        self.update_prover(lease.prover, |it, _| it.end_lease(id, &lease, system, outcome));
         self.events.push(Event::Ended(Box::new(record)));
     }
 

@@ -17,8 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::unchecked::Unchecked;
 use crate::batch::Batch;
-use crate::provers::Prover;
-use crate::{Amount, Assignment, Claim, LeaseId, LeaseTime, Market, Refusal, Rules, Span, Term};
+use crate::{Amount, Assignment, LeaseId, LeaseTime, Rules, Span, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lease {
@@ -72,7 +71,7 @@ impl Phase {
         matches!(self, Phase::Offered | Phase::Held(_))
     }
 
-    fn locks_a_bond(self) -> bool {
+    pub(crate) fn locks_a_bond(self) -> bool {
         self != Phase::Lapsed
     }
 }
@@ -87,7 +86,7 @@ impl Lease {
     }
 
     /// When its present phase runs out.
-    fn phase_ends_at(&self, rules: &Rules) -> Option<LeaseTime> {
+    pub(crate) fn phase_ends_at(&self, rules: &Rules) -> Option<LeaseTime> {
         match self.phase {
             Phase::Offered => Some(self.lapses_at),
             Phase::Lapsed => None,
@@ -112,71 +111,6 @@ impl Lease {
             time_allowed: self.time_allowed,
             expires_at: self.phase.term().map(|term| term.expires_at),
             machine: self.machine_name,
-        }
-    }
-}
-
-impl Market {
-    /// Looks up a lease that a stranger names, and tells one that has ended from one that never was.
-    pub(crate) fn find_lease(&self, id: LeaseId) -> Result<(&Batch, &Lease), Refusal> {
-        let unknown = || Refusal::UnknownLease(id);
-        let rollup = self.rollups.find(id.job.batch.rollup).map_err(|_| unknown())?;
-        let Some(batch) = rollup.find_batch(id.job.batch) else {
-            let closed = rollup.has_passed(id.job.batch);
-            return Err(if closed { Refusal::Forgotten } else { unknown() });
-        };
-        let contest = batch.contest(id.job.position).ok_or_else(unknown)?;
-        match contest.find(id.attempt) {
-            Some(lease) => Ok((batch, lease)),
-            None if id.attempt < contest.next_attempt => Err(Refusal::Forgotten),
-            None => Err(unknown()),
-        }
-    }
-
-    /// Looks up the lease that `account` means, on the terms that it states.
-    pub(crate) fn find_own_lease(
-        &self,
-        Claim { lease: id, terms }: Claim,
-        account: Address,
-    ) -> Result<(&Batch, &Lease), Refusal> {
-        let (batch, lease) = self.find_lease(id)?;
-        if lease.prover != account {
-            return Err(Refusal::NotYourLease(id));
-        }
-        if terms.is_some_and(|terms| terms != lease.assignment(id, batch).terms()) {
-            return Err(Refusal::WrongTerms(id));
-        }
-        Ok((batch, lease))
-    }
-
-    pub(crate) fn lease_mut(&mut self, id: LeaseId) -> &mut Lease {
-        self.rollups.contest_mut(id.job).lease_mut(id.attempt)
-    }
-
-    /// Changes a lease's phase, and takes or frees its machine's slot and its prover's bond to match.
-    pub(crate) fn enter_phase(&mut self, id: LeaseId, phase: Phase) {
-        let lease = self.lease_mut(id);
-        let before = std::mem::replace(&mut lease.phase, phase);
-        let &mut Lease { prover, machine, bond, .. } = lease;
-        let holdings = |phase: Phase| (phase.takes_a_slot(), phase.locks_a_bond());
-        if holdings(before) != holdings(phase) {
-            self.update_prover(prover, |prover, _| {
-                prover.hold(id, machine, bond, [before, phase]);
-                Some(machine)
-            });
-        }
-    }
-}
-
-impl Prover {
-    /// Takes or frees a slot and a bond for a lease that goes from one phase to another.
-    fn hold(&mut self, id: LeaseId, machine: u16, bond: Amount, [from, to]: [Phase; 2]) {
-        let busy = &mut self.machine_mut(machine).busy_slots;
-        *busy = *busy + u32::from(to.takes_a_slot()) - u32::from(from.takes_a_slot());
-        if to.locks_a_bond() && self.bonds.insert(id) {
-            self.bonded += bond;
-        } else if !to.locks_a_bond() && self.bonds.remove(&id) {
-            self.bonded -= bond;
         }
     }
 }

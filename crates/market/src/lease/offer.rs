@@ -5,11 +5,13 @@
 //! that was escrowed, and the lease has a least time to expiry.
 
 use bytes::Bytes;
-use coppice_proof::{Address, JobId};
+use coppice_proof::{Address, JobId, Position};
 use coppice_scheduler::{Ending, LeaseEvent, Offer};
 
 use super::{Lease, Phase};
-use crate::{Amount, Event, LeaseId, LeaseOutcome, LeaseTime, Market, Span};
+use crate::batch::Batch;
+use crate::provers::Provers;
+use crate::{Amount, Event, LeaseId, LeaseOutcome, LeaseTime, Market, Policy, Span};
 
 /// How many of a job's lapsed offers are kept for a late claim.
 const MAX_LAPSED: usize = 4;
@@ -20,13 +22,34 @@ const BYTES_PER_SECOND: u64 = 1_000_000;
 /// claim on the way is made again, and does no better.
 const CLAIM_DELAYS: u64 = 4;
 
+impl Batch {
+    /// Whether the job needs this machine, and the machine could take it.
+    pub(crate) fn may_offer(
+        &self,
+        job: Position,
+        prover: Address,
+        machine: u16,
+        provers: &Provers,
+        policy: Policy,
+    ) -> bool {
+        let (holder, most) = (provers.get(prover), policy.most_live_leases());
+        self.is_ready(job)
+            && self.needs_proof(job)
+            && holder.indexes().contains(&machine)
+            && holder.is_idle(machine, self.profile.system)
+            && self
+                .contest(job)
+                .is_none_or(|it| it.active().count() < most && !it.involves(prover, machine))
+    }
+}
+
 impl Market {
     /// Makes the offers that the scheduler proposes, while the coordinators could check their proofs.
     pub(crate) fn make_offers(&mut self) {
         let horizon = self.clock.lease_time() + self.rules.check_burst();
-        while self.has_time_to_check()
+        while self.backpressure.has_time(horizon)
             && let Some(offer) =
-                self.scheduler.next_offer(|it| self.checkers.have_time(it, || horizon))
+                self.scheduler.next_offer(|it| self.backpressure.has_time_for(it, horizon))
         {
             let prover = self.provers.address(offer.machine.prover);
             let prover = prover.filter(|&it| self.may_offer(offer.job, it, offer.machine.index));
@@ -36,24 +59,29 @@ impl Market {
         }
     }
 
+    /// Offers each panel's job to its waiting members that have a free slot, ahead of the queue.
+    pub(crate) fn ask_panels(&mut self) {
+        while let Some((job, prover, machine)) =
+            self.panels.next_offer(&self.rollups, &self.provers, self.rules.policy)
+        {
+            let offer = self.scheduler.terms(job, self.provers.get(prover).id(machine));
+            self.offer(&offer, prover);
+        }
+    }
+
     pub(crate) fn may_offer(&self, job: JobId, prover: Address, machine: u16) -> bool {
-        let Some(batch) = self.rollups.find_batch(job.batch) else { return false };
-        let (holder, most) = (self.provers.get(prover), self.rules.policy.most_live_leases());
-        let contest = batch.contest(job.position);
-        batch.is_ready(job.position)
-            && batch.needs_proof(job.position)
-            && holder.indexes().contains(&machine)
-            && holder.is_idle(machine, batch.profile.system)
-            && contest.is_none_or(|it| it.active().count() < most && !it.involves(prover, machine))
+        self.rollups.find_batch(job.batch).is_some_and(|batch| {
+            batch.may_offer(job.position, prover, machine, &self.provers, self.rules.policy)
+        })
     }
 
     /// Makes an offer that [`Market::may_offer`] allows.
-    pub(crate) fn offer(&mut self, offer: &Offer, prover: Address) {
-        self.book_check();
+    fn offer(&mut self, offer: &Offer, prover: Address) {
         let (rules, now, job) = (&self.rules, self.clock.lease_time(), offer.job);
-        let jam = self.claim_delay().max(self.queue_delay()).min(rules.lease_allowance);
+        let jam = self.backpressure.claim_delay().max(self.backpressure.queue_delay());
+        let jam = jam.min(rules.lease_allowance);
         let batch = self.rollups.batch_mut(job.batch);
-        self.checkers.book(batch.profile.system, now);
+        self.backpressure.note_offer(batch.profile.system, now);
         let (work, machine) = (batch.manifest.work(job.position), offer.machine.index);
         let premium = if offer.has_premium { rules.premium(work) } else { Amount::ZERO };
         let for_bytes = Span::seconds(batch.bytes_to_move(job.position) / BYTES_PER_SECOND);
@@ -78,28 +106,16 @@ impl Market {
         };
         let bond = lease.bond;
         self.events.push(Event::Offered(Box::new(lease.assignment(id, batch))));
-        batch.open_leases += 1;
-        let contest = batch.contest_mut(job.position);
-        contest.next_attempt += 1;
-        contest.leases.reserve_exact(1);
-        contest.leases.push(lease);
-
+        self.rollups.add_lease(job, lease);
         self.scheduler.lease_started(offer, id.attempt, now);
-        self.update_prover(prover, |prover, _| {
-            prover.machine_mut(machine).open_leases += 1;
-            prover.hold(id, machine, bond, [Phase::Lapsed, Phase::Offered]);
-            Some(machine)
-        });
+        self.update_prover(prover, |it, _| it.start_lease(id, machine, bond));
         self.job_changed(job);
     }
 
     /// Frees the job and pauses the machine, which has probably gone away.
     pub(super) fn lapse(&mut self, id: LeaseId) {
-        let &mut Lease { prover, machine, machine_name, .. } = self.lease_mut(id);
-        self.update_prover(prover, |prover, _| {
-            prover.machine_mut(machine).paused_by = Some(id);
-            Some(machine)
-        });
+        let &mut Lease { prover, machine, machine_name, .. } = self.rollups.lease_mut(id);
+        self.update_prover(prover, |it, _| it.set_pause(machine, Some(id)));
         self.enter_phase(id, Phase::Lapsed);
         self.scheduler.lease_changed(id, LeaseEvent::Ended(Ending::Declined));
         self.events.push(Event::Lapsed { lease: id, prover, machine: machine_name });

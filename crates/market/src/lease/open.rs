@@ -1,11 +1,11 @@
 //! Offers and leases that have not ended, as onlookers see them.
 
-use coppice_proof::{Address, BatchId, JobId, MachineName};
+use coppice_proof::{Address, JobId, MachineName, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{Lease, Phase};
 use crate::batch::Batch;
-use crate::{Amount, LeaseId, LeaseTime, Market, Term};
+use crate::{Amount, LeaseId, LeaseTime, Term};
 
 /// What the market knows of the attempts at one job. Those that are not open are in history.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -59,30 +59,14 @@ pub enum OpenPhase {
     GivenBack,
 }
 
-impl Market {
-    /// The attempts at a job, until its batch is closed.
-    pub fn attempts(&self, job: JobId) -> Option<Attempts> {
-        Some(attempts(self.rollups.find_batch(job.batch)?, job, self.lease_time()))
+impl Batch {
+    pub(crate) fn attempts(&self, position: Position, now: LeaseTime) -> Attempts {
+        let job = self.id().job(position);
+        self.contest(position).map_or_else(Attempts::default, |contest| Attempts {
+            count: contest.next_attempt,
+            open: contest.leases.iter().map(|lease| view(job, lease, now)).collect(),
+        })
     }
-
-    /// The same for each job of a batch, in the order of [`coppice_proof::Depth::positions`].
-    pub fn tree(&self, id: BatchId) -> Option<Vec<Attempts>> {
-        let batch = self.rollups.find_batch(id)?;
-        Some(
-            batch
-                .depth()
-                .positions()
-                .map(|position| attempts(batch, id.job(position), self.lease_time()))
-                .collect(),
-        )
-    }
-}
-
-fn attempts(batch: &Batch, job: JobId, now: LeaseTime) -> Attempts {
-    batch.contest(job.position).map_or_else(Attempts::default, |contest| Attempts {
-        count: contest.next_attempt,
-        open: contest.leases.iter().map(|lease| view(job, lease, now)).collect(),
-    })
 }
 
 fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {

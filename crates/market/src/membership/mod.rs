@@ -12,8 +12,10 @@
 //! is acknowledged from then on is therefore with a majority of the new, and when a majority of
 //! them has fetched all that came before, the old members are needed no longer.
 
+mod consent;
 mod member;
 mod quorum;
+mod ready;
 
 use std::collections::BTreeSet;
 

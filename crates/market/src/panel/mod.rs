@@ -20,8 +20,10 @@ use coppice_proof::{Address, BatchId, JobId, Position};
 use serde::{Deserialize, Serialize};
 
 use self::lottery::Lottery;
-use crate::provers::Prover;
-use crate::{Amount, BatchChange, Failing, FailureCause, Market, Policy, Reading, Span};
+use crate::batch::Batch;
+use crate::provers::{Prover, Provers};
+use crate::rollup::Rollups;
+use crate::{Amount, Failing, FailureCause, Policy, Reading};
 
 const SEATS: usize = 16;
 /// How many reports on a job start a panel. One report is most likely the fault of one machine.
@@ -71,10 +73,12 @@ impl Panels {
 
     /// Notes that the prover may have a free slot now, or may have another `stake` in service.
     pub(crate) fn prover_changed(&mut self, prover: Address, state: &Prover, stake: Amount) {
-        for &(system, _) in &state.careers {
-            let mut in_service = state.machines.iter().filter(|machine| machine.is_in_service());
-            let counts = in_service.any(|machine| machine.systems().any(|it| it == system));
-            self.lottery.set_stake(system, state.number, if counts { stake } else { Amount::ZERO });
+        for (system, counts) in state.service() {
+            self.lottery.set_stake(
+                system,
+                state.number(),
+                if counts { stake } else { Amount::ZERO },
+            );
         }
         let own = self.waiting.range((prover, None)..).take_while(|member| member.0 == prover);
         self.woken.extend(own);
@@ -92,85 +96,70 @@ impl Panels {
             self.waiting.remove(&(seat.prover, Some(batch)));
         }
     }
-}
 
-impl Market {
-    pub(crate) fn is_failing(&self, job: JobId) -> bool {
-        let failing = self.rollups.batch(job.batch).record.failing;
-        failing.is_some_and(|failing| failing.position == job.position)
-    }
-
-    /// Counts a prover's report that it cannot prove the job.
+    /// Counts a prover's report on a job of a batch with no verdict, which makes `reports` in all.
+    /// Returns whether the job now has a panel.
     pub(crate) fn count_report(
         &mut self,
         job: JobId,
         prover: Address,
         cause: FailureCause,
-        held_for: Span,
-    ) {
-        let (now, is_failing) = (self.clock.lease_time(), self.is_failing(job));
-        let batch = self.rollups.batch(job.batch);
-        let is_decided = batch.record.failing.is_some() || batch.proof(job.position).is_some();
-        let late_by = self.clock.now() - batch.record.admission.deadline;
-        let window = self.rollups.get(job.batch.rollup).registration.window;
-        let contest = self.rollups.contest_mut(job);
-        contest.reports += 1;
-        if is_failing {
-            // Exponential backoff from the deadline on, up to one attempt in each window.
-            self.scheduler.job_ready(job, now + late_by.min(window));
-        }
-        if is_decided || contest.reports < REPORTS_TO_START {
-            return;
+        reports: u32,
+    ) -> bool {
+        if reports < REPORTS_TO_START {
+            return false;
         }
         let new = || Panel { position: job.position, seats: Vec::new() };
-        let panel = self.panels.open.entry(job.batch).or_insert_with(new);
-        let mut seats = panel.seats.iter_mut().filter(|_| panel.position == job.position);
-        if let Some(seat) = seats.find(|seat| seat.prover == prover) {
+        let panel = self.open.entry(job.batch).or_insert_with(new);
+        if panel.position != job.position {
+            return false;
+        }
+        if let Some(seat) = panel.seats.iter_mut().find(|seat| seat.prover == prover) {
             seat.report = Some(cause);
-            self.panels.waiting.remove(&(prover, Some(job.batch)));
+            self.waiting.remove(&(prover, Some(job.batch)));
         }
-        if self.rules.policy != Policy::Race && panel.position == job.position {
-            // These policies have no lease to spare, so ordinary offers would keep the panel out.
-            self.scheduler.job_ready(job, now + held_for.scaled(2, 1));
-        }
+        true
     }
 
     /// The job is proved, so it is not failing, whatever was reported.
-    pub(crate) fn clear_reports(&mut self, job: JobId) {
-        if self.panels.open.get(&job.batch).is_some_and(|panel| panel.position == job.position) {
-            self.panels.close(job.batch);
-        }
-        if self.is_failing(job) {
-            self.rollups.batch_mut(job.batch).record.failing = None;
+    pub(crate) fn job_proved(&mut self, job: JobId) {
+        if self.open.get(&job.batch).is_some_and(|panel| panel.position == job.position) {
+            self.close(job.batch);
         }
     }
 
     /// Fills the seats of each panel that has changed, and gives its verdict or asks more members.
-    pub(crate) fn advance_panels(&mut self, reading: &Reading) {
-        self.panels.lottery.mix(reading);
-        for batch in std::mem::take(&mut self.panels.changed) {
-            self.fill_seats(batch);
-            let Panel { position, seats } = &self.panels.open[&batch];
+    /// Returns the jobs that are found to be failing.
+    pub(crate) fn advance(
+        &mut self,
+        reading: &Reading,
+        rollups: &Rollups,
+        provers: &Provers,
+    ) -> Vec<(BatchId, Failing)> {
+        let mut verdicts = Vec::new();
+        self.lottery.mix(reading);
+        for batch in std::mem::take(&mut self.changed) {
+            self.fill_seats(rollups.batch(batch), provers);
+            let Panel { position, seats } = &self.open[&batch];
             let reports: Vec<_> = seats.iter().filter_map(|seat| seat.report).collect();
             if let Some(cause) = most_common(&reports).filter(|_| reports.len() == seats.len()) {
-                self.rollups.batch_mut(batch).record.failing =
-                    Some(Failing { position: *position, cause });
-                self.panels.close(batch);
-                self.tell_readers(batch, BatchChange::Failing);
+                verdicts.push((batch, Failing { position: *position, cause }));
+                self.close(batch);
                 continue;
             }
             let silent = seats.iter().filter(|seat| seat.report.is_none());
             for seat in silent.take(reports.len() + 1).filter(|seat| !seat.is_asked) {
-                self.panels.waiting.insert((seat.prover, Some(batch)));
-                self.panels.woken.insert((seat.prover, Some(batch)));
+                self.waiting.insert((seat.prover, Some(batch)));
+                self.woken.insert((seat.prover, Some(batch)));
             }
         }
+        verdicts
     }
 
     /// Replaces the members that were asked, and whose leases ended with no report.
-    fn fill_seats(&mut self, id: BatchId) {
-        let (Panels { lottery, open, .. }, batch) = (&mut self.panels, self.rollups.batch(id));
-        let Panel { position, seats } = open.get_mut(&id).expect("a changed panel is open");
+    fn fill_seats(&mut self, batch: &Batch, provers: &Provers) {
+        let Panels { lottery, open, .. } = self;
+        let Panel { position, seats } = open.get_mut(&batch.id()).expect("a changed panel is open");
         let contest = batch.contest(*position).expect("the job has been reported");
         let holds = |prover| contest.active().any(|lease| lease.prover == prover);
         seats.retain(|seat| !seat.is_asked || seat.report.is_some() || holds(seat.prover));
@@ -178,38 +167,45 @@ impl Market {
             && let Some(number) =
                 lottery.draw(batch.profile.system, seats.iter().map(|seat| seat.number))
         {
-            let prover = self.provers.address(number).expect("only provers are in the lottery");
+            let prover = provers.address(number).expect("only provers are in the lottery");
             seats.push(Seat { number, prover, is_asked: false, report: None });
         }
     }
 
-    /// Offers the job to each waiting member that has a free slot, ahead of the queue.
-    pub(crate) fn ask_panels(&mut self) {
-        while let Some(member @ (prover, Some(id))) = self.panels.woken.pop_first() {
-            if !self.panels.waiting.contains(&member) {
+    /// The next waiting member that has a free slot, with its job and its machine. It counts as
+    /// asked, so the caller must make the offer.
+    pub(crate) fn next_offer(
+        &mut self,
+        rollups: &Rollups,
+        provers: &Provers,
+        policy: Policy,
+    ) -> Option<(JobId, Address, u16)> {
+        while let Some(member @ (prover, Some(id))) = self.woken.pop_first() {
+            if !self.waiting.contains(&member) {
                 continue;
             }
-            let job = id.job(self.panels.open[&id].position);
-            let (batch, holder) = (self.rollups.batch(id), self.provers.get(prover));
-            let contest = batch.contest(job.position).expect("the job has been reported");
-            let stake = self.panels.lottery.stake(batch.profile.system, holder.number);
+            let Panel { position, seats } = self.open.get_mut(&id).expect("a member has a panel");
+            let (batch, holder) = (rollups.batch(id), provers.get(prover));
+            let contest = batch.contest(*position).expect("the job has been reported");
+            let stake = self.lottery.stake(batch.profile.system, holder.number());
             let is_involved = holder.indexes().any(|machine| contest.involves(prover, machine));
             let mut machine = None;
             if stake > Amount::ZERO && !is_involved {
-                machine = holder.indexes().find(|&machine| self.may_offer(job, prover, machine));
+                machine = holder
+                    .indexes()
+                    .find(|&it| batch.may_offer(*position, prover, it, provers, policy));
                 if machine.is_none() {
                     continue;
                 }
             }
-            let offer = machine.map(|machine| self.scheduler.terms(job, holder.id(machine)));
-            let seats = &mut self.panels.open.get_mut(&id).expect("it has just been read").seats;
             seats.iter_mut().for_each(|seat| seat.is_asked |= seat.prover == prover);
-            self.panels.waiting.remove(&member);
-            self.panels.changed.insert(id);
-            if let Some(offer) = offer {
-                self.offer(&offer, prover);
+            self.waiting.remove(&member);
+            self.changed.insert(id);
+            if let Some(machine) = machine {
+                return Some((id.job(*position), prover, machine));
             }
         }
+        None
     }
 }
 

@@ -1,11 +1,14 @@
 //! Provers and their machines: who may be offered a job, and what each holds.
 //!
 //! A prover is an account with stake. It has one machine or many, which share its stake and its hot
-//! key, and each have their own slots. `report` and `outlook` tell readers how they are doing.
+//! key, and each have their own slots. `leases` counts what they hold.
+//! `view`, `report` and `outlook` tell readers how they are doing.
 
+mod leases;
 mod outlook;
 mod prover;
 mod report;
+mod view;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +21,7 @@ pub use self::outlook::Outlook;
 pub use self::prover::MAX_MACHINES;
 pub(crate) use self::prover::Prover;
 pub use self::report::{MachineReport, Performance, ProverPage, ProverReport, ProverSummary};
-use crate::{Amount, Market, Pot};
+use crate::{Amount, Tally};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Provers {
@@ -75,9 +78,13 @@ impl Provers {
         self.find(address).map_or(Amount::ZERO, |prover| prover.bonded)
     }
 
+    pub(crate) fn tally(&self, address: Address) -> Tally {
+        self.find(address).map(|prover| prover.tally).unwrap_or_default()
+    }
+
     /// Changes a prover, and tells the scheduler of its slots. `change` returns the machine whose
     /// slots it may have changed, if there is one. Any change to what may be bonded comes through here.
-    fn update(
+    pub(crate) fn update(
         &mut self,
         address: Address,
         bondable: impl Fn(&Prover) -> bool,
@@ -116,35 +123,5 @@ impl Provers {
             totals.count(prover.slots, u64::strict_add);
         }
         assert_eq!(self.totals, totals);
-    }
-}
-
-impl Market {
-    /// Changes a prover. `change` returns the machine that it has changed, if it has changed one.
-    pub(crate) fn update_prover(
-        &mut self,
-        address: Address,
-        change: impl FnOnce(&mut Prover, &mut Scheduler) -> Option<u16>,
-    ) {
-        let (stake, needed) = (self.ledger.amount(Pot::Stake(address)), self.rules.working_stake());
-        let bondable = |prover: &Prover| stake.saturating_sub(prover.bonded) >= needed;
-        let prover = self.provers.update(address, bondable, &mut self.scheduler, change);
-        self.panels.prover_changed(
-            address,
-            prover,
-            if stake >= needed { stake } else { Amount::ZERO },
-        );
-    }
-
-    /// Notes that an account's stake has changed, if it is a prover's.
-    pub(crate) fn stake_changed(&mut self, account: Address) {
-        if self.provers.find(account).is_some() {
-            self.update_prover(account, |_, _| None);
-        }
-    }
-
-    /// The stake that no bond has locked.
-    pub(crate) fn free_stake(&self, account: Address) -> Amount {
-        self.ledger.amount(Pot::Stake(account)) - self.provers.bonded(account)
     }
 }

@@ -106,8 +106,8 @@ impl Market {
         };
         let pace = measured.pace.unwrap_or_default().thousandths();
         let usual = self.scheduler.usual_pace(system).thousandths().max(1);
-        let horizon = || self.lease_time() + self.rules.check_burst();
-        let can_check = self.has_time_to_check() && self.checkers.have_time(system, horizon);
+        let horizon = self.lease_time() + self.rules.check_burst();
+        let can_check = self.backpressure.has_time_for(system, horizon);
         if !prover.is_idle(index, system) {
             let text = format!(
                 "The coordinators cannot check one of its {system} proofs. It gets no more such \

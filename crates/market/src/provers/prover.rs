@@ -13,20 +13,20 @@ pub const MAX_MACHINES: usize = 1_024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Prover {
-    pub number: u32,
-    pub machines: Vec<Machine>,
+    pub(super) number: u32,
+    pub(super) machines: Vec<Machine>,
     /// The highest serial of a machine that was replaced, so that it cannot be replayed.
-    pub replaced_serial: Option<u64>,
+    pub(super) replaced_serial: Option<u64>,
     /// The sum over its machines.
-    pub slots: Slots,
+    pub(super) slots: Slots,
     /// Offers and leases that lock a bond. An expired lease does until its slash settles.
-    pub bonds: BTreeSet<LeaseId>,
-    pub bonded: Amount,
+    pub(super) bonds: BTreeSet<LeaseId>,
+    pub(super) bonded: Amount,
     /// Whether its free stake covers any bond that it could be asked for.
-    pub solvent: bool,
+    pub(super) solvent: bool,
     /// One for each system that any of its machines has ever announced.
-    pub careers: Vec<(SystemName, Career)>,
-    pub tally: Tally,
+    pub(super) careers: Vec<(SystemName, Career)>,
+    pub(super) tally: Tally,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ impl Prover {
         &self.machines[usize::from(index)]
     }
 
-    pub(crate) fn machine_mut(&mut self, index: u16) -> &mut Machine {
+    pub(super) fn machine_mut(&mut self, index: u16) -> &mut Machine {
         &mut self.machines[usize::from(index)]
     }
 
@@ -88,6 +88,26 @@ impl Prover {
 
     pub(crate) fn id(&self, index: u16) -> MachineId {
         MachineId { prover: self.number, index }
+    }
+
+    pub(crate) fn number(&self) -> u32 {
+        self.number
+    }
+
+    pub(crate) fn bonded(&self) -> Amount {
+        self.bonded
+    }
+
+    pub(crate) fn replaced_serial(&self) -> Option<u64> {
+        self.replaced_serial
+    }
+
+    /// Every system that it has announced, and whether a machine in service runs it.
+    pub(crate) fn service(&self) -> impl Iterator<Item = (SystemName, bool)> {
+        self.careers.iter().map(|&(system, _)| {
+            let mut in_service = self.machines.iter().filter(|machine| machine.is_in_service());
+            (system, in_service.any(|machine| machine.systems().any(|it| it == system)))
+        })
     }
 
     pub(crate) fn index_of(&self, name: Option<MachineName>) -> Option<u16> {
@@ -163,7 +183,7 @@ impl Prover {
         &career.expect("a prover has announced every system that it works in").1
     }
 
-    pub(crate) fn career_mut(&mut self, system: SystemName) -> &mut Career {
+    pub(super) fn career_mut(&mut self, system: SystemName) -> &mut Career {
         let career = self.careers.iter_mut().find(|(known, _)| *known == system);
         &mut career.expect("a prover has announced every system that it works in").1
     }

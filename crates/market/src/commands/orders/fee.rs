@@ -5,55 +5,46 @@
 //! that it may open. Looking after one's own stake is free, for as long as that cannot be done
 //! without end.
 
-use coppice_proof::Address;
-
-use crate::{Amount, Instruction, Market, Pot, Space};
+use crate::{AccountView, Amount, Instruction, Rules, Space, Tally};
 
 /// How many orders an account may give before it pays to stake or to name a hot key.
 const FREE_ORDERS: u64 = 16;
 
-impl Market {
-    /// What `instruction` would burn from the account's balance, if it were its next order.
-    pub(super) fn order_fee(&self, account: Address, instruction: &Instruction) -> Amount {
+/// What `instruction` would burn from the account's balance if it were its next order, and the disk
+/// space that a majority must have for it. `tally` is the account's record as a prover.
+pub(super) fn cost(
+    instruction: &Instruction,
+    account: &AccountView,
+    tally: Tally,
+    rules: &Rules,
+) -> (Amount, Space) {
+    match instruction {
         // A faucet's money is worthless, and a registration has a fee of its own.
-        let is_free = matches!(instruction, Instruction::Faucet | Instruction::Register(_))
-            || self.is_free_upkeep(account, instruction);
-        if is_free { Amount::ZERO } else { self.rules.order_fee }
-    }
-
-    /// The disk space that a majority must have for `instruction`. Provers need their free orders
-    /// to finish the open batches, and no money buys more of those.
-    pub(super) fn space_for_order(&self, account: Address, instruction: &Instruction) -> Space {
-        if self.is_free_upkeep(account, instruction) { Space::Short } else { Space::Ample }
-    }
-
-    fn is_free_upkeep(&self, account: Address, instruction: &Instruction) -> bool {
-        match instruction {
-            Instruction::Faucet | Instruction::Register(_) | Instruction::Transfer { .. } => false,
-            Instruction::Stake(_)
-            | Instruction::Unbond(_)
-            | Instruction::Withdraw(_)
-            | Instruction::Authorize(_) => {
-                self.is_a_way_out(account, instruction) || self.has_a_free_order(account)
-            }
+        Instruction::Faucet | Instruction::Register(_) => (Amount::ZERO, Space::Ample),
+        Instruction::Transfer { .. } => (rules.order_fee, Space::Ample),
+        Instruction::Stake(_)
+        | Instruction::Unbond(_)
+        | Instruction::Withdraw(_)
+        | Instruction::Authorize(_) => {
+            // Provers need their free orders to finish the open batches, and no money buys more.
+            let is_free = is_a_way_out(instruction, account) || has_a_free_order(account, tally);
+            if is_free { (Amount::ZERO, Space::Short) } else { (rules.order_fee, Space::Ample) }
         }
     }
+}
 
-    /// An empty balance must never trap stake, or keep a stolen key in power. None of these can be
-    /// given twice in a row, since each leaves nothing to undo.
-    fn is_a_way_out(&self, account: Address, instruction: &Instruction) -> bool {
-        match *instruction {
-            Instruction::Unbond(amount) => amount == self.free_stake(account),
-            Instruction::Withdraw(amount) => amount == self.ledger.amount(Pot::Unbonding(account)),
-            Instruction::Authorize(None) => self.account_state(account).hot_key.is_some(),
-            _ => false,
-        }
+/// An empty balance must never trap stake, or keep a stolen key in power. None of these can be
+/// given twice in a row, since each leaves nothing to undo.
+fn is_a_way_out(instruction: &Instruction, account: &AccountView) -> bool {
+    match *instruction {
+        Instruction::Unbond(amount) => amount == account.stake - account.bonded,
+        Instruction::Withdraw(amount) => amount == account.unbonding,
+        Instruction::Authorize(None) => account.hot_key.is_some(),
+        _ => false,
     }
+}
 
-    /// Each reward and each slash adds one, since a prover may top its stake up after either.
-    fn has_a_free_order(&self, account: Address) -> bool {
-        let tally = self.provers.find(account).map(|prover| prover.tally).unwrap_or_default();
-        let earned = tally.won + tally.expired + tally.forged;
-        self.account_state(account).next_nonce < FREE_ORDERS + earned
-    }
+/// Each reward and each slash adds one, since a prover may top its stake up after either.
+fn has_a_free_order(account: &AccountView, tally: Tally) -> bool {
+    account.next_nonce < FREE_ORDERS + tally.won + tally.expired + tally.forged
 }

@@ -1,6 +1,5 @@
 //! Orders: what only an account's owner may do. A nonce makes each apply once.
 
-mod authorize;
 mod fee;
 mod payments;
 mod register;
@@ -9,8 +8,8 @@ mod staking;
 use coppice_proof::Address;
 
 use crate::{
-    Amount, Event, Instruction, Market, Order, OrderRecord, Pot, Preview, Reason, Receipt, Refusal,
-    Signed,
+    AccountView, Amount, Event, Instruction, Market, Order, OrderRecord, Pot, Preview, Reason,
+    Receipt, Refusal, Signed,
 };
 
 /// The money that an order moves.
@@ -34,40 +33,48 @@ impl Market {
         if signed.signer != account {
             return Err(Refusal::OwnerOnly);
         }
-        let expected = self.account_state(account).next_nonce;
+        let state = self.account(account);
+        let expected = state.next_nonce;
         if signed.request.nonce < expected {
             return Err(Refusal::Forgotten);
         }
         if signed.request.nonce > expected {
             return Err(Refusal::NonceGap { expected });
         }
-        let fee = self.order_fee(account, instruction);
+        let (fee, space) = fee::cost(instruction, &state, self.provers.tally(account), &self.rules);
         let spent = match *instruction {
             Instruction::Transfer { amount, .. } | Instruction::Stake(amount) => amount,
             _ => Amount::ZERO,
         };
         self.ledger.check_balance_for_both(account, spent, fee)?;
-        let movement = self.check_instruction(account, instruction)?;
-        self.check_space(self.space_for_order(account, instruction))?;
+        let movement = self.check_instruction(account, &state, instruction)?;
+        self.backpressure.check_space(space)?;
         Ok((fee, movement))
     }
 
     fn check_instruction(
         &self,
         account: Address,
+        state: &AccountView,
         instruction: &Instruction,
     ) -> Result<Option<Movement>, Refusal> {
         match instruction {
-            Instruction::Faucet => self.check_faucet(account).map(Some),
+            Instruction::Faucet => payments::faucet(account, self.faucet, &self.ledger).map(Some),
             Instruction::Transfer { to, amount } => {
                 payments::transfer(account, *to, *amount).map(Some)
             }
             Instruction::Stake(amount) => staking::stake(account, *amount).map(Some),
-            Instruction::Unbond(amount) => self.check_unbond(account, *amount).map(Some),
-            Instruction::Withdraw(amount) => self.check_withdraw(account, *amount).map(Some),
-            Instruction::Authorize(_) => self.check_authorize(account).map(|()| None),
+            Instruction::Unbond(amount) => staking::unbond(account, state, *amount).map(Some),
+            Instruction::Withdraw(amount) => {
+                let delay_left = self.accounts.unbonding_left(account, self.clock.lease_time());
+                staking::withdraw(account, state, *amount, delay_left).map(Some)
+            }
+            Instruction::Authorize(_) => {
+                self.accounts.check_authorize(account, &self.ledger).map(|()| None)
+            }
             Instruction::Register(registration) => {
-                self.check_register(account, registration).map(Some)
+                let Market { rollups, systems, rules, ledger, .. } = self;
+                register::check(account, registration, rollups, systems, rules, ledger).map(Some)
             }
         }
     }
@@ -79,7 +86,7 @@ impl Market {
         }
         self.pay(Pot::Balance(signed.account), Pot::Burnt, fee, Reason::OrderFee);
         let Signed { account, digest, request: Order { nonce, instruction }, .. } = signed;
-        self.accounts.entry(account).or_default().next_nonce = nonce + 1;
+        self.accounts.use_nonce(account);
         self.follow_up(account, instruction);
         self.events.push(Event::Order(OrderRecord { account, nonce, digest }));
         Ok(Receipt::Applied)
@@ -90,9 +97,15 @@ impl Market {
         match instruction {
             Instruction::Faucet | Instruction::Transfer { .. } | Instruction::Withdraw(_) => {}
             Instruction::Stake(_) => self.stake_changed(account),
-            Instruction::Unbond(_) => self.start_unbonding(account),
-            Instruction::Authorize(hot_key) => self.authorize(account, hot_key),
-            Instruction::Register(registration) => self.register(account, registration),
+            Instruction::Unbond(_) => {
+                self.accounts.start_unbonding(account, self.rules.unbonding_delay, &self.clock);
+                self.stake_changed(account);
+            }
+            Instruction::Authorize(hot_key) => self.accounts.authorize(account, hot_key),
+            Instruction::Register(registration) => {
+                self.scheduler.add_rollup(registration.name, register::terms(&registration));
+                self.rollups.register(registration, account);
+            }
         }
     }
 }

@@ -3,21 +3,24 @@
 use coppice_proof::Address;
 
 use super::{Movement, check_positive};
-use crate::{Amount, Market, Pot, Reason, Refusal};
+use crate::ledger::Ledger;
+use crate::{Amount, Pot, Reason, Refusal};
 
-impl Market {
-    pub(super) fn check_faucet(&self, account: Address) -> Result<Movement, Refusal> {
-        let limit = self.faucet.ok_or(Refusal::NoFaucet)?;
-        let to = Pot::Balance(account);
-        let amount = limit.saturating_sub(self.ledger.amount(to));
-        if amount == Amount::ZERO {
-            return Err(Refusal::AlreadyFunded { limit });
-        }
-        if amount > self.ledger.amount(Pot::Mint) {
-            return Err(Refusal::NoFaucet);
-        }
-        Ok(Movement { from: Pot::Mint, to, amount, reason: Reason::Faucet })
+pub(super) fn faucet(
+    account: Address,
+    limit: Option<Amount>,
+    ledger: &Ledger,
+) -> Result<Movement, Refusal> {
+    let limit = limit.ok_or(Refusal::NoFaucet)?;
+    let to = Pot::Balance(account);
+    let amount = limit.saturating_sub(ledger.amount(to));
+    if amount == Amount::ZERO {
+        return Err(Refusal::AlreadyFunded { limit });
     }
+    if amount > ledger.amount(Pot::Mint) {
+        return Err(Refusal::NoFaucet);
+    }
+    Ok(Movement { from: Pot::Mint, to, amount, reason: Reason::Faucet })
 }
 
 pub(super) fn transfer(from: Address, to: Address, amount: Amount) -> Result<Movement, Refusal> {

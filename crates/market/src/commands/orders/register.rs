@@ -1,44 +1,46 @@
 //! Registering a rollup.
 
-use coppice_proof::Address;
+use std::collections::BTreeSet;
+
+use coppice_proof::{Address, SystemName};
 use coppice_scheduler::RollupTerms;
 
 use super::Movement;
-use crate::rollup::Rollup;
-use crate::{Market, Pot, Reason, Refusal, Registration, Span};
+use crate::ledger::Ledger;
+use crate::rollup::Rollups;
+use crate::{Pot, Reason, Refusal, Registration, Rules, Span};
 
 const MAX_WINDOW: Span = Span::seconds(30 * 24 * 60 * 60);
 
-impl Market {
-    pub(super) fn check_register(
-        &self,
-        operator: Address,
-        registration: &Registration,
-    ) -> Result<Movement, Refusal> {
-        let Registration { name, profile, window, backlog_limit, .. } = registration;
-        if let Some(taken) = self.rollups.namesake(*name) {
-            return Err(Refusal::RollupExists(taken));
-        }
-        if !self.systems.contains(&profile.system) {
-            return Err(Refusal::UnknownSystem(profile.system));
-        }
-        Refusal::check_range("the window, in milliseconds,", window.0, 1, MAX_WINDOW.0)?;
-        let most = self.rules.max_backlog_limit.into();
-        Refusal::check_range("the backlog limit", (*backlog_limit).into(), 1, most)?;
-        let amount = self.rules.registration_fee;
-        self.ledger.check_balance(operator, amount)?;
-        Ok(Movement {
-            from: Pot::Balance(operator),
-            to: Pot::Burnt,
-            amount,
-            reason: Reason::Registration(*name),
-        })
+pub(super) fn check(
+    operator: Address,
+    registration: &Registration,
+    rollups: &Rollups,
+    systems: &BTreeSet<SystemName>,
+    rules: &Rules,
+    ledger: &Ledger,
+) -> Result<Movement, Refusal> {
+    let Registration { name, profile, window, backlog_limit, .. } = registration;
+    if let Some(taken) = rollups.namesake(*name) {
+        return Err(Refusal::RollupExists(taken));
     }
+    if !systems.contains(&profile.system) {
+        return Err(Refusal::UnknownSystem(profile.system));
+    }
+    Refusal::check_range("the window, in milliseconds,", window.0, 1, MAX_WINDOW.0)?;
+    let most = rules.max_backlog_limit.into();
+    Refusal::check_range("the backlog limit", (*backlog_limit).into(), 1, most)?;
+    let amount = rules.registration_fee;
+    ledger.check_balance(operator, amount)?;
+    Ok(Movement {
+        from: Pot::Balance(operator),
+        to: Pot::Burnt,
+        amount,
+        reason: Reason::Registration(*name),
+    })
+}
 
-    pub(super) fn register(&mut self, operator: Address, registration: Registration) {
-        let Registration { name, ref profile, window, thrifty, .. } = registration;
-        let terms = RollupTerms { system: profile.system, window, hurry: !thrifty, weight: 1 };
-        self.scheduler.add_rollup(name, terms);
-        self.rollups.insert(Rollup::new(registration, operator));
-    }
+/// What the scheduler knows of a rollup.
+pub(super) fn terms(Registration { profile, window, thrifty, .. }: &Registration) -> RollupTerms {
+    RollupTerms { system: profile.system, window: *window, hurry: !thrifty, weight: 1 }
 }

@@ -1,35 +1,38 @@
 //! A coordinator consents to a change of members. A majority of matching consents starts it.
 
+use crate::clock::Clock;
 use crate::{
-    Agreement, Consent, Market, Member, Pledge, Preview, Proposal, Quorum, Receipt, Refusal,
+    Agreement, Consent, Member, Membership, Pledge, Preview, Proposal, Quorum, Receipt, Refusal,
     Signed, Span, Stage, Transition,
 };
 
 /// A consent cannot be taken back from whoever has seen it, so it must not last for ever.
 const LIFETIME: Span = Span::seconds(24 * 3_600);
 
-impl Market {
-    /// What applying this consent would do.
-    pub fn preview_consent(&self, signed: &Signed<Consent>) -> Result<Preview<()>, Refusal> {
-        let (membership, Consent { proposal, signed_at, lease_time }) =
-            (&self.membership, &signed.request);
+impl Membership {
+    pub(crate) fn preview_consent(
+        &self,
+        signed: &Signed<Consent>,
+        clock: &Clock,
+    ) -> Result<Preview<()>, Refusal> {
+        let Consent { proposal, signed_at, lease_time } = &signed.request;
         if signed.signer != signed.account {
             return Err(Refusal::OwnerOnly);
         }
-        let is_pledged = membership.pledges.iter().any(|it| it.envelope == signed.envelope);
-        if is_pledged || membership.agreements().any(|agreed| agreed.proposal == *proposal) {
+        let is_pledged = self.pledges.iter().any(|it| it.envelope == signed.envelope);
+        if is_pledged || self.agreements().any(|agreed| agreed.proposal == *proposal) {
             return Ok(Preview::Answered(Receipt::Applied));
         }
-        if !membership.present().includes(signed.signer) {
+        if !self.present().includes(signed.signer) {
             return Err(Refusal::NotCoordinator(signed.signer));
         }
         self.check_proposal(proposal)?;
 
-        let earlier = membership.pledges.iter().find(|it| it.coordinator == signed.signer);
+        let earlier = self.pledges.iter().find(|it| it.coordinator == signed.signer);
         let is_overtaken = earlier.is_some_and(|it| it.consent.signed_at >= *signed_at);
-        let is_from_the_future = *signed_at > self.now() || *lease_time > self.lease_time();
-        let has_expired = *signed_at + LIFETIME <= self.now()
-            || self.clock.stepped_back_since(*signed_at, *lease_time);
+        let is_from_the_future = *signed_at > clock.now() || *lease_time > clock.lease_time();
+        let has_expired = *signed_at + LIFETIME <= clock.now()
+            || clock.stepped_back_since(*signed_at, *lease_time);
         if is_overtaken || is_from_the_future || has_expired {
             return Err(Refusal::StaleConsent);
         }
@@ -37,31 +40,35 @@ impl Market {
     }
 
     fn check_proposal(&self, proposal: &Proposal) -> Result<(), Refusal> {
-        let latest = self.membership.latest();
+        let latest = self.latest();
         if proposal.serial != latest.serial + 1 {
             return Err(Refusal::StaleConsent);
         }
         // Consensus may have changed its voters already, so there is no way back.
-        if self.membership.stage() == Some(Stage::Joint) {
+        if self.stage() == Some(Stage::Joint) {
             return Err(Refusal::ChangeUnderWay);
         }
         let versions = u64::from(latest.version);
         Refusal::check_range("the version", proposal.version.into(), versions, versions + 1)?;
         Member::check_list(&proposal.members).map_err(Refusal::BadMembers)?;
-        match proposal.members.iter().find(|it| self.membership.is_retired(it.address)) {
+        match proposal.members.iter().find(|it| self.is_retired(it.address)) {
             Some(retired) => Err(Refusal::Retired(retired.address)),
             None => Ok(()),
         }
     }
 
-    pub(crate) fn consent(&mut self, signed: Signed<Consent>) -> Result<Receipt, Refusal> {
-        if let Preview::Answered(receipt) = self.preview_consent(&signed)? {
+    pub(crate) fn consent(
+        &mut self,
+        signed: Signed<Consent>,
+        clock: &Clock,
+    ) -> Result<Receipt, Refusal> {
+        if let Preview::Answered(receipt) = self.preview_consent(&signed, clock)? {
             return Ok(receipt);
         }
         let Signed { signer: coordinator, envelope, request: consent, .. } = signed;
-        let (now, proposal) = (self.now(), consent.proposal.clone());
-        let members = Quorum::of([self.membership.present().addresses()]);
-        let pledges = &mut self.membership.pledges;
+        let (now, proposal) = (clock.now(), consent.proposal.clone());
+        let members = Quorum::of([self.present().addresses()]);
+        let pledges = &mut self.pledges;
         pledges.retain(|it| it.coordinator != coordinator && it.consent.signed_at + LIFETIME > now);
         pledges.push(Pledge { coordinator, consent, envelope });
 
@@ -70,9 +77,14 @@ impl Market {
             let consents = matching().map(|it| it.envelope.clone()).collect();
             pledges.clear();
             let agreement = Agreement { proposal, consents };
-            self.membership.transition =
+            self.transition =
                 Some(Transition { agreement, stage: Stage::Learning, ready: Vec::new() });
         }
         Ok(Receipt::Applied)
+    }
+
+    /// Pledges are dated by the time, so one that had expired would count again.
+    pub(crate) fn time_stepped_back(&mut self) {
+        self.pledges.clear();
     }
 }

@@ -1,18 +1,23 @@
 //! A proposed member says that it holds all the data. Enough such words move a change on.
 
-use crate::{Era, Market, Quorum, Readiness, Receipt, Refusal, Span, Stage, Transition};
+use crate::clock::Clock;
+use crate::{Era, Membership, Quorum, Readiness, Receipt, Refusal, Span, Stage, Transition};
 
 /// A node that was ready a while ago may be dead by now, and a change must not lean on it.
 const LIFETIME: Span = Span::seconds(5);
 
-impl Market {
-    pub(crate) fn ready(&mut self, readiness: Readiness) -> Result<Receipt, Refusal> {
-        let (now, present) = (self.lease_time(), self.membership.present().addresses());
+impl Membership {
+    pub(crate) fn ready(
+        &mut self,
+        readiness: Readiness,
+        clock: &mut Clock,
+    ) -> Result<Receipt, Refusal> {
+        let (now, present) = (clock.lease_time(), self.present().addresses());
         let is_fresh = |word: &Readiness| word.time <= now && word.time + LIFETIME > now;
         let is_about = |change: &&mut Transition| {
             (change.agreement.proposal.serial, change.stage) == (readiness.serial, readiness.stage)
         };
-        let change = self.membership.transition.as_mut().filter(is_about);
+        let change = self.transition.as_mut().filter(is_about);
         let change = change.filter(|_| is_fresh(&readiness)).ok_or(Refusal::StaleConsent)?;
         let proposed = change.agreement.proposal.addresses();
         if !proposed.contains(&readiness.coordinator) {
@@ -32,11 +37,11 @@ impl Market {
                 Stage::Learning => {}
                 Stage::Joint => {
                     let agreement = change.agreement.clone();
-                    self.membership.eras.push(Era { since: self.clock.high_water(), agreement });
-                    self.membership.transition = None;
+                    self.eras.push(Era { since: clock.high_water(), agreement });
+                    self.transition = None;
                 }
             }
-            self.clock.heed(self.membership.quorum());
+            clock.heed(self.quorum());
         }
         Ok(Receipt::Applied)
     }

@@ -1,6 +1,13 @@
-//! Rollups and their open batches.
+//! Rollups, their open batches, and the leases on those.
+//!
+//! `chain` holds every change to a rollup, with the batches' deadlines. `leases` finds leases, and
+//! holds their alarms. `risk` tells readers which batches may be late.
 
-use std::collections::BTreeMap;
+mod chain;
+mod leases;
+mod risk;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use coppice_proof::{
@@ -8,9 +15,10 @@ use coppice_proof::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::risk::AtRiskPage;
 use crate::batch::{Batch, Contest};
 use crate::quote::RecentBatches;
-use crate::{Refusal, Registration};
+use crate::{LeaseTime, Refusal, Registration, RollupView, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rollup {
@@ -33,7 +41,7 @@ pub(crate) struct Rollup {
 }
 
 impl Rollup {
-    pub(crate) fn new(registration: Registration, operator: Address) -> Rollup {
+    fn new(registration: Registration, operator: Address) -> Rollup {
         Rollup {
             state: registration.start,
             final_state: registration.start,
@@ -59,6 +67,12 @@ impl Rollup {
         (id.epoch, id.sequence) < (self.epoch, self.next_sequence)
     }
 
+    pub(crate) fn view(&self) -> RollupView {
+        let Rollup { operator, next_sequence, next_final, state, next_cursor, epoch, .. } = *self;
+        let registration = self.registration.clone();
+        RollupView { registration, operator, next_sequence, next_final, state, next_cursor, epoch }
+    }
+
     /// How many batches are open.
     pub(crate) fn backlog(&self) -> u64 {
         self.next_sequence.0 - self.next_final.0
@@ -70,6 +84,10 @@ impl Rollup {
 pub(crate) struct Rollups {
     by_name: BTreeMap<RollupName, Rollup>,
     by_look: BTreeMap<Digest, RollupName>,
+    /// When each job with open leases next needs a look.
+    alarms: BTreeSet<(LeaseTime, JobId)>,
+    /// The batches that are open, and not late yet.
+    deadlines: BTreeSet<(Timestamp, BatchId)>,
 }
 
 /// What a name looks like. No two rollups may share that: it is the same for names that Unicode's
@@ -80,10 +98,10 @@ pub fn look_of(name: RollupName) -> Digest {
 }
 
 impl Rollups {
-    pub(crate) fn insert(&mut self, rollup: Rollup) {
-        let name = rollup.registration.name;
+    pub(crate) fn register(&mut self, registration: Registration, operator: Address) {
+        let name = registration.name;
         self.by_look.insert(look_of(name), name);
-        self.by_name.insert(name, rollup);
+        self.by_name.insert(name, Rollup::new(registration, operator));
     }
 
     /// The registered name that is this one, or looks like it.
@@ -113,7 +131,7 @@ impl Rollups {
         &self.by_name[&name]
     }
 
-    pub(crate) fn get_mut(&mut self, name: RollupName) -> &mut Rollup {
+    fn get_mut(&mut self, name: RollupName) -> &mut Rollup {
         self.by_name.get_mut(&name).expect("a rollup is never removed")
     }
 
@@ -134,5 +152,17 @@ impl Rollups {
 
     pub(crate) fn contest_mut(&mut self, job: JobId) -> &mut Contest {
         self.batch_mut(job.batch).contest_mut(job.position)
+    }
+
+    /// Panics unless the alarms and the deadlines agree with the batches.
+    pub(crate) fn assert_consistent(&self) {
+        let alarms = self.batches().flat_map(|batch| {
+            let alarm = |job| Some((batch.contest(job)?.alarm?, batch.id().job(job)));
+            batch.depth().positions().filter_map(alarm)
+        });
+        assert_eq!(self.alarms, alarms.collect());
+        let pending = self.batches().map(|it| it.record).filter(|it| it.is_open() && !it.late);
+        let deadlines = pending.map(|record| (record.admission.deadline, record.admission.batch));
+        assert_eq!(self.deadlines, deadlines.collect());
     }
 }

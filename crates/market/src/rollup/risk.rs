@@ -1,10 +1,11 @@
 //! Which open batches are late, or expected to be. It informs readers, and decides nothing.
 
 use coppice_proof::{RollupName, Sequence};
+use coppice_scheduler::Scheduler;
 use serde::{Deserialize, Serialize};
 
-use crate::rollup::Rollup;
-use crate::{BatchView, Market};
+use super::{Rollup, Rollups};
+use crate::{BatchView, Timestamp};
 
 /// How many rollups with open batches one page covers. It bounds the time for which a reader holds
 /// the market, since each estimate walks a tree.
@@ -25,23 +26,29 @@ pub struct AtRiskPage {
     pub next: Option<RollupName>,
 }
 
-impl Market {
-    /// The batches at risk, in a page of the rollups whose names come `after`.
-    pub fn batches_at_risk(&self, after: Option<RollupName>) -> AtRiskPage {
+impl Rollups {
+    pub(crate) fn at_risk(
+        &self,
+        after: Option<RollupName>,
+        scheduler: &Scheduler,
+        now: Timestamp,
+    ) -> AtRiskPage {
         let is_wanted = |it: &&Rollup| it.backlog() > 0 && Some(it.registration.name) > after;
-        let mut rest = self.rollups.iter().filter(is_wanted);
+        let mut rest = self.iter().filter(is_wanted);
         let page = Vec::from_iter(rest.by_ref().take(ROLLUPS_PER_PAGE));
         AtRiskPage {
-            batches: page.iter().filter_map(|rollup| self.oldest_at_risk(rollup)).collect(),
+            batches: page.iter().filter_map(|it| it.oldest_at_risk(scheduler, now)).collect(),
             rollups_checked: page.len() as u32,
             next: rest.next().and(page.last()).map(|last| last.registration.name),
         }
     }
+}
 
-    fn oldest_at_risk(&self, rollup: &Rollup) -> Option<BatchView> {
-        let newest = rollup.next_sequence.0 - 1;
-        let numbers = (rollup.next_final.0..newest).take(OLDEST_CHECKED).chain([newest]);
-        let id = |number| self.batch_id(rollup.registration.name, Sequence(number));
-        numbers.filter_map(|number| self.batch(id(number)?)).find(BatchView::is_at_risk)
+impl Rollup {
+    fn oldest_at_risk(&self, scheduler: &Scheduler, now: Timestamp) -> Option<BatchView> {
+        let newest = self.next_sequence.0 - 1;
+        let numbers = (self.next_final.0..newest).take(OLDEST_CHECKED).chain([newest]);
+        let batches = numbers.filter_map(|number| self.batches.get(&Sequence(number)));
+        batches.map(|batch| batch.view(scheduler, now)).find(BatchView::is_at_risk)
     }
 }

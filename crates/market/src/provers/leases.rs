@@ -1,0 +1,103 @@
+//! What a prover's leases take from it: slots, bonds and, after a lapse, its place in line.
+//!
+//! Each change returns the machine whose slots it may have changed, as `Provers::update` asks.
+
+use std::collections::BTreeSet;
+
+use coppice_proof::SystemName;
+
+use super::Prover;
+use crate::lease::{Lease, Phase};
+use crate::rollup::Rollups;
+use crate::{Amount, LeaseId, LeaseOutcome, Rules};
+
+const MAX_STRIKES: u8 = 6;
+
+impl Prover {
+    pub(crate) fn start_lease(&mut self, id: LeaseId, machine: u16, bond: Amount) -> Option<u16> {
+        self.machine_mut(machine).open_leases += 1;
+        self.hold(id, machine, bond, [Phase::Lapsed, Phase::Offered])
+    }
+
+    /// Takes or frees a slot and a bond for a lease that goes from one phase to another.
+    pub(crate) fn hold(
+        &mut self,
+        id: LeaseId,
+        machine: u16,
+        bond: Amount,
+        [from, to]: [Phase; 2],
+    ) -> Option<u16> {
+        let busy = &mut self.machine_mut(machine).busy_slots;
+        *busy = *busy + u32::from(to.takes_a_slot()) - u32::from(from.takes_a_slot());
+        if to.locks_a_bond() && self.bonds.insert(id) {
+            self.bonded += bond;
+        } else if !to.locks_a_bond() && self.bonds.remove(&id) {
+            self.bonded -= bond;
+        }
+        Some(machine)
+    }
+
+    pub(crate) fn end_lease(
+        &mut self,
+        id: LeaseId,
+        lease: &Lease,
+        system: SystemName,
+        outcome: LeaseOutcome,
+    ) -> Option<u16> {
+        self.tally.add(outcome);
+        self.career_mut(system).stuck_leases -= u32::from(lease.stuck_since().is_some());
+        let machine = self.machine_mut(lease.machine);
+        machine.tally.add(outcome);
+        machine.open_leases -= 1;
+        self.hold(id, lease.machine, lease.bond, [lease.phase, Phase::Lapsed])
+    }
+
+    /// Pauses a machine for an offer that it let lapse, or ends its pause.
+    pub(crate) fn set_pause(&mut self, machine: u16, offer: Option<LeaseId>) -> Option<u16> {
+        self.machine_mut(machine).paused_by = offer;
+        Some(machine)
+    }
+
+    /// The machine that this lapsed offer keeps paused.
+    pub(crate) fn paused_by(&self, offer: LeaseId) -> Option<u16> {
+        self.indexes().find(|&index| self.machine(index).paused_by == Some(offer))
+    }
+
+    pub(crate) fn add_stuck_lease(&mut self, system: SystemName) -> Option<u16> {
+        self.career_mut(system).stuck_leases += 1;
+        None
+    }
+
+    pub(crate) fn add_strike(&mut self, system: SystemName) -> Option<u16> {
+        let career = self.career_mut(system);
+        career.strikes = MAX_STRIKES.min(career.strikes + 1);
+        None
+    }
+
+    /// Panics unless its counts agree with `leases`, which are all that lock its bonds.
+    pub(crate) fn assert_holds(
+        &self,
+        leases: &[(LeaseId, &Lease)],
+        stake: Amount,
+        rules: &Rules,
+        rollups: &Rollups,
+    ) {
+        for index in self.indexes() {
+            let busy =
+                leases.iter().filter(|(_, it)| it.machine == index && it.phase.takes_a_slot());
+            assert_eq!(self.machine(index).busy_slots as usize, busy.count());
+        }
+        assert_eq!(self.bonds, leases.iter().map(|(id, _)| *id).collect());
+        assert_eq!(self.bonded, leases.iter().map(|(_, lease)| lease.bond).sum::<Amount>());
+        assert!(self.bonded <= stake, "a bond is not covered");
+        assert_eq!(self.solvent, stake - self.bonded >= rules.working_stake());
+        for (system, career) in &self.careers {
+            let stuck = leases.iter().filter(|(_, lease)| lease.stuck_since().is_some());
+            let stuck = stuck.filter(|(id, _)| rollups.system(id.job) == *system);
+            assert_eq!(career.stuck_leases as usize, stuck.count());
+        }
+        let kept = leases.iter().filter(|it| !matches!(it.1.phase, Phase::GivenBack { .. }));
+        let jobs: BTreeSet<_> = kept.clone().map(|(id, lease)| (id.job, lease.machine)).collect();
+        assert_eq!(jobs.len(), kept.count(), "a machine holds one job twice");
+    }
+}

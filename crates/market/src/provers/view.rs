@@ -1,0 +1,56 @@
+//! A prover as its own machines see it: what each should be working on.
+
+use std::collections::BTreeSet;
+
+use coppice_proof::MachineName;
+
+use super::Prover;
+use crate::lease::Phase;
+use crate::rollup::Rollups;
+use crate::{FarmSize, ProverView, WaitingBond};
+
+impl Prover {
+    pub(crate) fn view(&self, rollups: &Rollups) -> ProverView {
+        self.view_of(&Vec::from_iter(self.indexes()), rollups)
+    }
+
+    pub(crate) fn machine_view(&self, name: Option<MachineName>, rollups: &Rollups) -> ProverView {
+        let index = self.index_of(name);
+        let machine = index.map(|index| self.machine(index));
+        let (tally, instance) = machine.map(|it| (it.tally, it.instance)).unwrap_or_default();
+        ProverView { tally, instance, ..self.view_of(index.as_slice(), rollups) }
+    }
+
+    /// Its size, if it has so many minimum `stakes`.
+    pub(crate) fn farm_size(&self, stakes: u64) -> FarmSize {
+        FarmSize {
+            staked_machines: stakes.min(self.machines.len() as u64) as usize,
+            bonded_machines: self.bonds.len().min(self.machines.len()),
+        }
+    }
+
+    fn view_of(&self, indexes: &[u16], rollups: &Rollups) -> ProverView {
+        let machines = || indexes.iter().map(|&index| self.machine(index));
+        let leases = self.bonds.iter().filter_map(|&id| Some((id, rollups.find_lease(id).ok()?)));
+        let own = leases.filter(|(_, (_, lease))| indexes.binary_search(&lease.machine).is_ok());
+        let (mut assignments, mut waiting_bonds) = (Vec::new(), Vec::new());
+        for (id, (batch, lease)) in own {
+            if lease.phase.takes_a_slot() {
+                assignments.push(lease.assignment(id, batch));
+            } else if matches!(lease.phase, Phase::GivenBack { .. }) {
+                waiting_bonds.push(WaitingBond { lease: id, bond: lease.bond });
+            }
+        }
+        let serials = machines().map(|machine| machine.announced.0).chain(self.replaced_serial);
+        ProverView {
+            announcement_serial: serials.max().unwrap_or(0),
+            slots: machines().map(|machine| machine.slots).sum(),
+            systems: Vec::from_iter(BTreeSet::from_iter(machines().flat_map(|it| it.systems()))),
+            standing: self.best_standing(indexes.iter().copied()),
+            tally: self.tally,
+            assignments,
+            waiting_bonds,
+            instance: 0,
+        }
+    }
+}

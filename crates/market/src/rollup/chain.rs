@@ -1,0 +1,110 @@
+//! A rollup's chain of batches: each is admitted, may become late, and ends final or abandoned.
+
+use std::sync::Arc;
+
+use coppice_proof::{BatchId, Epoch, RollupName, Sequence};
+
+use super::Rollups;
+use crate::batch::Batch;
+use crate::clock::Clock;
+use crate::ledger::Ledger;
+use crate::{
+    Abandonment, Amount, BatchChange, BatchRecord, Finality, Pot, ProvedBatch, RollupEvent,
+    Timestamp,
+};
+
+impl Rollups {
+    /// Appends its rollup's next batch.
+    pub(crate) fn admit(&mut self, batch: Batch) {
+        let (id, admission) = (batch.id(), batch.record.admission);
+        let rollup = self.get_mut(id.rollup);
+        rollup.batches.insert(id.sequence, batch.into());
+        (rollup.next_sequence, rollup.state) = (id.sequence.next(), admission.end);
+        self.deadlines.insert((admission.deadline, id));
+    }
+
+    /// Marks the next batch whose deadline has passed, if there is one.
+    pub(crate) fn mark_next_late(&mut self, now: Timestamp) -> Option<BatchId> {
+        let &(_, id) = self.deadlines.first().filter(|(deadline, _)| *deadline < now)?;
+        self.deadlines.pop_first();
+        self.batch_mut(id).record.late = true;
+        Some(id)
+    }
+
+    /// Finalizes the rollup's oldest open batch if its root is proved. The caller refunds its escrow.
+    pub(crate) fn finalize_next(
+        &mut self,
+        name: RollupName,
+        at: Timestamp,
+        ledger: &Ledger,
+    ) -> Option<ProvedBatch> {
+        let rollup = self.by_name.get_mut(&name)?;
+        let batch = rollup.batches.get_mut(&rollup.next_final)?;
+        let root = batch.proof(batch.depth().root())?;
+        let batch = Arc::make_mut(batch);
+        rollup.next_final = rollup.next_final.next();
+        rollup.final_state = batch.record.admission.end;
+
+        let refund = ledger.amount(Pot::Escrow(batch.id()));
+        rollup.recent.add(batch.depth(), &batch.manifest, batch.record.admission.fee, refund);
+        batch.record.finality = Some(Finality { at, refund, root: root.id });
+        self.deadlines.remove(&(batch.record.admission.deadline, batch.id()));
+        let proof = |position| batch.proof(position).expect("a root stands on every job");
+        Some(ProvedBatch {
+            batch: batch.id(),
+            profile: batch.profile.clone(),
+            data: batch.record.data,
+            proofs: batch.depth().positions().map(proof).collect(),
+        })
+    }
+
+    /// Starts the rollup's next epoch at `from`. Returns the open batches that this takes out of
+    /// the chain, each of which the caller winds up and then marks as abandoned.
+    pub(crate) fn start_epoch(&mut self, name: RollupName, from: Sequence) -> Vec<BatchId> {
+        let rollup = self.get_mut(name);
+        let batches = rollup.batches.split_off(&from);
+        let ids: Vec<BatchId> = batches.values().map(|batch| batch.id()).collect();
+        rollup.abandoned.extend(ids.iter().copied().zip(batches.into_values()));
+        let last_open = rollup.batches.range(rollup.next_final..).next_back();
+        rollup.state = last_open.map_or(rollup.final_state, |(_, it)| it.record.admission.end);
+        (rollup.next_sequence, rollup.epoch) = (from, Epoch(rollup.epoch.0 + 1));
+        ids
+    }
+
+    pub(crate) fn mark_abandoned(
+        &mut self,
+        id: BatchId,
+        refund: Amount,
+        reserved: Amount,
+        clock: &Clock,
+    ) -> BatchRecord {
+        let (at, next_epoch) = (clock.now(), self.get(id.rollup).epoch);
+        let batch = self.batch_mut(id);
+        batch.abandoned_at = Some(clock.lease_time());
+        batch.record.abandonment = Some(Abandonment { at, next_epoch, refund, reserved });
+        let record = batch.record;
+        self.deadlines.remove(&(record.admission.deadline, id));
+        record
+    }
+
+    /// Forgets a batch that is final or abandoned.
+    pub(crate) fn close(&mut self, id: BatchId) {
+        let rollup = self.get_mut(id.rollup);
+        if rollup.abandoned.remove(&id).is_none() {
+            rollup.batches.remove(&id.sequence);
+        }
+    }
+
+    /// The next event in the stream of the batch's rollup.
+    pub(crate) fn next_event(
+        &mut self,
+        id: BatchId,
+        change: BatchChange,
+        time: Timestamp,
+    ) -> RollupEvent {
+        let batch = self.batch(id).record;
+        let rollup = self.get_mut(id.rollup);
+        rollup.next_cursor += 1;
+        RollupEvent { cursor: rollup.next_cursor - 1, time, change, batch }
+    }
+}
