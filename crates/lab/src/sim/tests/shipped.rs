@@ -1,4 +1,4 @@
-//! The shipped scenarios meet their `[expect]`. `docs/racing.md` has them on ten seeds each.
+//! The shipped scenarios meet their `[expect]`.
 
 use coppice_market::{BatchChange, Rules};
 use rayon::prelude::*;
@@ -17,6 +17,8 @@ macro_rules! meets_its_expectations {
 }
 
 meets_its_expectations!(calm, stragglers, heavy, sabotage, storm, bare_majority, overload);
+meets_its_expectations!(shared_hour, fast_fleet, few_gpus, long_jobs, heavy_tails);
+meets_its_expectations!(uneven_leaves, thrift);
 
 #[test]
 fn poison_costs_no_stake_and_no_other_batch_its_deadline() {
