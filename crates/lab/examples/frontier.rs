@@ -1,7 +1,7 @@
 //! What each policy pays for its speed, as stalls grow from none to three leases in ten.
 //!
-//! `cargo run --release -p coppice-lab --example frontier -- docs/frontier.svg` prints the table in
-//! `docs/racing.md` and draws its plot.
+//! `cargo run --release -p coppice-lab --example frontier -- docs/frontier.svg` prints a table, and
+//! draws the plot in `docs/benchmarks.md`.
 
 use std::path::Path;
 
