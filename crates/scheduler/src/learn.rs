@@ -87,8 +87,9 @@ impl Learner<'_> {
             }
             _ => {}
         }
+        // A flood of throwaway names must not make every job race.
         let is_judged = matches!(ending, Ending::Proved | Ending::Expired | Ending::Forged);
-        if is_judged && lesson.attempt.known == Known::Machine {
+        if is_judged && lesson.attempt.known != Known::Others {
             self.timing.lease_ended(miss.is_some(), params);
         }
         if is_win {

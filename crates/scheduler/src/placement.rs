@@ -113,8 +113,8 @@ impl Candidate<'_> {
     }
 
     fn is_useful(&self, score: Ratio) -> bool {
-        let fresh = self.forecast.fresh_start(self.batch, self.id.position);
-        self.forecast.expected(self.work, score) <= fresh * self.forecast.params.useful_copy
+        let useful = race::useful_time(self.forecast, self.batch, self.id.position, self.job);
+        self.forecast.expected(self.work, score) <= useful
     }
 
     /// Machines far slower than the usual are of no use to a short window, so they keep no room.
@@ -183,7 +183,7 @@ impl Candidate<'_> {
     fn best_by_lot(&self, best: Ratio) -> Option<Scored> {
         let (params, failures) = (self.forecast.params, self.job.failures());
         let (score, machine) = self.by_lot((params.draws >> failures.min(8)).max(2)).min()?;
-        let is_useful = !self.is_race || failures > 1 || self.is_useful(score);
+        let is_useful = !self.is_race || self.is_useful(score);
         (is_useful && score <= best * params.far_slower).then_some((score, machine))
     }
 }

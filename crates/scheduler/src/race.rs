@@ -11,7 +11,7 @@
 //! So only the paths that have fallen behind are raced. When one falls far behind, the target follows
 //! it, and the other paths stop paying for a race that they cannot win.
 
-use coppice_proof::{LeaseTime, Position};
+use coppice_proof::{LeaseTime, Position, Span};
 
 use crate::batch::{Attempt, Batch, Job, Known, State};
 use crate::forecast::{Forecast, LEAF};
@@ -64,12 +64,23 @@ pub(crate) fn want(forecast: Forecast<'_>, batch: &Batch, position: Position, jo
     let well_past = last_call + forecast.one_stall(batch, forecast.best_pace()) * params.well_past;
     let more = job.failures().saturating_sub(1).min(params.most_copies);
     let wanted = safe.unwrap_or(params.most_copies) + more.max((now >= well_past).into());
-    let useful_until = now + forecast.fresh_start(batch, position) * params.useful_copy;
+    let useful_until = now + useful_time(forecast, batch, position, job);
     if trusted().filter(|attempt| attempt.expected_at <= useful_until).count() < wanted {
         Want::Race
     } else {
         Want::Nothing(Some(well_past).filter(|&at| now < at))
     }
+}
+
+/// A copy counts only if it should finish within this time. Each failure makes the job less choosy.
+pub(crate) fn useful_time(
+    forecast: Forecast<'_>,
+    batch: &Batch,
+    position: Position,
+    job: &Job,
+) -> Span {
+    let multiple = forecast.params.useful_copy.times(job.failures().max(1) as u64);
+    forecast.fresh_start(batch, position) * multiple
 }
 
 /// When the batch would finish after one stall at this `pace`, and `ease`, a share of a path, later.
