@@ -178,12 +178,9 @@ impl Fleet {
         }
     }
 
-    /// The score of a machine of which nothing is known. It loses a tie with a measured one,
-    /// and beats one that has failed its first lease.
+    /// The score of a machine of which nothing is known, from other machines' first leases.
     pub(crate) fn prior_score(&self, params: &Params) -> Ratio {
-        let pace = self.first_pace.get().unwrap_or(Ratio::ONE);
-        let penalty = penalty(self.first_misses, params).min(params.far_slower);
-        pace * (Ratio::ONE + params.initial_deviation) * penalty
+        self.first_pace.get().unwrap_or(Ratio::ONE) * penalty(self.first_misses, params)
     }
 
     pub(crate) fn score(&self, id: MachineId, params: &Params) -> Ratio {

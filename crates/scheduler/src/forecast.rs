@@ -171,7 +171,7 @@ impl Forecast<'_> {
         let brief = self.network.lease_allowance.scaled(1, 10);
         let (multiple, allowance) = match self.network.policy {
             // A stalled lease keeps its slot until expiry, and now that is what makes slots short.
-            Policy::Race if multiple == params.expiry && self.is_choked() => {
+            Policy::Race if multiple == params.expiry && self.is_choked(batch) => {
                 (params.choked_expiry, brief)
             }
             Policy::Race => (multiple, self.network.lease_allowance),
@@ -183,10 +183,9 @@ impl Forecast<'_> {
         [due, base * multiple * growth + allowance]
     }
 
-    fn is_choked(&self) -> bool {
-        let [busy, free] = self.fleet.capacity(self.params);
-        self.timing.miss_rate > self.params.choking_misses
-            && free < busy * self.params.choking_misses
+    fn is_choked(&self, batch: &Batch) -> bool {
+        let has_queue = 2 * self.rollup.waiting_jobs > batch.leaves().into();
+        has_queue && self.timing.miss_rate > self.params.choking_misses
     }
 
     /// How long from now until this `share` of the batch's window has passed.

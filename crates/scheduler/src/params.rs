@@ -79,7 +79,7 @@ params! {
     quote_margin: Ratio = percent(106),
     /// A proof that takes this many times its time to due was held back. It counts as a miss.
     held_back: Ratio = percent(200),
-    /// A rollup's declared work is corrected once its jobs differ from it by this factor.
+    /// A rollup's declared work is corrected once its jobs differ from it by this factor, plus their noise.
     misdeclared: Ratio = percent(125),
     /// The mean relative deviation `d` of proving times, until it has been measured.
     initial_deviation: Ratio = percent(10),
@@ -97,7 +97,7 @@ params! {
     first_expiry: Ratio = percent(1_000),
     /// The same, with a tenth of the allowance, while stalls choke the fleet.
     choked_expiry: Ratio = percent(150),
-    /// Stalls choke the fleet when over this share of leases miss, and under this share of it is idle.
+    /// Stalls choke the fleet when over this share of leases miss, and half a batch is waiting.
     choking_misses: Ratio = percent(8),
     /// The same under the policy `timeout`, where expiry is the only rescue.
     timeout_expiry: Ratio = percent(130),

@@ -46,7 +46,7 @@ pub(crate) fn want(forecast: Forecast<'_>, batch: &Batch, position: Position, jo
     let Some(trust_ends) = trusted().map(trusted_until).max() else { return Want::Machine };
 
     // A new fleet's first proofs are its quickest, so its first targets are too early.
-    let first_wave = trusted().filter(|attempt| attempt.known == Known::Nobody);
+    let first_wave = trusted().filter(|it| it.known == Known::Nobody && job.failures() == 0);
     let patience = forecast.sprint(batch.mean_leaf, LEAF) * params.far_slower;
     let wave_ends = |attempt: &Attempt| {
         forecast

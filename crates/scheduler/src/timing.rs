@@ -85,8 +85,9 @@ impl RollupTiming {
     /// What the declared work of this kind of job has to be multiplied by. Small differences are
     /// left to the machines' paces, or the two would drift against each other.
     pub(crate) fn correction(&self, kind: usize, params: &Params) -> Ratio {
-        let Estimator { mean, weight, .. } = self.true_work[kind];
-        let is_off = mean > params.misdeclared || mean * params.misdeclared < Ratio::ONE;
+        let Estimator { mean, deviation, weight } = self.true_work[kind];
+        let tolerance = params.misdeclared + deviation / mean;
+        let is_off = mean > tolerance || mean * tolerance < Ratio::ONE;
         if is_off && weight >= Ratio::of(params.machine_memory, 1) { mean } else { Ratio::ONE }
     }
 }
