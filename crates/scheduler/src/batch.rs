@@ -45,10 +45,8 @@ pub(crate) struct Batch {
     pub longest_leaf: Span,
     pub mean_leaf: Span,
     pub deadline: Timestamp,
-    /// When it would have had to start, on typical machines, to be where its slowest path is.
+    /// When its leaves would have had to start, had none of them waited for a machine.
     pub origin: LeaseTime,
-    /// The origin as of the latest start of a leaf that had waited.
-    pub started: LeaseTime,
     /// For each level, the jobs that still need a proof.
     pub unproved: Vec<u16>,
     pub unproved_leaf_work: Span,
@@ -130,7 +128,6 @@ impl Batch {
             work,
             deadline,
             origin: now,
-            started: now,
             queued: vec![0; unproved.len()],
             unproved,
             unproved_leaf_work: leaf_work,

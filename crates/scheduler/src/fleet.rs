@@ -56,15 +56,13 @@ struct Owner {
 /// The machines that have a free slot, and the totals over all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Index {
-    /// With each machine's free slots.
-    by_score: BTreeSet<(Ratio, u64, MachineId, u32)>,
+    by_score: BTreeSet<(Ratio, u64, MachineId)>,
     /// Each gets one job before any gets two, and the largest is measured first.
     unknown: BTreeSet<(u32, Reverse<u32>, u64, MachineId)>,
     by_ticket: BTreeSet<(u64, MachineId)>,
     by_trial: BTreeSet<(LeaseTime, MachineId)>,
     /// Busy and free: the capacity of the machines that have a score, and the slots of the rest.
     totals: [(Ratio, Ratio); 2],
-    slots: u64,
 }
 
 impl Index {
@@ -79,11 +77,9 @@ impl Index {
             let part = (Ratio::ONE / score.unwrap_or(Ratio::ONE)).times(slots.into());
             *total = if is_listed { *total + part } else { *total - part };
         }
-        let slots = u64::from(busy + free);
-        self.slots = if is_listed { self.slots + slots } else { self.slots - slots };
         if free > 0 {
             match score {
-                Some(score) => set(&mut self.by_score, (score, ticket, id, free), is_listed),
+                Some(score) => set(&mut self.by_score, (score, ticket, id), is_listed),
                 None => set(&mut self.unknown, (busy, Reverse(free), ticket, id), is_listed),
             }
             set(&mut self.by_ticket, (ticket, id), is_listed);
@@ -202,29 +198,11 @@ impl Fleet {
         params: &Params,
         accepts: impl Fn(MachineId) -> bool,
     ) -> Option<Scored> {
-        let known = self.index.by_score.iter().map(|&(score, _, id, _)| (score, id));
+        let known = self.index.by_score.iter().map(|&(score, _, id)| (score, id));
         let unknown = self.index.unknown.iter().map(|entry| (self.prior_score(params), entry.3));
         let known = known.take(params.search_limit).find(|&(_, id)| accepts(id));
         let unknown = unknown.take(params.search_limit).find(|&(_, id)| accepts(id));
         known.into_iter().chain(unknown).min()
-    }
-
-    /// The best idle machine after a reserve of this `share` of all slots, if it is nearly as good
-    /// as the `best`. If there is none, the last such machine in the reserve.
-    pub(crate) fn after_reserve(
-        &self,
-        best: Ratio,
-        share: Ratio,
-        params: &Params,
-    ) -> Option<Scored> {
-        let mut left = Ratio::of(self.index.slots, 1) * share * params.reserve;
-        let near = self.index.by_score.iter().take_while(|it| it.0 <= best * params.useful_copy);
-        let reached = near.take(params.search_limit).take_while(|it| {
-            let is_reached = left > Ratio::ZERO;
-            left = left - Ratio::of(it.3.into(), 1);
-            is_reached
-        });
-        reached.last().map(|it| (it.0, it.2))
     }
 
     /// The idle machines, in a random order.

@@ -129,8 +129,6 @@ params! {
     cushion: Ratio = Ratio::of(42, 1_000),
     /// That stall is shortened by this share of the time by which the longest leaf exceeds the mean.
     hidden_stall: Ratio = percent(30),
-    /// A job may start this share of a path behind the target before the target follows it.
-    trail: Ratio = percent(10),
     /// The first of two copies beats the mean, so a path counts as this share of its mean time.
     raced_time: Ratio = percent(97),
     /// This share of one stall after its last call, a job gets one more copy.
@@ -171,14 +169,12 @@ params! {
     draws: usize = 32,
     /// A machine is no substitute for the best if it takes this many times as long.
     far_slower: Ratio = percent(250),
-    /// The reserve is this many slots for each that is likely to miss.
-    reserve: Ratio = percent(100),
     /// A merge with slack leaves the best machines to leaves. Its own may be this much slower than those.
     slack_machine: Ratio = percent(125),
     /// It must be able to take this many times as long, and still finish before the last call.
-    slack_margin: Ratio = percent(200),
-    /// Premiums pay a machine this multiple of the work that it loses in races. It also idles for them.
-    refund: Ratio = percent(300),
+    slack_margin: Ratio = percent(150),
+    /// Premiums pay a machine this multiple of the work that it loses in races.
+    refund: Ratio = percent(100),
     /// A batch has one trial for this many leaves.
     leaves_per_trial: u64 = 8,
     /// The job of a machine on trial with a poor score gets another after this share of the usual time to due.

@@ -9,7 +9,6 @@
 //! | a batch's first few merges, which have the most slack | one that is owed a trial |
 //! | a thrifty batch's job | any that has time for it, by lot |
 //! | a merge with time to spare | one of about the usual pace, by lot |
-//! | any other job with slack | the best outside the *reserve*, one slot for each likely miss |
 //! | a job's third offer, and later ones | the best of a few by lot, so that no owner holds every copy |
 
 use coppice_proof::{JobId, Span};
@@ -167,16 +166,13 @@ impl Candidate<'_> {
             .find(|&(score, _)| path * score <= time && self.leaves_room(score))
     }
 
-    /// A machine other than the `best` that does not use up the job's slack.
+    /// For a merge, a machine that does not use up its slack. Slow or unlucky ones earn from these.
     fn spare(&self, (best, machine): Scored) -> Option<Scored> {
-        let forecast @ Forecast { params, fleet, timing, .. } = self.forecast;
-        fleet.get(machine).score?;
-        let first = fleet.after_reserve(best, timing.miss_rate, params).unwrap_or((best, machine));
-        let scores = first.0..=forecast.usual_pace() * params.slack_machine;
-        let fits =
-            |it: &Scored| scores.contains(&it.0) && self.has_slack_on(it.0 * params.slack_margin);
-        let draws = if self.id.position.is_leaf() { 0 } else { params.draws / 4 };
-        self.by_lot(draws).find(fits).or(Some(first).filter(|it| self.has_slack_on(it.0)))
+        let forecast @ Forecast { params, fleet, .. } = self.forecast;
+        fleet.get(machine).score.filter(|_| !self.id.position.is_leaf())?;
+        let scores = best..=forecast.usual_pace() * params.slack_machine;
+        self.by_lot(params.draws / 4)
+            .find(|it| scores.contains(&it.0) && self.has_slack_on(it.0 * params.slack_margin))
     }
 
     /// The more a job has failed, the fewer are drawn: whoever sabotages it has a fine record.

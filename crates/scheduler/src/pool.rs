@@ -268,7 +268,9 @@ impl Pool {
         let (batch, score) =
             (&forecast.rollup.batches[&id.batch], self.fleet.score(machine, &params));
         let is_first = batch.jobs.get(&id.position).is_none_or(|job| job.offers == 0);
-        let origin = race::origin_after_start(forecast, batch, id.position, is_first);
+        // A leaf's wait in the queue moves its batch's target in full.
+        let root_at = forecast.now.lease + forecast.way_to_root(batch, id.position);
+        let wait = root_at - (batch.origin + forecast.path_from(batch, 0));
         let known = match (self.fleet.get(machine).record.pace.get(), self.fleet.first_pace.get()) {
             (Some(_), _) => Known::Machine,
             (None, Some(_)) => Known::Others,
@@ -296,11 +298,8 @@ impl Pool {
         self.fleet.note_offer(machine, refund, !id.position.is_leaf(), self.now.lease, &params);
         let batch = self.batch_mut(id.batch);
         batch.trials_left -= u64::from(purpose == Purpose::Trial);
-        if purpose != Purpose::Race {
-            batch.origin = origin;
-        }
         if is_first && id.position.is_leaf() {
-            batch.started = origin;
+            batch.origin = batch.origin + wait;
         }
         let job = batch.jobs.entry(id.position).or_default();
         (job.offers, job.was_deferred) = (job.offers + 1, false);
@@ -354,7 +353,7 @@ impl Pool {
         let forecast = self.forecast(id.job.batch.rollup);
         let batch = &forecast.rollup.batches[&id.job.batch];
         if is_win && id.job.position.level == batch.depth() {
-            let taken = self.now.lease - batch.started;
+            let taken = self.now.lease - batch.origin;
             let slowdown = Ratio::of(taken.0, forecast.path_from(batch, 0).0);
             self.learner(id.job).on_root(slowdown);
         }

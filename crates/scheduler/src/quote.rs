@@ -82,6 +82,6 @@ fn time_in_flight(forecast: Forecast<'_>, batch: &Batch) -> Span {
     let guess = |path| path / forecast.params.raced_time + stall.scaled(expects_stall.into(), 1);
     let slowed = |path| factor.map_or(guess(path), |factor| path * factor);
     let (whole, rest) = (slowed(forecast.path_from(batch, 0)), forecast.path_from(batch, level));
-    let elapsed = if batch.queued[0] > 0 { Span::ZERO } else { forecast.now.lease - batch.started };
+    let elapsed = if batch.queued[0] > 0 { Span::ZERO } else { forecast.now.lease - batch.origin };
     (whole - elapsed).min(slowed(rest) + stall).max(rest.scaled(1, 2))
 }

@@ -112,23 +112,3 @@ pub(crate) fn last_call(
 ) -> LeaseTime {
     target(forecast, batch, ease).before(forecast.way_to_root(batch, position))
 }
-
-/// The batch's origin, once the job has started with no other lease to count on.
-pub(crate) fn origin_after_start(
-    forecast: Forecast<'_>,
-    batch: &Batch,
-    position: Position,
-    is_first_offer: bool,
-) -> LeaseTime {
-    let root_at = forecast.now.lease + forecast.way_to_root(batch, position);
-    let path = forecast.path_from(batch, 0);
-    // A wait in the queue moves the target in full. A mishap first uses up the room for one.
-    let planned = match position.is_leaf() && is_first_offer {
-        true => batch.origin + path,
-        false => {
-            with_one_stall(forecast, batch, forecast.usual_pace(), Ratio::ZERO)
-                + path * forecast.params.trail
-        }
-    };
-    batch.origin + (root_at - planned)
-}
