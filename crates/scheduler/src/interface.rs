@@ -43,6 +43,8 @@ pub struct RollupTerms {
     pub window: Span,
     /// Whether it wants the soonest finality, or else its deadlines at the least cost.
     pub hurry: bool,
+    /// The most batches that it may have open. More are refused.
+    pub backlog_limit: u32,
     /// Its share of a short fleet is its weight over the weights of all rollups with recent batches.
     pub weight: u64,
 }

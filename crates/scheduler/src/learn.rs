@@ -128,11 +128,14 @@ impl Learner<'_> {
         let cap =
             |pace| pace * params.held_back * (Ratio::ONE + self.timing.noise.deviation.times(2));
         let pace = lesson.pace().min(known.map_or(Ratio::MAX, cap));
+        // Easy jobs under a false declaration would shorten the leases of every other rollup's jobs.
+        let is_checked = self.rollup.true_work[kind(lesson.position)].weight >= params.evidence();
+        let is_credible = is_checked || known.is_none_or(|it| pace * params.misdeclared >= it);
 
         if let Some(known) = known.filter(|_| !lesson.is_held_back) {
             let expected = lesson.work * known + lesson.overhead;
             let error = Ratio::of(lesson.taken.0, expected.0).min(cap(Ratio::ONE));
-            if lesson.attempt.known == Known::Machine {
+            if lesson.attempt.known == Known::Machine && is_credible {
                 self.timing.noise.add(error, weight, 4 * params.fleet_memory);
             }
             let true_work = Ratio::of(lesson.work.0, lesson.declared.0) * pace / known;
@@ -151,7 +154,9 @@ impl Learner<'_> {
         }
         self.fleet.update(id, params, |machine| {
             let record = &mut machine.record;
-            record.pace.add(pace, weight, params.machine_memory);
+            if is_credible {
+                record.pace.add(pace, weight, params.machine_memory);
+            }
             record.streak = if lesson.is_held_back { record.streak } else { 0 };
             record.false_alarm = match lesson.attempt.is_silent {
                 true => params.ignore_silence,

@@ -158,6 +158,8 @@ params! {
     room_memory: Span = Span::seconds(900),
     /// The most of the fleet that long jobs leave idle for bursts of short ones.
     most_headroom: Ratio = percent(25),
+    /// A batch keeps at most this many times its own work idle, so room costs its rollup in proportion.
+    idle_per_work: Ratio = percent(3_000),
     /// Room is kept against jobs that take this many times as long as a rollup's own.
     long_job: Ratio = percent(200),
 
@@ -220,6 +222,11 @@ impl Params {
         ];
         let wrong = ranges.into_iter().find(|&(_, value, most)| !(1..=most).contains(&value));
         wrong.map_or(Ok(()), |(name, _, most)| Err((name, most)))
+    }
+
+    /// The weight of proofs from which a rollup's declared work counts as checked.
+    pub(crate) fn evidence(&self) -> Ratio {
+        Ratio::of(self.machine_memory, 1)
     }
 
     /// The same, with its own durations divided by `factor`.

@@ -8,7 +8,8 @@
 //! A rollup whose need is below its share could start later and still be in time, so it *lends*: it
 //! claims nothing. One that needs more than its share borrows, up to the shares of the rollups with
 //! longer windows. A lender that needs its share back is the borrower's equal, and holds less, so it
-//! gets that share. A rollup that is already late borrows nothing.
+//! gets that share. It also stops lending when half of its backlog limit is open. A rollup that would be
+//! late even with the loan borrows nothing.
 //!
 //! A job keeps its slot until it is done, so turns alone cannot protect a short window from long
 //! jobs. Those leave *room*: what the rollups that cannot outwait them use, and some headroom.
@@ -57,7 +58,10 @@ pub(crate) struct Demand {
     /// The capacity that finishes each by [`Params::urgent_from`], and by [`Params::lend_until`].
     pub needs: [Ratio; 2],
     pub work: Span,
-    is_late: bool,
+    /// The capacity without which one of them is late, however short its critical path.
+    least: Ratio,
+    /// Whether half of its backlog limit is open.
+    is_crowded: bool,
 }
 
 /// What a rollup's latest batch needed on arrival.
@@ -65,6 +69,8 @@ pub(crate) struct Demand {
 pub(crate) struct Burst {
     at: LeaseTime,
     need: Ratio,
+    /// When it stops counting as headroom.
+    until: LeaseTime,
     /// The most work in a job that it can outwait.
     tolerance: Span,
 }
@@ -78,16 +84,19 @@ impl Share {
         self.is_waiting && self.demand.needs[0] > self.fair
     }
 
-    /// How many of its needs are met, the most urgent first.
-    fn patience(&self) -> usize {
-        let most = if self.demand.is_late { self.fair } else { self.entitled };
-        let is_met = |need: &&Ratio| **need <= self.fair || self.held >= most.min(**need);
+    /// How many of its needs are met, the most urgent first, if it may hold at `most` this capacity.
+    fn patience(&self, most: Ratio) -> usize {
+        let is_met = |need: &&Ratio| match **need <= self.fair {
+            true => !self.demand.is_crowded || self.held >= self.fair,
+            false => self.held >= most.min(**need),
+        };
         self.demand.needs.iter().take_while(is_met).count()
     }
 
     fn turn(&self) -> Option<Turn> {
         let load = self.held / Ratio::of(self.weight, 1);
-        self.is_waiting.then(|| (self.patience(), load, self.last_offer))
+        let most = if self.demand.least > self.entitled { self.fair } else { self.entitled };
+        self.is_waiting.then(|| (self.patience(most), load, self.last_offer))
     }
 }
 
@@ -96,20 +105,28 @@ fn need(forecast: Forecast<'_>, batch: &Batch, work: Span, share: Ratio) -> Rati
     let path = forecast.path_from(batch, batch.lowest_unproved().unwrap_or_default());
     let time =
         forecast.time_until(batch, share) - path - forecast.one_stall(batch, forecast.usual_pace());
+    rate(work, time)
+}
+
+fn rate(work: Span, time: Span) -> Ratio {
     if time == Span::ZERO { Ratio::MAX } else { Ratio::of(work.0, time.0) }
 }
 
 impl Demand {
     pub(crate) fn of(forecast: Forecast<'_>) -> Demand {
         let (params, mut demand, mut work) = (forecast.params, Demand::default(), Span::ZERO);
-        for (_, batch) in forecast.rollup.open_batches().take(params.fleet_memory as usize) {
+        let limit = forecast.rollup.terms.backlog_limit as usize;
+        let batches = forecast.rollup.open_batches().take(params.fleet_memory as usize);
+        for (ahead, (_, batch)) in batches.enumerate() {
             work = work + forecast.work_left(batch);
             for (most, share) in
                 demand.needs.iter_mut().zip([params.urgent_from, params.lend_until])
             {
                 *most = need(forecast, batch, work, share).max(*most);
             }
-            demand.is_late |= batch.deadline < forecast.now.time;
+            let time = batch.deadline - forecast.now.time;
+            demand.least = rate(work, time).max(demand.least);
+            demand.is_crowded = 2 * (ahead + 1) >= limit;
         }
         Demand { work, ..demand }
     }
@@ -121,9 +138,11 @@ impl Burst {
         let slack = forecast.time_until(batch, params.urgent_from) - forecast.path_from(batch, 0);
         let own = batch.longest_leaf.max(batch.merge());
         let all_leaves = Ratio::of(batch.leaves().into(), 1) / forecast.usual_pace();
-        let need = need(forecast, batch, forecast.work_left(batch), params.urgent_from);
+        let work = forecast.work_left(batch);
+        let need = need(forecast, batch, work, params.urgent_from).min(all_leaves);
+        let until = forecast.now.lease + work * params.idle_per_work / need;
         let tolerance = (slack.scaled(1, 2) / forecast.usual_pace()).max(own * params.long_job);
-        Burst { at: forecast.now.lease, need: need.min(all_leaves), tolerance }
+        Burst { at: forecast.now.lease, need, until, tolerance }
     }
 }
 
@@ -196,10 +215,11 @@ impl Shares {
         let [mut held, mut usage, mut bursts, mut used, mut wanted] = [Ratio::ZERO; 5];
         let room = shares.into_iter().map(|share| {
             (held, usage) = (held + share.held, usage + share.usage);
-            bursts = (bursts + share.burst.need).min(capacity * params.most_headroom);
+            let burst = if now < share.burst.until { share.burst.need } else { Ratio::ZERO };
+            bursts = (bursts + burst).min(capacity * params.most_headroom);
             // Against a rollup that cannot wait, nobody keeps more than its share.
             used = used + share.usage.min(share.fair);
-            wanted = wanted + (share.usage + share.burst.need).min(share.fair);
+            wanted = wanted + (share.usage + burst).min(share.fair);
             let all = usage + bursts;
             (share.burst.tolerance, [used, wanted.min(all), all].map(|room| room - held))
         });
@@ -209,7 +229,8 @@ impl Shares {
     /// The capacity that must stay idle after the rollup starts a job of this `work`.
     pub(crate) fn room(&self, name: RollupName, work: Span) -> Ratio {
         let shorter = self.room.partition_point(|&(tolerance, _)| tolerance < work);
-        let patience = || self.get(name).patience();
+        // No loan counts here, since the lenders could not have it back in time.
+        let patience = || self.active.get(&name).map_or(2, |share| share.patience(share.fair));
         self.room[..shorter].last().map_or(Ratio::ZERO, |(_, room)| room[patience()])
     }
 }

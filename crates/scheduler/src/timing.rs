@@ -88,6 +88,6 @@ impl RollupTiming {
         let Estimator { mean, deviation, weight } = self.true_work[kind];
         let tolerance = params.misdeclared + deviation / mean;
         let is_off = mean > tolerance || mean * tolerance < Ratio::ONE;
-        if is_off && weight >= Ratio::of(params.machine_memory, 1) { mean } else { Ratio::ONE }
+        if is_off && weight >= params.evidence() { mean } else { Ratio::ONE }
     }
 }

@@ -244,3 +244,44 @@ mod honest_provers_do_well_in {
     honest_provers_do_well_in!(calm, stragglers, heavy, sabotage, storm, bare_majority, overload);
     honest_provers_do_well_in!(scale for 2, real_bytes for 2);
 }
+
+/// `stragglers` with three quarters of the fleet in use.
+fn busy(minutes: u64) -> Scenario {
+    let mut scenario = for_minutes(minutes, "stragglers");
+    scenario.provers[0].count = 470;
+    scenario
+}
+
+#[test]
+fn a_flood_of_jobs_longer_than_a_window_makes_only_itself_late() {
+    makes_only_itself_late(Attack::OverlongJobFlood, &for_minutes(10, "stragglers"));
+}
+
+#[test]
+fn a_flood_that_may_borrow_makes_only_itself_late_on_a_busy_fleet() {
+    makes_only_itself_late(Attack::BorrowingFlood, &busy(40));
+}
+
+#[test]
+fn a_lender_is_not_refused_for_the_backlog_that_it_lent() {
+    let mut scenario = for_minutes(10, "stragglers");
+    scenario.rollups.iter_mut().for_each(|it| it.backlog_limit = 8);
+    makes_only_itself_late(Attack::BorrowingFlood, &scenario);
+}
+
+#[test]
+fn room_that_is_never_used_makes_nobody_late() {
+    let mut scenario = busy(15);
+    scenario.rollups.iter_mut().for_each(|it| it.window = Duration::from_mins(2));
+    hurts_no_bystander(Attack::IdleRoom, &scenario);
+}
+
+#[test]
+fn work_overstated_under_many_names_gets_nobody_slashed() {
+    let mut scenario = for_minutes(60, "calm");
+    (scenario.work.leaf, scenario.work.merge) = (Duration::from_secs(90), Duration::from_secs(36));
+    for rollup in &mut scenario.rollups {
+        (rollup.every, rollup.window) = (Duration::from_mins(10), Duration::from_mins(30));
+    }
+    gets_nobody_slashed(Attack::OverstatingNames, &scenario);
+}

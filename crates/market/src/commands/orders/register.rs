@@ -41,6 +41,7 @@ pub(super) fn check(
 }
 
 /// What the scheduler knows of a rollup.
-pub(super) fn terms(Registration { profile, window, thrifty, .. }: &Registration) -> RollupTerms {
-    RollupTerms { system: profile.system, window: *window, hurry: !thrifty, weight: 1 }
+pub(super) fn terms(registration: &Registration) -> RollupTerms {
+    let &Registration { ref profile, window, backlog_limit, thrifty, .. } = registration;
+    RollupTerms { system: profile.system, window, hurry: !thrifty, backlog_limit, weight: 1 }
 }
