@@ -117,11 +117,13 @@ impl Candidate<'_> {
     }
 
     /// Machines far slower than the usual are of no use to a short window, so they keep no room.
+    /// Nor does a fleet with nothing to do, or a small one might never start the job.
     fn leaves_room(&self, score: Ratio) -> bool {
         let Forecast { params, fleet, .. } = self.forecast;
-        self.room == Ratio::ZERO
+        let [busy, free] = fleet.capacity(params);
+        self.room.min(busy) == Ratio::ZERO
             || fleet.usual_pace.get().is_some_and(|pace| score > pace * params.far_slower)
-            || fleet.capacity(params)[1] >= self.room + Ratio::ONE / score
+            || free >= self.room + Ratio::ONE / score
     }
 
     fn is_other_owner(&self, machine: MachineId) -> bool {

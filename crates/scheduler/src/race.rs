@@ -8,8 +8,7 @@
 //! - From its last call it has so many that they are most unlikely all to fail.
 //! - Well past its last call, or when it keeps failing, it has more.
 //!
-//! So only the paths that have fallen behind are raced. When one falls far behind, the target follows
-//! it, and the other paths stop paying for a race that they cannot win.
+//! So only the paths that have fallen behind are raced.
 
 use coppice_proof::{LeaseTime, Position, Span};
 

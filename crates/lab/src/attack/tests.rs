@@ -78,7 +78,7 @@ do_not_pay! {
 }
 
 #[test]
-fn loafing_does_not_pay_even_when_the_reserve_has_no_races_to_run() {
+fn loafing_does_not_pay_even_with_no_races_to_run() {
     let scenario = Scenario { duration: Duration::from_mins(15), ..shipped("calm") };
     let Comparison { honest, hostile, .. } = Attack::Loafing.compare(&scenario, &Rules::default());
     assert!((hostile.attacker.profit() as f64) < honest.attacker.profit() as f64 * (1.0 + LUCK));

@@ -1,10 +1,10 @@
 //! Premiums pay back the work that a machine loses in races, and the market cannot see whether any
 //! was done. These provers claim a race, report progress, do nothing, and hope to be cancelled.
-//! They are at the back of the reserve, which gets many races and loses most.
+//! They are just fast enough to get many races, and lose most.
 
 use super::{Answer, Arena, Offer, ProverGroup, Scheme};
 
-const BACK_OF_THE_RESERVE: f64 = 0.92;
+const SLOWEST_RACER: f64 = 0.92;
 /// An honest copy should win if it is ahead by this share of the proving time, and not overdue.
 const LEAD: f64 = 0.15;
 
@@ -16,7 +16,7 @@ pub(super) enum FreeRiding {
 
 impl Scheme for FreeRiding {
     fn enter(&self, arena: &mut Arena) {
-        let (gang, speed) = (arena.gang(), [arena.speed_above(BACK_OF_THE_RESERVE); 2]);
+        let (gang, speed) = (arena.gang(), [arena.speed_above(SLOWEST_RACER); 2]);
         arena.add_provers(ProverGroup { count: gang.count.div_ceil(5), speed, ..gang });
     }
 

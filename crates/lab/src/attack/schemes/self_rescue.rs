@@ -1,6 +1,6 @@
 //! Stalling under one name to be paid for the rescue under another. A first lease sits on its
 //! proof until the job is raced. If the rescuer is an accomplice, that one is left to win, with
-//! the premium that rescuers from the reserve earn. If not, the proof goes in at once.
+//! the premium that rescuers earn. If not, the proof goes in at once.
 
 use super::{Race, Scheme};
 
