@@ -85,7 +85,9 @@ impl Market {
         let has_panel = !is_decided && self.panels.count_report(job, prover, cause, reports);
         if has_panel && self.rules.policy != Policy::Race {
             // These policies have no lease to spare, so ordinary offers would keep the panel out.
-            self.scheduler.job_ready(job, now + held_for.scaled(2, 1));
+            // The wait is bounded, since the prover chooses how long it holds the job.
+            let wait = held_for.min(self.rules.offer_lifetime).scaled(2, 1);
+            self.scheduler.job_ready(job, now + wait);
         }
     }
 
