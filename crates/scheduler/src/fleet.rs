@@ -175,8 +175,10 @@ impl Fleet {
     }
 
     /// The score of a machine of which nothing is known, from other machines' first leases.
+    /// It loses a tie with a measured machine, so that a new name is worth less than an old one.
     pub(crate) fn prior_score(&self, params: &Params) -> Ratio {
-        self.first_pace.get().unwrap_or(Ratio::ONE) * penalty(self.first_misses, params)
+        let pace = self.first_pace.get().unwrap_or(Ratio::ONE);
+        pace * (Ratio::ONE + params.initial_deviation) * penalty(self.first_misses, params)
     }
 
     pub(crate) fn score(&self, id: MachineId, params: &Params) -> Ratio {

@@ -158,16 +158,18 @@ impl Forecast<'_> {
     /// a machine is held to its own pace, and to no less than the declared work until it has one.
     pub(crate) fn limits(&self, batch: &Batch, at: Position, machine: MachineId) -> [Span; 2] {
         let (params, work) = (self.params, self.work(batch, at).max(batch.declared(at)));
-        let (due, base, multiple) = match self.due_if_measured(work, machine) {
-            Some(due) => (due, due, params.expiry),
-            None => {
-                let (declared, prior) =
-                    (self.due_if_declared(work, 1), self.due_if_unmeasured(work));
-                let cold = || self.due_if_declared(work, batch.leaves() - batch.queued[0]);
-                let base = declared.max(prior.unwrap_or_default());
-                (prior.map_or_else(cold, |_| base), base, params.first_expiry)
-            }
-        };
+        let is_confirmed = self.fleet.get(machine).record.is_confirmed;
+        let (due, base, multiple) =
+            match self.due_if_measured(work, machine).filter(|_| is_confirmed) {
+                Some(due) => (due, due, params.expiry),
+                None => {
+                    let (declared, prior) =
+                        (self.due_if_declared(work, 1), self.due_if_unmeasured(work));
+                    let cold = || self.due_if_declared(work, batch.leaves() - batch.queued[0]);
+                    let base = declared.max(prior.unwrap_or_default());
+                    (prior.map_or_else(cold, |_| base), base, params.first_expiry)
+                }
+            };
         let brief = self.network.lease_allowance.scaled(1, 10);
         let (multiple, allowance) = match self.network.policy {
             // A stalled lease keeps its slot until expiry, and now that is what makes slots short.

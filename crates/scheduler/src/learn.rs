@@ -17,6 +17,9 @@ pub(crate) struct Lesson {
     declared: Span,
     work: Span,
     overhead: Span,
+    /// The error of the timing, and the pace that was expected.
+    resolution: Span,
+    prior: Ratio,
     taken: Span,
     /// Whether it took so long that it must not stretch what is expected of everyone else.
     is_held_back: bool,
@@ -32,12 +35,34 @@ impl Lesson {
             && attempt.known == Known::Machine
             && taken > due() * forecast.params.held_back;
         let (declared, overhead) = (batch.declared(position), forecast.overhead());
-        Lesson { attempt, position, declared, work, overhead, taken, is_held_back }
+        let resolution = overhead.max(forecast.network.tick);
+        let own = forecast.fleet.get(attempt.machine).record.pace.get();
+        let prior = own.or(forecast.fleet.first_pace.get()).unwrap_or(Ratio::ONE);
+        Lesson {
+            attempt,
+            position,
+            declared,
+            work,
+            overhead,
+            resolution,
+            prior,
+            taken,
+            is_held_back,
+        }
     }
 
-    /// The pace that it would have if it finished now. The lease clock cannot time less than 1 ms.
+    /// The pace that it would have if it finished now. For a job that is short beside the
+    /// resolution, it tends to the prior: a delay over a work of 1 ms would be any number at all.
     fn pace(&self) -> Ratio {
-        Ratio::of((self.taken - self.overhead).0.max(1), self.work.0).max(Ratio::of(1, 10_000))
+        let taken = self.taken - self.overhead + self.resolution;
+        let expected = self.work * self.prior + self.resolution;
+        (self.prior * Ratio::of(taken.0, expected.0)).max(Ratio::of(1, 10_000))
+    }
+
+    /// The weight of a sample with this time for `proving`. A job that is mostly overhead says little.
+    fn weight(&self, proving: Span) -> Ratio {
+        let share = Ratio::of(proving.0, (proving + self.resolution).0);
+        (share * share).max(Ratio::of(1, 1_000))
     }
 }
 
@@ -121,16 +146,17 @@ impl Learner<'_> {
     fn on_proof(&mut self, lesson: &Lesson) {
         let (params, id) = (self.params, lesson.attempt.machine);
         let known = self.fleet.get(id).record.pace.get();
-        // A job whose time is mostly overhead says little about its machine.
-        let proving = Ratio::of((lesson.taken - lesson.overhead).0, lesson.taken.0);
-        let weight = (proving * proving).max(Ratio::of(1, 1_000));
+        let proving = lesson.taken - lesson.overhead;
+        let weight = lesson.weight(proving.min(lesson.work * lesson.prior));
         // Without a cap, holding proofs back would put off due times until it was no longer a miss.
         let cap =
             |pace| pace * params.held_back * (Ratio::ONE + self.timing.noise.deviation.times(2));
         let pace = lesson.pace().min(known.map_or(Ratio::MAX, cap));
         // Easy jobs under a false declaration would shorten the leases of every other rollup's jobs.
         let is_checked = self.rollup.true_work[kind(lesson.position)].weight >= params.evidence();
-        let is_credible = is_checked || known.is_none_or(|it| pace * params.misdeclared >= it);
+        let is_credible = is_checked || pace * params.misdeclared >= lesson.prior;
+        let is_confirmed = is_checked
+            || known.is_none() && (is_credible || self.fleet.first_pace.weight < params.evidence());
 
         if let Some(known) = known.filter(|_| !lesson.is_held_back) {
             let expected = lesson.work * known + lesson.overhead;
@@ -141,7 +167,7 @@ impl Learner<'_> {
             let true_work = Ratio::of(lesson.work.0, lesson.declared.0) * pace / known;
             self.rollup.true_work[kind(lesson.position)].add(
                 true_work,
-                weight,
+                lesson.weight(proving),
                 params.fleet_memory,
             );
         }
@@ -154,7 +180,8 @@ impl Learner<'_> {
         }
         self.fleet.update(id, params, |machine| {
             let record = &mut machine.record;
-            if is_credible {
+            record.is_confirmed |= is_confirmed;
+            if is_credible || known.is_none() {
                 record.pace.add(pace, weight, params.machine_memory);
             }
             record.streak = if lesson.is_held_back { record.streak } else { 0 };

@@ -12,6 +12,8 @@ use crate::{Params, Ratio};
 pub(crate) struct Record {
     /// Its time over the reference prover's.
     pub pace: Estimator,
+    /// Whether that is more than a fast time on jobs that may have been easier than declared.
+    pub is_confirmed: bool,
     /// A guess at that, from leases that it did not finish. It counts until the first proof.
     pub unfinished_pace: Ratio,
     pub misses: MissRate,
