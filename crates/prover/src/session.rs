@@ -40,6 +40,8 @@ pub(crate) struct Session<'a> {
     work: WorkStream,
     /// Whether the work stream has been refused since the last welcome.
     was_refused: bool,
+    /// Offers that came while their backend was testing itself. It may pass before they lapse.
+    postponed: Vec<Assignment>,
     book: Book,
     promises: Promises,
     looks: JoinSet<Finding>,
@@ -68,6 +70,7 @@ impl<'a> Session<'a> {
             prudence,
             upkeep,
             was_refused: false,
+            postponed: Vec::new(),
             book: Book::new(slots),
             promises: Promises::default(),
             looks: JoinSet::new(),
@@ -95,6 +98,10 @@ impl<'a> Session<'a> {
                     self.looks.spawn(self.promises.look(self.signer.clone()));
                 }
                 () = until(wake_at) => self.wake(),
+                () = until_any_is_fit(&*self.worker, &self.postponed) => {
+                    let offers = std::mem::take(&mut self.postponed);
+                    offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));
+                }
                 notice = self.work.next() => match notice {
                     Ok(notice) => self.hear(notice),
                     Err(error @ Error::Unreachable { .. }) => tracing::warn!(%error, "still trying"),
@@ -143,6 +150,12 @@ impl<'a> Session<'a> {
     }
 
     fn hear(&mut self, notice: Notice) {
+        self.postponed.retain(|offer| match &notice {
+            Notice::Welcome(_) => false,
+            Notice::Lapsed(lease) => *lease != offer.lease,
+            Notice::Ended(record) => record.lease != offer.lease,
+            Notice::Offered(_) | Notice::Slowdown(_) => true,
+        });
         match notice {
             Notice::Welcome(welcome) => self.welcome(welcome),
             Notice::Offered(offer) => self.consider(offer),
@@ -181,6 +194,7 @@ impl<'a> Session<'a> {
         // The bonds of whatever was taken just before must count.
         self.act();
         if !self.worker.systems().contains(&offer.task.profile.system) {
+            self.postponed.push(*offer);
             return self.upkeep.review();
         }
         match self.prudence.as_mut().map_or(Ok(()), |it| it.weigh(&offer, Instant::now())) {
@@ -322,5 +336,16 @@ async fn until(moment: Option<Instant>) {
     match moment {
         Some(moment) => sleep_until(moment).await,
         None => pending().await,
+    }
+}
+
+async fn until_any_is_fit(worker: &dyn Worker, offers: &[Assignment]) {
+    if offers.is_empty() {
+        return std::future::pending().await;
+    }
+    let mut fit = worker.systems();
+    while !offers.iter().any(|offer| fit.contains(&offer.task.profile.system)) {
+        worker.systems_change_from(&fit).await;
+        fit = worker.systems();
     }
 }

@@ -67,3 +67,25 @@ fn big_machines_that_vanish_for_a_while_are_put_back_to_work() {
     let report = play(Policy::Race, &[rollups], machines);
     assert_eq!(report.on_time_worst, 1.0, "{report}");
 }
+
+#[test]
+fn slow_proofs_of_tiny_jobs_make_no_other_rollup_late() {
+    let text = r#"
+        seed = 5
+        duration = "10m"
+        work = { leaf = "10s", merge = "4s", spread = 0.1 }
+        network = { rtt = "30ms", jitter = "10ms" }
+        rollups = [
+            { name = "kestrel", every = "30s", transactions = 1000, window = "2m", backlog_limit = 40 },
+            { name = "tiny", every = "20s", transactions = 300, window = "10m", backlog_limit = 40, weight = 0.001 },
+        ]
+        provers = [
+            { name = "fleet", count = 300, speed = [0.8, 1.25], stall = 0.03, drag = 0.03, stake = 10 },
+            { name = "new", count = 100, join = "2m", drag = 0.5, stake = 10 },
+            { name = "slow", count = 10, join = "1m", sandbag = 1.0, stake = 10 },
+        ]
+    "#;
+    let report =
+        super::finishes(&super::Scenario::parse(text, super::Overrides::default()).unwrap());
+    assert_eq!(report.service.late, 0);
+}
