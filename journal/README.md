@@ -7,6 +7,7 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 
 ## The main job
 
+- [The scheduler: measured time, shares with lending, and what each rule is worth](scheduler.md) · `9f40f53`
 - [Racing: a last call for each job, inside a budget](racing.md) · `cf865f3`
 - [Random scenarios found what the tuned ones hid](survey.md) · `8ad212d`
 - [A survey of feasible scenarios, with a separate reference scheduler](feasible-survey.md)

@@ -1,7 +1,8 @@
 # Racing: a last call for each job, inside a budget
 
 All figures are `coppice sim`, as p99 stretch at extra work, and means over seeds unless they say
-otherwise. `docs/racing.md` has the final tables and their commands.
+otherwise. The final tables are in `docs/racing.md` at 0c25fbc.
+[A new scheduler](scheduler.md) has since replaced this one.
 
 ## The problem
 
