@@ -36,7 +36,7 @@ impl Lesson {
             && taken > due() * forecast.params.held_back;
         let (declared, overhead) = (batch.declared(position), forecast.overhead());
         let resolution = overhead.max(forecast.network.tick);
-        let own = forecast.fleet.get(attempt.machine).record.pace.get();
+        let own = forecast.fleet.get(attempt.machine).record.confirmed_pace();
         let prior = own.or(forecast.fleet.first_pace.get()).unwrap_or(Ratio::ONE);
         Lesson {
             attempt,
@@ -145,7 +145,7 @@ impl Learner<'_> {
 
     fn on_proof(&mut self, lesson: &Lesson) {
         let (params, id) = (self.params, lesson.attempt.machine);
-        let known = self.fleet.get(id).record.pace.get();
+        let known = self.fleet.get(id).record.confirmed_pace();
         let proving = lesson.taken - lesson.overhead;
         let weight = lesson.weight(proving.min(lesson.work * lesson.prior));
         // Without a cap, holding proofs back would put off due times until it was no longer a miss.
@@ -155,8 +155,7 @@ impl Learner<'_> {
         // Easy jobs under a false declaration would shorten the leases of every other rollup's jobs.
         let is_checked = self.rollup.true_work[kind(lesson.position)].weight >= params.evidence();
         let is_credible = is_checked || pace * params.misdeclared >= lesson.prior;
-        let is_confirmed = is_checked
-            || known.is_none() && (is_credible || self.fleet.first_pace.weight < params.evidence());
+        let is_confirmed = is_credible || self.fleet.first_pace.weight < params.evidence();
 
         if let Some(known) = known.filter(|_| !lesson.is_held_back) {
             let expected = lesson.work * known + lesson.overhead;
@@ -180,7 +179,9 @@ impl Learner<'_> {
         }
         self.fleet.update(id, params, |machine| {
             let record = &mut machine.record;
-            record.is_confirmed |= is_confirmed;
+            if known.is_none() {
+                (record.pace, record.is_confirmed) = (Estimator::default(), is_confirmed);
+            }
             if is_credible || known.is_none() {
                 record.pace.add(pace, weight, params.machine_memory);
             }

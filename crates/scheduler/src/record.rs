@@ -62,6 +62,10 @@ impl MissRate {
 }
 
 impl Record {
+    pub(crate) fn confirmed_pace(&self) -> Option<Ratio> {
+        self.pace.get().filter(|_| self.is_confirmed)
+    }
+
     /// The chance of a miss, where `floor` is that of the machine's owner.
     pub(crate) fn miss_chance(&self, floor: Ratio, params: &Params) -> Ratio {
         let step = |all_met, _| all_met * (Ratio::ONE - params.stall_gain);

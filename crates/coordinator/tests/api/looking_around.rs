@@ -82,7 +82,10 @@ async fn a_job_with_more_lapsed_offers_than_fit_in_a_page_is_told_in_full() -> R
     };
     let cluster = Cluster::builder(1).genesis(hasty).start().await;
     let (client, sleeper) = (cluster.client(), cluster.signer().await);
-    Operator::register(cluster.signer().await, kestrel())
+    // With a second job, the two would take turns.
+    let mut one_job = kestrel();
+    one_job.profile.depth = coppice_proof::Depth::new(0).expect("a valid depth");
+    Operator::register(cluster.signer().await, one_job)
         .await?
         .submit(&transactions("first"))
         .await?;

@@ -137,7 +137,9 @@ fn a_short_window_pays_for_its_turn_delays_nobody_and_gets_nobody_slashed() {
 #[test]
 fn understated_work_jumps_no_queue_and_leaves_provers_in_profit() {
     let Comparison { honest, hostile, .. } = on_stragglers(Attack::Understating);
-    assert!(hostile.attacker_mean_s > honest.attacker_mean_s);
+    // Its work is corrected, so everybody is served as if it had been declared truly.
+    assert!(hostile.attacker_mean_s > (1.0 - LUCK) * honest.attacker_mean_s);
+    assert!(hostile.mean_s < (1.0 + LUCK) * honest.mean_s);
     assert!(hostile.groups["fleet"].slashed < honest.groups["fleet"].slashed);
 }
 

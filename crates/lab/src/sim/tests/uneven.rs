@@ -85,7 +85,6 @@ fn slow_proofs_of_tiny_jobs_make_no_other_rollup_late() {
             { name = "slow", count = 10, join = "1m", sandbag = 1.0, stake = 10 },
         ]
     "#;
-    let report =
-        super::finishes(&super::Scenario::parse(text, super::Overrides::default()).unwrap());
-    assert_eq!(report.service.late, 0);
+    let report = simulate(&Scenario::parse(text, Overrides::default()).unwrap(), &Rules::default());
+    assert_eq!((report.violations, report.service.late), (Vec::new(), 0));
 }
