@@ -74,7 +74,9 @@ impl Index {
         let &Machine { slots: Slots { busy, free }, score, trial_at, ticket, .. } = machine;
         for ((known, unknown), slots) in self.totals.iter_mut().zip([busy, free]) {
             let total = if score.is_some() { known } else { unknown };
-            let part = (Ratio::ONE / score.unwrap_or(Ratio::ONE)).times(slots.into());
+            // However bad its score, a machine does not round to none at all.
+            let speed = (Ratio::ONE / score.unwrap_or(Ratio::ONE)).max(Ratio::of(1, 1_000_000));
+            let part = speed.times(slots.into());
             *total = if is_listed { *total + part } else { *total - part };
         }
         if free > 0 {

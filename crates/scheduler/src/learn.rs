@@ -93,8 +93,7 @@ impl Learner<'_> {
         let stall = Miss { gain: params.stall_gain + by_level, level, offered_at };
         let miss = match ending {
             Ending::Proved => lesson.is_held_back.then_some(stall),
-            Ending::Expired => Some(stall),
-            Ending::Declined => Some(Miss { gain: params.decline_gain + by_level, ..stall }),
+            Ending::Expired | Ending::Declined => Some(stall),
             Ending::Forged => Some(Miss { gain: params.forgery_gain, level, offered_at: None }),
             Ending::Delayed | Ending::Outrun | Ending::Excused => None,
         };

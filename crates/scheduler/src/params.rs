@@ -106,9 +106,7 @@ params! {
     /// Each expiry of a job adds this much to its next lease, since the job may be harder than it looks.
     expiry_growth: Ratio = percent(50),
 
-    /// The gain of a machine's miss rate for an offer that it declines.
-    decline_gain: Ratio = percent(15),
-    /// The same for a leaf that it lets down.
+    /// The gain of a machine's miss rate for a leaf that it declines or lets down.
     stall_gain: Ratio = percent(20),
     /// Each level of the tree adds this to the gain, since fewer jobs can hide a miss there.
     level_gain: Ratio = percent(2),

@@ -82,12 +82,23 @@ impl Timing {
 }
 
 impl RollupTiming {
-    /// What the declared work of this kind of job has to be multiplied by. Small differences are
-    /// left to the machines' paces, or the two would drift against each other.
+    /// What the declared work of this kind of job has to be multiplied by.
+    ///
+    /// Only its product with a pace can be measured, so any bias makes the two drift apart without
+    /// limit. Biases grow with the square of the noise. It stays that much closer to 1 than measured.
     pub(crate) fn correction(&self, kind: usize, params: &Params) -> Ratio {
         let Estimator { mean, deviation, weight } = self.true_work[kind];
-        let tolerance = params.misdeclared + deviation / mean;
-        let is_off = mean > tolerance || mean * tolerance < Ratio::ONE;
-        if is_off && weight >= params.evidence() { mean } else { Ratio::ONE }
+        let noise = deviation / mean;
+        let tolerance = params.misdeclared + noise;
+        let bias = Ratio::ONE + (noise * noise).times(2);
+        if weight < params.evidence() {
+            Ratio::ONE
+        } else if mean > tolerance {
+            mean / bias
+        } else if mean * tolerance < Ratio::ONE {
+            mean * bias
+        } else {
+            Ratio::ONE
+        }
     }
 }

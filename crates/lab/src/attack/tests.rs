@@ -126,11 +126,12 @@ fn no_stake_gets_out_ahead_of_a_slash() {
 #[test]
 fn a_short_window_pays_for_its_turn_delays_nobody_and_gets_nobody_slashed() {
     let Comparison { honest, hostile, .. } = on_stragglers(Attack::ShortWindow);
+    assert_eq!(hostile.report.service.refused, 0);
     assert!(hostile.mean_s < 1.05 * honest.mean_s);
     // Others lend it their turn, so it may be as fast as with no queue. It must be no faster.
     let alone = baseline(&for_minutes(10, "stragglers"), &Rules::default());
-    assert!(hostile.attacker_mean_s > 0.95 * alone.mean_s, "{} s", hostile.attacker_mean_s);
-    assert!(hostile.attacker.fees >= honest.attacker.fees);
+    assert!(hostile.attacker_mean_s >= alone.mean_s, "{} s", hostile.attacker_mean_s);
+    assert!(hostile.attacker.fees > honest.attacker.fees.scaled(101, 100));
     assert!(hostile.groups["fleet"].slashed < honest.groups["fleet"].slashed.scaled(11, 10));
 }
 
