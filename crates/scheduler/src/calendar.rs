@@ -47,8 +47,8 @@ impl Calendar {
                 }
                 false => (read, wait),
             };
-            free * ((limit - wait.scaled(1, 2)).0 / each.0.max(1))
+            free.saturating_mul((limit - wait.scaled(1, 2)).0 / each.0.max(1))
         });
-        done.sum::<u64>() >= jobs
+        done.fold(0, u64::saturating_add) >= jobs
     }
 }
