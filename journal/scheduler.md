@@ -74,6 +74,9 @@ a smaller flood that *can* be saved still borrows. That case has not been measur
 
 - **A slow proof is always a good sample.** One slow proof of a 1 ms job gave a pace of thousands. Newcomers got leases of
   3.4 hours, and another rollup was 55% on time. A sample now tends to the prior as its work falls below the overhead (`32fde06`).
+- **A tolerance keeps corrections and paces apart.** Only their product is measured. On seed 100302 paces drifted to 180 and
+  corrections to 0.009, and one stall went unnoticed for 9,300 s. A correction now stays `1 + 2 d²` times closer to 1.
+  With `1 + d` the drift stopped too, but `understating` delayed others by 4%.
 - **Without a reserve, `stragglers` cannot be met.** It gave 1.30 at first, and the reserve came back for that.
   Later rules closed most of the gap, and only the table above showed it.
 - **Leases past their expected end are about to free a slot.** They are mostly stalls, and jobs waited for them.
@@ -84,3 +87,30 @@ a smaller flood that *can* be saved still borrows. That case has not been measur
 - **Any merge will do for a trial.** On urgent merges, absconders were outrun before they could be slashed.
 
 `hidden_stall`, `trial_patience` and `slack_margin` were tuned partly on seeds 1 to 10 of the shipped scenarios.
+
+## Results, and what is left
+
+| seeds | commit | feasible | with a late batch | extra work |
+|---|---|--:|--:|--:|
+| 100001 to 100500 | `32fde06` | 474 | 4 | 3.7% |
+| 450 of 100501 to 101000, `--new-keys` | `32fde06` | 405 | 8 | 3.7% |
+| 200001 to 200500 | `6efe089` | 474 | 2 | 3.9% |
+| 200501 to 201000, `--new-keys` | `6efe089` | 452 | 2 | 3.6% |
+
+The first two sets were read to find faults, so the last two were drawn afresh. Only 2 of those 12 misses were cured, by
+the anchor above. So the fall is mostly luck, and the true rate is near 14 in 1,805. The misses that were traced have two causes.
+
+- **A few fast machines beside many slow ones** (100355, 100369, 100663, 100747, 100775). A leaf starts on a slow machine, and is
+  raced too late. The target follows the best *idle* machine, which is a slow one while the fast ones are busy. Counting busy
+  machines too cut the late batches in these sets from 91 to 62, but cured one scenario, and was left out. The four misses of the last
+  two sets have the same theme, and have not been traced.
+- **Long jobs beside a very short window** (100287, 100539). In both, the short rollup's leaves wait 30 s or more for a slot,
+  soon after the first burst of long jobs. The room was too small; why is not known yet.
+
+Other figures that are missed:
+
+- **Slow provers raise p99 by over 5% in 6 of 11 scenarios** (201001 to 201014), and in 12 of 14 on an earlier set. In the runs that
+  were traced, the first batches went to unmeasured slow machines, and p99 of a short run is its slowest batch.
+- **The crate has 2,832 lines, and the old scheduler had 2,271.** The crate includes quotes and farms, which are new.
+- **A command costs the market 1.48 times as much** with 100,000 provers: 19.6, 21.0 and 19.8 µs at `32fde06`, against 14.2,
+  13.2 and 13.4. That is within the limit of 1.5 only by the median.
