@@ -75,28 +75,49 @@ async fn a_tree_reads_the_same_as_it_fills_in_and_from_history() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_job_with_more_lapsed_offers_than_fit_in_a_page_is_told_in_full() -> Result<()> {
+/// A cluster whose only prover has let so many offers of one batch lapse.
+async fn after_lapses(depth: u8, lapses: usize) -> Result<Cluster> {
     let hasty = |genesis: &mut GenesisFile| {
         (genesis.rules.offer_lifetime, genesis.rules.reading_interval) = (Span(1), Span(10));
     };
     let cluster = Cluster::builder(1).genesis(hasty).start().await;
     let (client, sleeper) = (cluster.client(), cluster.signer().await);
-    // With a second job, the two would take turns.
-    let mut one_job = kestrel();
-    one_job.profile.depth = coppice_proof::Depth::new(0).expect("a valid depth");
-    Operator::register(cluster.signer().await, one_job)
+    let mut rollup = kestrel();
+    rollup.profile.depth = coppice_proof::Depth::new(depth).expect("a valid depth");
+    Operator::register(cluster.signer().await, rollup)
         .await?
         .submit(&transactions("first"))
         .await?;
     sleeper.order(Instruction::Stake(cluster.genesis().rules.minimum_stake)).await?;
-    for _ in 0..120 {
+    for _ in 0..lapses {
         sleeper.announce(1, vec![kestrel().profile.system]).await?;
         let report = async || client.prover_report(sleeper.account()).await.ok();
         eventually("a lapse", async || report().await.filter(|it| it.outlook == Outlook::Paused))
             .await;
     }
+    Ok(cluster)
+}
 
+#[tokio::test]
+async fn a_tree_has_more_to_tell_while_any_of_its_jobs_has() -> Result<()> {
+    let cluster = after_lapses(1, 240).await?;
+    let updates: Vec<_> = watch_tree(&cluster).await?.take(2).try_collect().await?;
+    let [start, rest] = &updates[..] else { panic!("the batch is still open") };
+    assert_eq!((start.more, rest.more), (true, false));
+    let ended = updates.iter().flat_map(|it| &it.ended).map(|it| it.lease);
+    let open = updates.iter().flat_map(|it| &it.open).map(|it| it.lease);
+    let mut told = Vec::from_iter(ended.chain(open));
+    assert_eq!(told.len(), 240);
+    told.sort();
+    told.dedup();
+    assert_eq!(told.len(), 240);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_job_with_more_lapsed_offers_than_fit_in_a_page_is_told_in_full() -> Result<()> {
+    let cluster = after_lapses(0, 120).await?;
+    let client = cluster.client();
     let job = batch(0).job(Position::leaf(0));
     let first = client.attempts(AttemptsQuery { job, from: 0 }).await?;
     let last = client.attempts(AttemptsQuery { job, from: 100 }).await?;

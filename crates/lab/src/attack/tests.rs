@@ -145,6 +145,17 @@ fn understated_work_jumps_no_queue_and_leaves_provers_in_profit() {
 }
 
 #[test]
+fn understated_work_is_no_faster_over_many_seeds() {
+    let times = (1..=12).into_par_iter().map(|seed| {
+        let scenario = Scenario { seed, ..for_minutes(10, "stragglers") };
+        let runs = Attack::Understating.compare(&scenario, &Rules::default());
+        (runs.honest.attacker_mean_s, runs.hostile.attacker_mean_s)
+    });
+    let (honest, hostile) = times.reduce(|| (0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1));
+    assert!(hostile > 0.99 * honest, "{hostile} s against {honest} s");
+}
+
+#[test]
 fn a_flood_of_tiny_jobs_gets_one_share_of_the_fleet_and_pays_for_it() {
     let Comparison { honest, hostile, .. } = on_stragglers(Attack::Dust);
     assert!(hostile.max_s < 2.0 * honest.max_s, "{} s", hostile.max_s);
