@@ -114,3 +114,10 @@ Other figures that are missed:
 - **The crate has 2,832 lines, and the old scheduler had 2,271.** The crate includes quotes and farms, which are new.
 - **A command costs the market 1.48 times as much** with 100,000 provers: 19.6, 21.0 and 19.8 µs at `32fde06`, against 14.2,
   13.2 and 13.4. That is within the limit of 1.5 only by the median.
+
+## Results that pass narrowly
+
+- `uneven-leaves`, on its own seed 26, had a stretch of 2.109 at `32fde06`, against a limit of 2.1. A change to the learning of
+  paces, made for another reason, gave 1.908. That is chance: its p99 is set by one or two very long leaves.
+- `late-reports` delayed batches just over 3% more than `declining-near-root`, and its test failed. A declined offer now counts
+  as much as a stall (20%, and 15% before), which removes a parameter. The difference is now 2.3%, on one seed.
