@@ -8,6 +8,7 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 ## The main job
 
 - [The scheduler: measured time, shares with lending, and what each rule is worth](scheduler.md) · `9f40f53`
+- [Slow machines hold backups, and the job keeps its place](slow-machines.md) · `acc7c26f`
 - [Racing: a last call for each job, inside a budget](racing.md) · `cf865f3`
 - [Random scenarios found what the tuned ones hid](survey.md) · `8ad212d`
 - [A survey of feasible scenarios, with a separate reference scheduler](feasible-survey.md)
@@ -15,21 +16,31 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [A prover gives a job back, and a panel says whether the job is failing](give-back.md) · `d5db04a`
 - [Each leaf has its own work, and each batch its own tree](uneven-batches.md) · `89595c8`
 - [Bytes, checks and orders burn a fee](burnt-fees.md) · `9f3bb43`
-- [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222`
-- [A wrong slash: proofs that cannot get through at all](congestion.md) · `aa36e7a`
+- [A wrong slash: proofs that arrive faster than they can be checked](check-backlog.md) · `47c7222` · *overtaken by [votes](votes.md) and [the check queue](check-queue.md)*
+- [A wrong slash: proofs that cannot get through at all](congestion.md) · `aa36e7a` · *overtaken by [the cleared time](cleared-time.md)*
 - [A wrong slash: a job's bytes need time, and bandwidth](long-proofs.md) · `b6b5f5c`
-- [The collapse was a queue for handshakes](collapse.md) · `7963909`
+- [The collapse was a queue for handshakes](collapse.md) · `7963909` · *its grace is overtaken by [the cleared time](cleared-time.md)*
 - [The market forgets settled work, and history answers for it](market-memory.md) · `bf91061`
 - [What a command costs the market](market-cost.md) · `f86bbd8`
 - [Abandoning batches, and starting from an earlier final state](abandoning.md) · `a2ed165`
 - [A quote is a queue model, and a measured slowdown](quotes.md)
+- [Thirty mechanisms for load and lateness, each switched off in turn](mechanisms.md)
+- [Holders, direct uploads and level-triggered repair](data-path.md)
 
 ## Proofs, clients and the command line
 
 - [The stand-in proof](stand-in-proofs.md) · `9f0af52`
 - [A backend is a program on a pipe](backend-protocol.md) · `a49fdc9`
-- [When a checker gives no answer](backend-failures.md) · `95fa13f`
+- [When a checker gives no answer](backend-failures.md) · `95fa13f` · *its abstentions are overtaken by [votes](votes.md)*
+- [Proof systems declare their costs](declarations.md) · `bab39b3`
+- [Witnesses and guest programs: pay first, upload afterwards](witnesses.md) · `272c9a3`
 - [A real proof system, and what it showed to be wrong with the interface](plonky2.md) · `87bde6c`
+- [A rollup's program is untrusted, so the checker does the binding](zkvm-binding.md)
+- [OpenVM in a child process, with cycles counted in cells](openvm.md)
+- [SP1 with its interpreter, and a stricter checker than the vendor's](sp1.md)
+- [An independent reading of the zkVM guests and checkers](zkvm-review.md)
+- [The EVM rollup's state is a block hash, and its blocks list anvil's null entries](evm-state.md)
+- [The batcher has no database, and its witness is what a run has read](evm-batcher.md)
 - [What a client signs, and how errors travel](signed-requests.md) · `cce2f08`
 - [Addresses have a checksum for people, and stay in lower case for programs](address-checksums.md)
 - [The client hedges, and does not time out and retry](client-hedging.md) · `7f541f1`
@@ -51,18 +62,27 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`
 - [The coordinator's shell: one pulse, one lock, four lanes](coordinator-shell.md) · `03b53eb`
 - [A coordinator is layers of small parts, and no longer one `Node`](coordinator-layers.md) · `6814c67`
-- [Vetting: groups that size themselves, and whom to wait for](vetting.md) · `03b53eb`
+- [Vetting: groups that size themselves, and whom to wait for](vetting.md) · `03b53eb` · *overtaken by [holders](data-path.md)*
+- [Votes in the log, and a lease that is delivered](votes.md) · `576404b`
+- [Offers follow the queue of unchecked proofs](check-queue.md) · `576404b`
 - [Blobs go in append-only segments, and nothing on disk records a deletion](blob-store.md) · `a29c981`
 - [History is one chapter for each log entry](history-and-repair.md) · `a29c981`
 - [Unpaid bytes stopped coordinators: check first, reserve, and then store](disk-space.md)
 - [A number for the data directory's layout, and a test that keeps it true](layout.md) · `2690fc4`
 - [Changing the coordinators](membership.md) · `e112ae0`
 - [Noticing that a replica has gone wrong](divergence.md) · `3392796`
+- [One signed stream for each coordinator, and deposing a leader that censors](streams.md) · `a3dc80d`
 - [What one lying coordinator could still do](lying-coordinators.md) · `8c79b25`
 - [Clock errors that added up](clocks.md)
 - [A trust anchor, and refusing forks](trust-anchor.md)
 - [TLS with no certificate authority](tls.md) · `f250996`
 - [Stake, not address, tells a prover from a flood](hostile-port.md) · `98a8b4f`
+
+## Ethereum
+
+- [The bridge believes a majority, after a dispute period](bridge.md)
+- [The example rollup never undoes a settled state](settlement.md)
+- [An independent attack on the contracts](contracts-review.md)
 
 ## Finding out whether it holds
 
@@ -71,17 +91,19 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [Drills break real processes from user space](drills.md) · `58ff85a`
 - [A drill's shares meet in the ledger](shares.md) · `ccb0c83`
 - [Whole coordinators in a seeded simulation](seeded-simulation.md) · `ff21e1a`
+- [Workers in the seeded simulation](seeded-workers.md) · `139b357f`
 - [Fuzzing on stable Rust, through public seams](fuzzing.md) · `2756fbe`
 - [Can the tests fail? Fifteen planted bugs](planted-bugs.md) · `2756fbe`
 - [Real power cuts, partitions and full disks](power-cuts.md)
-- [Failover under load, and two things that made it slow](failover.md) · `977a0f6`
+- [Failover under load, and two things that made it slow](failover.md) · `977a0f6` · *its timeout is overtaken by [a measured one](election-timeout.md)*
+- [A measured election timeout, and deposing a leader](election-timeout.md) · `b594d1e1`
 - [A check from outside](outside-check.md)
 - [An attack by a stranger to the code](attack.md) · `ba44250`
 
 ## Speed and scale
 
 - [The baseline](baseline.md) · `3d69505`
-- [Overload must cost time, and not the leader](overload.md) · `f854b92`
+- [Overload must cost time, and not the leader](overload.md) · `f854b92` · *partly overtaken by [holders](data-path.md)*
 - [Throughput on one machine: 7,500 jobs a second, and what is in the way](throughput.md)
 - [From 7,100 jobs a second to 10,000, and why the p99 is still over 100 ms](saturation.md) · `553b170`
 - [Where an acknowledgement's time goes, and the market's lock](market-lock.md) · `e1348aa`
@@ -89,9 +111,13 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [20,000 provers on five machines](scale.md) · `ed98954`
 - [Where five coordinators break](breaking-point.md) · `e678a89`
 - [After 100,000 batches](longevity.md) · `6bba395`
-- [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md) · `4a4c517`
-- [Why five busy coordinators swung between saturation and a pause](swings.md) · `423a583`
-- [Twenty seconds without one node jammed the other four for good](standby-jam.md) · `d002a5d`
+- [Big proofs: a majority checks, everyone stores, and dead proofs are punched out](big-proofs.md) · `4a4c517` · *partly overtaken by [holders](data-path.md)*
+- [Why five busy coordinators swung between saturation and a pause](swings.md) · `423a583` · *overtaken by [holders](data-path.md)*
+- [The cleared time, and which defences against overload earn their keep](cleared-time.md)
+- [Twenty seconds without one node jammed the other four for good](standby-jam.md) · `d002a5d` · *overtaken by [holders](data-path.md)*
+- [When the coordinators cannot get a job's inputs](missing-inputs.md) · `266757d7`
+- [A worker is a process with one link, and a credential of its own](worker-process.md) · `acb603dc`
+- [Long blobs are written directly, over the files of dead segments](recycled-segments.md) · `8b0f9a69`
 - [The brief, the peer, and three flaky tests](after-the-speed-work.md) · `5f2f420`
 
 ## Losers that can be checked out
@@ -102,9 +128,11 @@ about, and have nothing but what their entry says.
 | lost | in | to |
 |---|---|---|
 | [Doubling the top 15 jobs](racing.md), as the design had it | `10c55b7` | a last call for each job, `cf865f3` |
+| [A window on open leases](check-queue.md) | `83d2264` | a rate of offers, `c11b30f` |
 | [Blobs in fjall, and in a file each](blob-store.md) | `b3f9b70` | segments |
 | [Drawing from the reserve by score](market-cost.md) | `3694e60` | drawing by place, `f86bbd8` |
 | [Leaving proofs in the page cache until they are merged](big-proofs.md) | `55f5aa2` | the latest eight segments, `979c0f4` |
+| [Direct writes to new files](recycled-segments.md) | `36710c21` | recycled files, `8b0f9a69` |
 | [Answering about a closed batch without a barrier](after-the-speed-work.md) | `7ca06ac` | the barrier, `5f2f420` |
 | [Refusing readers early at a straggler's barrier](breaking-point.md) | `aa78148` | nothing: it was untried at scale, `c950662` |
 | [Capping the doubt that one outage brings](survey.md) | `7b97251` | a pardon once the prover is on time again, `ebe6fb3` |

@@ -18,7 +18,7 @@ lists what is still open.
 3. **A batch that its operator cannot pay for** was checked, synced and logged by everybody, for
    nothing, as often as it was sent. One batch now has eight tries at a gateway, and then one a second.
    Asking for the least fee beforehand would not do: the attacker would hold that much and declare more work.
-   `a_batch_that_is_refused_after_its_vetting_cannot_be_vetted_without_end`
+   `a_batch_that_is_refused_after_its_check_cannot_be_checked_without_end`
 4. **A work stream's unended message counted as no memory.** With one stake, 500 streams on each of
    three nodes took the process to 516 MB against limits of 64 MiB each, and nobody was cut off.
    `long_messages_left_unended_on_work_streams`

@@ -90,6 +90,8 @@ a smaller flood that *can* be saved still borrows. That case has not been measur
 
 ## Results, and what is left
 
+[A later entry](slow-machines.md) takes up these misses, and removes some of the rules above.
+
 | seeds | commit | feasible | with a late batch | extra work |
 |---|---|--:|--:|--:|
 | 100001 to 100500 | `32fde06` | 474 | 4 | 3.7% |

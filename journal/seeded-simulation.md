@@ -65,7 +65,7 @@ simulated operator now writes that when it swaps a disk.
 ## What it does not cover
 
 TLS, real files and fjall, thread pools, and any shortage of CPU or bandwidth: work takes no
-simulated time. Nodes fail but do not lie. Drills and `coordinator/tests` cover those.
+simulated time. Workers lie, but coordinators do so only by censoring. Drills and `coordinator/tests` cover those.
 
 ## The first 10,000 seeds
 

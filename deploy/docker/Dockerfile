@@ -10,9 +10,9 @@ RUN apt-get update \
     && apt-get install --yes --no-install-recommends ca-certificates curl \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --create-home --home-dir /var/lib/coppice coppice \
-    && install --directory --owner coppice /cards
+    && install --directory --owner coppice /cards /issued
 COPY --from=build /source/target/release/coppice /usr/local/bin/
 USER coppice
 WORKDIR /var/lib/coppice
-EXPOSE 7400 7500
+EXPOSE 7400 7410 7500
 ENTRYPOINT ["coppice"]

@@ -1,4 +1,4 @@
-# A trial network on one host: three coordinators, a prover and Prometheus. The money is play money.
+# A trial network on one host: three coordinators, a worker, a prover and Prometheus. The money is play money.
 #
 #   docker compose --file deploy/docker/compose.yaml up --build
 #
@@ -15,6 +15,8 @@ x-coppice: &coppice
   volumes:
     - /var/lib/coppice
     - cards:/cards
+    # Only north writes here. On real machines, nobody but the worker may read its credential.
+    - issued:/issued
     # A container's own /dev/shm is emptied when it restarts, and the watermark must outlast that.
     - /dev/shm:/dev/shm
     - ./scripts:/scripts:ro
@@ -33,7 +35,7 @@ services:
     <<: *coordinator
     build: { context: ../.., dockerfile: deploy/docker/Dockerfile }
     pull_policy: build
-    command: [north]
+    command: [north, oak]
     ports: ["127.0.0.1:7400:7400"]
   east:
     <<: *coordinator
@@ -41,6 +43,14 @@ services:
   south:
     <<: *coordinator
     command: [south]
+
+  oak:
+    <<: *coppice
+    entrypoint: [sh, /scripts/worker]
+    command: [oak]
+    depends_on:
+      north: { condition: service_started }
+    stop_grace_period: 70s
 
   prover:
     <<: *coppice
@@ -56,3 +66,4 @@ services:
 
 volumes:
   cards:
+  issued:

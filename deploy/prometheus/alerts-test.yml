@@ -17,6 +17,11 @@ tests:
       - { series: 'coppice_anchor{instance="a"}', values: 0x40 1x50 }
       - { series: 'coppice_anchor{instance="b"}', values: 0x41 1x49 }
       - { series: coppice_term, values: 1x40 2x50 }
+      - { series: 'coppice_complaints_total{instance="a"}', values: 0x85 1x5 }
+      - { series: 'coppice_complaints_total{instance="b"}', values: 0x90 }
+      - { series: 'coppice_member_cleared_lag_seconds{member="north"}', values: 0x90 }
+      - { series: 'coppice_member_cleared_lag_seconds{member="south"}', values: 0x90 }
+      - { series: 'coppice_member_cleared_lag_seconds{member="restarted"}', values: 0+60x90 }
       - { series: 'coppice_member_readings{member="north"}', values: 0+240x90 }
       - { series: 'coppice_member_readings{member="restarted"}', values: 0+240x84 20160x3 20400+240x2 }
       - { series: 'coppice_member_readings{member="removed"}', values: 0+240x70 stale }
@@ -49,6 +54,9 @@ tests:
       - { series: 'coppice_anchor{instance="a"}', values: 1x90 }
       - { series: 'coppice_anchor{instance="b"}', values: 0x90 }
       - { series: coppice_term, values: 1+1x90 }
+      - { series: 'coppice_complaints_total{instance="a"}', values: 0x85 1x5 }
+      - { series: 'coppice_complaints_total{instance="b"}', values: 0x85 1x5 }
+      - { series: 'coppice_member_cleared_lag_seconds{member="north"}', values: 100x90 }
       - { series: coppice_slots, values: 600x90 }
       - { series: coppice_busy_slots, values: 500x90 }
       - { series: 'coppice_backlog{rollup="tern"}', values: 17x90 }
@@ -57,6 +65,8 @@ tests:
       - { series: coppice_disk_free_bytes, values: 400000-500x90 }
       - { series: coppice_no_space_votes_total, values: 0+1x90 }
       - { series: coppice_out_of_space, values: 1x90 }
+      - { series: coppice_worker_linked, values: 0x90 }
+      - { series: coppice_check_backlog_seconds, values: 1x90 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90m
@@ -69,8 +79,12 @@ tests:
           - { labels: '{alertname="CoppiceMarketTimeWrong"}', value: 1 }
           - { labels: '{alertname="CoppiceMemberAway"}', value: 1 }
           - { labels: '{alertname="CoppiceLeaderFlapping"}', value: 1 }
+          - { labels: '{alertname="CoppiceLeaderCensors"}', value: 1 }
+          - { labels: '{alertname="CoppiceSlashesHeldBack"}', value: 1 }
           - { labels: '{alertname="CoppiceFleetShort"}', value: 1 }
           - { labels: '{alertname="CoppiceBacklogFilling"}', value: 1 }
           - { labels: '{alertname="CoppiceDiskFilling"}', value: 1 }
           - { labels: '{alertname="CoppiceDiskShort"}', value: 1 }
           - { labels: '{alertname="CoppiceOutOfSpace"}', value: 1 }
+          - { labels: '{alertname="CoppiceWorkerDown"}', value: 1 }
+          - { labels: '{alertname="CoppiceChecksBehind"}', value: 1 }

@@ -147,6 +147,37 @@ groups:
         annotations:
           summary: There were more than three elections in ten minutes.
 
+      - alert: CoppiceLeaderCensors
+        # One complaint may be a bad link. Two mean that a segment was relayed, and still not logged.
+        expr: count(increase(coppice_complaints_total[10m]) > 0) > 1
+        labels: { severity: page }
+        annotations:
+          summary: Several coordinators have asked for another leader, because theirs left records unlogged.
+
+      - alert: CoppiceSlashesHeldBack
+        expr: quantile(0.5, max by (member) (coppice_member_cleared_lag_seconds)) > 60
+        for: 10m
+        labels: { severity: warn }
+        annotations:
+          summary: A majority's cleared times are over a minute behind, so slashes for expiry wait that long.
+
+  # CoppiceDiskFilling and CoppiceBackendOut cover workers too.
+  - name: coppice-worker
+    rules:
+      - alert: CoppiceWorkerDown
+        expr: up{job="coppice-worker"} == 0 or coppice_worker_linked == 0
+        for: 1m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} is down, or has no link to its coordinator. Its /readyz says why.'
+
+      - alert: CoppiceChecksBehind
+        expr: avg_over_time(coppice_check_backlog_seconds[5m]) > 0.5
+        for: 5m
+        labels: { severity: warn }
+        annotations:
+          summary: '{{ $labels.instance }} keeps proofs waiting for their checks. Add a worker.'
+
   - name: coppice-prover
     rules:
       - alert: CoppiceProverNotReady

@@ -6,6 +6,7 @@ import { variant } from './format.js';
 export const STATES = {
   offered: ['Offered', 'working'],
   held: ['Proving', 'working'],
+  delivered: ['Being checked', 'working'],
   silent: ['Gone silent', 'stalled'],
   overdue: ['Overdue', 'stalled'],
   expiring: ['Expired', 'stalled'],
@@ -41,7 +42,7 @@ function fromEnded(record) {
 /** The attempts in a `TreeUpdate` or an `AttemptPage`. */
 export const attemptsIn = ({ open, ended }) => [...open.map(fromOpen), ...ended.map(fromEnded)];
 
-export const isUnderWay = attempt => ['offered', 'held', 'silent', 'overdue'].includes(attempt.state);
+export const isUnderWay = attempt => ['offered', 'held', 'delivered', 'silent', 'overdue'].includes(attempt.state);
 
 /** The worst that has befallen a job: `forged`, `stalled`, `raced`, or null. */
 export function troubleIn(attempts) {

@@ -94,7 +94,12 @@ function forecast({ id, isFinal, isAbandoned, left, expectedIn, proved, jobs, re
   return `Expected ${wait}${left < expectedIn ? `, which is ${margin(left - expectedIn)}` : ''}.`;
 }
 
-const CAUSES = { out_of_memory: 'out of memory', out_of_time: 'out of time', invalid_input: 'invalid input' };
+const CAUSES = {
+  out_of_memory: 'out of memory',
+  out_of_time: 'out of time',
+  invalid_input: 'invalid input',
+  inputs_lost: 'its inputs are lost',
+};
 
 function failure({ admission: { batch }, failing: { position, cause } }) {
   const why = CAUSES[variant(cause, 'FAILURE_CAUSE')] ?? 'the proof system failed';
@@ -108,5 +113,6 @@ function levels({ levels: all, proved, jobs }) {
     h('span', {}, `${it.proved}/${it.jobs}`));
   return h('div', {},
     h('p.caption', {}, h('b', {}, count(proved)), ` of ${plural(jobs, 'job')} proved`),
+    all[0]?.awaiting_witness > 0 ? h('p.caption', {}, `Waiting for its operator's witnesses: ${all[0].awaiting_witness} missing`) : '',
     h('ol.levels', {}, all.map(level)));
 }

@@ -1,8 +1,8 @@
-// The coordinators: who leads, who lags, and who is catching up. It needs no majority.
+// The coordinators: who leads, who lags, who is catching up, and their workers. It needs no majority.
 
 import { every, read } from '../lib/api.js';
 import { h } from '../lib/dom.js';
-import { ago, count, moment, plural, sentence, variant } from '../lib/format.js';
+import { ago, count, length, moment, plural, sentence, size, variant } from '../lib/format.js';
 import { explorerOf } from '../lib/links.js';
 import { card, figures, heading, link, muted, table } from '../parts/layout.js';
 import { badge, state } from '../parts/marks.js';
@@ -34,7 +34,8 @@ export async function clusterPage(_, { signal, draw }) {
         ['Serving', `${serving} of ${voters.length}`, `a majority is ${majority}`],
         ['Log', count(highest('applied')), 'entries applied'],
         ['Members', transition ? 'Changing' : 'Settled', transition ? STAGES[variant(transition.stage, 'STAGE')] : eras.length > 1 ? `since ${moment(eras.at(-1).since)}` : 'as at the founding']),
-      card('Coordinators', 'As this one hears from them', list(members, seen_by, role)));
+      card('Coordinators', 'As this one hears from them', list(members, seen_by, role)),
+      card('Workers', 'They store and check proofs and witnesses', workers(members)));
   });
 }
 
@@ -78,5 +79,29 @@ function list(members, own, role) {
     ['Last in the log', ({ last_reading }) => muted(last_reading === '0' ? 'never' : ago(last_reading, present)), 'number wide'],
     ['Clock skew', ({ status }) => muted(status ? `${(Number(status.clock_skew_ms) / 1000).toFixed(1)} s` : '–'), 'number wide'],
     ['Version', ({ status }) => muted(status?.version ?? '–'), 'number wide'],
+  ]);
+}
+
+function workerCondition({ weight, free_bytes, backends }) {
+  const checker = backends.find(backend => backend.outage !== null);
+  if (checker) return [['Checker out', 'stalled'], `it cannot check ${checker.system}: ${checker.outage}`];
+  if (!Number(free_bytes)) return [['Out of space', 'stalled']];
+  return [weight ? ['Serving', 'proved'] : ['Draining', 'working']];
+}
+
+function workers(members) {
+  const all = members.flatMap(({ member, status }) => (status?.workers ?? []).map(worker => ({ member, ...worker })));
+  const described = worker => {
+    const [label, detail] = workerCondition(worker);
+    return [state(label), detail && h('small', {}, sentence(detail))];
+  };
+  return table(all, [
+    ['Worker', ({ name, address }) => [h('b', {}, name), address && h('small', {}, address)]],
+    ['Coordinator', ({ member }) => explorerOf(member).host, 'wide'],
+    ['Condition', described, 'wraps'],
+    ['Weight', ({ weight }) => count(weight), 'number wide'],
+    ['Holds', ({ blobs, blob_bytes }) => [size(Number(blob_bytes)), h('small', {}, plural(blobs, 'blob'))], 'number wide'],
+    ['Free disk', ({ free_bytes }) => size(Number(free_bytes)), 'number wide'],
+    ['Check backlog', ({ check_backlog, check_delay }) => [count(check_backlog), check_backlog !== '0' && h('small', {}, length(Number(check_delay)))], 'number'],
   ]);
 }

@@ -124,6 +124,6 @@ function purpose({ reason, from, to: into }, address) {
     case 'refund': return ['Refund from ', batchLink(from.escrow)];
     case 'registration': return ['Registered ', rollupLink(detail)];
     case 'transfer': return from.balance === address ? ['Paid to ', proverLink(into.balance)] : ['Paid by ', proverLink(from.balance)];
-    default: return { genesis: 'Opening balance', faucet: 'Faucet', stake: 'Staked', unbond: 'Began unbonding', withdrawal: 'Withdrew stake', order_fee: 'Order fee' }[kind];
+    default: return { genesis: 'Opening balance', faucet: 'Faucet', stake: 'Staked', unbond: 'Began unbonding', withdrawal: 'Withdrew stake', program_fee: 'Program fee', order_fee: 'Order fee' }[kind];
   }
 }

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 
-use crate::{beside, cargo, plonky2, run, simulate, tidy};
+use crate::{beside, cargo, contracts, evm, plonky2, run, simulate, tidy, zkvm};
 
 /// How many seeds of the simulation every check runs.
 pub(crate) const SEEDS_PER_CHECK: u32 = 200;
@@ -14,6 +14,7 @@ pub(crate) const SEEDS_PER_CHECK: u32 = 200;
 const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
     ("chromium", &["--version"], "the explorer"),
     ("curl", &["--version"], "the documents' curl commands"),
+    ("npm", &["--version"], "the contracts and the EVM rollup"),
     ("promtool", &["--version"], "the alerts and the dashboard"),
     ("python3", &["-c", "import ensurepip, tomllib"], "the examples (Python 3.11, with venv)"),
 ];
@@ -24,11 +25,15 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
     install_if_missing("clippy", "clippy")?;
     cargo(root, "fmt --all --check")?;
     let clippy = "clippy --workspace --all-targets --locked -- --deny warnings";
-    beside(|| plonky2::check_alone(root), || cargo(root, clippy))?;
+    let with_npm = |step: fn(&Path) -> Result<()>| if evm::can_run() { step(root) } else { Ok(()) };
+    let ethereum = || beside(|| with_npm(contracts::check), || with_npm(evm::build));
+    let backends = || beside(ethereum, || plonky2::check_alone(root));
+    beside(backends, || cargo(root, clippy).and_then(|()| zkvm::check_shared(root)))?;
     // Naming no target is what makes cargo run the documentation's examples too.
     cargo(root, "test --workspace --locked --no-fail-fast")?;
     let seeds = format!("--seeds {SEEDS_PER_CHECK}");
-    beside(|| plonky2::check_plugged_in(root), || simulate(root, &seeds))?;
+    let backends = || beside(|| with_npm(evm::test), || plonky2::check_plugged_in(root));
+    beside(backends, || simulate(root, &seeds))?;
     eprintln!("==> every check passed");
     for (program, probe, subject) in OPTIONAL_PROGRAMS {
         // A variable of the same name, in capitals, may say where the program is.
@@ -44,6 +49,12 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
 pub(crate) fn real_proofs(root: &Path) -> Result<()> {
     beside(|| plonky2::check_alone(root), || cargo(root, "build --package coppice"))?;
     plonky2::check_plugged_in(root)
+}
+
+/// The EVM rollup alone.
+pub(crate) fn evm_rollup(root: &Path) -> Result<()> {
+    beside(|| evm::build(root), || cargo(root, "build --package coppice"))?;
+    evm::test(root)
 }
 
 /// A minimal Rust installation comes without the formatter and the linter.

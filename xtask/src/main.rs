@@ -1,15 +1,19 @@
 //! `cargo xtask`: the project's own chores, a file for each, and how they call cargo.
 
 mod check;
+mod contracts;
+mod evm;
 mod fuzz;
 mod layout;
 mod mutants;
 mod plonky2;
 mod tidy;
+mod zkvm;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -17,6 +21,12 @@ const USAGE: &str = "\
 usage: cargo xtask check   tidiness, formatting, clippy, every test, some simulation and real proofs
        cargo xtask tidy    tidiness alone
        cargo xtask plonky2 the real proofs alone
+       cargo xtask evm     the EVM rollup alone, natively against anvil (needs npm)
+       cargo xtask contracts
+                           the Solidity contracts alone, with forge and anvil (needs npm)
+       cargo xtask zkvm [STEP...]
+                           real proofs in a zkVM, which `check` leaves out: three hours of CPU time.
+                           SP1's are the step `sp1`
        cargo xtask layout [--compatible]
                            after a stored type has changed, raises the data directory's layout
                            number, or keeps it if old bytes still mean the same
@@ -34,6 +44,9 @@ fn main() -> Result<()> {
         ["check"] => check::everything(root),
         ["tidy"] => tidy::check(root),
         ["plonky2"] => check::real_proofs(root),
+        ["evm"] => check::evm_rollup(root),
+        ["contracts"] => contracts::check(root),
+        ["zkvm", ref steps @ ..] => zkvm::check(root, steps),
         ["layout"] => layout::record(root, false),
         ["layout", "--compatible"] => layout::record(root, true),
         ["simulate", ref options @ ..] => simulate(root, &options.join(" ")),
@@ -86,6 +99,16 @@ fn run(command: &mut Command) -> Result<()> {
     Ok(())
 }
 
+/// Runs one step of the check of `subject`, and shows its output only if it fails.
+fn quietly(subject: &str, step: &str, command: &mut Command) -> Result<()> {
+    let began = Instant::now();
+    let output = command.output().with_context(|| format!("{subject}: cannot run `{step}`"))?;
+    let said = String::from_utf8_lossy(&output.stderr) + String::from_utf8_lossy(&output.stdout);
+    ensure!(output.status.success(), "{subject}: `{step}` failed ({}):\n{said}", output.status);
+    eprintln!("==> {subject}: {step} passed in {:.0?}", began.elapsed());
+    Ok(())
+}
+
 fn root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is in the workspace")
 }
@@ -94,13 +117,13 @@ fn target_directory(root: &Path) -> PathBuf {
     root.join(std::env::var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
-/// Every file under `directory` that is neither hidden nor built, in order.
+/// Every file under `directory` that is not hidden, built or installed, in order.
 fn files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let (path, name) = (entry.path(), entry.file_name());
-        if name == "target" || name.as_encoded_bytes().starts_with(b".") {
+        if name == "target" || name == "node_modules" || name.as_encoded_bytes().starts_with(b".") {
             continue;
         }
         if entry.file_type()?.is_dir() {

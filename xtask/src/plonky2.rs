@@ -4,11 +4,10 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
-use crate::{cargo_command, target_directory};
+use crate::{cargo_command, quietly, target_directory};
 
 const HOME: &str = "backends/plonky2";
 const PROGRAM: &str = "backends/plonky2/target/release/coppice-plonky2";
@@ -23,7 +22,7 @@ pub(crate) fn check_alone(root: &Path) -> Result<()> {
     ];
     steps.into_iter().try_for_each(|arguments| {
         let mut cargo = cargo_command(&root.join(HOME), arguments);
-        quietly(&format!("cargo {arguments}"), cargo.env("CARGO_TARGET_DIR", "target"))
+        quietly(HOME, &format!("cargo {arguments}"), cargo.env("CARGO_TARGET_DIR", "target"))
     })
 }
 
@@ -34,20 +33,13 @@ pub(crate) fn check_plugged_in(root: &Path) -> Result<()> {
     let run = |arguments: &str| {
         let mut command = Command::new(&coppice);
         quietly(
+            HOME,
             &format!("coppice {arguments}"),
             command.current_dir(root).args(arguments.split(' ')),
         )
     };
-    let demo =
-        || quietly("demo", Command::new(root.join(HOME).join("demo")).env("COPPICE", &coppice));
+    let demo = || {
+        quietly(HOME, "demo", Command::new(root.join(HOME).join("demo")).env("COPPICE", &coppice))
+    };
     crate::beside(|| demo().and_then(|()| run(&format!("backend test {PROGRAM}"))), || run(&drill))
-}
-
-fn quietly(name: &str, command: &mut Command) -> Result<()> {
-    let began = Instant::now();
-    let output = command.output()?;
-    let said = String::from_utf8_lossy(&output.stderr) + String::from_utf8_lossy(&output.stdout);
-    ensure!(output.status.success(), "{HOME}: `{name}` failed ({}):\n{said}", output.status);
-    eprintln!("==> {HOME}: {name} passed in {:.0?}", began.elapsed());
-    Ok(())
 }

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 /// A longer file holds more than one idea.
 const MOST_LINES: usize = 500;
 
-const SOURCES: [&str; 4] = ["rs", "proto", "js", "css"];
+const SOURCES: [&str; 6] = ["rs", "proto", "js", "mjs", "css", "sol"];
 
 /// Attributes that switch a test or a warning off, where it should have been fixed.
 const SWITCHES: [&str; 3] = ["ignore", "allow(dead_code", "allow(unused"];

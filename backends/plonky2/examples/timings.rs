@@ -29,7 +29,10 @@ fn main() -> Result<()> {
     let leaf = |what, index| -> Result<Proof> {
         let task = task(manifest.leaf_statement(batch, index), None);
         let input = &transactions.bytes()[manifest.input_range(index)];
-        Ok(Proof { bytes: timed(what, || system.prove_leaf(&task, input, &|| false))?, task })
+        Ok(Proof {
+            bytes: timed(what, || system.prove_leaf(&task, input, &[], None, &|| false))?,
+            task,
+        })
     };
     let children = [leaf("first leaf", 0)?, leaf("next leaf", 1)?];
     let [left, right] = &children;
@@ -39,14 +42,14 @@ fn main() -> Result<()> {
     ];
     let statement = manifest.merge_statement(&left.task.statement, &right.task.statement)?;
     let task = task(statement, Some(ids));
-    timed("first merge", || system.merge(&task, &children, &|| false))?;
-    let merge = timed("next merge", || system.merge(&task, &children, &|| false))?;
+    timed("first merge", || system.merge(&task, &children, None, &|| false))?;
+    let merge = timed("next merge", || system.merge(&task, &children, None, &|| false))?;
     timed("check a merge", || system.check(&task, &merge))?;
     println!("a leaf has {} bytes, and a merge {}", left.bytes.len(), merge.len());
 
     for after in (0..12).map(|step| Duration::from_millis(350) * step) {
         let start = Instant::now();
-        if system.merge(&task, &children, &|| start.elapsed() > after).is_err() {
+        if system.merge(&task, &children, None, &|| start.elapsed() > after).is_err() {
             println!("cancelled at {after:.2?}, stopped {:.0?} later", start.elapsed() - after);
         }
     }

@@ -9,8 +9,8 @@ use crate::circuit::leaf::{self, BLOCK_BYTES, BLOCKS};
 use crate::circuit::{Domain, compress, from_digest, to_digest};
 
 /// On one core. A circuit has a fixed size, so an empty leaf takes as long as a full one.
-const LEAF_WORK: Work = Work(2_500);
-const MERGE_WORK: Work = Work(5_000);
+pub(crate) const LEAF_WORK: Work = Work(2_500);
+pub(crate) const MERGE_WORK: Work = Work(5_000);
 
 /// Rejects exactly the batches that the circuits cannot prove.
 pub(crate) fn describe(
@@ -29,7 +29,7 @@ pub(crate) fn describe(
         state = after;
         commitments.push(commitment);
         let (transactions, after) = (to_digest(commitment), State(to_digest(after)));
-        leaves.push(Leaf { transactions, after, input_end, work: LEAF_WORK });
+        leaves.push(Leaf { transactions, after, input_end, work: LEAF_WORK, witness: None });
     }
     // Listed level by level, the children of the nth merge are the nth pair.
     for merge in 0..leaves.len() - 1 {

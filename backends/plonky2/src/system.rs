@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
-    ProveError, State, SystemName, Task, Transactions,
+    BatchId, Cancelled, CheckError, Declaration, Digest, GuestProgram, Manifest, Profile, Proof,
+    ProofId, ProofSystem, ProveError, State, SystemName, Task, Transactions, UsualWork,
 };
 
 use crate::batch::{self, Share};
@@ -60,6 +60,15 @@ impl Plonky2 {
     }
 }
 
+/// A leaf's proof has 128,948 bytes and is checked in 6 ms, and a merge's 134,820 bytes in 11 ms.
+const DECLARATION: Declaration = Declaration {
+    proof_bytes: 132_000,
+    max_proof_bytes: 134_820,
+    check_micros: 8_500,
+    usual_work: Some(UsualWork { leaf: batch::LEAF_WORK, merge: batch::MERGE_WORK }),
+    program: None,
+};
+
 impl ProofSystem for Plonky2 {
     fn name(&self) -> SystemName {
         "plonky2".parse().expect("that is a name")
@@ -69,14 +78,14 @@ impl ProofSystem for Plonky2 {
         keys::identity()
     }
 
-    fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+    fn validate(&self, profile: &Profile) -> Result<Declaration, CheckError> {
         if profile.system != self.name() {
             return Err(CheckError::rejected("this is not a profile for plonky2"));
         }
         if !profile.settings.as_bytes().is_empty() {
             return Err(CheckError::rejected("plonky2 takes no settings"));
         }
-        Ok(())
+        Ok(DECLARATION)
     }
 
     fn describe(
@@ -93,8 +102,13 @@ impl ProofSystem for Plonky2 {
         &self,
         task: &Task,
         input: &[u8],
+        witness: &[u8],
+        _: Option<&GuestProgram>,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
+        if !witness.is_empty() {
+            return Err(CheckError::rejected("no leaf has a witness").into());
+        }
         if self.admit(task)? != 0 {
             return Err(CheckError::rejected("this job is not a leaf").into());
         }
@@ -112,6 +126,7 @@ impl ProofSystem for Plonky2 {
         &self,
         task: &Task,
         children: &[Proof; 2],
+        _: Option<&GuestProgram>,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         let (level, claim) = (self.admit(task)?, Claim::of(task)?);

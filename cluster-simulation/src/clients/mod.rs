@@ -25,7 +25,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::network::{Dialer, Network, Place, SITES};
+use crate::network::{Dialer, Network, Place};
 use crate::plot::{Plot, TIMELINE};
 use crate::process::Process;
 
@@ -72,7 +72,9 @@ impl Play {
         let mut provers = JoinSet::new();
         for prover in &plot.stage.cast.provers {
             let dialer = dialer(&self.network, prover.number as usize);
-            provers.spawn(life_of(prover, &plot.stage, &plot.genesis, dialer, recorder.clone()));
+            let one_copy = plot.sends_one_copy("prover", prover.number as usize);
+            let (stage, genesis) = (&plot.stage, &plot.genesis);
+            provers.spawn(life_of(prover, stage, genesis, dialer, one_copy, recorder.clone()));
         }
         let readers: Vec<_> =
             (0..plot.size()).map(|node| connect(plot, &self.network, node)).collect();
@@ -156,11 +158,12 @@ async fn follow_the_ledger(client: &Client) -> Result<Infallible> {
 fn connect(plot: &Plot, network: &Network, home: usize) -> Client {
     let client = Client::builder(plot.genesis.coordinators.iter().map(|member| &member.rpc_url));
     let client = client.network(plot.genesis.id()).patience(Duration::MAX).seed(home as u64);
+    let client = client.one_copy(plot.sends_one_copy("operator", home));
     let client = client.dialer(dialer(network, home)).build().expect("the URLs are well formed");
     tokio::spawn(client.clone().follow_membership());
     client
 }
 
 fn dialer(network: &Network, number: usize) -> Arc<dyn Dial> {
-    Arc::new(Dialer { network: network.clone(), place: Place::Site(number % SITES) })
+    Arc::new(Dialer { network: network.clone(), place: Place::site(number) })
 }

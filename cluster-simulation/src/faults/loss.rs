@@ -1,4 +1,4 @@
-//! Some nodes' links lose packets, hold them up and so reorder them.
+//! The links of some nodes and their workers lose packets, hold them up and so reorder them.
 
 use std::time::Duration;
 
@@ -10,6 +10,6 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
     let nodes = strike.victims();
     let loss = pick(&mut strike.draws, [0.0, 0.05, 0.2, 0.5]);
     let delay = Duration::from_millis(pick(&mut strike.draws, [20, 200, 1_500]));
-    let is_struck = |place| matches!(place, Place::Node(node) if nodes.contains(&node));
+    let is_struck = |place: Place| place.owner().is_some_and(|node| nodes.contains(&node));
     strike.impair(&nodes, |&(from, to): &Link| is_struck(from) || is_struck(to), loss, delay).await;
 }

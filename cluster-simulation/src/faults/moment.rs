@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use coppice_lab::cast::Draws;
+use coppice_testbed::MemoryDisk;
 use rand::Rng;
 
 use crate::world::World;
@@ -14,9 +15,11 @@ pub(super) async fn wait(world: &World, latest: Duration, draws: &mut Draws) {
         1 => &mut on_change(|| latest_term(world)),
         2 => &mut on_change(|| world.hosts().filter(|host| host.node().is_some()).count()),
         3 => &mut on_change(|| world.hosts().filter(|host| host.is_sound()).count()),
-        4 => {
-            &mut || world.hosts().any(|host| host.disks.storage.with(|it| it.has_unsynced_blobs()))
-        }
+        4 => &mut || {
+            let is_writing = |disk: &MemoryDisk| disk.with(|it| it.has_unsynced_blobs());
+            world.hosts().any(|host| is_writing(&host.disks.storage))
+                || world.workers().any(|worker| is_writing(&worker.disk))
+        },
         _ => return,
     };
     let latest = latest.min(world.now() + Duration::from_secs(5));

@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::machine::{self, Lane, Unreachable};
 use coppice_proof::Address;
+use memchr::memmem;
 use rand::Rng;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -28,12 +29,13 @@ pub(crate) struct Caller {
 
 #[async_trait]
 impl machine::Network for Caller {
-    async fn call(&self, peer: Address, _: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable> {
         let number = self.directory.iter().position(|address| *address == peer);
         let link = (self.place, Place::Node(number.ok_or(Unreachable("who is that?".into()))?));
         // The sender that stays here keeps news of a lost call from outrunning the network.
         let (answers, mut answer) = mpsc::unbounded_channel();
-        let call = Call { link, answers: answers.clone(), given_up: CancellationToken::new() };
+        let call =
+            Call { link, lane, answers: answers.clone(), given_up: CancellationToken::new() };
         let mut waiting = Waiting { network: &self.network, call: Some(call.clone()) };
         let sender = self.address;
         self.network
@@ -47,6 +49,7 @@ impl machine::Network for Caller {
 #[derive(Clone)]
 struct Call {
     link: Link,
+    lane: Lane,
     answers: mpsc::UnboundedSender<Result<Bytes, Unreachable>>,
     given_up: CancellationToken,
 }
@@ -63,6 +66,10 @@ impl Call {
         let Some(listener) = network.listener(self.link.1) else {
             return self.answer(network, Err(Unreachable("connection refused".into())));
         };
+        let leads = || listener.node.status().leader == Some(listener.node.address());
+        if self.lane == Lane::Log && network.is_banned_at(self.link.1, &message) && leads() {
+            return;
+        }
         let network = network.clone();
         listener.runtime.spawn(async move {
             tokio::select! {
@@ -94,6 +101,14 @@ impl Drop for Waiting<'_> {
 }
 
 impl Network {
+    fn is_banned_at(&self, place: Place, message: &[u8]) -> bool {
+        let wires = self.0.lock();
+        let censorships = wires.censorships.values().filter(|it| it.leader == place);
+        censorships
+            .flat_map(|it| &it.authors)
+            .any(|it| memmem::find(message, it.as_bytes()).is_some())
+    }
+
     fn post(&self, link: Link, length: usize, arrive: impl FnOnce(&Network) + Send + 'static) {
         let mut wires = self.0.lock();
         let mark = [wires.horizon.as_millis() as u64, length as u64].map(u64::to_le_bytes);

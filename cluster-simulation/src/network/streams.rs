@@ -1,4 +1,4 @@
-//! A client's connection to a coordinator, over which the real SDK speaks real gRPC.
+//! Connections: a client's, over which the real SDK speaks real gRPC, and a worker's link.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,7 +14,10 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::{Kind, Link, Network, Place};
 
-/// Dials `node-N:PORT` from one site.
+/// A write of at least this length is taken to carry a blob.
+const GARBLED_BYTES: usize = 4 << 10;
+
+/// Dials `node-N:PORT` or `worker-N-M:PORT` from one site.
 pub(crate) struct Dialer {
     pub(crate) network: Network,
     pub(crate) place: Place,
@@ -23,16 +26,32 @@ pub(crate) struct Dialer {
 #[async_trait]
 impl Dial for Dialer {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        let number = address.split(['-', ':']).nth(1).and_then(|number| number.parse().ok());
-        let link = (self.place, Place::Node(number.ok_or(io::ErrorKind::HostUnreachable)?));
+        let numbers = address.split(['-', ':']).filter_map(|number| number.parse().ok());
+        let far = match Vec::from_iter(numbers)[..] {
+            [node, _port] => Place::Node(node),
+            [node, index, _port] => Place::Worker(node, index),
+            _ => return Err(io::ErrorKind::HostUnreachable.into()),
+        };
+        Ok(Box::new(self.network.connect((self.place, far), move |network, accepted| {
+            let port = network.0.lock().ports.get(&far).cloned();
+            port.map(|port| port.send(accepted));
+        })))
+    }
+}
+
+impl Network {
+    /// Opens a connection, and has `accept` take its far end. If that drops it, it is closed.
+    pub(crate) fn connect(
+        &self,
+        link: Link,
+        accept: impl FnOnce(&Network, Stream) + Send + 'static,
+    ) -> Stream {
         let (near, far) = (Arc::<Mutex<Inbox>>::default(), Arc::<Mutex<Inbox>>::default());
-        let stream = Stream::new(&self.network, link, near.clone(), far.clone());
-        self.network.send(link, Kind::Segment, move |network| {
-            // If nobody accepts it, it is dropped, and so closed.
-            let accepted = Stream::new(network, (link.1, link.0), far, near);
-            network.listener(link.1).map(|listener| listener.connections.send(accepted));
+        let stream = Stream::new(self, link, near.clone(), far.clone());
+        self.send(link, Kind::Segment, move |network| {
+            accept(network, Stream::new(network, (link.1, link.0), far, near));
         });
-        Ok(Box::new(stream))
+        stream
     }
 }
 
@@ -61,11 +80,18 @@ pub(crate) struct Stream {
     near: Arc<Mutex<Inbox>>,
     far: Arc<Mutex<Inbox>>,
     sent: u64,
+    is_garbling: bool,
 }
 
 impl Stream {
     fn new(network: &Network, link: Link, near: Arc<Mutex<Inbox>>, far: Arc<Mutex<Inbox>>) -> Self {
-        Self { network: network.clone(), link, near, far, sent: 0 }
+        Self { network: network.clone(), link, near, far, sent: 0, is_garbling: false }
+    }
+
+    /// Makes this end change one bit of each blob that it sends.
+    pub(crate) fn garbling(mut self, is_garbling: bool) -> Self {
+        self.is_garbling = is_garbling;
+        self
     }
 
     fn send(&mut self, segment: Bytes) {
@@ -115,7 +141,9 @@ impl AsyncWrite for Stream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         if !bytes.is_empty() {
-            self.send(Bytes::copy_from_slice(bytes));
+            let mut segment = bytes.to_vec();
+            segment[bytes.len() / 2] ^= u8::from(self.is_garbling && bytes.len() >= GARBLED_BYTES);
+            self.send(segment.into());
         }
         Poll::Ready(Ok(bytes.len()))
     }

@@ -222,7 +222,7 @@ async fn judge(
     }
     let ruling = match check_slash(&report, genesis, systems, membership) {
         Err(flaw) => Ruling::Unfounded(format!("{flaw:#}")),
-        // A majority vets a delivery only if its signer may act for the account.
+        // A majority checks a delivery only if its signer may act for the account.
         Ok(Grounds::Forgery { .. }) => Ruling::Deserved,
         Ok(Grounds::Verdicts { .. }) => Ruling::Unchecked,
         Ok(Grounds::Expiry { signer, .. }) if signer == burn.prover => Ruling::Deserved,

@@ -27,6 +27,7 @@ mod rehearsal;
 mod remote;
 mod serve;
 mod supervisor;
+mod timeouts;
 pub mod wire;
 
 pub use backend::Backend;

@@ -13,15 +13,10 @@ use parking_lot::Mutex;
 use prost::Message;
 
 use crate::supervisor::Supervisor;
+use crate::timeouts::{MAX_SUSPECT_PAUSE, MIN_SUSPECT_PAUSE, QUARANTINE_TIMEOUT, SUSPICION};
 use crate::wire::{Call, call, reply};
 
-/// How long a sender is suspected after its latest failure.
-const MEMORY: Duration = Duration::from_mins(30);
 const MOST_SUSPECTS: usize = 4_096;
-const LEAST_REST: Duration = Duration::from_millis(500);
-const MOST_REST: Duration = Duration::from_mins(1);
-/// How long a call waits for its turn, and then for the process. Its sender will try again.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Quarantine {
@@ -48,7 +43,7 @@ impl Quarantine {
     pub(crate) fn holds(&self, call: &call::Kind) -> bool {
         let suspects = self.suspects.lock();
         let is_suspect =
-            || suspects.get(&sender(call)).is_some_and(|it| it.failed_at.elapsed() < MEMORY);
+            || suspects.get(&sender(call)).is_some_and(|it| it.failed_at.elapsed() < SUSPICION);
         matches!(call, call::Kind::Validate(_)) || (!suspects.is_empty() && is_suspect())
     }
 
@@ -59,16 +54,18 @@ impl Quarantine {
 
     pub(crate) fn call(&self, call: &call::Kind) -> Result<reply::Kind, ProveError> {
         let unavailable = |reason: &str| CheckError::Unavailable(reason.into());
-        let _turn =
-            self.turn.try_lock_for(PATIENCE).ok_or(unavailable("its quarantine is busy"))?;
+        let _turn = self
+            .turn
+            .try_lock_for(QUARANTINE_TIMEOUT)
+            .ok_or(unavailable("its quarantine is busy"))?;
         let suspicion = self.suspects.lock().get(&sender(call)).copied();
         if suspicion.is_some_and(|it| it.failed_at.elapsed() < it.rest) {
             return Err(unavailable("this sender's input has just made it fail").into());
         }
-        let reply = self.supervisor.process(PATIENCE)?.call(call.clone(), &|| false);
+        let reply = self.supervisor.process(QUARANTINE_TIMEOUT)?.call(call.clone(), &|| false);
         if let Err(ProveError::Failed(CheckError::Unavailable(_))) = reply {
             let rest = suspicion.map_or(Duration::ZERO, |it| 2 * it.rest);
-            self.note_failure(call, rest.clamp(LEAST_REST, MOST_REST));
+            self.note_failure(call, rest.clamp(MIN_SUSPECT_PAUSE, MAX_SUSPECT_PAUSE));
         } else if suspicion.is_some_and(|it| it.call == digest(call)) {
             self.suspects.lock().remove(&sender(call));
         }

@@ -90,15 +90,17 @@ fn perform(
     }
 }
 
-/// The least job that there is, unless the system needs settings or transactions of its own.
+/// The least job that there is, unless the system needs settings, a program or transactions of its own.
 fn made_up_leaf(system: &impl ProofSystem) -> Option<call::Kind> {
     let depth = Depth::new(0)?;
     let profile = Profile { system: system.name(), depth, settings: Settings::default() };
+    system.validate(&profile).ok().filter(|declaration| declaration.program.is_none())?;
     let transactions = Transactions::new(["rehearsal"]).ok()?;
     let manifest = system.describe(&profile, State(Digest::ZERO), &transactions).ok()?;
     let batch = BatchId::new("rehearsal".parse().ok()?, Sequence(0));
     let statement = manifest.leaf_statement(batch, 0);
     let task = Task { profile, statement, children: None, prover: Address::ZERO };
     let input = transactions.bytes().clone();
-    Some(call::Kind::ProveLeaf(wire::ProveLeaf { task: Some((&task).into()), input }))
+    let task = Some((&task).into());
+    Some(call::Kind::ProveLeaf(wire::ProveLeaf { task, input, ..Default::default() }))
 }

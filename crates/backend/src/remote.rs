@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
-    ProveError, State, SystemName, Task, Transactions,
+    BatchId, Cancelled, CheckError, Declaration, Digest, GuestProgram, Manifest, Profile, Proof,
+    ProofId, ProofSystem, ProveError, State, SystemName, Task, Transactions,
 };
 
 use crate::wire::{self, call, reply};
@@ -65,9 +65,11 @@ macro_rules! proof_system {
                 true
             }
 
-            fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
-                expect!(Done, self.enquire(call::Kind::Validate(profile.into()))?);
-                Ok(())
+            fn validate(&self, profile: &Profile) -> Result<Declaration, CheckError> {
+                match self.enquire(call::Kind::Validate(profile.into()))? {
+                    reply::Kind::Done(_) => Ok(Declaration::ASSUMED),
+                    reply => expect!(Declaration, reply).try_into().map_err(nonsense),
+                }
             }
 
             fn describe(
@@ -86,10 +88,13 @@ macro_rules! proof_system {
                 &self,
                 task: &Task,
                 input: &[u8],
+                witness: &[u8],
+                program: Option<&GuestProgram>,
                 cancelled: Cancelled<'_>,
             ) -> Result<Bytes, ProveError> {
                 let (task, input) = (Some(task.into()), Bytes::copy_from_slice(input));
-                let call = call::Kind::ProveLeaf(wire::ProveLeaf { task, input });
+                let (witness, program) = (Bytes::copy_from_slice(witness), program.map(Into::into));
+                let call = call::Kind::ProveLeaf(wire::ProveLeaf { task, input, witness, program });
                 Ok(expect!(Proof, self.ask(call, cancelled)?))
             }
 
@@ -97,10 +102,12 @@ macro_rules! proof_system {
                 &self,
                 task: &Task,
                 children: &[Proof; 2],
+                program: Option<&GuestProgram>,
                 cancelled: Cancelled<'_>,
             ) -> Result<Bytes, ProveError> {
                 let [left, right] = children.each_ref().map(|child| Some(child.into()));
-                let call = call::Kind::Merge(wire::Merge { task: Some(task.into()), left, right });
+                let (task, program) = (Some(task.into()), program.map(Into::into));
+                let call = call::Kind::Merge(wire::Merge { task, left, right, program });
                 Ok(expect!(Proof, self.ask(call, cancelled)?))
             }
 
@@ -176,6 +183,7 @@ fn check_shape(
         (ends().is_sorted(), "have its leaves in order"),
         (ends().next_back() == Some(transactions.bytes().len()), "end where the batch does"),
         (works.all(|work| work.0 > 0), "give each job some work"),
+        (manifest.has_valid_witness_sizes(), "name no witness that is empty or too large"),
     ];
     match requirements.into_iter().find(|(is_met, _)| !is_met) {
         Some((_, requirement)) => Err(nonsense(format!("a manifest must {requirement}"))),

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use coppice_proof::{
-    BatchId, Cancelled, CheckError, Epoch, Profile, Proof, ProofSystem, ProveError, Sequence,
-    State, Transactions,
+    BatchId, Blob, Cancelled, CheckError, Epoch, GuestProgram, Profile, ProgramCache, Proof,
+    ProofSystem, ProveError, Sequence, State, Transactions,
 };
 use parking_lot::Mutex;
 
@@ -45,7 +45,7 @@ pub fn serve<System: ProofSystem + 'static>(
     };
     send(id, reply::Kind::Greeting(greeting))?;
 
-    let server = Arc::new(Server { system, open: Mutex::default() });
+    let server = Arc::new(Server { system, programs: Mutex::default(), open: Mutex::default() });
     while let Some(Call { id, kind }) = next_call()? {
         match kind {
             Some(call::Kind::Cancel(_)) => server.cancel(id),
@@ -58,6 +58,7 @@ pub fn serve<System: ProofSystem + 'static>(
 
 struct Server<System> {
     system: System,
+    programs: Mutex<ProgramCache>,
     /// Whether each open call has been cancelled. The caller bounds how many there are.
     open: Mutex<BTreeMap<u64, Arc<AtomicBool>>>,
 }
@@ -67,7 +68,8 @@ impl<System: ProofSystem + 'static> Server<System> {
     fn begin(self: Arc<Self>, id: u64, call: call::Kind) -> io::Result<()> {
         let cancelled = self.open.lock().entry(id).or_default().clone();
         let work = move || {
-            let answer = || answer(&self.system, call, &|| cancelled.load(Ordering::Relaxed));
+            let cancelled = || cancelled.load(Ordering::Relaxed);
+            let answer = || answer(&self.system, &self.programs, call, &cancelled);
             let reply = match catch_unwind(AssertUnwindSafe(answer)) {
                 Ok(Ok(reply)) => reply,
                 Ok(Err(Trouble::Malformed(reason))) => reply::Kind::Rejected(reason),
@@ -100,29 +102,34 @@ enum Trouble {
 
 fn answer(
     system: &impl ProofSystem,
-    call: call::Kind,
+    programs: &Mutex<ProgramCache>,
+    mut call: call::Kind,
     cancelled: Cancelled<'_>,
 ) -> Result<reply::Kind, Trouble> {
+    let program = match call.program_mut().map(|sent| resolve(sent, programs)).transpose()? {
+        Some(None) => return Ok(reply::Kind::NeedsProgram(Empty {})),
+        program => program.flatten(),
+    };
+    let program = program.as_ref();
     Ok(match call {
         call::Kind::Hello(_) | call::Kind::Cancel(_) | call::Kind::Ping(_) => {
             reply::Kind::Done(Empty {})
         }
         call::Kind::Validate(profile) => {
-            system.validate(&profile.try_into()?)?;
-            reply::Kind::Done(Empty {})
+            reply::Kind::Declaration(system.validate(&profile.try_into()?)?.into())
         }
         call::Kind::Describe(batch) => {
             let (profile, start, transactions) = open_batch(batch)?;
             reply::Kind::Manifest(system.describe(&profile, start, &transactions)?.into())
         }
-        call::Kind::ProveLeaf(wire::ProveLeaf { task, input }) => {
+        call::Kind::ProveLeaf(wire::ProveLeaf { task, input, witness, .. }) => {
             let task = task.unwrap_or_default().try_into()?;
-            reply::Kind::Proof(system.prove_leaf(&task, &input, cancelled)?)
+            reply::Kind::Proof(system.prove_leaf(&task, &input, &witness, program, cancelled)?)
         }
-        call::Kind::Merge(wire::Merge { task, left, right }) => {
+        call::Kind::Merge(wire::Merge { task, left, right, .. }) => {
             let task = task.unwrap_or_default().try_into()?;
             let [left, right] = [left, right].map(|child| child.unwrap_or_default().try_into());
-            reply::Kind::Proof(system.merge(&task, &[left?, right?], cancelled)?)
+            reply::Kind::Proof(system.merge(&task, &[left?, right?], program, cancelled)?)
         }
         call::Kind::Check(proof) => {
             let Proof { task, bytes } = proof.try_into()?;
@@ -139,6 +146,23 @@ fn answer(
             reply::Kind::State(end.0.into())
         }
     })
+}
+
+/// The program that a call names, unless its bytes are neither in the call nor in the cache.
+fn resolve(
+    sent: &wire::GuestProgram,
+    programs: &Mutex<ProgramCache>,
+) -> Result<Option<GuestProgram>, String> {
+    let name = Blob::try_from(sent.name.clone().unwrap_or_default())?;
+    if sent.bytes.is_empty() {
+        return Ok(programs.lock().get(name));
+    }
+    let program = GuestProgram::new(sent.bytes.clone());
+    if program.blob() != name {
+        return Err("the program's bytes do not match its name".into());
+    }
+    programs.lock().insert(program.clone());
+    Ok(Some(program))
 }
 
 fn open_batch(batch: wire::Describe) -> Result<(Profile, State, Transactions), String> {
@@ -168,4 +192,21 @@ fn next_call() -> io::Result<Option<Call>> {
 
 fn send(id: u64, reply: reply::Kind) -> io::Result<()> {
     wire::write(&mut io::stdout().lock(), &Reply { id, kind: Some(reply) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_is_known_by_name_once_its_own_bytes_have_come() {
+        let (cache, program) = (Mutex::default(), GuestProgram::new("guest".into()));
+        let send = |bytes: &'static str| {
+            resolve(&wire::GuestProgram { bytes: bytes.into(), ..(&program).into() }, &cache)
+        };
+        assert!(send("other").is_err());
+        assert_eq!(send(""), Ok(None));
+        assert_eq!(send("guest"), Ok(Some(program.clone())));
+        assert_eq!(send(""), Ok(Some(program.clone())));
+    }
 }

@@ -7,15 +7,10 @@ use std::time::{Duration, Instant};
 use coppice_proof::{Cancelled, CheckError, ProveError, SystemName};
 use parking_lot::{Condvar, Mutex};
 
-use crate::process::TICK;
 use crate::rehearsal::Repertoire;
+use crate::timeouts::{MAX_RESTART_PAUSE, MIN_RESTART_PAUSE, PING_INTERVAL, TICK};
 use crate::wire::{Empty, call, reply};
 use crate::{Deadlines, Pin, Process, Program, Purpose};
-
-const LEAST_PAUSE: Duration = Duration::from_millis(100);
-const MOST_PAUSE: Duration = Duration::from_secs(10);
-/// How often a process with nothing to do is asked whether it is still there.
-const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What is to be kept running.
 #[derive(Clone, Debug)]
@@ -142,7 +137,7 @@ struct Minder {
 
 impl Minder {
     fn run(self) {
-        let (system, mut pause) = (self.orders.name, LEAST_PAUSE);
+        let (system, mut pause) = (self.orders.name, MIN_RESTART_PAUSE);
         let mut reported = None;
         loop {
             let Err(reason) = self.mind(&mut reported);
@@ -157,7 +152,7 @@ impl Minder {
             (state.outage, state.has_started) = (Some(reason), true);
             // A program that works until something kills it is wanted back at once.
             let has_served = std::mem::take(&mut state.has_served);
-            pause = if has_served { LEAST_PAUSE } else { MOST_PAUSE.min(2 * pause) };
+            pause = if has_served { MIN_RESTART_PAUSE } else { MAX_RESTART_PAUSE.min(2 * pause) };
             self.post.changed.notify_all();
             self.post.changed.wait_while_for(&mut state, |state| !state.is_dismissed, pause);
         }

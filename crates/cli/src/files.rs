@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use crate::failure::{Failure, Outcome};
@@ -21,6 +22,13 @@ pub(crate) fn write(path: &Path, contents: impl AsRef<[u8]>) -> Outcome {
 /// Writes a file that must not be there yet.
 pub(crate) fn create(path: &Path, text: &str) -> Outcome {
     let written = File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes()));
+    written.map_err(|error| unwritable(path, &error))
+}
+
+/// The same, for its owner's eyes only.
+pub(crate) fn create_secret(path: &Path, text: &str) -> Outcome {
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    let written = file.and_then(|mut file| file.write_all(text.as_bytes()));
     written.map_err(|error| unwritable(path, &error))
 }
 

@@ -5,17 +5,18 @@ use std::{fmt, sync::Arc, time::Duration};
 use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus, RpcUrl};
 use tokio::sync::OnceCell;
 
+use crate::timeouts::DEFAULT_CALL_TIMEOUT;
 use crate::{
     Dial, Error, Roots,
     transport::{Connector, Transport, call, parse_url},
+    workers::Workers,
 };
-
-const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A handle on one network. Clones share their connections, which are made when first needed.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
+    pub(crate) workers: Arc<Workers>,
     known: Arc<Known>,
 }
 
@@ -37,8 +38,9 @@ impl Client {
             urls: urls.into_iter().map(|url| url.as_ref().into()).collect(),
             network: None,
             connector: Connector::default(),
-            patience: DEFAULT_PATIENCE,
+            patience: DEFAULT_CALL_TIMEOUT,
             seed: None,
+            sends_one_copy: false,
         }
     }
 
@@ -91,6 +93,7 @@ pub struct Builder {
     connector: Connector,
     patience: Duration,
     seed: Option<u64>,
+    sends_one_copy: bool,
 }
 
 impl Builder {
@@ -121,6 +124,12 @@ impl Builder {
         Self { seed: Some(seed), ..self }
     }
 
+    /// Moves all bytes through one coordinator, and uses no worker. Otherwise a long proof or a
+    /// witness is sent to a majority, which takes three times the uplink in a network of five.
+    pub fn one_copy(self, sends_one_copy: bool) -> Self {
+        Self { sends_one_copy, ..self }
+    }
+
     /// Checks the URLs. It connects to nothing, and needs no runtime.
     pub fn build(self) -> Result<Client, Error> {
         let urls = self.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
@@ -130,6 +139,7 @@ impl Builder {
         let seed = self.seed.unwrap_or_else(rand::random);
         Ok(Client {
             transport: Arc::new(Transport::new(urls, self.connector, self.patience, seed)),
+            workers: Arc::new(Workers::new(self.sends_one_copy)),
             known: Arc::new(Known {
                 id: OnceCell::new_with(self.network),
                 genesis: OnceCell::new(),

@@ -33,12 +33,16 @@ mod error;
 mod lists;
 mod membership;
 mod operator;
+mod program;
 mod quote;
 mod read;
 mod signer;
+mod timeouts;
 mod transport;
 mod watch;
+mod witness;
 mod work;
+mod workers;
 mod write;
 
 pub use client::{Builder, Client};

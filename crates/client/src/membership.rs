@@ -1,16 +1,11 @@
 //! Reading and changing who the coordinators are.
 
-use std::time::Duration;
-
 use coppice_market::{Consent, Membership, Proposal};
 use coppice_protocol::{ApiError, RpcUrl};
 use tokio::time::{sleep, timeout};
 
+use crate::timeouts::{MAX_MEMBERSHIP_INTERVAL, MIN_MEMBERSHIP_INTERVAL};
 use crate::{Client, Error, Signer, transport::call};
-
-/// The longest and the shortest that a client goes between two looks at the membership.
-const LONGEST_PAUSE: Duration = Duration::from_secs(60);
-const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 
 impl Client {
     /// The coordinators, past, present and proposed, checked against the genesis file.
@@ -43,8 +38,8 @@ impl Client {
     pub async fn follow_membership(self) {
         loop {
             let _ = self.discover().await;
-            sleep(SHORTEST_PAUSE).await;
-            let pause = self.transport.jitter(LONGEST_PAUSE);
+            sleep(MIN_MEMBERSHIP_INTERVAL).await;
+            let pause = self.transport.jitter(MAX_MEMBERSHIP_INTERVAL);
             let _ = timeout(pause, self.transport.trouble.notified()).await;
         }
     }

@@ -16,7 +16,7 @@ use crate::{Error, Signer};
 /// The operator of one rollup.
 #[derive(Clone, Debug)]
 pub struct Operator {
-    signer: Signer,
+    pub(crate) signer: Signer,
     registration: Registration,
     /// The name under which the next batch will be submitted.
     next: BatchId,
@@ -65,7 +65,9 @@ impl Operator {
         Ok(Self::of(signer, rollup))
     }
 
-    fn of(signer: Signer, rollup: RollupView) -> Self {
+    /// Does as [`Operator::open`] with a view that the caller has read. If the rollup has moved on
+    /// since, the network refuses what this submits or abandons.
+    pub fn of(signer: Signer, rollup: RollupView) -> Self {
         Self { signer, next: rollup.next_batch(), registration: rollup.registration }
     }
 

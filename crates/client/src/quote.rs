@@ -12,7 +12,7 @@ impl Client {
         call!(self, get_quote, query).await
     }
 
-    /// The same, with each job's work found on this machine by running `transactions` from `start`,
+    /// The same, with each job's work and witness found on this machine by running `transactions` from `start`,
     /// or else from the rollup's latest state. If `systems` cannot run the rollup's backend, the
     /// work is left as `query` has it.
     pub async fn quote_transactions(

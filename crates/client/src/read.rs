@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// How much a proof or a job's inputs are expected to weigh, before they have arrived.
-const DOWNLOAD_BYTES: usize = 1 << 20;
+pub(crate) const DOWNLOAD_BYTES: usize = 1 << 20;
 
 impl Client {
     /// Asks each coordinator about itself, once, and lists the answers by URL in the order given.

@@ -166,18 +166,23 @@ impl Signer {
         }
     }
 
-    /// Delivers a proof, which ends its lease.
+    /// Delivers a proof, which ends its lease. A long one goes straight to a majority's workers.
     pub async fn deliver(
         &self,
         lease: impl Into<Claim>,
         proof: Bytes,
     ) -> Result<LeaseOutcome, Error> {
-        let request = self.sign(lease.into().deliver(Blob::of(&proof))).await?;
+        let claim = lease.into();
+        let request = self.sign(claim.deliver(Blob::of(&proof))).await?;
         let receipt = match &self.shortcut {
             Some(shortcut) if proof.len() <= MAX_ERRAND_PROOF_BYTES => {
                 shortcut.call(&self.client, Call::Deliver(ProofUpload { request, proof })).await
             }
-            _ => self.client.deliver(&request, proof).await,
+            _ => match Box::pin(self.client.put_directly(&request, claim.lease.job, &proof)).await?
+            {
+                Some(receipt) => Ok(receipt),
+                None => self.client.deliver(&request, proof).await,
+            },
         };
         match receipt? {
             Receipt::Delivered(outcome) => Ok(outcome),

@@ -8,8 +8,8 @@ use std::{
 use coppice_market::{LeaseId, Span};
 use coppice_proof::JobId;
 use coppice_protocol::{
-    ApiError, Enclosure, Heartbeat, Hello, JobInputs, MAX_SLOWDOWN, NetworkId, Notice, Wire,
-    WorkReport, WorkUpdate, proto,
+    ApiError, Enclosure, Heartbeat, Hello, JobInputs, Locations, MAX_SLOWDOWN, NetworkId, Notice,
+    Wire, WorkReport, WorkUpdate, proto,
 };
 use futures::{
     Stream, StreamExt, TryStreamExt,
@@ -22,26 +22,26 @@ use tokio::{
 };
 use tonic::Status;
 
+use crate::timeouts::START_HEDGE_DELAY;
 use crate::{
     Error, Signer,
     errands::{Errands, Shortcut},
     transport::{Feed, Haste, Index, Messages, Stub, decode},
 };
 
-/// A fleet tends to start all at once, and its handshakes take a while. A prover that is starting
-/// has had no answer to judge that by, and is in no hurry.
-const FIRST_LEISURE: Duration = Duration::from_secs(4);
-
 /// A prover's notices, on a stream that reconnects and sends heartbeats by itself.
 ///
 /// Each connection starts with a [`Notice::Welcome`], which replaces all that was said before.
 pub struct WorkStream {
-    notices: BoxStream<'static, Result<(Notice, Option<Enclosure>), Error>>,
+    notices: BoxStream<'static, Result<(Notice, Attached), Error>>,
     /// What came with the latest notice.
-    enclosure: Option<Enclosure>,
+    attached: Attached,
     beat: Arc<watch::Sender<Beat>>,
     signer: Signer,
 }
+
+/// What may come with an offer: its inputs, or where they are.
+type Attached = (Option<Enclosure>, Option<Box<Locations>>);
 
 /// What heartbeats say, and how often. No heartbeat goes out before a welcome has set the pace.
 #[derive(Default)]
@@ -71,19 +71,25 @@ impl WorkStream {
                 }
             }
         };
-        Self { notices: notices.boxed(), enclosure: None, beat, signer: hurried }
+        Self { notices: notices.boxed(), attached: (None, None), beat, signer: hurried }
     }
 
     /// The next notice. It is safe to cancel, and after an error another call tries again.
     pub async fn next(&mut self) -> Result<Notice, Error> {
         let notice;
-        (notice, self.enclosure) = self.notices.try_next().await?.expect("the stream never ends");
+        (notice, self.attached) = self.notices.try_next().await?.expect("the stream never ends");
         Ok(notice)
     }
 
     /// The inputs of `job`, if the latest notice was its offer and they came with it.
     pub fn take_inputs(&mut self, job: JobId) -> Option<JobInputs> {
-        self.enclosure.take_if(|enclosure| enclosure.job == job).map(|enclosure| enclosure.inputs)
+        self.attached.0.take_if(|enclosure| enclosure.job == job).map(|enclosure| enclosure.inputs)
+    }
+
+    /// Where the inputs of `job` are, if the latest notice was its offer and they are on workers.
+    /// [`Signer::inputs_at`] reads them.
+    pub fn take_locations(&mut self, job: JobId) -> Option<Locations> {
+        self.attached.1.take_if(|locations| locations.job == job).map(|locations| *locations)
     }
 
     /// The prover's signer, made to send claims and short proofs on this stream when it can, which
@@ -107,7 +113,7 @@ struct Line {
 
 impl Feed for Line {
     type Message = (proto::WorkUpdate, Arc<Mutex<Errands>>);
-    type Item = (Notice, Option<Enclosure>);
+    type Item = (Notice, Attached);
 
     async fn open(&self, index: Index, mut stub: Stub) -> Result<Messages<Self>, Status> {
         // The connection drives the reports on a task of its own. They must stop once nobody reads
@@ -128,7 +134,8 @@ impl Feed for Line {
     }
 
     fn read(&mut self, (update, errands): Self::Message) -> Result<Vec<Self::Item>, ApiError> {
-        let WorkUpdate { notices, replies, enclosures } = decode(update)?;
+        let WorkUpdate { notices, replies, enclosures, locations, directory } = decode(update)?;
+        directory.into_iter().for_each(|it| self.signer.client().workers.hear(it));
         if let Some(Notice::Welcome(welcome)) = notices.first() {
             let interval = Some(welcome.heartbeat_interval.into());
             self.beat.send_modify(|beat| (beat.interval, beat.slowdown) = (interval, 1));
@@ -138,13 +145,15 @@ impl Feed for Line {
             self.beat.send_modify(|beat| beat.slowdown = factor.clamp(1, MAX_SLOWDOWN));
         }
         replies.into_iter().for_each(|reply| errands.lock().hear(reply));
-        let mut enclosures = enclosures.into_iter().peekable();
-        let with_enclosure = |notice| {
-            let is_for_it = |enclosure: &Enclosure| matches!(&notice, Notice::Offered(offer) if offer.lease.job == enclosure.job);
-            let enclosure = enclosures.next_if(is_for_it);
-            (notice, enclosure)
+        let (mut enclosures, mut locations) =
+            (enclosures.into_iter().peekable(), locations.into_iter().peekable());
+        let attach = |notice| {
+            let job =
+                if let Notice::Offered(offer) = &notice { Some(offer.lease.job) } else { None };
+            let enclosure = enclosures.next_if(|it| Some(it.job) == job);
+            (notice, (enclosure, locations.next_if(|it| Some(it.job) == job).map(Box::new)))
         };
-        Ok(notices.into_iter().map(with_enclosure).collect())
+        Ok(notices.into_iter().map(attach).collect())
     }
 
     fn slowdown(&self) -> u32 {
@@ -153,7 +162,7 @@ impl Feed for Line {
 
     fn haste(&self) -> Haste {
         if self.beat.borrow().interval.is_none() {
-            Haste::Leisurely(FIRST_LEISURE)
+            Haste::Leisurely(START_HEDGE_DELAY)
         } else {
             Haste::Usual
         }

@@ -4,6 +4,7 @@ use std::iter;
 
 use bytes::Bytes;
 use coppice_market::Receipt;
+use coppice_proof::JobId;
 use coppice_protocol::{BatchPiece, ProofUpload, SignedRequest, Wire};
 use futures::stream;
 
@@ -21,7 +22,21 @@ impl Client {
         call!(self, send, request.clone()).await
     }
 
-    /// Sends a signed delivery, with the proof that it names.
+    /// Sends a signed upload of the witness of a `leaf`, with the witness. It returns once a
+    /// majority has synced it.
+    pub async fn put_witness(
+        &self,
+        request: &SignedRequest,
+        leaf: JobId,
+        witness: Bytes,
+    ) -> Result<Receipt, Error> {
+        match self.put_directly(request, leaf, &witness).await? {
+            Some(receipt) => Ok(receipt),
+            None => self.submit(request, witness).await,
+        }
+    }
+
+    /// Sends a signed delivery to one coordinator, with the proof that it names.
     pub async fn deliver(&self, request: &SignedRequest, proof: Bytes) -> Result<Receipt, Error> {
         let size = proof.len();
         call!(self, deliver, ProofUpload { request: request.clone(), proof }, size).await
@@ -40,7 +55,7 @@ impl Client {
     }
 }
 
-fn pieces(request: SignedRequest, mut data: Bytes) -> impl Iterator<Item = BatchPiece> {
+pub(crate) fn pieces(request: SignedRequest, mut data: Bytes) -> impl Iterator<Item = BatchPiece> {
     let chunks = iter::from_fn(move || {
         (!data.is_empty()).then(|| BatchPiece::Chunk(data.split_to(data.len().min(CHUNK_BYTES))))
     });

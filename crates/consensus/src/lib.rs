@@ -15,14 +15,16 @@
 //! - `replica` is the handle, `node` the state that its tasks share, and `lifecycle` their order.
 //! - `propose` takes a command to the log and back, and `read` is the barrier. Both gather what is
 //!   waiting into *bundles*, with `bundler`. One bundle of commands is one entry of the log.
+//! - `election/` detects a failed leader, and decides when to campaign. `timeouts` has its numbers.
 //! - `gate/` is the boot gate, with a model of it for the tests to explore.
 //! - `fork/` refuses every message that would replace committed history.
 //! - `peers/` is what replicas say to each other, and `membership` changes who they are.
 //! - `raft/` fits openraft to those, and to `disk/`.
 
-mod bundler;
+pub mod bundler;
 mod config;
 mod disk;
+mod election;
 mod error;
 mod fork;
 mod gate;
@@ -37,6 +39,7 @@ mod read;
 mod replica;
 mod state_machine;
 mod status;
+mod timeouts;
 
 pub use bundler::Haste;
 pub use config::Config;
@@ -45,7 +48,8 @@ pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
 pub use member::{Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
-pub use propose::MAX_COMMAND_BYTES;
+pub use propose::{MAX_COMMAND_BYTES, MAX_ENTRY_BYTES};
 pub use replica::Replica;
 pub use state_machine::{Committed, LogIndex, Lookout, SnapshotCheck, StateMachine};
 pub use status::{Gate, Status};
+pub use timeouts::{MAX_ELECTION_TIMEOUT, SUSPICION};

@@ -3,22 +3,17 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
+use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant as _, RaftMetrics};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::gate::fence::PartialSurvey;
 use crate::node::Node;
 use crate::raft::{self, Machine, Raft, Types};
-use crate::{Fatal, Members, gate};
+use crate::timeouts::{SNAPSHOT_INTERVAL, STATUS_PAUSE, STATUS_REFRESH};
+use crate::{Fatal, Members, election, gate};
 
-/// Raft's figures change with every entry, and nobody needs the status that fresh.
-const STATUS_PAUSE: Duration = Duration::from_millis(10);
-/// A leader's silence changes nothing in Raft's figures, so they are also read this often.
-const STATUS_REFRESH: Duration = Duration::from_millis(100);
-const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(10);
 const LIGHT_INTERVALS_KEPT: usize = 3;
 
 pub(crate) async fn run(node: Arc<Node>, machine: Machine) {
@@ -46,8 +41,9 @@ async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
     tokio::select! {
         biased;
         fatal = publish_status(node, raft) => Err(fatal),
+        never = election::candidate::run(node, raft) => match never {},
         fatal = compact(node, raft) => fatal.map_err(|error| Fatal::Raft(error.to_string())),
-        Err(fatal) = gate::catch_up(node, raft, partial) => Err(fatal),
+        Err(fatal) = gate::catch_up(node, partial) => Err(fatal),
     }
 }
 
@@ -67,13 +63,8 @@ async fn publish_status(node: &Node, raft: &Raft) -> Fatal {
 
 fn publish(node: &Node, figures: &RaftMetrics<Types>) -> Result<(), Fatal> {
     figures.running_state.as_ref().map_err(|error| Fatal::Raft(error.to_string()))?;
-    let heard = match figures.state.is_leader() {
-        true => figures.last_quorum_acked,
-        false => figures.last_leader_contact,
-    };
-    let lately = heard.is_some_and(|heard| heard.elapsed() < node.config.leader_silence());
-    let alone = figures.membership_config.voter_ids().eq([node.config.id]);
-    let leader = figures.current_leader.filter(|_| lately || alone);
+    let recent = node.election.lock().recent_leader();
+    let leader = figures.current_leader.filter(|leader| Some(*leader) == recent);
     if leader.is_some() {
         *node.leader_seen.lock() = Instant::now();
     }

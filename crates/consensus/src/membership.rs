@@ -1,29 +1,42 @@
 //! Changing who leads and who belongs.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::timeout;
 
 use crate::node::Node;
-use crate::peers::leader;
 use crate::raft::Raft;
+use crate::timeouts::{CATCH_UP_TIMEOUT, REQUEST_TIMEOUT};
 use crate::{Members, NodeId, Unavailable};
-
-/// Long enough to send a newcomer a large snapshot.
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Passes the lead to the voter with the longest log, if this node leads and is not alone.
 pub(crate) async fn hand_over(node: &Node) -> Result<(), Unavailable> {
     let id = node.config.id;
     let Some(raft) = node.raft.get() else { return Ok(()) };
     let Some(heir) = heir(raft, id) else { return Ok(()) };
+    let _timer = ElectionTimer::start(raft);
     raft.trigger().transfer_leader(heir).await.or(Err(Unavailable::Stopped))?;
     let mut status = node.status.subscribe();
     let succeeded = status.wait_for(|status| status.leader.is_some_and(|leader| leader != id));
-    timeout(leader::PATIENCE, succeeded).await.map(drop).or(Err(Unavailable::TimedOut))
+    timeout(REQUEST_TIMEOUT, succeeded).await.map(drop).or(Err(Unavailable::TimedOut))
+}
+
+/// Openraft's own election timer, which alone takes a leader out of a hand-over that has failed.
+struct ElectionTimer<'a>(&'a Raft);
+
+impl<'a> ElectionTimer<'a> {
+    fn start(raft: &'a Raft) -> Self {
+        raft.runtime_config().elect(true);
+        Self(raft)
+    }
+}
+
+impl Drop for ElectionTimer<'_> {
+    fn drop(&mut self) {
+        self.0.runtime_config().elect(false);
+    }
 }
 
 fn heir(raft: &Raft, id: NodeId) -> Option<NodeId> {
@@ -50,7 +63,7 @@ pub(crate) async fn change(
 
     let everyone: Members = voters.into_iter().chain(learners).collect();
     let admitted = commit(raft, ChangeMembers::SetNodes(everyone.clone())).await?;
-    let patience = raft.wait(Some(CATCH_UP_PATIENCE));
+    let patience = raft.wait(Some(CATCH_UP_TIMEOUT));
     let caught_up = patience.metrics(
         |figures| {
             let Some(matched) = &figures.replication else { return true };
@@ -85,7 +98,7 @@ async fn commit(
 ) -> Result<crate::raft::LogId, Unavailable> {
     let keep_leavers_as_learners = true;
     let changed =
-        timeout(leader::PATIENCE, raft.change_membership(change, keep_leavers_as_learners));
+        timeout(REQUEST_TIMEOUT, raft.change_membership(change, keep_leavers_as_learners));
     match changed.await.or(Err(Unavailable::TimedOut))? {
         Ok(written) => Ok(written.log_id),
         Err(error) if error.forward_to_leader().is_some() => Err(Unavailable::NotLeader),

@@ -6,12 +6,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::election::Election;
 use crate::error::Alarm;
 use crate::fork::{Forks, Lineage};
 use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
+use crate::peers::quota::Quotas;
 use crate::peers::wire::{Answer, Peers, Refusal};
-use crate::raft::ballot::Truce;
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
 use crate::{Config, Gate, LogIndex, SnapshotCheck, Status};
@@ -29,7 +30,7 @@ pub(crate) struct Node {
     pub(crate) raft: OnceLock<Raft>,
     /// While catching up, the least log that a candidate needs for this node's vote.
     pub(crate) log_floor: Mutex<Option<LogId>>,
-    pub(crate) truce: Truce,
+    pub(crate) election: Arc<Mutex<Election>>,
     /// Keeps a fence from falling between a look at the vote and the change that relies on it.
     pub(crate) voting: tokio::sync::Mutex<()>,
     pub(crate) status: watch::Sender<Status>,
@@ -39,6 +40,7 @@ pub(crate) struct Node {
     pub(crate) lineage: Arc<Mutex<Lineage>>,
     pub(crate) snapshot_check: Option<Arc<dyn SnapshotCheck>>,
     pub(crate) forks: Forks,
+    pub(crate) quotas: Quotas,
     pub(crate) incoming: Mutex<Incoming>,
 }
 

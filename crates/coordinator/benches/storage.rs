@@ -12,14 +12,14 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::{
-    machine::{Disk, Workers},
+    machine::{Disk, Pool},
     storage::{Chapter, Content, Peers, Settings, Storage},
 };
 use coppice_market::{
     Amount, Blob, Entry, Event, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime, Pot, Reason, Span,
     Term, Timestamp,
 };
-use coppice_proof::{Address, BatchId, JobId, Position, Sequence, Systems};
+use coppice_proof::{Address, BatchId, JobId, Position, Sequence};
 use futures::{StreamExt, stream};
 use nix::sys::resource::{UsageWho, getrusage};
 use tokio::task::JoinHandle;
@@ -72,7 +72,7 @@ async fn history(jobs_per_entry: u64) -> anyhow::Result<()> {
     for index in 0..JOBS / jobs_per_entry {
         let mut chapter = Chapter::default();
         let jobs = index * jobs_per_entry..(index + 1) * jobs_per_entry;
-        jobs.flat_map(won).for_each(|event| chapter.note(&event, &Bytes::new()));
+        jobs.flat_map(won).for_each(|event| chapter.note(&event));
         storage.room().await?;
         storage.record(index, LeaseTime::default(), chapter);
     }
@@ -158,9 +158,8 @@ impl Peers for Alone {
 }
 
 async fn open(disk: Disk) -> anyhow::Result<(Arc<Storage>, JoinHandle<impl Sized>)> {
-    let settings = Settings { systems: Systems::default(), retention: Span::ZERO };
-    let (storage, upkeep) =
-        Storage::open(disk, settings, Arc::new(Alone), Workers::inline()).await?;
+    let settings = Settings::default();
+    let (storage, upkeep) = Storage::open(disk, settings, Arc::new(Alone), Pool::inline()).await?;
     Ok((storage, tokio::spawn(upkeep.run(|| None))))
 }
 

@@ -10,16 +10,16 @@
 //! | `gateway` | the public API: [`Writes`], [`Reads`], and the provers' [`Work`] |
 //! | `chores` | what is done unasked: readings of the clock, hints, comparing digests |
 //! | `membership` | carries out changes of members |
-//! | `vetting` | has a majority check an upload's bytes, sync them and sign verdicts |
-//! | `log` | orders requests and verdicts, never the bytes, and recovers their signers |
+//! | `uploads` | has workers sync and check an upload's bytes, and casts this node's vote |
+//! | `log` | orders requests and votes, never the bytes, and recovers their signers |
 //! | `replica` | applies them to the market, and tells provers, readers and history |
 //! | `strain` | times the queues, and asks for less work when they grow |
 //! | `peers` | what coordinators say to each other, and who may say it |
-//! | [`storage`] | blobs, history and final proofs, and their repair |
+//! | [`storage`] | blobs, the workers that hold them, history and final proofs, and their repair |
 //! | [`machine`] | the network, the disk, the wall clock and the threads, as seams |
-//! | `config`, `layout` | the config file, and the version of what is on disk |
+//! | `config`, `layout`, `timeouts` | the config file, the version of what is on disk, and every wait |
 //!
-//! A write goes straight down: `server`, `gateway`, `vetting`, `log`, `replica`, `storage`.
+//! A write goes straight down: `server`, `gateway`, `uploads`, `log`, `replica`, `storage`.
 
 mod chores;
 mod config;
@@ -34,11 +34,12 @@ mod replica;
 mod server;
 pub mod storage;
 mod strain;
-mod vetting;
+mod timeouts;
+mod uploads;
 
 pub use chores::Divergence;
 pub use config::{Config, ConfigError, Limits, TlsFiles, sweep_watermarks};
-pub use gateway::{Feed, Reads, Work, Writes};
+pub use gateway::{Feed, Programs, Reads, Work, Writes};
 pub use machine::Machine;
 pub use node::{Node, NodeError, Settings};
-pub use server::{found, run, serve_connections, set_anchor};
+pub use server::{Revocations, found, run, serve_connections, serve_worker, set_anchor};

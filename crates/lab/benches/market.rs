@@ -20,7 +20,13 @@ const PROVERS_PER_ROLLUP: u64 = 200;
 const WARM_UP_TICKS: u64 = 900;
 const TIMED_COMMANDS: u32 = 300_000;
 const OPERATOR: Address = Address([255; 20]);
-const COORDINATOR: Address = Address([254; 20]);
+const COORDINATORS: [Address; 5] = [
+    Address([250; 20]),
+    Address([251; 20]),
+    Address([252; 20]),
+    Address([253; 20]),
+    Address([254; 20]),
+];
 
 fn main() {
     println!(
@@ -76,10 +82,10 @@ impl World {
         let addresses: Vec<_> = (0..provers).map(|number| Address(bytes_of(&number))).collect();
         let rich = |&address| (address, Amount(1 << 44));
         let member =
-            Member { address: COORDINATOR, rpc_url: "https://a:1".into(), peer: "a:2".into() };
+            |address| Member { address, rpc_url: "https://a:1".into(), peer: "a:2".into() };
         let genesis = Genesis {
             rules: Rules::default(),
-            coordinators: vec![member],
+            coordinators: COORDINATORS.map(member).into(),
             systems: [system()].into(),
             balances: addresses.iter().chain([&OPERATOR]).map(rich).collect(),
             faucet: None,
@@ -125,15 +131,20 @@ impl World {
 
     fn tick(&mut self) {
         self.ticks += 1;
-        self.apply(Command::Reading(Reading {
-            coordinator: COORDINATOR,
-            boot: BootId(0),
-            serial: self.ticks - 1,
-            time: self.market.now() + TICK,
-            market_time: self.market.now(),
-            monotonic: MonotonicTime((self.market.now() + TICK).0),
-            workload: Workload::idle(self.market.lease_time()),
-        }));
+        // The five readings of a tick count as one command, too.
+        let (market_time, before) = (self.market.now(), self.commands);
+        for coordinator in COORDINATORS {
+            self.apply(Command::Reading(Reading {
+                coordinator,
+                boot: BootId(0),
+                serial: self.ticks - 1,
+                time: market_time + TICK,
+                market_time,
+                monotonic: MonotonicTime((market_time + TICK).0),
+                workload: Workload::idle(self.market.lease_time()),
+            }));
+        }
+        self.commands = before + 1;
         let count = self.rollups.len() as u64;
         for number in 0..count {
             if number * TICKS_PER_SEAL / count == self.ticks % TICKS_PER_SEAL {
@@ -152,6 +163,7 @@ impl World {
     fn seal(&mut self, name: RollupName) {
         let rollup = self.market.rollup(name).expect("it is registered");
         let leaf = Leaf {
+            witness: None,
             transactions: Digest::ZERO,
             after: rollup.state,
             input_end: 0,
@@ -172,11 +184,10 @@ impl World {
             rewind: None,
             depth: None,
         };
-        self.apply(Command::Submit(self.vetted(
-            OPERATOR,
-            submission,
-            BatchFinding { profile: profile(), manifest },
-        )));
+        let finding = Box::new(BatchFinding { profile: profile(), manifest });
+        let (submission, expires_at) =
+            (signed(OPERATOR, submission).into(), self.market.lease_time() + TICK);
+        self.vote(&Subject::Batch { submission, finding, expires_at });
     }
 
     fn claim(&mut self, offer: Assignment) {
@@ -190,26 +201,36 @@ impl World {
 
     fn deliver(&mut self, lease: &Assignment) {
         let task = lease.task.digest();
-        let delivery = Claim::from(lease).deliver(Blob { digest: task, size: 1 });
-        let finding = ProofFinding { task, valid: Some(ProofId(task)) };
-        self.apply(Command::Deliver(self.vetted(lease.prover(), delivery, finding)));
+        let (proof, id, seal) = (Blob { digest: task, size: 1 }, ProofId(task), Bytes::new());
+        self.vote(&Subject::Valid { lease: lease.lease, proof, task, id, seal });
     }
 
     fn order(&mut self, account: Address, instruction: Instruction) {
         let nonce = self.market.account(account).next_nonce;
-        self.apply(Command::Order(signed(account, Order { nonce, instruction })));
+        let is_registration = matches!(instruction, Instruction::Register(_));
+        let signed = signed(account, Order { nonce, instruction });
+        let voters = self.market.membership().quorum().members().into_iter().collect();
+        self.apply(match is_registration {
+            true => Command::Register(Declared {
+                signed,
+                declaration: Declaration::fixed(1, 0),
+                voters,
+            }),
+            false => Command::Order(signed),
+        });
     }
 
-    fn vetted<T, Finding>(
-        &self,
-        account: Address,
-        request: T,
-        finding: Finding,
-    ) -> Vetted<T, Finding> {
-        let (expires_at, received_at) = (self.market.lease_time() + TICK, self.market.lease_time());
-        let verdict =
-            Verdict { coordinator: COORDINATOR, boot: BootId(0), expires_at, received_at };
-        Vetted { signed: signed(account, request), finding, verdicts: vec![verdict] }
+    /// A majority votes. That counts as one command, so the figure is a request's whole cost.
+    fn vote(&mut self, subject: &Subject) {
+        let before = self.commands;
+        for &coordinator in &COORDINATORS[..3] {
+            self.apply(Command::Vote(Vote {
+                coordinator,
+                boot: BootId(0),
+                subject: subject.clone(),
+            }));
+        }
+        self.commands = self.commands.min(before + 1);
     }
 
     /// The loser of a race is refused, and only what the market accepts is counted.

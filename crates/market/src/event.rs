@@ -1,6 +1,9 @@
 //! What applying a command caused. Every replica sees the same events in the same order.
 
-use coppice_proof::{Address, BatchId, Epoch, MachineName, Profile, ProofId, Sequence};
+use bytes::Bytes;
+use coppice_proof::{
+    Address, BatchId, Digest, Epoch, JobId, MachineName, Profile, ProofId, Sequence,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -59,6 +62,23 @@ pub enum Event {
     Ended(Box<LeaseRecord>),
     /// A prover lost stake.
     Slashed(Box<Slash>),
+    /// A majority's signatures on a forgery. It comes just after the slash that they justify.
+    Attested(Box<Attested>),
+    /// A majority has this leaf's witness, so the leaf can be offered.
+    WitnessStored(JobId),
+    /// A majority has a rollup's guest program, which every coordinator must now keep for good.
+    ProgramStored(Blob),
+}
+
+/// What the coordinators signed to have a forgery slashed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attested {
+    /// The prover's signed delivery.
+    pub delivery: Bytes,
+    /// The digest of the task that its proof failed.
+    pub task: Digest,
+    /// One from each voter.
+    pub attestations: Vec<Bytes>,
 }
 
 /// One step in a rollup's story, as its readers follow it.
@@ -131,6 +151,8 @@ pub struct ProvedBatch {
     pub data: Blob,
     /// One proof for each job, in the order of [`coppice_proof::Depth::positions`].
     pub proofs: Vec<AcceptedProof>,
+    /// Each proof's seal, in the same order. It is empty where the votes carried none.
+    pub seals: Vec<Bytes>,
 }
 
 /// The proof that won a job.

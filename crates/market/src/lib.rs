@@ -9,13 +9,12 @@
 //!
 //! ```text
 //!            ┌─ lapses ─▶ prover paused, nothing lost
-//!  wanted ─▶ offer ── claim ─▶ lease ─┬─ first valid proof ──────▶ won: the one reward
-//!    ▲                                ├─ another wins before due ▶ cancelled, without blame
-//!    │                                ├─ valid, but overdue ─────▶ discharged
-//!    ├──── overdue or silent ◀────────┼─ cannot be checked ──────▶ excused: unpaid
-//!    ├──── cannot be proved ◀─────────┼──────────────────────────▶ given back
-//!    ├──── bad proof ◀────────────────┼──────────────────────────▶ forged: slashed
-//!    └──── expiry ◀───────────────────┴──────────────────────────▶ expired: bond slashed
+//!  wanted ─▶ offer ── claim ─▶ held ─┬─ a majority has the proof ─▶ delivered ─┬─▶ won: the one reward
+//!    ▲                               │                                         ├─▶ discharged: another won
+//!    │                               ├─ another wins before due ─▶ cancelled   ├─▶ forged: slashed
+//!    ├──── overdue or silent ◀───────┤                                         └─▶ stuck ─▶ excused: unpaid
+//!    ├──── cannot be proved ◀────────┼─▶ given back
+//!    └──── expiry ◀──────────────────┴─▶ expired: bond slashed, unless a proof comes within the margin
 //! ```
 //!
 //! A leaf is wanted once its batch is admitted, and a merge once both children are proved. When
@@ -24,12 +23,12 @@
 //!
 //! # Where things are
 //!
-//! - In: a `command`, which for a batch or a proof carries a majority's `verdict`. `commands/` has a
+//! - In: a `command`, which for a batch or a proof is one coordinator's `verdict`. `commands/` has a
 //!   file for each: first what refuses it, then what it does.
 //! - Out: a `receipt` or a `refusal` for the sender, and an `event` for everybody. What is over goes
 //!   to history as `settled`, and `read` gives a `view` of what is not, and `quote` of what could be.
-//! - Steps that several commands share: `lease/` takes a lease from its offer to its end, and
-//!   `finality` a batch. `lease/offer.rs` checks each offer that the scheduler proposes.
+//! - `steps/` has what several commands share: making an offer, settling a lease, finalizing a batch.
+//!   `steps/offer.rs` checks each offer that the scheduler proposes.
 //!
 //! The state is in parts. No part knows the `Market`: each takes what else it needs as arguments.
 //!
@@ -38,10 +37,12 @@
 //! | `ledger/` | the money |
 //! | `account` | nonces, hot keys and unbonding delays |
 //! | `rollup/` | rollups, each open `batch` with its leases, and the deadlines and alarms of those |
+//! | `lease/` | one lease's state machine: its terms, its votes and its timeouts |
 //! | `provers/` | who may be offered a job, and the slots and bonds that each has in use |
 //! | `coppice_scheduler` | which job to offer next, and to which machine |
 //! | `panel/` | whether a job that provers give back can be proved at all |
-//! | `backpressure/` | how many offers, slashes and batches the coordinators can keep up with |
+//! | `backpressure/` | how many offers and batches the coordinators can keep up with |
+//! | `votes/` | the votes that are short of a majority, kept in each lease and rollup |
 //! | `clock/` | the time |
 //! | `membership/` | the coordinators, with the two commands that change them |
 
@@ -54,7 +55,6 @@ mod command;
 mod commands;
 mod consistency;
 mod event;
-mod finality;
 mod genesis;
 mod lease;
 mod ledger;
@@ -69,14 +69,19 @@ mod refusal;
 mod rollup;
 mod rules;
 mod settled;
+mod steps;
 mod verdict;
 mod view;
+mod votes;
 
 pub use amount::Amount;
-pub use backpressure::{Space, Workload};
+pub use backpressure::{Reserved, Space, Workload};
 pub use clock::{MAX_CLOCK_SKEW, MonotonicClock};
 pub use command::*;
-pub use coppice_proof::{InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};
+pub use coppice_proof::{
+    Blob, Declaration, InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, SHORT_BLOB_BYTES, Span,
+    Timestamp,
+};
 pub use coppice_scheduler::{Params, Policy};
 pub use event::*;
 pub use genesis::{Genesis, GenesisError};
@@ -96,3 +101,4 @@ pub use rules::{BatchFees, Rules};
 pub use settled::*;
 pub use verdict::*;
 pub use view::*;
+pub use votes::{DeliveryProgress, Holders, MAX_PROOFS_PER_LEASE};

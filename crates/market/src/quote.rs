@@ -1,6 +1,6 @@
 //! What a rollup's next batch would cost, and when it should be final. It reserves nothing.
 
-use coppice_proof::{BatchId, Depth, Manifest, Position, RollupName, StandInSettings, Work};
+use coppice_proof::{BatchId, Depth, Manifest, Position, RollupName, Work};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::timed_work;
@@ -8,14 +8,16 @@ use crate::commands::{profile_of_batch, seal_time};
 use crate::rollup::Rollup;
 use crate::{Amount, BatchFees, Market, Refusal, Space, Span, Timestamp};
 
-/// A batch that has not been sent. What is left out is as usual for its rollup: as registered for
-/// the stand-in, and as in the latest final batch for a backend.
+/// A batch that has not been sent. What is left out is as usual for its rollup: as its proof
+/// system declared, or else as in its latest final batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QuoteQuery {
     /// Its rollup.
     pub rollup: RollupName,
     /// The size of its encoded transactions.
     pub data_bytes: u64,
+    /// The size of all its witnesses.
+    pub witness_bytes: u64,
     /// When its window started, if not now.
     pub sealed_at: Option<Timestamp>,
     /// Its tree, if that is smaller than the rollup's.
@@ -32,14 +34,25 @@ impl QuoteQuery {
     /// A batch of the rollup's usual work, sealed now.
     pub fn new(rollup: RollupName, data_bytes: u64) -> QuoteQuery {
         let (sealed_at, depth, leaves, leaf_work, merge_work) = Default::default();
-        QuoteQuery { rollup, data_bytes, sealed_at, depth, leaves, leaf_work, merge_work }
+        let witness_bytes = 0;
+        QuoteQuery {
+            rollup,
+            data_bytes,
+            witness_bytes,
+            sealed_at,
+            depth,
+            leaves,
+            leaf_work,
+            merge_work,
+        }
     }
 
-    /// The same with the tree and the work of a `manifest`.
+    /// The same with the tree, the work and the witnesses of a `manifest`.
     #[must_use]
     pub fn with_work(self, depth: Depth, manifest: &Manifest) -> QuoteQuery {
         let leaves = (0..depth.leaves()).map(|it| manifest.work(Position::leaf(it))).collect();
-        QuoteQuery { depth: Some(depth), leaves, merge_work: Some(manifest.merge_work), ..self }
+        let (merge_work, witness_bytes) = (Some(manifest.merge_work), manifest.witness_bytes());
+        QuoteQuery { depth: Some(depth), leaves, merge_work, witness_bytes, ..self }
     }
 }
 
@@ -122,7 +135,9 @@ impl Market {
         let profile = profile_of_batch(&rollup.registration.profile, query.depth)?;
         let work = work_of(query, rollup, profile.depth)?;
 
-        let BatchFees { fee, handling_fee } = rules.fees(&profile, work, query.data_bytes);
+        let bytes = query.data_bytes.saturating_add(query.witness_bytes);
+        let BatchFees { fee, handling_fee } =
+            rules.fees(&rollup.declaration, profile.depth, work, bytes);
         let rewards = profile.depth.positions().map(|job| rules.reward(work(job)).0);
         let least_cost = Amount(rewards.fold(0, u64::saturating_add));
         let RecentBatches { escrowed, earned, .. } = rollup.recent;
@@ -158,8 +173,7 @@ fn work_of(
     rollup: &Rollup,
     depth: Depth,
 ) -> Result<impl Fn(Position) -> Work + Copy, Refusal> {
-    let settings = StandInSettings::of(&rollup.registration.profile).ok();
-    let usual = settings.map(|it| (it.leaf_work, it.merge_work)).or(rollup.recent.work);
+    let usual = rollup.declaration.usual_work.map(|it| (it.leaf, it.merge)).or(rollup.recent.work);
     let leaves = query.leaves.as_slice();
     if !leaves.is_empty() {
         let count = depth.leaves().into();

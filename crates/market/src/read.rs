@@ -2,18 +2,24 @@
 
 use coppice_proof::{Address, BatchId, JobId, MachineName, RollupName, Sequence};
 
-use crate::lease::Phase;
+use crate::provers::{Prover, Reporter};
 use crate::rollup::Rollup;
 use crate::{
-    AccountView, Assignment, AtRiskPage, Attempts, BatchView, Blob, Consent, CoordinatorView,
-    FarmSize, Headroom, Inputs, LeaseId, LeaseTime, Market, Membership, Pot, Preview, ProverView,
-    Refusal, RollupView, Rules, Signed, Space, Span, Supply, Timestamp,
+    AccountView, Assignment, AtRiskPage, Attempts, BatchFinding, BatchView, Blob, Consent,
+    CoordinatorView, Declaration, FarmSize, Headroom, Holders, Inputs, LeaseId, LeaseTime, Market,
+    Membership, Pot, Preview, ProverPage, ProverReport, ProverView, Refusal, Reserved, RollupView,
+    Rules, Signed, Space, Span, Submission, Supply, Timestamp,
 };
 
 impl Market {
     /// The network's constants.
     pub fn rules(&self) -> &Rules {
         &self.rules
+    }
+
+    /// What a rollup's proof system declared when it registered.
+    pub fn declaration(&self, rollup: RollupName) -> Option<Declaration> {
+        Some(self.rollups.find(rollup).ok()?.declaration)
     }
 
     /// The time by a majority's wall clocks. It can step back.
@@ -41,6 +47,11 @@ impl Market {
         self.clock.silence(address)
     }
 
+    /// Whether the coordinator has had a reading applied in the last five seconds of lease time.
+    pub fn is_present(&self, member: Address) -> bool {
+        self.backpressure.is_present(member, self.lease_time())
+    }
+
     pub(crate) fn check_enrolled(&self, address: Address) -> Result<CoordinatorView, Refusal> {
         self.coordinator(address).ok_or(Refusal::NotCoordinator(address))
     }
@@ -61,15 +72,34 @@ impl Market {
     }
 
     /// The bytes that the open batches have yet to store on each coordinator.
-    pub fn space_reserved(&self) -> u64 {
-        self.rollups.iter().map(|it| it.space_reserved(&self.rules)).fold(0, u64::saturating_add)
+    pub fn space_reserved(&self) -> Reserved {
+        self.one_members_part(Reserved::for_batches(self.rollups.batches()))
+    }
+
+    fn one_members_part(&self, whole: Reserved) -> Reserved {
+        let members = self.membership.present().addresses();
+        let present = members.iter().filter(|&&member| self.is_present(member)).count();
+        // While the members change, each of them holds every blob.
+        let copies =
+            if self.membership.stage().is_some() { present } else { members.len() / 2 + 1 };
+        whole.shared(copies as u64, present as u64)
+    }
+
+    /// The bytes to reserve for a new batch: its data, witnesses, proofs and history.
+    pub fn space_for_batch(&self, submission: &Submission, finding: &BatchFinding) -> Reserved {
+        let whole = |it| Reserved::for_batch(&it, &finding.manifest, submission.data);
+        self.one_members_part(
+            self.declaration(submission.batch.rollup).map(whole).unwrap_or_default(),
+        )
     }
 
     /// The bytes that the open batches of one operator have stored, or have yet to. An abandoned
     /// batch counts for as long as a held lease keeps its data on the disk.
-    pub fn space_taken_by(&self, operator: Address) -> u64 {
+    pub fn space_taken_by(&self, operator: Address) -> Reserved {
         let own = self.rollups.iter().filter(|rollup| rollup.operator == operator);
-        own.map(|rollup| rollup.space_taken(&self.rules)).fold(0, u64::saturating_add)
+        self.one_members_part(
+            own.map(|it| it.space_taken()).fold(Reserved::default(), Reserved::plus),
+        )
     }
 
     /// Whether `signer` may prove and submit batches for `account`.
@@ -99,6 +129,30 @@ impl Market {
         Some(self.provers.find(address)?.machine_view(name, &self.rollups))
     }
 
+    /// How an account is doing as a prover. Any address has a report.
+    pub fn prover_report(&self, address: Address) -> ProverReport {
+        let machines = self.provers.find(address).map_or(0..0, Prover::indexes);
+        self.reporter().report_on(address, machines, self.account(address), self.prover(address))
+    }
+
+    /// The same report, as if the account had only this machine.
+    pub fn machine_report(&self, address: Address, name: Option<MachineName>) -> ProverReport {
+        let index = self.provers.find(address).and_then(|prover| prover.index_of(name));
+        let (machines, view) = (index.map_or(0..0, |it| it..it + 1), self.machine(address, name));
+        self.reporter().report_on(address, machines, self.account(address), view)
+    }
+
+    /// The first `limit` provers whose address is `from` or higher.
+    pub fn provers(&self, from: Address, limit: usize) -> ProverPage {
+        self.reporter().page(from, limit)
+    }
+
+    fn reporter(&self) -> Reporter<'_> {
+        let Market { rules, systems, ledger, rollups, provers, scheduler, backpressure, .. } = self;
+        let now = self.lease_time();
+        Reporter { rules, systems, ledger, rollups, provers, scheduler, backpressure, now }
+    }
+
     /// Whether the prover has a machine of this name.
     pub fn has_machine(&self, address: Address, name: Option<MachineName>) -> bool {
         self.provers.find(address).is_some_and(|prover| prover.index_of(name).is_some())
@@ -121,11 +175,6 @@ impl Market {
     pub fn assignment(&self, id: LeaseId) -> Option<Assignment> {
         let (batch, lease) = self.rollups.find_lease(id).ok()?;
         lease.phase.takes_a_slot().then(|| lease.assignment(id, batch))
-    }
-
-    /// Whether a lease has expired, and has neither been slashed nor saved yet.
-    pub fn awaits_slash(&self, id: LeaseId) -> bool {
-        self.rollups.find_lease(id).is_ok_and(|(_, lease)| matches!(lease.phase, Phase::Expired(_)))
     }
 
     /// One rollup.
@@ -175,16 +224,67 @@ impl Market {
         self.rollups.find_batch(job.batch)?.inputs(job.position)
     }
 
+    /// Whether a job of an open batch is proved, and some of its inputs are no longer kept.
+    pub fn has_pruned_inputs(&self, job: JobId) -> bool {
+        self.rollups.find_batch(job.batch).is_some_and(|it| it.has_pruned_inputs(job.position))
+    }
+
     /// About how many bytes the prover of an open job has to fetch and to deliver.
     pub fn bytes_to_move(&self, job: JobId) -> Option<u64> {
         let batch = self.rollups.find_batch(job.batch)?;
         batch.is_ready(job.position).then(|| batch.bytes_to_move(job.position))
     }
 
-    /// Every blob that open work depends on.
+    /// Every blob that open work depends on, whoever holds it.
     pub fn open_blobs(&self) -> impl Iterator<Item = (BatchId, Blob)> {
-        let batches = self.rollups.batches();
-        batches.flat_map(|batch| batch.needed_blobs().map(|blob| (batch.id(), blob)))
+        let held =
+            self.rollups.batches().flat_map(|it| it.held_blobs().map(|held| (it.id(), held.1)));
+        self.open_data().chain(held)
+    }
+
+    /// The open blobs that every coordinator keeps: batches' data, short proofs and roots.
+    pub fn open_data(&self) -> impl Iterator<Item = (BatchId, Blob)> {
+        self.rollups.batches().flat_map(|batch| {
+            let root = batch.proof(batch.depth().root()).map(|proof| proof.blob);
+            let is_for_all = move |blob: &Blob| {
+                blob.is_short() || *blob == batch.record.data || Some(*blob) == root
+            };
+            batch.needed_blobs().filter(is_for_all).map(|blob| (batch.id(), blob))
+        })
+    }
+
+    /// The other blobs that `member` must keep now, each with all its holders: the proofs and
+    /// witnesses on which its votes count and are short of a majority, and the long ones that it holds.
+    pub fn blobs_held_by(&self, member: Address) -> impl Iterator<Item = (JobId, Blob, Holders)> {
+        let holds = self.membership.holder_test(member);
+        let accepted = self.rollups.batches().flat_map(|batch| {
+            batch.held_blobs().map(|(job, blob, holders)| (batch.id().job(job), blob, holders))
+        });
+        let leases = self.rollups.batches().flat_map(|batch| {
+            batch.leases().map(|(job, lease)| (batch.id().job(job), &lease.votes))
+        });
+        let undecided = leases.flat_map(move |(job, votes)| {
+            let own = votes.live(&self.clock, |it| it.verdict.task().is_some());
+            own.filter(move |(voter, _)| *voter == member).map(move |(_, vote)| {
+                let agrees = |other| votes.has(other, &self.clock, |it| it.matches(vote));
+                (job, vote.proof, self.membership.holders_among(agrees))
+            })
+        });
+        let witnesses = self.rollups.batches().flat_map(move |batch| {
+            batch.awaited_witnesses().filter_map(move |(leaf, blob, votes)| {
+                let has_voted = |voter| votes.has(voter, &self.clock, |()| true);
+                let holders =
+                    has_voted(member).then(|| self.membership.holders_among(has_voted))?;
+                Some((batch.id().job(leaf), blob, holders))
+            })
+        });
+        accepted.filter(move |&(_, _, holders)| holds(holders)).chain(undecided).chain(witnesses)
+    }
+
+    /// The coordinators that keep a blob.
+    pub fn holders(&self, holders: Holders) -> Vec<Address> {
+        let members = self.membership.enrolled().map(|member| member.address);
+        members.filter(|&member| self.membership.holder_test(member)(holders)).collect()
     }
 
     /// The fleet against the load.

@@ -1,6 +1,6 @@
 //! Why a command was refused. A refusal changes nothing and is not remembered.
 
-use coppice_proof::{Address, BatchId, RollupName, Sequence, SystemName};
+use coppice_proof::{Address, BatchId, JobId, RollupName, Sequence, SystemName};
 use strum::{EnumDiscriminants, EnumIter, EnumString, IntoStaticStr};
 
 use crate::{Amount, LeaseId, LeaseOutcome, Span};
@@ -70,6 +70,12 @@ pub enum Refusal {
         "only a backend knows the work of {0}'s first batch; give it, or the backend's program"
     )]
     UnknownWork(RollupName),
+    #[error("no open batch names this witness for {0}; submit the batch first, and check the leaf")]
+    UnknownWitness(JobId),
+    #[error("{0}'s settings name another guest program, or none; upload the one that they name")]
+    UnknownProgram(RollupName),
+    #[error("{0} has no guest program yet; upload the one that its settings name")]
+    ProgramMissing(RollupName),
     #[error("the batch is empty; submit at least one transaction")]
     EmptyBatch,
     #[error("{size} bytes is over the limit of {limit}; send something smaller")]
@@ -92,8 +98,6 @@ pub enum Refusal {
     NotClaimed(LeaseId),
     #[error("{lease} has ended ({outcome}); drop the job")]
     LeaseEnded { lease: LeaseId, outcome: LeaseOutcome },
-    #[error("the proof for {0} arrived after its expiry; drop the job")]
-    LeaseExpired(LeaseId),
     #[error("a different proof was already delivered for {0}; drop the job")]
     DeliveryConflict(LeaseId),
     #[error("{0} was given back by its prover; drop the job")]
@@ -103,6 +107,8 @@ pub enum Refusal {
     TooFewVerdicts { live: usize, needed: usize },
     #[error("the verdicts are about something other than this request; send the request again")]
     VerdictMismatch,
+    #[error("the vote is not from its coordinator's latest boot; send the request again")]
+    StaleBoot,
     #[error("{0} is not a coordinator; check the key against the list of members")]
     NotCoordinator(Address),
     #[error("the coordinator's next reading is number {expected}; catch up and sign that one")]

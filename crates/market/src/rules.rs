@@ -1,6 +1,6 @@
 //! The constants of one network, and the prices and times that follow from them.
 
-use coppice_proof::{Manifest, Position, Profile, Work};
+use coppice_proof::{Declaration, Depth, Manifest, Position, Work};
 use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Params, Policy, Span};
@@ -19,9 +19,9 @@ pub struct Rules {
     pub registration_fee: Amount,
     /// What a transfer burns, as does any other order that is not free.
     pub order_fee: Amount,
-    /// What a batch burns for each MiB of its data and proofs.
+    /// What a batch burns for each MiB of its data, witnesses and proofs.
     pub storage_price: Amount,
-    /// What a batch burns for each million hashes that its rollup adds to the checks of its proofs.
+    /// What a batch burns for each second that one check of all its proofs is declared to take.
     pub check_price: Amount,
     /// The largest batch, in bytes.
     pub max_batch_bytes: u64,
@@ -44,7 +44,7 @@ pub struct Rules {
     pub offer_lifetime: Span,
     /// What every lease is allowed for the network, on top of its time for proving.
     pub lease_allowance: Span,
-    /// How soon after expiry a slash may settle. It waits longer while proofs wait to be checked.
+    /// How soon after expiry a slash may settle. A proof that is received until then still counts.
     pub slash_delay: Span,
     /// The longest that a verdict may vouch for stored bytes.
     pub verdict_lifetime: Span,
@@ -63,7 +63,7 @@ impl Default for Rules {
             registration_fee: Amount(100_000),
             order_fee: Amount(1_000),
             storage_price: Amount(10_000),
-            check_price: Amount(10_000),
+            check_price: Amount(160_000),
             max_batch_bytes: 64 << 20,
             max_proof_bytes: 4 << 20,
             max_backlog_limit: 10_000,
@@ -97,6 +97,19 @@ const PREMIUM_DIVISOR: u64 = 2;
 const LEAST_BILLED: Work = Work(200);
 /// The fewest bytes that a job is billed as. However short its proof, it leaves records in history.
 const LEAST_BILLED_BYTES: u64 = 1 << 10;
+/// A program's byte costs this many of a batch's, since every coordinator keeps it for good.
+const PROGRAM_PRICE_FACTOR: u64 = 10;
+/// How much longer than declared a proof may come, and still be judged.
+const SURPLUS_BYTES: u64 = 16 << 10;
+
+/// These two times count from a lease's expiry, in multiples of `slash_delay`.
+const MARGIN_WITH_RECEIPT: u64 = 3;
+const LONGEST_WAIT: u64 = 60;
+/// However short `slash_delay` is, the coordinators have so many steps of the lease clock to pass it.
+const LEAST_WAIT_STEPS: u64 = 30;
+/// In multiples of `slash_delay`.
+const TIME_TO_LOSE_INPUTS: u64 = 6;
+const _: () = assert!(1 < MARGIN_WITH_RECEIPT && MARGIN_WITH_RECEIPT < LONGEST_WAIT);
 
 impl Rules {
     /// The same rules with every duration divided by `factor`.
@@ -121,19 +134,33 @@ impl Rules {
         }
     }
 
-    /// How long after expiry a slash settles, whatever the coordinators still have in hand.
-    pub fn longest_slash_delay(&self) -> Span {
-        self.slash_delay.scaled(60, 1)
+    /// How long after expiry a proof still counts. If a coordinator `has_receipt`, the others get
+    /// time to copy that proof.
+    pub fn slash_margin(&self, has_receipt: bool) -> Span {
+        self.slash_delay.scaled(if has_receipt { MARGIN_WITH_RECEIPT } else { 1 }, 1)
     }
 
-    /// How much of the coordinators' time for checks may be offered at once.
-    pub fn check_burst(&self) -> Span {
+    /// How long after expiry a lease is excused, if it can be neither slashed nor checked.
+    pub fn longest_wait(&self) -> Span {
+        self.slash_delay
+            .scaled(LONGEST_WAIT, 1)
+            .max(self.lease_clock_step.scaled(LEAST_WAIT_STEPS, 1))
+    }
+
+    /// For how long no verdict may come, or a later proof's come first, before a proof counts as lost.
+    pub(crate) fn check_timeout(&self) -> Span {
+        self.slash_delay.max(self.lease_clock_step)
+    }
+
+    /// How long a job's inputs are missing before its batch is failing: twice the time that repair
+    /// is allowed, by default.
+    pub fn time_to_lose_inputs(&self) -> Span {
+        self.check_timeout().scaled(TIME_TO_LOSE_INPUTS, 1)
+    }
+
+    /// The offers of so much time may go out at once.
+    pub(crate) fn offer_burst(&self) -> Span {
         self.slash_delay.scaled(1, 5)
-    }
-
-    /// How long a check may wait for its turn before its coordinator asks for no more work.
-    pub fn check_backlog_limit(&self) -> Span {
-        self.check_burst().scaled(6, 1)
     }
 
     /// The least time from a claim to expiry, whatever the scheduler asks for. Where expiry is the
@@ -157,26 +184,44 @@ impl Rules {
         self.reward(work).scaled(1, PREMIUM_DIVISOR)
     }
 
-    /// What a batch of `data_bytes` costs, given its own `profile` and the `work` of each job.
+    /// What a batch of `depth` costs, given the `work` of each job. Its `data_bytes` are those of
+    /// its transactions and its witnesses.
     pub fn fees(
         &self,
-        profile: &Profile,
+        declaration: &Declaration,
+        depth: Depth,
         work: impl Fn(Position) -> Work,
         data_bytes: u64,
     ) -> BatchFees {
         let most = |work| self.reward(work).0.saturating_add(self.premium(work).0);
-        let escrow = profile.depth.positions().map(work).map(most).fold(0, u64::saturating_add);
-        BatchFees { fee: Amount(escrow), handling_fee: self.handling_fee(profile, data_bytes) }
+        let escrow = depth.positions().map(work).map(most).fold(0, u64::saturating_add);
+        BatchFees {
+            fee: Amount(escrow),
+            handling_fee: self.handling_fee(declaration, depth, data_bytes),
+        }
     }
 
     /// What a batch of `data_bytes` burns, for what it costs the coordinators to store and check.
     /// Nobody earns it, so an operator that proves its own batches does not get it back.
-    pub fn handling_fee(&self, profile: &Profile, data_bytes: u64) -> Amount {
-        let (jobs, padding) = (profile.depth.jobs() as u64, profile.padding());
-        let proof_bytes = jobs * LEAST_BILLED_BYTES.max(padding.proof_bytes.into());
+    pub fn handling_fee(&self, declaration: &Declaration, depth: Depth, data_bytes: u64) -> Amount {
+        let jobs = depth.jobs() as u64;
+        let proof_bytes = jobs.saturating_mul(LEAST_BILLED_BYTES.max(declaration.proof_bytes));
         let storage = self.storage_price.scaled(data_bytes.saturating_add(proof_bytes), 1 << 20);
-        let checks = self.check_price.scaled(padding.check_hashes.saturating_mul(jobs), 1_000_000);
+        let check_micros = declaration.check_micros.saturating_mul(jobs);
+        let checks = self.check_price.scaled(check_micros, 1_000_000);
         Amount(storage.0.saturating_add(checks.0))
+    }
+
+    /// What registering burns for the rollup's guest program, if it has one.
+    pub fn program_fee(&self, declaration: &Declaration) -> Amount {
+        let bytes = declaration.program.map_or(0, |program| program.size);
+        self.storage_price.scaled(bytes.saturating_mul(PROGRAM_PRICE_FACTOR), 1 << 20)
+    }
+
+    /// The longest proof that is judged. A forgery is kept for good as evidence, and may cost no
+    /// more than its bond, so it must not be far longer than what its rollup paid for.
+    pub fn max_delivery_bytes(&self, declaration: &Declaration) -> u64 {
+        declaration.max_proof_bytes.saturating_add(SURPLUS_BYTES).min(self.max_proof_bytes)
     }
 
     /// The stake below which a prover gets no offers. It is less than the minimum, so that one

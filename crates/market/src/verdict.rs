@@ -1,39 +1,24 @@
 //! What coordinators say of the bytes that travel beside the log: a batch's data, or a proof.
 //!
-//! A [`Preview`] says what the bytes must be vetted against. Vetting gives a finding, and each
-//! coordinator that reaches it signs a [`Verdict`]. A majority of those make the request [`Vetted`].
+//! A [`Preview`] says what the bytes must be checked against. Each coordinator that has checked and
+//! synced them says what it found in a [`Vote`].
 
-use coppice_proof::{Address, Digest, Manifest, Profile, ProofId, State};
+use bytes::Bytes;
+use coppice_proof::{Address, Digest, JobId, Manifest, Profile, ProofId, RollupName, State};
 use serde::{Deserialize, Serialize};
 
-use crate::{LeaseTime, Receipt, Signed};
-
-/// Names bytes that are stored beside the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Blob {
-    /// The digest of the bytes.
-    pub digest: Digest,
-    /// How many there are.
-    pub size: u64,
-}
-
-impl Blob {
-    /// The name of `bytes`.
-    pub fn of(bytes: &[u8]) -> Blob {
-        Blob { digest: Digest::of(bytes), size: bytes.len() as u64 }
-    }
-}
+use crate::{Blob, Delivery, LeaseId, LeaseTime, Receipt, Signed, Submission};
 
 /// What a coordinator learns before it spends disk or CPU on a request's bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Preview<T> {
-    /// The request would be accepted as things stand. Vet its bytes against this.
-    Vet(T),
+    /// The request would be accepted as things stand. Check its bytes against this.
+    Check(T),
     /// The request has been applied already, with this result.
     Answered(Receipt),
 }
 
-/// What a batch's bytes are vetted against, to give a [`BatchFinding`].
+/// What a batch's bytes are checked against, to give a [`BatchFinding`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BatchTask {
     /// The rollup's profile, with the batch's depth.
@@ -48,18 +33,91 @@ impl BatchTask {
         finding.profile == self.profile
             && finding.manifest.start == self.start
             && finding.manifest.fits(self.profile.depth)
+            && finding.manifest.has_valid_witness_sizes()
     }
 }
 
-/// A request, with what coordinators found in its bytes.
+/// One coordinator's word on some bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Vetted<T, Finding> {
-    /// The request.
-    pub signed: Signed<T>,
-    /// What was found.
-    pub finding: Finding,
-    /// The verdicts whose signatures cover exactly this request and this finding.
-    pub verdicts: Vec<Verdict>,
+pub struct Vote {
+    /// Who signed.
+    pub coordinator: Address,
+    /// The vote dies with this boot, since the disk may not have come back. A receipt does not.
+    pub boot: BootId,
+    /// What it says.
+    pub subject: Subject,
+}
+
+/// What a [`Vote`] says. Each but the first two also says that the bytes are synced, and a vote on a
+/// proof implies a receipt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// A receipt: all the bytes of a proof have come, and match the digest that its prover signed.
+    Received {
+        /// The lease under which it came.
+        lease: LeaseId,
+        /// Its bytes.
+        proof: Blob,
+    },
+    /// A proof fails its check, and the voter has no space to keep it as evidence. That takes back
+    /// its receipt, and decides nothing.
+    Discarded {
+        /// The lease under which it came.
+        lease: LeaseId,
+        /// Its bytes.
+        proof: Blob,
+    },
+    /// A proof is valid. The voter has checked its delivery's signer and terms, so replicas have
+    /// no signature to recover.
+    Valid {
+        /// The lease under which it came.
+        lease: LeaseId,
+        /// Its bytes.
+        proof: Blob,
+        /// The digest of the [`coppice_proof::Task`] against which it was checked.
+        task: Digest,
+        /// What its parent will be bound to.
+        id: ProofId,
+        /// Its part of the final proof. Empty if the proof is short, or its system is recursive.
+        seal: Bytes,
+    },
+    /// A proof fails its check.
+    Forged {
+        /// The prover's signed delivery, which becomes the evidence.
+        delivery: Box<Signed<Delivery>>,
+        /// The digest of the task against which it was checked.
+        task: Digest,
+        /// The voter's signature on just this, for outsiders. The market keeps it unread.
+        attestation: Bytes,
+    },
+    /// A batch is well formed.
+    Batch {
+        /// The operator's request.
+        submission: Box<Signed<Submission>>,
+        /// What there is to prove.
+        finding: Box<BatchFinding>,
+        /// After this, the voter may have deleted the bytes.
+        expires_at: LeaseTime,
+    },
+    /// A leaf's witness matches the digest in its batch, and is synced.
+    Witness {
+        /// The leaf.
+        job: JobId,
+        /// Its witness.
+        witness: Blob,
+    },
+    /// The voter was asked for a job's inputs, and neither its workers nor any peer had them.
+    InputsMissing {
+        /// The job.
+        job: JobId,
+    },
+    /// A rollup's guest program matches the digest in its declaration, and is synced.
+    Program {
+        /// The rollup.
+        rollup: RollupName,
+        /// After this, the voter may have deleted the bytes.
+        expires_at: LeaseTime,
+    },
 }
 
 /// A batch is well formed, and this is what there is to prove.
@@ -69,28 +127,6 @@ pub struct BatchFinding {
     pub profile: Profile,
     /// Its leaves and their work.
     pub manifest: Manifest,
-}
-
-/// The result of checking a proof.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProofFinding {
-    /// The digest of the [`coppice_proof::Task`] against which it was checked.
-    pub task: Digest,
-    /// The proof's id if it is valid, and nothing if it is bad.
-    pub valid: Option<ProofId>,
-}
-
-/// One coordinator's word that it reached a finding and has the bytes on disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Verdict {
-    /// Who signed.
-    pub coordinator: Address,
-    /// The verdict dies with this boot, since the disk may not have come back.
-    pub boot: BootId,
-    /// After this, the coordinator may have deleted the bytes.
-    pub expires_at: LeaseTime,
-    /// The coordinator's lease clock when it first had the bytes.
-    pub received_at: LeaseTime,
 }
 
 /// Drawn at random each time a coordinator starts.

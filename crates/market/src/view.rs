@@ -6,8 +6,8 @@ use coppice_proof::{Address, BatchId, Epoch, ProofId, Sequence, State, SystemNam
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Assignment, BatchRecord, Blob, BootId, LeaseId, MonotonicTime, Registration, Timestamp,
-    Workload,
+    Amount, Assignment, BatchRecord, Blob, BootId, Declaration, Holders, LeaseId, MonotonicTime,
+    Registration, Timestamp, Workload,
 };
 
 /// An account's money. An account that was never used has none.
@@ -51,7 +51,7 @@ pub struct ProverView {
 }
 
 /// The size of a prover, by which gateways scale their limits for one account.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FarmSize {
     /// How many of its machines could each have been a prover, had the stake been divided.
     pub staked_machines: usize,
@@ -117,6 +117,10 @@ pub struct RollupView {
     pub next_cursor: u64,
     /// How many times its operator has abandoned batches. Its next batch must name this.
     pub epoch: Epoch,
+    /// What its proof system declared when it registered.
+    pub declaration: Declaration,
+    /// Whether it takes no batch yet, because its guest program has not been uploaded.
+    pub awaits_program: bool,
 }
 
 impl RollupView {
@@ -154,6 +158,8 @@ pub struct LevelProgress {
     pub leased: u16,
     /// Those with an accepted proof.
     pub proved: u16,
+    /// Leaves that cannot be offered until their operator has uploaded their witnesses.
+    pub awaiting_witness: u16,
 }
 
 /// The fleet against the load. Deadlines are promised up to three quarters of honest capacity.
@@ -199,7 +205,7 @@ pub struct CoordinatorView {
     pub skew_ms: i64,
     /// Its monotonic clock then.
     pub monotonic: MonotonicTime,
-    /// How its vetting stood then.
+    /// How its verification stood then.
     pub workload: Workload,
 }
 
@@ -212,6 +218,8 @@ pub enum Inputs {
         data: Blob,
         /// The leaf's bytes within it.
         range: Range<usize>,
+        /// Its witness, if it has one, and who keeps that.
+        witness: Option<(Blob, Holders)>,
     },
     /// A merge joins two accepted proofs, the left one first.
     Merge(Box<[Child; 2]>),
@@ -226,4 +234,6 @@ pub struct Child {
     pub id: ProofId,
     /// Its bytes.
     pub blob: Blob,
+    /// Who keeps them.
+    pub holders: Holders,
 }

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Depth, Digest, Mismatch, Position, State, Statement, Work};
+use crate::{
+    BatchId, Blob, Depth, Digest, MAX_WITNESS_BYTES, Mismatch, Position, State, Statement, Work,
+};
 
 /// A batch as its proof system describes it on admission.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +35,9 @@ pub struct Leaf {
     pub input_end: u32,
     /// What it takes to prove. Ask [`Manifest::work`].
     pub work: Work,
+    /// What its prover needs besides its transactions, such as the accounts behind a state root.
+    /// The operator uploads it once the batch is admitted.
+    pub witness: Option<Blob>,
 }
 
 impl Manifest {
@@ -89,6 +94,26 @@ impl Manifest {
         }
     }
 
+    /// The witness of the job at `position`, if that is one of its leaves and has one.
+    pub fn witness(&self, position: Position) -> Option<Blob> {
+        self.leaves.get(usize::from(position.index)).filter(|_| position.is_leaf())?.witness
+    }
+
+    /// Each leaf that has a witness, with that witness.
+    pub fn witnesses(&self) -> impl Iterator<Item = (Position, Blob)> {
+        (0..).zip(&self.leaves).filter_map(|(index, it)| Some((Position::leaf(index), it.witness?)))
+    }
+
+    /// The size of all its witnesses.
+    pub fn witness_bytes(&self) -> u64 {
+        self.witnesses().map(|(_, witness)| witness.size).fold(0, u64::saturating_add)
+    }
+
+    /// Whether each witness has from 1 to [`MAX_WITNESS_BYTES`] bytes.
+    pub fn has_valid_witness_sizes(&self) -> bool {
+        self.witnesses().all(|(_, witness)| (1..=MAX_WITNESS_BYTES).contains(&witness.size))
+    }
+
     fn commitment(&self, merge: Position) -> Option<Digest> {
         let depth = Depth::new(self.leaves.len().checked_ilog2()?.try_into().ok()?)?;
         self.merges.get(depth.slot(merge)?.checked_sub(self.leaves.len())?).copied()
@@ -106,7 +131,13 @@ mod tests {
     #[test]
     fn a_merge_takes_the_systems_own_commitment_if_there_is_one() {
         let (batch, start) = ("kestrel/0".parse().unwrap(), State(Digest::ZERO));
-        let leaf = Leaf { transactions: Digest::ZERO, after: start, input_end: 0, work: Work(1) };
+        let leaf = Leaf {
+            transactions: Digest::ZERO,
+            after: start,
+            input_end: 0,
+            work: Work(1),
+            witness: None,
+        };
         let mut manifest = Manifest {
             start,
             leaves: vec![leaf; 4],

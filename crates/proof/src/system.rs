@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Digest, Manifest, Position, Profile, ProofId, State, SystemName, Task, Transactions,
+    BatchId, Declaration, Digest, GuestProgram, Manifest, Position, Profile, ProofId, State,
+    SystemName, Task, Transactions,
 };
 
 /// A way to prove statements and to check the proofs.
@@ -20,8 +21,8 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     /// Commits to what passes a check: a hash of the verifying keys. The genesis file pins it.
     fn identity(&self) -> Digest;
 
-    /// Whether a rollup may register `profile`.
-    fn validate(&self, profile: &Profile) -> Result<(), CheckError>;
+    /// Whether a rollup may register `profile`, and if so, what its proofs cost.
+    fn validate(&self, profile: &Profile) -> Result<Declaration, CheckError>;
 
     /// Runs `transactions` from `start`, and says what each leaf has to prove and what that costs.
     /// It rejects a batch that cannot be proved.
@@ -32,12 +33,15 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError>;
 
-    /// Proves a leaf from its [range](Manifest::input_range) of the batch. An `input` that is not
-    /// the statement's is rejected.
+    /// Proves a leaf from its [range](Manifest::input_range) of the batch, its `witness`, which
+    /// is empty if it has none, and the `program`, if the [`Declaration`] names one. Any of the
+    /// three that does not fit the task is rejected.
     fn prove_leaf(
         &self,
         task: &Task,
         input: &[u8],
+        witness: &[u8],
+        program: Option<&GuestProgram>,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError>;
 
@@ -46,6 +50,7 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         &self,
         task: &Task,
         children: &[Proof; 2],
+        program: Option<&GuestProgram>,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError>;
 

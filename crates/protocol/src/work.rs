@@ -4,7 +4,7 @@ use bytes::Bytes;
 use coppice_market::{Assignment, LeaseId, LeaseRecord, LeaseTime, ProverView, Receipt, Span};
 use coppice_proof::{JobId, MachineName, Proof};
 
-use crate::{ApiError, ProofUpload, SignedRequest};
+use crate::{ApiError, Directory, Locations, ProofUpload, SignedRequest};
 
 /// The longest proof that an errand may carry. A longer one would hold up the heartbeats behind it.
 pub const MAX_ERRAND_PROOF_BYTES: usize = 8 << 10;
@@ -89,6 +89,10 @@ pub struct WorkUpdate {
     pub replies: Vec<Reply>,
     /// For those offers among the notices whose inputs are small and at hand.
     pub enclosures: Vec<Enclosure>,
+    /// For those whose inputs are on workers.
+    pub locations: Vec<Locations>,
+    /// It comes with the stream's first offer, and with the first after each change.
+    pub directory: Option<Directory>,
 }
 
 /// News for one prover.
@@ -123,8 +127,13 @@ pub struct Welcome {
 /// What a job is proved from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum JobInputs {
-    /// A leaf's range of its batch's data.
-    Leaf(Bytes),
+    /// A leaf's inputs.
+    Leaf {
+        /// Its range of its batch's data.
+        transactions: Bytes,
+        /// Its witness, which is empty if it has none.
+        witness: Bytes,
+    },
     /// A merge's accepted children, the left one first.
     Merge(Box<[Proof; 2]>),
 }

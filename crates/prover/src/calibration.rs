@@ -8,8 +8,7 @@ use coppice_proof::{
     Transactions,
 };
 
-/// A machine that needs longer for the least of jobs is of no use.
-const PATIENCE: Duration = Duration::from_mins(5);
+use crate::timeouts::CALIBRATION_TIMEOUT;
 
 /// Proves a made-up leaf in all `slots` at once, and returns the slowest one's time over the
 /// reference prover's. Lower is faster.
@@ -30,7 +29,8 @@ pub fn calibrate(
         let task =
             Task { profile: profile.clone(), statement, children: None, prover: Address::ZERO };
         let began = Instant::now();
-        let proof = system.prove_leaf(&task, input, &|| began.elapsed() > PATIENCE)?;
+        let proof = system
+            .prove_leaf(&task, input, &[], None, &|| began.elapsed() > CALIBRATION_TIMEOUT)?;
         system.check(&task, &proof)?;
         Ok(began.elapsed())
     };

@@ -37,6 +37,7 @@ mod promises;
 mod prudence;
 mod retry;
 mod session;
+mod timeouts;
 mod upkeep;
 mod worker;
 

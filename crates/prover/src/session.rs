@@ -178,6 +178,9 @@ impl<'a> Session<'a> {
         if !self.upkeep.is_announced(prover.as_ref()) || slashed(tally) != slashed(self.tally) {
             self.upkeep.review();
         }
+        if slashed(tally) > slashed(self.tally) {
+            self.book.slashed(now);
+        }
         (self.tally, self.was_refused) = (tally, false);
         if let Some(prudence) = &mut self.prudence {
             prudence.welcomed(slashed(tally).unwrap_or_default());
@@ -278,7 +281,8 @@ impl<'a> Session<'a> {
         self.report(lease, step(&assignment));
         self.promises.make(&assignment);
         let inputs = self.work.take_inputs(lease.job);
-        let job = Job::new(assignment, self.signer.client().clone(), inputs);
+        let job =
+            Job::new(assignment, self.signer.clone(), inputs, self.work.take_locations(lease.job));
         let worker = Arc::clone(&self.worker);
         let task = self.tasks.spawn(async move { (lease, Done::Proof(worker.prove(&job).await)) });
         self.proving.insert(lease, task);

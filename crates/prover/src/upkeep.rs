@@ -8,7 +8,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use coppice_client::{Error, Signer};
 use coppice_market::{Amount, Instruction, ProverView, RefusalCode, Standing};
@@ -16,17 +15,11 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::retry::until_answered;
+use crate::timeouts::{FUNDS_INTERVAL, LEAVE_TIMEOUT};
 use crate::{Config, DaemonError, Worker};
-
-/// How often a prover that is short of its stake target looks for money that was sent to it, and
-/// one machine of a farm for slashes of the others.
-const FUNDS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How often to read the account again because another order came first.
 const STAKING_TRIES: usize = 16;
-
-/// How long leaving may be held up by saying so. If the market never hears, one offer lapses.
-const FAREWELL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Upkeep {
     signer: Signer,
@@ -123,7 +116,7 @@ impl Upkeep {
             }
             Ok::<_, Error>(())
         };
-        if timeout(FAREWELL, farewell).await != Ok(Ok(())) {
+        if timeout(LEAVE_TIMEOUT, farewell).await != Ok(Ok(())) {
             tracing::warn!("could not tell the market that this prover is leaving");
         }
     }

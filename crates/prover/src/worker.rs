@@ -1,12 +1,16 @@
 //! The seam between the daemon and whatever does its jobs.
 
+use std::sync::OnceLock;
+use std::time::Duration;
+
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_client::Client;
+use coppice_client::{Client, Error, Signer};
 use coppice_market::{Assignment, FailureCause, LeaseTime};
-use coppice_proof::SystemName;
-use coppice_protocol::{AttemptsQuery, JobInputs};
+use coppice_proof::{Declaration, GuestProgram, SystemName};
+use coppice_protocol::{AttemptsQuery, ErrorCode, JobInputs, Locations};
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::retry::until_answered;
 
@@ -64,13 +68,29 @@ pub struct LeaseTimes {
 #[derive(Debug)]
 pub struct Job {
     assignment: Assignment,
-    client: Client,
+    signer: Signer,
     inputs: Mutex<Option<JobInputs>>,
+    /// Where its offer said that the inputs are, until that has been tried.
+    locations: Mutex<Option<Locations>>,
+    started: Instant,
+    /// When the inputs first came.
+    fetched_at: OnceLock<Instant>,
 }
 
 impl Job {
-    pub(crate) fn new(assignment: Assignment, client: Client, inputs: Option<JobInputs>) -> Self {
-        Self { assignment, client, inputs: Mutex::new(inputs) }
+    pub(crate) fn new(
+        assignment: Assignment,
+        signer: Signer,
+        inputs: Option<JobInputs>,
+        locations: Option<Locations>,
+    ) -> Self {
+        let (inputs, locations) = (inputs.into(), locations.into());
+        let (started, fetched_at) = (Instant::now(), OnceLock::new());
+        Self { assignment, signer, inputs, locations, started, fetched_at }
+    }
+
+    fn client(&self) -> &Client {
+        self.signer.client()
     }
 
     /// What to prove, and on what terms.
@@ -80,18 +100,55 @@ impl Job {
 
     /// What to prove it from, on one coordinator's word. They are fetched only once.
     pub async fn inputs(&self) -> Result<JobInputs, GaveUp> {
+        self.fetch_inputs().await.inspect(|_| _ = self.fetched_at.set(Instant::now()))
+    }
+
+    /// For how long it waited for its inputs, or has so far.
+    pub(crate) fn wait_for_inputs(&self) -> Duration {
+        self.fetched_at.get().copied().unwrap_or_else(Instant::now) - self.started
+    }
+
+    /// For how long after a lease's expiry a proof or a give-back still counts.
+    pub(crate) async fn slash_delay(&self) -> Duration {
+        let genesis = self.client().genesis().await;
+        genesis.map_or(Duration::ZERO, |genesis| genesis.rules.slash_delay.into())
+    }
+
+    async fn fetch_inputs(&self) -> Result<JobInputs, GaveUp> {
         let mut inputs = self.inputs.lock().await;
         if let Some(fetched) = &*inputs {
             return Ok(fetched.clone());
         }
-        let fetch = || until_answered(|| self.client.inputs(self.assignment.lease.job));
+        if let Some(locations) = self.locations.lock().await.take()
+            && let Some(read) = Box::pin(self.signer.inputs_at(locations)).await
+        {
+            return Ok(inputs.insert(read).clone());
+        }
+        let fetch = || until_answered(|| self.client().inputs(self.assignment.lease.job));
         let mut fetched = fetch().await;
         // Giving up costs the bond, so one coordinator's "no" is not enough.
         if fetched.is_err() {
-            self.client.move_on();
+            self.client().move_on();
             fetched = fetch().await;
         }
-        Ok(inputs.insert(fetched.map_err(GaveUp::because)?).clone())
+        let give_up = |error: Error| match error.is(ErrorCode::InputsLost) {
+            true => GaveUp::failed(FailureCause::InputsLost, error),
+            false => GaveUp::because(error),
+        };
+        Ok(inputs.insert(fetched.map_err(give_up)?).clone())
+    }
+
+    /// Its rollup's declaration, from the coordinator that is asked now.
+    pub(crate) async fn declaration(&self) -> Declaration {
+        let rollup = self.assignment.lease.job.batch.rollup;
+        let view = until_answered(|| self.client().rollup(rollup)).await;
+        view.map_or(self.assignment.declaration, |view| view.declaration)
+    }
+
+    /// Its rollup's guest program, or nothing if the coordinator says that there is none.
+    pub async fn download_program(&self) -> Option<GuestProgram> {
+        let rollup = self.assignment.lease.job.batch.rollup;
+        until_answered(|| self.client().program(rollup)).await.ok().map(GuestProgram::new)
     }
 
     /// Throws away inputs that failed their check, so that the next come from another coordinator.
@@ -104,7 +161,7 @@ impl Job {
     pub async fn times(&self) -> Option<LeaseTimes> {
         let lease = self.assignment.lease;
         let query = AttemptsQuery { job: lease.job, from: lease.attempt };
-        let page = until_answered(|| self.client.attempts(query)).await.ok()?;
+        let page = until_answered(|| self.client().attempts(query)).await.ok()?;
         let open = page.open.iter().find(|open| open.lease == lease)?;
         Some(LeaseTimes {
             now: page.lease_time,
@@ -115,6 +172,6 @@ impl Job {
     }
 
     pub(crate) fn change_gateway(&self) {
-        self.client.move_on();
+        self.client().move_on();
     }
 }

@@ -21,7 +21,7 @@ impl Estimator {
     pub(crate) fn add(&mut self, sample: Ratio, weight: Ratio, memory: u64) {
         let error = self.get().map_or(Ratio::ZERO, |mean| (sample - mean).max(mean - sample));
         self.weight = (self.weight + weight).min(Ratio::of(memory, 1));
-        let gain = weight / self.weight;
+        let gain = (weight / self.weight).min(Ratio::ONE);
         self.mean.approach(sample, gain);
         self.deviation.approach(error, gain);
     }

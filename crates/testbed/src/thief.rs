@@ -47,7 +47,6 @@ impl Thief {
         let transport = Arc::new(Envelope { network, links });
         let start = async |seed| {
             let config = Config::new(id(stolen), own.clone(), seed);
-            let config = Config { election_timeout: Duration::from_millis(20), ..config };
             let started = Replica::start(config, disk.open(), transport.clone(), Stateless).await;
             let replica = started.expect("the disk works");
             replica.ready().await;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::*;
 use coppice_protocol::json::{self, Spelt};
-use coppice_protocol::log::{Attestation, Finding, Record, Sealed, accusers};
+use coppice_protocol::log::{Accusation, Attestation, Finding, Sealed, accusers};
 use coppice_protocol::tls::Certificate;
 use coppice_protocol::{Action, Key, NetworkId, SignedRequest, SlashReport, Wire, proto};
 use prost::Message;
@@ -109,7 +109,7 @@ fn slash(offer: &Assignment) -> Value {
     let forgery = Bytes::from("trust me");
     let (proof, task) = (Blob::of(&forgery), offer.task.clone());
     let delivery = sign(Claim::from(offer).deliver(proof));
-    let finding = Finding::Proof(ProofFinding { task: task.digest(), valid: None });
+    let finding = Finding::failed(task.digest());
     let subject = finding.subject(Digest::of(&delivery.payload));
     let attest = |(name, subject): (&str, Digest)| {
         let key = Key::from_seed(name.as_bytes());
@@ -130,7 +130,7 @@ fn slash(offer: &Assignment) -> Value {
         time: Timestamp(1_800_000_000_000),
         evidence: Evidence::Forgery { delivery: delivery.encode(), task: task.into(), proof },
     };
-    let verdicts = Record::Vetted { findings, attestations: attestations.into() }.encode();
+    let verdicts = Accusation { findings, attestations: attestations.into() }.encode();
     let report = SlashReport { slash, proof: Some(forgery), verdicts: Some(verdicts) };
     json!({
         "report": shown("SlashReport", &encode::<proto::SlashReport>(&report)),
@@ -171,6 +171,8 @@ fn vectors() -> Result<Value> {
         time_allowed: Span(10_300),
         expires_at: Some(LeaseTime(14_310)),
         machine: None,
+        declaration: coppice_proof::Declaration::fixed(400, 0),
+        witness: None,
     };
     let sealed_at = Timestamp(1_800_000_000_000);
     let cause = FailureCause::OutOfMemory;

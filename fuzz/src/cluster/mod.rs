@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_consensus::SimulatedDisk;
-use coppice_coordinator::machine::{Network, WallClock, Workers};
+use coppice_coordinator::machine::{Network, Pool, WallClock};
 use coppice_coordinator::{Machine, Node, Settings};
 use coppice_market::{BootId, Span, Timestamp};
 use coppice_proof::StandIn;
@@ -48,7 +48,7 @@ impl Recording {
     }
 }
 
-/// Whatever the last node and its peers say to each other about vetting, silence and repair, no
+/// Whatever the last node and its peers say to each other about verification, silence and repair, no
 /// node panics, and the other two see the story through.
 pub(crate) fn garbled_peer(input: &[u8]) {
     play(input);
@@ -132,9 +132,9 @@ async fn boot(
         anchor: Arc::new(parking_lot::Mutex::new(coppice_protocol::Anchor::of_founders(genesis))),
         wall_clock: Arc::new(Noon(tokio::time::Instant::now())),
         heavy_runtime: tokio::runtime::Handle::current(),
-        log_workers: Workers::inline(),
-        quick_workers: Workers::inline(),
-        check_workers: Workers::inline(),
+        log_pool: Pool::inline(),
+        quick_pool: Pool::inline(),
+        check_pool: Pool::inline(),
         backends: Default::default(),
     };
     let retention = Duration::from_secs(600);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_coordinator::machine::Workers;
+use coppice_coordinator::machine::Pool;
 use coppice_coordinator::machine::disk::{Change, Disk};
 use coppice_coordinator::storage::{Needs, Peers, Settings, Storage};
 use coppice_market::{Blob, LeaseTime, Span};
@@ -54,14 +54,14 @@ async fn damaged_copy(original: Disk, dice: &mut Dice<'_>) -> io::Result<Disk> {
 
 async fn open(disk: Disk, peer: Option<Arc<Storage>>) -> Option<Arc<Storage>> {
     let (systems, span) = (RECORDING.genesis.systems(), Span::seconds(60));
-    let settings = Settings { systems, retention: span };
-    let opened = Storage::open(disk, settings, Arc::new(Neighbour(peer)), Workers::inline()).await;
+    let settings = Settings { systems, retention: span, ..Settings::default() };
+    let opened = Storage::open(disk, settings, Arc::new(Neighbour(peer)), Pool::inline()).await;
     let (storage, upkeep) = opened.ok()?;
     storage.skip_to(RECORDING.story.applied, LeaseTime::default());
     let needs = Needs {
         now: LeaseTime(NOON.0),
         blobs: blobs().map(Blob::of).collect(),
-        vouched: Vec::new(),
+        ..Needs::default()
     };
     tokio::spawn(upkeep.run(move || Some(needs.clone())));
     Some(storage)

@@ -21,7 +21,7 @@ fn read_as<W: Message + Default, T: Wire<W> + Clone + Debug + PartialEq>(input: 
     assert_eq!(T::from_wire(W::decode(&sent_on[..]).expect("we wrote it")), Ok(value));
 }
 
-/// The requests and responses of `coordinator.proto`, which hold every other message.
+/// The requests and responses of both services, which hold every other message.
 const READERS: &[fn(&[u8])] = &[
     read_as::<proto::Network, GenesisFile>,
     read_as::<proto::NodeStatus, NodeStatus>,
@@ -50,6 +50,9 @@ const READERS: &[fn(&[u8])] = &[
     read_as::<proto::JobId, JobId>,
     read_as::<proto::JobInputs, JobInputs>,
     read_as::<proto::ProofUpload, ProofUpload>,
+    read_as::<proto::PutPiece, PutPiece>,
+    read_as::<proto::PutProgress, PutProgress>,
+    read_as::<proto::BlobQuery, BlobQuery>,
     read_as::<proto::Cluster, Cluster>,
     read_as::<proto::RecentQuery, RecentQuery>,
     read_as::<proto::EntryPage, EntryPage>,

@@ -23,12 +23,12 @@ pub(crate) fn record(input: &[u8]) {
 
 /// The one record that the API shows, and its format byte before each other kind.
 pub(crate) fn record_seeds() -> Vec<Vec<u8>> {
-    let vetted = RECORDING.slash().verdicts.as_ref().expect("a forgery has verdicts").to_vec();
+    let verdicts = RECORDING.slash().verdicts.as_ref().expect("a forgery has verdicts").to_vec();
     let requests = RECORDING.story.requests.iter().map(|request| {
-        postcard::to_extend(request, vec![vetted[0], 0]).expect("a request can be encoded")
+        postcard::to_extend(request, vec![verdicts[0], 0]).expect("a request can be encoded")
     });
-    let testimonies = (2..4).map(|kind| [&[vetted[0], kind][..], &[0; 90]].concat());
-    requests.chain(testimonies).chain([vetted.clone()]).collect()
+    let testimonies = (2..4).map(|kind| [&[verdicts[0], kind][..], &[0; 90]].concat());
+    requests.chain(testimonies).chain([verdicts.clone()]).collect()
 }
 
 /// A snapshot's checksum vouches for its meaning, so only reading and saving it are tried here.

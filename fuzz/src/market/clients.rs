@@ -18,6 +18,17 @@ pub(super) fn signed<T: Debug>(account: Address, request: T) -> Signed<T> {
     Signed { account, signer: account, digest: Digest::of(&envelope), envelope, request }
 }
 
+/// Every other one is long.
+pub(super) fn proof_for(lease: &Assignment, is_valid: bool) -> Blob {
+    let proof = Blob::of(format!("{} {is_valid}", lease.lease).as_bytes());
+    Blob { size: proof.size + u64::from(proof.digest.0[0] % 2) * SHORT_BLOB_BYTES, ..proof }
+}
+
+pub(super) fn valid(lease: &Assignment, proof: Blob) -> Subject {
+    let (task, id) = (lease.task.digest(), ProofId(proof.digest));
+    Subject::Valid { lease: lease.lease, proof, task, id, seal: Bytes::from_static(b"seal") }
+}
+
 impl Clients {
     pub(super) fn new(genesis: &Genesis) -> Clients {
         Clients { referee: Referee::new(genesis) }
@@ -88,31 +99,33 @@ impl Clients {
         self.referee.apply(Command::Announce(signed(prover, self.announcement(prover, slots))));
     }
 
-    fn verdicts(&self) -> Vec<Verdict> {
-        let market = self.market();
-        let verdict = |coordinator| Verdict {
-            coordinator,
-            boot: self.reading(coordinator, market.now()).boot,
-            expires_at: market.lease_time() + market.rules().verdict_lifetime,
-            received_at: market.lease_time(),
-        };
-        // No more than it takes, so that spoiling one matters.
-        let mut signers = self.coordinators();
-        let quorum = market.membership().quorum();
-        while quorum.is_met(|member| signers[1..].contains(&member)) {
-            signers.remove(0);
+    /// The votes of no more members than it takes, so that spoiling one matters.
+    pub(super) fn votes(&self, subject: &Subject) -> Vec<Vote> {
+        let (mut voters, quorum) = (self.coordinators(), self.market().membership().quorum());
+        while quorum.is_met(|member| voters[1..].contains(&member)) {
+            voters.remove(0);
         }
-        signers.into_iter().map(verdict).collect()
+        voters.into_iter().map(|coordinator| self.vote(coordinator, subject)).collect()
+    }
+
+    pub(super) fn vote(&self, coordinator: Address, subject: &Subject) -> Vote {
+        let boot = self.reading(coordinator, self.market().now()).boot;
+        Vote { coordinator, boot, subject: subject.clone() }
+    }
+
+    pub(super) fn cast(&mut self, votes: Vec<Vote>) {
+        votes.into_iter().for_each(|vote| self.referee.apply(Command::Vote(vote)));
     }
 
     pub(super) fn submission(
         &self,
-        rollup: RollupView,
+        rollup: &RollupView,
         [leaf_work, merge_work]: [Work; 2],
-    ) -> Vetted<Submission, BatchFinding> {
-        let (batch, profile) = (rollup.next_batch(), rollup.registration.profile);
+    ) -> (Submission, BatchFinding) {
+        let (batch, profile) = (rollup.next_batch(), rollup.registration.profile.clone());
         let data = Blob::of(batch.to_string().as_bytes());
         let leaf = Leaf {
+            witness: None,
             transactions: data.digest,
             after: State(data.digest),
             input_end: 0,
@@ -128,34 +141,16 @@ impl Clients {
         };
         let submission =
             Submission { batch, data, sealed_at: self.market().now(), rewind: None, depth: None };
-        Vetted {
-            signed: signed(rollup.operator, submission),
-            finding: BatchFinding { profile, manifest },
-            verdicts: self.verdicts(),
-        }
+        (submission, BatchFinding { profile, manifest })
     }
 
     pub(super) fn claim(&mut self, offer: &Assignment) {
         self.referee.apply(Command::Claim(signed(offer.prover(), Claim::from(offer))));
     }
 
-    pub(super) fn delivery(
-        &self,
-        lease: &Assignment,
-        is_valid: bool,
-    ) -> Vetted<Delivery, ProofFinding> {
-        let proof = Blob::of(format!("{} {is_valid}", lease.lease).as_bytes());
-        let valid = is_valid.then_some(ProofId(proof.digest));
-        Vetted {
-            signed: signed(lease.prover(), Claim::from(lease).deliver(proof)),
-            finding: ProofFinding { task: lease.task.digest(), valid },
-            verdicts: self.verdicts(),
-        }
-    }
-
     pub(super) fn prove(&mut self, lease: &Assignment) {
         self.claim(lease);
-        self.referee.apply(Command::Deliver(self.delivery(lease, true)));
+        self.cast(self.votes(&valid(lease, proof_for(lease, true))));
     }
 
     /// Every offer and lease that some prover should be working on.
@@ -178,12 +173,10 @@ impl Clients {
         if times.chain([self.market().now().0]).max() > Some(u64::MAX / 2) {
             return;
         }
-        // The market rightly offers nothing while a majority says that its checkers are out.
-        for coordinator in self.coordinators() {
-            let (signed_at, rates) =
-                (self.market().lease_time(), systems().map(|it| (it, 1_000)).into());
-            let checkup = Checkup { coordinator, signed_at, rates, abstentions: Vec::new() };
-            self.referee.apply(Command::Checkup(checkup));
+        // The market rightly offers next to nothing while the checkers are out. They come back.
+        let offers = self.referee.stories.offers.clone();
+        for lease in offers.iter().filter(|it| self.is_delivered(it.lease)).collect::<Vec<_>>() {
+            self.prove(lease);
         }
         self.join(RESCUER, self.market().account(RESCUER).balance, 4);
         let mut idle = 0;
@@ -208,6 +201,11 @@ impl Clients {
         // An abandoned batch keeps in escrow what its leases can still earn.
         let reserved = self.referee.stories.reserved();
         assert!(self.market().supply().escrowed <= reserved, "money is left in escrow");
+    }
+
+    fn is_delivered(&self, lease: LeaseId) -> bool {
+        let open = self.market().attempts(lease.job).unwrap_or_default().open;
+        open.iter().any(|it| it.lease == lease && it.phase == OpenPhase::Delivered)
     }
 
     /// A job that is failing after its deadline is offered only once in each window, at the least.

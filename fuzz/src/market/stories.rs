@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use coppice_market::*;
 use coppice_proof::{BatchId, Epoch, JobId, RollupName, Sequence};
 
+use super::tallies::{Tallies, proof_of};
+
 #[derive(Default)]
 pub(super) struct Stories {
     /// Every offer ever made, oldest first.
@@ -12,7 +14,7 @@ pub(super) struct Stories {
     /// The offers and leases that have not ended.
     open: BTreeMap<LeaseId, Assignment>,
     paid: BTreeSet<JobId>,
-    abstained_on: BTreeSet<LeaseId>,
+    tallies: Tallies,
     /// For each lease that was given back, whether that was early enough to be free.
     given_back: BTreeMap<LeaseId, bool>,
     rollups: BTreeMap<RollupName, Stream>,
@@ -35,9 +37,6 @@ struct Stream {
 
 impl Stories {
     pub(super) fn follow(&mut self, command: &Command, events: &[Event], market: &Market) {
-        if let Command::Checkup(checkup) = command {
-            self.abstained_on.extend(checkup.abstentions.iter().map(|it| it.lease));
-        }
         // An abandon withdraws a batch's offers before it tells the readers.
         for event in events {
             if let Event::Rollup(event) = event
@@ -73,6 +72,7 @@ impl Stories {
                 _ => {}
             }
         }
+        self.tallies.follow(command, events, market);
         if let Command::Abandon(signed) = command {
             self.cut(signed.request);
         }
@@ -100,10 +100,11 @@ impl Stories {
         let id = report.request.lease;
         let open = before.attempts(id.job).unwrap_or_default().open;
         let lease = open.iter().find(|open| open.lease == id).expect("the lease was open");
-        assert!(lease.prover == report.account && lease.phase != OpenPhase::Expired);
+        assert!(lease.prover == report.account && lease.phase != OpenPhase::Delivered);
         let (elapsed, to_due) =
             (before.lease_time() - lease.offered_at, lease.due_at - lease.offered_at);
-        self.given_back.entry(id).or_insert(lease.term.is_none() || elapsed.0 <= to_due.0 / 4);
+        let is_early = elapsed.0 <= to_due.0 / 4 && lease.phase != OpenPhase::Expired;
+        self.given_back.entry(id).or_insert(lease.term.is_none() || is_early);
     }
 
     /// No question may panic either.
@@ -113,7 +114,11 @@ impl Stories {
             market.inputs(offer.lease.job);
         }
         assert!(self.deadlines.keys().all(|batch| market.batch(*batch).is_some()));
-        market.open_blobs().for_each(drop);
+        market.open_data().for_each(drop);
+        market.space_reserved();
+        for member in market.membership().enrolled() {
+            market.blobs_held_by(member.address).for_each(|it| _ = market.holders(it.2));
+        }
     }
 
     fn offered(&mut self, offer: &Assignment) {
@@ -128,16 +133,25 @@ impl Stories {
         let lease = self.open.remove(&record.lease).expect("a lease ends once");
         assert_eq!((record.prover, record.machine), (lease.prover(), lease.machine));
         let found_valid = match command {
-            Command::Deliver(vetted) if vetted.signed.request.lease == lease.lease => {
-                assert_eq!(vetted.signed.account, lease.prover());
-                assert_eq!(vetted.finding.task, lease.task.digest());
+            Command::Vote(Vote { subject, .. })
+                if proof_of(subject).is_some_and(|it| it.0 == lease.lease) =>
+            {
+                let (Subject::Valid { task, .. } | Subject::Forged { task, .. }) = subject else {
+                    panic!("a receipt ended {lease:?}");
+                };
+                if let Subject::Forged { delivery, .. } = subject {
+                    assert_eq!(delivery.account, lease.prover());
+                }
+                assert_eq!(*task, lease.task.digest());
                 assert!(lease.expires_at.is_some(), "it was never claimed");
-                Some(vetted.finding.valid.is_some())
+                Some(matches!(subject, Subject::Valid { .. }))
             }
             _ => None,
         };
         let abandoned_at = self.abandoned.get(&lease.lease.job.batch).copied();
         let is_proved = self.paid.contains(&lease.lease.job);
+        let is_forfeit =
+            lease.expires_at.is_some_and(|at| self.tallies.is_forfeit(lease.lease, at, market));
         let is_deserved = match record.outcome {
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
@@ -156,15 +170,12 @@ impl Stories {
             LeaseOutcome::Discharged => found_valid == Some(true),
             LeaseOutcome::Forged { slashed } => found_valid == Some(false) && slashed >= lease.bond,
             LeaseOutcome::Expired { slashed } => {
-                let settles_at = lease.expires_at.map(|at| at + market.rules().slash_delay);
                 let was_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
-                !was_waived
-                    && slashed == lease.bond
-                    && settles_at.is_some_and(|at| at <= market.lease_time())
+                !was_waived && slashed == lease.bond && is_forfeit
             }
             LeaseOutcome::Excused => {
-                self.abstained_on.contains(&lease.lease)
-                    && lease.expires_at < Some(market.lease_time())
+                let hold = market.rules().slash_delay.scaled(60, 1);
+                !is_forfeit && lease.expires_at.is_some_and(|at| at + hold <= market.lease_time())
             }
             LeaseOutcome::Cancelled => {
                 // Abandoning ends an offer at once, and a held lease only when its time is up.
@@ -202,9 +213,13 @@ impl Stories {
                 let next = Sequence(stream.chain.len() as u64);
                 assert_eq!((batch.sequence, batch.epoch), (next, stream.epoch));
                 let first = market.rollup(batch.rollup).map(|it| it.registration.start);
-                // The verdicts vouch for a final batch's state, and these may lie.
-                let Command::Submit(vetted) = command else { panic!("nobody submitted {batch}") };
-                let rewind = vetted.signed.request.rewind;
+                // The votes vouch for a final batch's state, and these may lie.
+                let Command::Vote(Vote { subject: Subject::Batch { submission, .. }, .. }) =
+                    command
+                else {
+                    panic!("nobody submitted {batch}")
+                };
+                let rewind = submission.request.rewind;
                 let is_sound = match (rewind.map(|it| it.after), stream.chain.last()) {
                     (Some(None), _) | (None, None) => Some(start) == first,
                     (Some(Some(after)), _) => after.0 < stream.finalized,

@@ -31,7 +31,8 @@ static TREE: LazyLock<Vec<Proof>> = LazyLock::new(|| {
         let ids = children.each_ref().map(|child| SYSTEM.check(&child.task, &child.bytes).unwrap());
         let statement = manifest.merge_statement(left, right).unwrap();
         let task = Task { children: Some(ids), ..task(statement) };
-        proofs.push(Proof { bytes: SYSTEM.merge(&task, &children, &|| false).unwrap(), task });
+        proofs
+            .push(Proof { bytes: SYSTEM.merge(&task, &children, None, &|| false).unwrap(), task });
     }
     proofs
 });
@@ -63,5 +64,5 @@ fn task(statement: Statement) -> Task {
 
 fn leaf(statement: Statement, input: &[u8]) -> Proof {
     let task = task(statement);
-    Proof { bytes: SYSTEM.prove_leaf(&task, input, &|| false).unwrap(), task }
+    Proof { bytes: SYSTEM.prove_leaf(&task, input, &[], None, &|| false).unwrap(), task }
 }

@@ -47,7 +47,7 @@ fn a_lone_leaf_is_a_final_proof() {
     let transactions = Transactions::new(["pay 5"]).unwrap();
     let manifest = SYSTEM.describe(&profile(0), START, &transactions).unwrap();
     let task = Task { profile: profile(0), ..super::task(manifest.leaf_statement(batch(), 0)) };
-    let proof = SYSTEM.prove_leaf(&task, transactions.bytes(), &|| false).unwrap();
+    let proof = SYSTEM.prove_leaf(&task, transactions.bytes(), &[], None, &|| false).unwrap();
     let end = SYSTEM.check_final(&profile(0), batch(), START, &transactions, &proof);
     assert_eq!(end, Ok(manifest.end()));
 }
@@ -87,7 +87,8 @@ fn a_proof_has_one_encoding() {
     // Only a word under 2³² has a second spelling. A proof ends in its proof of work, which is such
     // a word if one thread counted up to it.
     let (task, input) = (&TREE[0].task, &transactions().bytes().slice(manifest().input_range(0)));
-    let bytes = Plonky2::new(NonZeroUsize::MIN).prove_leaf(task, input, &|| false).unwrap();
+    let bytes =
+        Plonky2::new(NonZeroUsize::MIN).prove_leaf(task, input, &[], None, &|| false).unwrap();
     let (rest, word) = bytes.split_last_chunk().unwrap();
     let alias = u64::from_le_bytes(*word).checked_add(Element::ORDER).unwrap();
     assert_rejected(SYSTEM.check(task, &[rest, &alias.to_le_bytes()].concat()));
@@ -136,8 +137,8 @@ fn a_cancelled_proof_stops_and_the_next_one_works() {
     let (task, children) = (&TREE[4].task, [TREE[0].clone(), TREE[1].clone()]);
     let asked = AtomicU32::new(0);
     let cancelled = || asked.fetch_add(1, Ordering::Relaxed) > 0;
-    assert_eq!(SYSTEM.merge(task, &children, &cancelled), Err(ProveError::Cancelled));
+    assert_eq!(SYSTEM.merge(task, &children, None, &cancelled), Err(ProveError::Cancelled));
 
-    let again = SYSTEM.merge(task, &children, &|| false).unwrap();
+    let again = SYSTEM.merge(task, &children, None, &|| false).unwrap();
     assert_eq!(SYSTEM.check(task, &again), SYSTEM.check(task, &TREE[4].bytes));
 }

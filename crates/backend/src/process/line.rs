@@ -18,8 +18,9 @@ use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 
-use super::{Deadlines, TICK};
+use super::Deadlines;
 use crate::Program;
+use crate::timeouts::TICK;
 use crate::wire::{self, Call, Empty, Reply, call, reply};
 
 #[derive(Debug)]

@@ -3,7 +3,7 @@
 mod deadlines;
 mod line;
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use coppice_proof::{Cancelled, CheckError, ProveError};
 
@@ -11,9 +11,6 @@ pub use self::deadlines::Deadlines;
 use self::line::Line;
 use crate::wire::{self, call, reply};
 use crate::{Greeting, Program, Purpose};
-
-/// How often deadlines and cancellations are looked at.
-pub(crate) const TICK: Duration = Duration::from_millis(25);
 
 /// A running backend. Dropping it kills the program, and whatever that has started.
 #[derive(Debug)]
@@ -58,7 +55,7 @@ impl Process {
     ) -> Result<reply::Kind, ProveError> {
         let unavailable = |reason| Err(CheckError::Unavailable(reason).into());
         let is_job = matches!(call, call::Kind::ProveLeaf(_) | call::Kind::Merge(_));
-        match self.line.call(call, &self.deadlines, cancelled) {
+        match self.exchange(call, cancelled) {
             Ok(reply::Kind::Cancelled(_)) if cancelled() => Err(ProveError::Cancelled),
             Ok(reply::Kind::Cancelled(_)) => unavailable("it dropped a call unasked".into()),
             Ok(reply::Kind::Rejected(reason)) => {
@@ -70,6 +67,23 @@ impl Process {
             Ok(reply::Kind::Failed(reason)) => unavailable(wire::printable(&reason)),
             Ok(reply) => Ok(reply),
             Err(death) => unavailable(death),
+        }
+    }
+
+    /// Sends a guest program's bytes only if the backend asks for them, as a Redis client sends a
+    /// script after EVALSHA has failed. So nobody tracks what a process that may restart has cached.
+    fn exchange(
+        &self,
+        mut call: call::Kind,
+        cancelled: Cancelled<'_>,
+    ) -> Result<reply::Kind, String> {
+        let whole = call.program_mut().is_some().then(|| call.clone());
+        call.program_mut().into_iter().for_each(|program| program.bytes.clear());
+        match (self.line.call(call, &self.deadlines, cancelled)?, whole) {
+            (reply::Kind::NeedsProgram(_), Some(whole)) => {
+                self.line.call(whole, &self.deadlines, cancelled)
+            }
+            (reply, _) => Ok(reply),
         }
     }
 

@@ -5,8 +5,8 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use coppice_proof::{
-    BatchId, Depth, Digest, Epoch, Leaf, Manifest, Position, Profile, Proof, ProofId, Sequence,
-    Settings, State, Statement, Task, Work,
+    BatchId, Blob, Declaration, Depth, Digest, Epoch, GuestProgram, Leaf, Manifest, Position,
+    Profile, Proof, ProofId, Sequence, Settings, State, Statement, Task, UsualWork, Work,
 };
 
 use crate::wire;
@@ -115,6 +115,7 @@ impl From<Manifest> for wire::Manifest {
             after: leaf.after.0.into(),
             input_end: leaf.input_end,
             work_ms: leaf.work.0,
+            witness: leaf.witness.map(Into::into),
         };
         Self {
             start: manifest.start.0.into(),
@@ -137,6 +138,7 @@ impl TryFrom<wire::Manifest> for Manifest {
                 after: State(fixed("after", &leaf.after)?),
                 input_end: leaf.input_end,
                 work: Work(if leaf.work_ms > 0 { leaf.work_ms } else { manifest.leaf_work_ms }),
+                witness: leaf.witness.map(TryInto::try_into).transpose()?,
             })
         };
         Ok(Self {
@@ -150,5 +152,58 @@ impl TryFrom<wire::Manifest> for Manifest {
             transaction_count: manifest.transaction_count,
             merge_work: Work(manifest.merge_work_ms),
         })
+    }
+}
+
+impl From<Blob> for wire::Blob {
+    fn from(blob: Blob) -> Self {
+        Self { digest: blob.digest.into(), size: blob.size }
+    }
+}
+
+impl TryFrom<wire::Blob> for Blob {
+    type Error = String;
+
+    fn try_from(blob: wire::Blob) -> Result<Self, String> {
+        Ok(Self { digest: fixed("digest", &blob.digest)?, size: blob.size })
+    }
+}
+
+impl From<&GuestProgram> for wire::GuestProgram {
+    fn from(program: &GuestProgram) -> Self {
+        Self { name: Some(program.blob().into()), bytes: program.bytes().clone() }
+    }
+}
+
+impl From<Declaration> for wire::Declaration {
+    fn from(declaration: Declaration) -> Self {
+        let Declaration { proof_bytes, max_proof_bytes, check_micros, usual_work, program } =
+            declaration;
+        Self {
+            proof_bytes,
+            max_proof_bytes,
+            check_micros,
+            leaf_work_ms: usual_work.map_or(0, |work| work.leaf.0),
+            merge_work_ms: usual_work.map_or(0, |work| work.merge.0),
+            program: program.map(Into::into),
+        }
+    }
+}
+
+impl TryFrom<wire::Declaration> for Declaration {
+    type Error = String;
+
+    fn try_from(declaration: wire::Declaration) -> Result<Self, String> {
+        let wire::Declaration { proof_bytes, check_micros, leaf_work_ms, merge_work_ms, .. } =
+            declaration;
+        let max_proof_bytes = match declaration.max_proof_bytes {
+            0 => Self::NETWORK_LIMIT,
+            most if most < proof_bytes => return Err("`proof_bytes` is over its maximum".into()),
+            most => most,
+        };
+        let usual_work = (leaf_work_ms > 0 && merge_work_ms > 0)
+            .then_some(UsualWork { leaf: Work(leaf_work_ms), merge: Work(merge_work_ms) });
+        let program = declaration.program.map(TryInto::try_into).transpose()?;
+        Ok(Self { proof_bytes, max_proof_bytes, check_micros, usual_work, program })
     }
 }

@@ -21,6 +21,18 @@ pub const VERSION: u32 = 1;
 /// The largest message, either way.
 pub const MAX_MESSAGE_BYTES: u32 = 256 << 20;
 
+impl call::Kind {
+    /// The guest program of a call that proves, if it has one.
+    pub(crate) fn program_mut(&mut self) -> Option<&mut GuestProgram> {
+        match self {
+            Self::ProveLeaf(ProveLeaf { program, .. }) | Self::Merge(Merge { program, .. }) => {
+                program.as_mut()
+            }
+            _ => None,
+        }
+    }
+}
+
 /// Writes one message.
 pub fn write(output: &mut impl Write, message: &impl Message) -> io::Result<()> {
     let length = within_limit(message.encoded_len().try_into().unwrap_or(u32::MAX))?;

@@ -137,7 +137,7 @@ fn how_to_use((system, program): (&SystemName, &Program)) -> String {
     let backend = shell::quote(format!("{system}={program}"));
     format!(
         "
-Prove it with {system}, in a small tree:
+Prove it with {system}, in a small tree (a zkVM needs your program too: see docs/zkvm.md):
   {coppice} rollup register {name} --system {name} --depth 2
   {coppice} batch submit --rollup {name} --wait transactions.txt --backend {backend}
 "

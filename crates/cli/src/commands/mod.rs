@@ -18,6 +18,7 @@ mod sim;
 mod stake;
 mod status;
 mod wallet;
+mod worker;
 
 use clap::Subcommand;
 use tracing::Level;
@@ -58,10 +59,12 @@ pub(crate) enum Command {
     Genesis(genesis::Command),
     /// Run a coordinator
     Node(node::Arguments),
+    /// Run a worker, which stores and checks proofs for a coordinator
+    Worker(worker::Arguments),
     /// List, add, remove and replace coordinators
     #[command(subcommand)]
     Coordinator(coordinator::Command),
-    /// Show the coordinators, the provers' spare capacity and the money supply
+    /// Show the coordinators, their workers, the provers' spare capacity and the money supply
     Status(status::Arguments),
     /// Play a scenario in virtual time, over the real market
     Sim(sim::Arguments),
@@ -96,6 +99,9 @@ impl Command {
             Self::Audit(arguments) => block_on(audit::run(arguments, output)),
             Self::Genesis(command) => block_on(command.run(output)),
             Self::Node(arguments) => block_on_threads(node::THREADS, node::run(arguments, output)),
+            Self::Worker(arguments) => {
+                block_on_threads(worker::THREADS, worker::run(arguments, output))
+            }
             Self::Coordinator(command) => block_on(command.run(output)),
             Self::Status(arguments) => block_on(status::run(arguments, output)),
             Self::Completions(arguments) => completions::run(&arguments, output),
@@ -105,7 +111,7 @@ impl Command {
     /// Whatever runs for long tells what it does; other commands speak only of trouble.
     pub(crate) fn log_level(&self) -> Level {
         match self {
-            Self::Node(_) | Self::Prover(_) | Self::Coordinator(_) => Level::INFO,
+            Self::Node(_) | Self::Worker(_) | Self::Prover(_) | Self::Coordinator(_) => Level::INFO,
             _ => Level::WARN,
         }
     }

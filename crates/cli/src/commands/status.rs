@@ -85,7 +85,7 @@ pub(crate) async fn run(Arguments { wait, network }: Arguments, output: Output) 
     let summary = market.as_ref().map(summary).unwrap_or_default();
     let data = json!({ "coordinators": coordinators, "market": market.as_ref().ok() });
     let notes = [forks(&nodes), abstentions(&nodes), shortages(&nodes)].concat();
-    output.print(&data, format!("{table}\n{notes}{summary}"));
+    output.print(&data, format!("{table}\n{}{notes}{summary}", workers(&nodes)));
     market?;
     if is_overdue {
         let advice = "not every coordinator is whole yet; see its /readyz, or raise --timeout";
@@ -129,6 +129,45 @@ fn condition(status: &Result<NodeStatus, ApiError>) -> &'static str {
         Ok(node) if node.leader == Some(node.coordinator) => "leader",
         Ok(_) => "follower",
     }
+}
+
+/// A table of every worker, unless all of them are built in.
+fn workers(nodes: &Statuses) -> String {
+    let answers = nodes.iter().filter_map(|(_, status)| status.as_ref().ok());
+    let workers = answers.flat_map(|node| node.workers.iter().map(|it| (node.coordinator, it)));
+    if workers.clone().all(|(_, worker)| worker.address.is_none()) {
+        return String::new();
+    }
+    let mut table = Table::with_header(&[
+        "worker",
+        "of",
+        "address",
+        "weight",
+        "condition",
+        "holds",
+        "free disk",
+        "check backlog",
+    ]);
+    for (coordinator, worker) in workers {
+        let outage = worker.backends.iter().find_map(|it| Some((it.system, it.outage.as_ref()?)));
+        let condition = match outage {
+            Some((system, reason)) => format!("cannot check {system}: {reason}"),
+            None if worker.free_bytes == 0 => "out of disk space".into(),
+            None if worker.weight == 0 => "draining".into(),
+            None => "serving".into(),
+        };
+        table.row(&[
+            &worker.name,
+            &coordinator,
+            &worker.address.as_deref().unwrap_or("-"),
+            &worker.weight,
+            &condition,
+            &format!("{} blobs, {} MiB", worker.blobs, worker.blob_bytes >> 20),
+            &format!("{} MiB", worker.free_bytes >> 20),
+            &format!("{}, for {} ms", worker.check_backlog, worker.check_delay.0),
+        ]);
+    }
+    format!("{table}\n")
 }
 
 /// A line for each coordinator that has refused a fork.

@@ -12,6 +12,7 @@ mod report;
 mod scenario;
 mod signer;
 mod transactions;
+mod witnesses;
 
 use coppice_market::Span;
 
@@ -27,6 +28,7 @@ pub(crate) use report::{ReportOptions, conclude};
 pub(crate) use scenario::ScenarioOptions;
 pub(crate) use signer::{OrderOptions, SignerOptions};
 pub(crate) use transactions::Format;
+pub(crate) use witnesses::WitnessOptions;
 
 /// Reads `3500ms`, `90s` or `7m30s`.
 pub(crate) fn parse_span(text: &str) -> Result<Span, humantime::DurationError> {

@@ -28,6 +28,9 @@ pub(crate) struct NetworkOptions {
     #[arg(long, env = "COPPICE_TIMEOUT", value_name = "TIME", help_heading = "Network")]
     #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// Send one copy of each proof or witness to one coordinator, and use no worker; for a slow uplink
+    #[arg(long, env = "COPPICE_ONE_COPY", help_heading = "Network")]
+    one_copy: bool,
 }
 
 impl NetworkOptions {
@@ -58,7 +61,8 @@ impl NetworkOptions {
     pub(crate) fn client(&self) -> Outcome<Client> {
         static CHECK: Once = Once::new();
         CHECK.call_once(|| self.warn_if_dev_is_absent());
-        let mut builder = Client::builder(self.urls()).patience(self.timeout);
+        let mut builder =
+            Client::builder(self.urls()).patience(self.timeout).one_copy(self.one_copy);
         if let Some(network) = self.network {
             builder = builder.network(network);
         }

@@ -34,7 +34,7 @@ pub(crate) struct NodeOptions {
     /// Where the other coordinators connect [default: as the genesis file says]
     #[arg(long, env = "COPPICE_PEER_LISTEN", value_name = "IP:PORT")]
     peer_listen: Option<SocketAddr>,
-    /// How long a final batch's data and inner proofs are kept [default: 30s]
+    /// How long a final batch's data and short inner proofs are kept [default: 30s]
     #[arg(long, env = "COPPICE_RETENTION", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration)]
     retention: Option<Duration>,

@@ -201,3 +201,24 @@ fn a_dry_run_quotes_a_batch_and_a_submission_warns_of_a_window_that_is_too_short
     eventually("an estimate", || operator.json(dry_run)["estimate"].is_u64());
     assert!(operator.run(&format!("{dry_run} 2>&1")).contains("expected to miss its window"));
 }
+
+#[test]
+fn witnesses_reach_their_provers_and_are_part_of_what_is_proved() {
+    let network = Network::start(3);
+    let (prover, operator) = (network.prover(), network.newcomer());
+    operator.run("coppice rollup register demo --depth 2 && seq 10 > batch.txt");
+    operator.run("seq 500000 > long; : > none; echo short > short");
+    let submit = "coppice batch submit batch.txt --witness long --witness none --witness short";
+    operator.fails(&format!("{submit} --depth 1"), BAD_INPUT, "bad_witness");
+
+    let quote = operator.json(&format!("{submit} --dry-run"));
+    let proved = operator.json(&format!("{submit} --wait"));
+    assert_eq!(proved["admission"]["handling_fee"], quote["handling_fee"]);
+    assert!(quote["handling_fee"].as_u64() > Some(30_000), "over 3 MiB are paid for");
+    operator.run(&format!("{submit} --sequence 0"));
+    drop((prover, network));
+
+    let verify = proved["verify"].as_str().unwrap();
+    operator.run(verify);
+    operator.fails(&format!("echo other > short; {verify}"), FAILED, "bad_proof");
+}

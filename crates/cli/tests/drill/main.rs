@@ -74,6 +74,15 @@ fn batches_proofs_and_backlogs_may_be_larger_than_the_default_limits() {
 }
 
 #[test]
+fn every_leaf_gets_its_witness_although_the_leader_dies() {
+    let (code, report, _) = Drill::start("witnesses.toml", "").finish();
+
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!([&report["accepted"], &report["finalized"]], [8, 8]);
+    assert_eq!(code, Some(0));
+}
+
+#[test]
 fn every_kind_of_prover_and_rollup_takes_part_and_no_promise_breaks() {
     let (code, report, kept) =
         Drill::start("crowd.toml", "--speedup 4 --provers-per-process 8").finish();

@@ -6,8 +6,7 @@ use coppice_protocol::ApiError;
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::{Stub, Transport, waits};
-
-const PATIENCE: Duration = Duration::from_secs(2);
+use crate::timeouts::SECOND_OPINION_DELAY;
 
 impl Transport {
     /// The answers of `count` coordinators, or of all if there are fewer. Each is tried only once.
@@ -28,7 +27,7 @@ impl Transport {
         let mut asked: FuturesUnordered<_> = unasked.by_ref().take(wanted).collect();
 
         // Each try costs a connection, so a slow one is left running, and the next waits longer.
-        let mut patience = PATIENCE.max(self.state.lock().latency.slow_answer() * 2);
+        let mut patience = SECOND_OPINION_DELAY.max(self.state.lock().latency.slow_answer() * 2);
         let mut answers = Vec::new();
         while answers.len() < wanted && !asked.is_empty() {
             match waits::within(patience, asked.next()).await.flatten() {

@@ -1,12 +1,13 @@
-//! How a connection to a coordinator is made.
+//! How a connection to a coordinator or a worker is made.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 use async_trait::async_trait;
+use coppice_proof::MachineName;
 use coppice_protocol::{RpcUrl, Security};
 use hyper_util::rt::TokioIo;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::{AsyncRead, AsyncWrite, BufReader},
     net::TcpStream,
     time::timeout,
 };
@@ -14,19 +15,22 @@ use tonic::transport::{Channel, Endpoint, Uri};
 
 use super::trust::{self, Roots};
 use crate::Error;
+use crate::timeouts::{CONNECT_TIMEOUT, DIAL_TIMEOUT, PING_INTERVAL, PING_TIMEOUT};
 
 /// Wide enough that a megabyte of inputs crosses a 100 ms link without waiting for credit.
 const STREAM_WINDOW: u32 = 4 << 20;
 const CONNECTION_WINDOW: u32 = 16 << 20;
-/// For TCP alone. A coordinator that thousands reach at once may take much longer to get round to
-/// the TLS handshake, and to start again would be to join the back of its queue.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(8);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+const FRAME_BYTES: u32 = 256 << 10;
+/// TLS would otherwise make a system call for each 4 kB that it reads.
+const READ_BUFFER_BYTES: usize = 64 << 10;
 
-/// Pings only clear away dead connections; hedging and pulses notice trouble much sooner. They are
-/// slow because a ping can queue behind a whole batch on a thin link.
-const PING_EVERY: Duration = Duration::from_secs(15);
-const PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// What should be at the other end of a URL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Server {
+    Coordinator,
+    /// The worker with this name, of the coordinator whose address the URL has.
+    Worker(MachineName),
+}
 
 /// A stream of bytes to a coordinator.
 pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -72,7 +76,7 @@ impl Default for Connector {
 }
 
 /// A channel that dials when it is first used, and again whenever its connection is lost.
-pub(super) fn channel(url: &RpcUrl, connector: &Connector) -> Channel {
+pub(super) fn channel(url: &RpcUrl, server: Server, connector: &Connector) -> Channel {
     let scheme = if url.security == Security::Cleartext { "http" } else { "https" };
     let origin: Uri = format!("{scheme}://{}", url.place).parse().expect("the URL was parsed");
     let route = Arc::new((url.clone(), connector.clone()));
@@ -81,7 +85,8 @@ pub(super) fn channel(url: &RpcUrl, connector: &Connector) -> Channel {
         async move {
             let (url, Connector { dialer, roots }) = &*route;
             let connection = timeout(DIAL_TIMEOUT, dialer.dial(&url.place)).await??;
-            trust::secure(connection, url, roots.as_ref()).await.map(TokioIo::new)
+            let connection = Box::new(BufReader::with_capacity(READ_BUFFER_BYTES, connection));
+            trust::secure(connection, url, server, roots.as_ref()).await.map(TokioIo::new)
         }
     });
     // The connector has the real URL. Told of `https`, tonic might add a TLS of its own.
@@ -90,7 +95,8 @@ pub(super) fn channel(url: &RpcUrl, connector: &Connector) -> Channel {
         .connect_timeout(CONNECT_TIMEOUT)
         .initial_stream_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .http2_keep_alive_interval(PING_EVERY)
+        .max_frame_size(FRAME_BYTES)
+        .http2_keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_TIMEOUT)
         .connect_with_connector_lazy(connector)
 }

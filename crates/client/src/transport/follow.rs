@@ -9,9 +9,7 @@ use tonic::{Status, transport::Channel};
 
 use super::{Haste, Index, Stub, Transport, waits};
 use crate::Error;
-
-/// A coordinator's streams all break together. This spreads their return.
-const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
+use crate::timeouts::RECONNECT_PAUSE;
 
 /// What one connection's stream yields.
 pub(crate) type Messages<F> = BoxStream<'static, Result<<F as Feed>::Message, Status>>;

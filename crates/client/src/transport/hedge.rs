@@ -93,7 +93,7 @@ impl Transport {
                         return Ok((index, answer?));
                     }
                 },
-                () = sleep_until(hedge.wake_at()) => {}
+                () = sleep_until(hedge.set_timer()) => {}
             }
         }
     }
@@ -118,6 +118,8 @@ struct Hedge<'a> {
     retry_at: Option<Instant>,
     /// How far hedges are put off because this process is itself behind.
     grace: Duration,
+    /// When it last meant to wake.
+    timer: Instant,
     haste: Haste,
 }
 
@@ -138,6 +140,7 @@ impl<'a> Hedge<'a> {
             last_failure: None,
             retry_at: Some(started),
             grace: Duration::ZERO,
+            timer: started,
             haste: Haste::Usual,
         }
     }
@@ -154,7 +157,9 @@ impl<'a> Hedge<'a> {
             let last_failure = self.last_failure.take().unwrap_or_else(silent);
             return Err(Error::Unreachable { waited: self.elapsed(), last_failure });
         }
-        self.grace = waits::grace(self.grace, now.saturating_duration_since(self.hedge_at()));
+        // Quick answers to other calls bring the hedge forward, which makes no timer late.
+        let due = self.hedge_at().max(self.timer);
+        self.grace = waits::grace(self.grace, now.saturating_duration_since(due));
         if now < self.next_attempt_at() {
             return Ok(None);
         }
@@ -188,9 +193,10 @@ impl<'a> Hedge<'a> {
         since.checked_add(self.transport.patience)
     }
 
-    fn wake_at(&self) -> Instant {
+    fn set_timer(&mut self) -> Instant {
         let next = self.next_attempt_at();
-        self.give_up_at().map_or(next, |deadline| deadline.min(next))
+        self.timer = self.give_up_at().map_or(next, |deadline| deadline.min(next));
+        self.timer
     }
 
     fn fail(&mut self, index: Index, error: &ApiError) {

@@ -5,16 +5,14 @@
 //! which is whichever last proved quicker than the one before. A client that is away from home
 //! looks in now and then, and moves back when it can, so load evens out again after a failure.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use coppice_protocol::RpcUrl;
 use rand::Rng;
 use tokio::time::Instant;
 
 use super::{Index, State, Transport};
-
-/// The longest between two looks at home, while away.
-const HOMESICKNESS: Duration = Duration::from_secs(30);
+use crate::timeouts::FAILBACK_INTERVAL;
 
 impl Transport {
     pub(super) fn home(&self) -> Index {
@@ -103,6 +101,6 @@ impl Transport {
 
 impl State {
     fn next_look_home(&mut self) -> Instant {
-        Instant::now() + self.jitter(HOMESICKNESS)
+        Instant::now() + self.jitter(FAILBACK_INTERVAL)
     }
 }

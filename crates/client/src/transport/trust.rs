@@ -12,7 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::TlsConnector;
 
-use super::Connection;
+use super::{Connection, Server};
 
 static SYSTEM_ROOTS: LazyLock<Option<Roots>> =
     LazyLock::new(|| Roots::new(rustls_native_certs::load_native_certs().certs));
@@ -39,11 +39,15 @@ impl Roots {
 pub(super) async fn secure(
     connection: Box<dyn Connection>,
     url: &RpcUrl,
+    server: Server,
     roots: Option<&Roots>,
 ) -> io::Result<Box<dyn Connection>> {
     let (verifier, name): (Arc<dyn ServerCertVerifier>, _) = match url.security {
         Security::Cleartext => return Ok(connection),
-        Security::Holder(meant) => (Verifier::new(move |holder| holder == meant), SERVER_NAME),
+        Security::Holder(meant) => match server {
+            Server::Coordinator => (Verifier::new(move |holder| holder == meant), SERVER_NAME),
+            Server::Worker(name) => (Verifier::worker_of(meant, name), SERVER_NAME),
+        },
         // No authority issues certificates for this machine, and nobody can be in between.
         Security::Authority if roots.is_none() && url.is_loopback() => {
             (Verifier::new(|_| true), SERVER_NAME)

@@ -1,22 +1,29 @@
 //! How long a client waits before it tries elsewhere, tries again, or gives an attempt up.
+//!
+//! Calls are hedged requests (Dean and Barroso, "The Tail at Scale"). With `n` attempts running, the
+//! next starts after
+//!
+//! ```text
+//! n x (clamp(4 x mean latency) + time for its bytes + extra) + 4 x lateness of the client's timers
+//! ```
+//!
+//! and the first term is four times longer once a majority has a copy. `extra` is zero for a call on
+//! which a bond depends. A copy costs a handshake, which an overloaded coordinator can least afford,
+//! and a prover makes too few calls to learn that from a mean. So the mean also rises at a needless
+//! copy, at a late pulse, and at a coordinator's report of overload.
 
 use std::{pin::pin, time::Duration};
 
 use coppice_protocol::PULSE;
 use tokio::time::{Instant, timeout, timeout_at};
 
-const EAGER_HEDGE: Duration = Duration::from_millis(10);
-const QUICKEST_HEDGE: Duration = Duration::from_millis(500);
-const SLOWEST_HEDGE: Duration = Duration::from_secs(5);
+use crate::timeouts::{
+    MAX_HEDGE_DELAY, MAX_RETRY_PAUSE, MIN_ATTEMPT_TIMEOUT, MIN_EAGER_HEDGE_DELAY, MIN_HEDGE_DELAY,
+    MIN_PULSE_LATENESS, MIN_RETRY_PAUSE, OVERLOAD_HEDGE_DELAY, TIMER_TOLERANCE,
+};
+
 /// How much longer a call waits for another copy once a majority of the coordinators have one.
 const RELUCTANCE: u32 = 4;
-/// Two missed pulses mean that a coordinator is frozen or out of reach, unless all are as slow.
-const QUICKEST_DESERTION: Duration = PULSE.saturating_add(Duration::from_millis(200));
-const LEISURE: Duration = Duration::from_secs(15);
-const PUNCTUAL: Duration = Duration::from_millis(25);
-const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-const SHORTEST_ATTEMPT: Duration = Duration::from_secs(10);
 
 /// The rate at which a well network gets bytes to a majority's disks, at the least.
 const USUAL_BYTES_PER_SECOND: f64 = 4e6;
@@ -60,8 +67,8 @@ impl Latency {
     pub(super) fn note_in_vain(&mut self, took: Duration, size: usize) {
         self.note(took, size);
         let took = took.saturating_sub(time_for(size, USUAL_BYTES_PER_SECOND));
-        if took >= QUICKEST_HEDGE {
-            self.usual = self.usual.max(took.min(SLOWEST_HEDGE) / 2);
+        if took >= MIN_HEDGE_DELAY {
+            self.usual = self.usual.max(took.min(MAX_HEDGE_DELAY) / 2);
         }
     }
 
@@ -76,19 +83,19 @@ impl Latency {
     pub(super) fn silence_after(&mut self, pulse: Duration) -> Duration {
         self.is_overloaded = pulse > PULSE;
         if self.is_overloaded {
-            self.usual = self.usual.max(QUICKEST_HEDGE * 2);
+            self.usual = self.usual.max(MIN_HEDGE_DELAY * 2);
         }
-        pulse + self.slow_answer().max(QUICKEST_DESERTION)
+        pulse + self.slow_answer().max(MIN_PULSE_LATENESS)
     }
 
     /// That of a call on which no bond depends.
     pub(super) fn haste(self) -> Haste {
-        if self.is_overloaded { Haste::Leisurely(LEISURE) } else { Haste::Usual }
+        if self.is_overloaded { Haste::Leisurely(OVERLOAD_HEDGE_DELAY) } else { Haste::Usual }
     }
 
     /// Whether the network has no time for connections that can be done without.
     pub(super) fn is_strained(self) -> bool {
-        self.usual >= QUICKEST_HEDGE
+        self.usual >= MIN_HEDGE_DELAY
     }
 
     /// How long a call waits without progress before it adds to the attempts that it has `running`.
@@ -104,7 +111,7 @@ impl Latency {
         coordinators: usize,
     ) -> Duration {
         if haste == Haste::Eager && running <= 1 {
-            return (self.usual * 4).clamp(EAGER_HEDGE, SLOWEST_HEDGE);
+            return (self.usual * 4).clamp(MIN_EAGER_HEDGE_DELAY, MAX_HEDGE_DELAY);
         }
         let reluctance = if running > coordinators / 2 { RELUCTANCE } else { 1 };
         let wait = self.slow_answer() + haste.leisure() + time_for(size, USUAL_BYTES_PER_SECOND);
@@ -113,7 +120,7 @@ impl Latency {
 
     /// How late a coordinator may be without standing out.
     pub(super) fn slow_answer(self) -> Duration {
-        (self.usual * 4).clamp(QUICKEST_HEDGE, SLOWEST_HEDGE)
+        (self.usual * 4).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
     }
 }
 
@@ -122,7 +129,7 @@ impl Latency {
 /// A late timer means that this process is short of CPU, and the answer is probably in its own
 /// queue. An answer needs several turns of that queue, and a hedge would only lengthen it.
 pub(super) fn grace(grace: Duration, late: Duration) -> Duration {
-    if late < PUNCTUAL { grace } else { (grace + late * 4).min(SLOWEST_HEDGE) }
+    if late < TIMER_TOLERANCE { grace } else { (grace + late * 4).min(MAX_HEDGE_DELAY) }
 }
 
 /// Waits for `answer` until `limit`, and some more if this process was too busy to have seen it.
@@ -136,18 +143,18 @@ pub(super) async fn within<T>(limit: Duration, answer: impl Future<Output = T>) 
 /// How long to rest once every coordinator has failed, `elapsed` into a call. Being a share of the
 /// outage so far, it adds little to a short one and sends little during a long one.
 pub(super) fn pause(elapsed: Duration) -> Duration {
-    (elapsed / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
+    (elapsed / 4).clamp(MIN_RETRY_PAUSE, MAX_RETRY_PAUSE)
 }
 
 /// How long to rest when a coordinator has `asked` for that long. It speaks only for itself, and
 /// must not be able to keep a proof from the others until the lease has expired.
 pub(super) fn requested_pause(asked: Duration) -> Duration {
-    asked.min(LONGEST_PAUSE)
+    asked.min(MAX_RETRY_PAUSE)
 }
 
 /// How long an attempt may take. It grows as the call ages, in case the answer is merely huge.
 pub(super) fn attempt_limit(size: usize, elapsed: Duration) -> Duration {
-    SHORTEST_ATTEMPT + time_for(size, THIN_BYTES_PER_SECOND) + elapsed
+    MIN_ATTEMPT_TIMEOUT + time_for(size, THIN_BYTES_PER_SECOND) + elapsed
 }
 
 fn time_for(size: usize, bytes_per_second: f64) -> Duration {

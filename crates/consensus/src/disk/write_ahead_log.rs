@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
 use bytes::Bytes;
 use raft_log::RaftLog;
@@ -18,6 +17,7 @@ use serde::de::DeserializeOwned;
 use super::{Change, LogStore, Summary, Synced, damaged, torn_tail};
 use crate::MAX_MESSAGE_BYTES;
 use crate::raft::{Entry, LogId, Vote};
+use crate::timeouts::{FILE_FREEING_PAUSE, SYNC_BATCH_DELAY};
 
 /// Space is given back a whole file at a time.
 const FILE_BYTES: usize = 8 << 20;
@@ -25,11 +25,7 @@ const FILE_BYTES: usize = 8 << 20;
 /// hour to fill it with bytes, and until then would keep its last busy spell.
 const FILE_RECORDS: usize = 1 << 10;
 const CACHE_BYTES: usize = 16 << 20;
-/// Just long enough to take in the writes that queued during the last sync. With no time at all,
-/// raft-log syncs each by itself, so a slow disk falls ever further behind and then blocks Raft.
-const GATHERING: Duration = Duration::from_micros(50);
 const MOST_FILES_FREED: usize = 16;
-const FREEING_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct WriteAheadLog {
     log: RaftLog<Records>,
@@ -43,7 +39,7 @@ impl WriteAheadLog {
         config.wal.chunk_max_size = Some(FILE_BYTES);
         config.wal.chunk_max_records = Some(FILE_RECORDS);
         config.wal.read_buffer_size = Some(FILE_BYTES);
-        config.wal.flush_batch_wait = Some(GATHERING);
+        config.wal.flush_batch_wait = Some(SYNC_BATCH_DELAY);
         let config = Arc::new(config);
         let log = match RaftLog::open(config.clone()) {
             Err(error)
@@ -65,7 +61,7 @@ impl WriteAheadLog {
             Vec::from_iter(fs::read_dir(&self.directory)?.flatten().map(|it| it.path()));
         paths.sort_unstable();
         let files = Vec::from_iter(paths.iter().take(MOST_FILES_FREED).flat_map(File::open));
-        let close = move || files.into_iter().for_each(|_file| thread::sleep(FREEING_PAUSE));
+        let close = move || files.into_iter().for_each(|_file| thread::sleep(FILE_FREEING_PAUSE));
         thread::Builder::new().name("log-freeing".into()).spawn(close).map(drop)
     }
 }

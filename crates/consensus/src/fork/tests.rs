@@ -96,7 +96,7 @@ fn append(previous: LogId, entries: &[LogId], leader_commit: Option<LogId>) -> V
     let entries = entries.iter().map(|&log_id| Entry { log_id, payload: EntryPayload::Blank });
     let (prev_log_id, entries) = (Some(previous), entries.collect());
     let append = AppendEntriesRequest { vote: LEADING, prev_log_id, entries, leader_commit };
-    vec![Request::Append { append, pipelined: false }]
+    vec![Request::Append { append, pipelined: false, has_quorum: true }]
 }
 
 fn snapshot(lineage: Lineage, state: &'static str) -> Vec<Request> {
@@ -166,7 +166,6 @@ async fn a_restarted_process_still_refuses_a_fork_of_what_the_last_one_applied()
         for seed in 1..=2 {
             node.shutdown().await;
             let config = Config::new(OWN.node_id, own(), seed);
-            let config = Config { election_timeout: Duration::from_mins(1), ..config };
             node = Replica::start(config, open(), Arc::new(Stub), Stub).await.unwrap();
             node.status().wait_for(|status| status.gate == Gate::Open).await.unwrap();
         }

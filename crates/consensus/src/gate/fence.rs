@@ -3,12 +3,14 @@
 use futures::future::join_all;
 use openraft::raft::VoteRequest;
 
+use super::partial;
 use super::survey::{Floor, Report, Round, steady};
-use super::{PROBE_PATIENCE, partial};
 use crate::disk::Change;
+use crate::election::voter;
 use crate::node::Node;
 use crate::peers::wire::{Answer, Refusal, Request};
 use crate::raft::{LeaderId, LogId, Vote};
+use crate::timeouts::CONTROL_TIMEOUT;
 use crate::{Member, Members};
 
 /// The answers from before the fence. Each new fence interrupts any election, so one is used again
@@ -37,7 +39,7 @@ impl PartialSurvey {
             let (to, request) = (Member::new(id, contact), Request::Fence(fence));
             let report = match id == node.config.id {
                 true => answer(node, fence).await,
-                false => node.peers.ask(&to, &request, PROBE_PATIENCE).await,
+                false => node.peers.ask(&to, &request, CONTROL_TIMEOUT).await,
             };
             report.ok().map(|report| (id, report))
         });
@@ -48,16 +50,15 @@ impl PartialSurvey {
     }
 }
 
-/// Saves the fence, and reports the vote that is on disk. Raft refuses while its leader is well.
+/// Saves the fence, and reports the vote that is on disk. A node that supports a leader refuses.
 pub(crate) async fn answer(node: &Node, fence: LeaderId) -> Answer<Report> {
     node.config.old_disks.ok_or(Refusal::Malformed)?;
     let _voting = node.voting.lock().await;
-    // Raft would take a repeat for a reason to put off its next election.
     if node.saved_vote() < Some(fence) {
         let vote = Vote { leader_id: fence, committed: false };
         let request = VoteRequest::new(vote, Some(LogId::new(fence, u64::MAX)));
         match node.raft.get() {
-            Some(raft) => _ = raft.vote(request).await.or(Err(Refusal::Stopped))?,
+            Some(raft) => _ = voter::submit(node, raft, request).await?,
             None => {
                 node.log.write_and_sync([Change::Vote(vote)]).await.or(Err(Refusal::Stopped))?
             }

@@ -26,7 +26,6 @@ mod survey;
 mod watermark;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -37,13 +36,10 @@ use self::survey::{Round, conclude};
 pub(crate) use self::watermark::{Freshness, Mark, Watermark};
 use crate::disk::Change;
 use crate::node::Node;
-use crate::peers::leader;
 use crate::peers::wire::Request;
-use crate::raft::{LogId, Raft, Vote};
+use crate::raft::{LogId, Vote};
+use crate::timeouts::{ATTEMPT_TIMEOUT, CONTROL_TIMEOUT, PROBE_PAUSE, RESURVEY_PAUSE};
 use crate::{Fatal, Gate, LogIndex, Member, Members, NodeId};
-
-const PROBE_PATIENCE: Duration = Duration::from_secs(1);
-const ROUND_PAUSE: Duration = Duration::from_millis(50);
 
 /// Asks the others, for as long as it takes, what this node may have forgotten.
 pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Floor {
@@ -52,7 +48,7 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
         Freshness::Current => {
             while let Some(awaited) = unconfirmed(node) {
                 node.set_gate(Gate::WaitingFor(awaited));
-                sleep(ROUND_PAUSE).await;
+                sleep(PROBE_PAUSE).await;
             }
             tracing::info!(node = %config.id, "the disk is as the last process left it");
             return Floor::default();
@@ -71,7 +67,7 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
         if let Some(awaited) = unconfirmed(node) {
             node.set_gate(Gate::WaitingFor(awaited));
             earlier.retain(|id, _| *id == config.id);
-            sleep(ROUND_PAUSE).await;
+            sleep(PROBE_PAUSE).await;
             continue;
         }
         let (latest, contacts) = probe(node, &earlier).await;
@@ -88,7 +84,7 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
         // One that has begun to answer need only answer again, which is no news and no reason to wait.
         if latest.keys().all(|id| earlier.contains_key(id)) {
             node.set_gate(waiting);
-            sleep(ROUND_PAUSE).await;
+            sleep(PROBE_PAUSE).await;
         }
         earlier = latest;
     }
@@ -115,11 +111,7 @@ pub(crate) async fn adopt(node: &Node, floor: Floor) -> Result<(), Fatal> {
 }
 
 /// Waits for the log to reach the floor, and opens the gate.
-pub(crate) async fn catch_up(
-    node: &Node,
-    raft: &Raft,
-    mut partial: PartialSurvey,
-) -> Result<(), Fatal> {
+pub(crate) async fn catch_up(node: &Node, mut partial: PartialSurvey) -> Result<(), Fatal> {
     loop {
         let floor = *node.log_floor.lock();
         tokio::select! {
@@ -131,7 +123,6 @@ pub(crate) async fn catch_up(
     node.log.watermark().activate()?;
     *node.log_floor.lock() = None;
     *node.leader_seen.lock() = Instant::now();
-    raft.runtime_config().elect(true);
     node.set_gate(Gate::Open);
     Ok(())
 }
@@ -141,7 +132,7 @@ pub(crate) async fn catch_up(
 async fn survey_again(node: &Node, partial: &mut PartialSurvey) -> Floor {
     let mut earlier = Round::from([(node.config.id, node.found_on_disk.clone())]);
     loop {
-        sleep(node.config.election_timeout).await;
+        sleep(RESURVEY_PAUSE).await;
         if node.status.borrow().leader.is_none() {
             let (latest, contacts) = probe(node, &earlier).await;
             if let Ok(floor) = conclude(&earlier, &latest, node.config.trust_disk) {
@@ -174,7 +165,7 @@ async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
         let report = match id == node.config.id {
             true => node.report().await,
             false => {
-                node.peers.ask(&Member::new(id, contact), &Request::Probe, PROBE_PATIENCE).await
+                node.peers.ask(&Member::new(id, contact), &Request::Probe, CONTROL_TIMEOUT).await
             }
         };
         report.ok().map(|report| (id, report))
@@ -187,6 +178,6 @@ async fn barrier(node: &Node, round: &Round, contacts: &Members) -> Option<Floor
     let leaders = round.iter().filter(|(_, report)| report.leading);
     let (&id, _) = leaders.max_by_key(|(_, report)| report.vote)?;
     let leader = Member::new(id, contacts.get(&id)?);
-    let committed = node.peers.ask(&leader, &Request::Barrier, leader::PATIENCE / 2).await;
+    let committed = node.peers.ask(&leader, &Request::Barrier, ATTEMPT_TIMEOUT).await;
     committed.ok().map(Floor::at_barrier)
 }

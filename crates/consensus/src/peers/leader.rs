@@ -1,18 +1,13 @@
 //! Asking whoever leads, across changes of leader.
 
-use std::time::Duration;
-
 use tokio::time::{sleep, timeout_at};
 
 use crate::node::Node;
 use crate::peers::serve;
 use crate::peers::wire::{self, Answer, Refusal, Request};
 use crate::raft::LogId;
+use crate::timeouts::{ATTEMPT_TIMEOUT, NO_LEADER_TIMEOUT, RETRY_PAUSE};
 use crate::{Member, Status, Unavailable};
-
-/// The longest that a proposal or a read is kept waiting.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// Repeats a request until a leader answers it.
 ///
@@ -22,19 +17,24 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) async fn ask(node: &Node, request: impl Fn() -> Request) -> Result<LogId, Unavailable> {
     let mut status = node.status.subscribe();
     loop {
-        let give_up = *node.leader_seen.lock() + node.config.leader_silence() * 2;
+        let give_up = *node.leader_seen.lock() + NO_LEADER_TIMEOUT;
         let found = timeout_at(give_up, status.wait_for(|status| status.leader.is_some())).await;
         let known =
             found.or(Err(Unavailable::NoLeader))?.expect("the node holds the sender").clone();
         let deposed = |now: &Status| (now.leader, now.term) != (known.leader, known.term);
+        let attempts = async {
+            loop {
+                match attempt(node, &known, request()).await {
+                    Ok(log_id) => return log_id,
+                    Err(_) => sleep(RETRY_PAUSE).await,
+                }
+            }
+        };
         tokio::select! {
             biased;
-            _ = async { status.wait_for(deposed).await.is_ok() } => continue,
-            answer = attempt(node, &known, request()) => if let Ok(log_id) = answer {
-                return Ok(log_id);
-            },
+            _ = async { status.wait_for(deposed).await.is_ok() } => {}
+            log_id = attempts => return Ok(log_id),
         }
-        sleep(RETRY_PAUSE).await;
     }
 }
 
@@ -44,6 +44,5 @@ async fn attempt(node: &Node, status: &Status, request: Request) -> Answer<LogId
         return wire::decode(&serve::answer(node, leader, request).await?)?;
     }
     let contact = status.contact(leader).ok_or(Refusal::Unreachable)?;
-    // A request lost on a link that is otherwise well gets a second chance.
-    node.peers.ask(&Member::new(leader, contact), &request, PATIENCE / 2).await
+    node.peers.ask(&Member::new(leader, contact), &request, ATTEMPT_TIMEOUT).await
 }

@@ -1,9 +1,11 @@
 //! How replicas reach each other.
 //!
 //! A request is encoded by `wire`, carried by the application's [`Transport`] and answered by
-//! `serve`. `leader` repeats one until whoever leads has answered it.
+//! `serve`. `leader` repeats one until whoever leads has answered it, and `quota` keeps any
+//! one member from flooding the log.
 
 pub(crate) mod leader;
+pub(crate) mod quota;
 pub(crate) mod serve;
 pub(crate) mod wire;
 

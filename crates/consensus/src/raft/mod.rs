@@ -1,6 +1,5 @@
 //! The adapters between openraft and this crate's seams, and the settings that it runs with.
 
-pub(crate) mod ballot;
 mod log;
 mod machine;
 mod network;
@@ -21,7 +20,8 @@ pub(crate) use self::machine::Machine;
 pub(crate) use self::snapshots::{SnapshotData, Snapshots};
 use crate::node::Node;
 use crate::propose::Bundle;
-use crate::{Config, Fatal, NodeId};
+use crate::timeouts::{HEARTBEAT_INTERVAL, QUORUM_TIMEOUT};
+use crate::{Fatal, NodeId};
 
 /// Tokio, with election timeouts drawn from a seed.
 pub(crate) type Runtime = DeterministicRng<TokioRuntime>;
@@ -48,31 +48,25 @@ pub(crate) fn weigh(entry: &Entry) -> usize {
     }
 }
 
-/// Starts Raft as a follower that will not campaign until the boot gate lets it.
+/// Starts Raft as a follower that campaigns only when [`crate::election`] tells it to.
 pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> {
-    let settings =
-        settings(&node.config).validate().map_err(|error| Fatal::Raft(error.to_string()))?;
+    let settings = settings().validate().map_err(|error| Fatal::Raft(error.to_string()))?;
     let network = network::Network {
         peers: node.peers.clone(),
-        truce: node.truce.clone(),
-        seen_votes: Arc::default(),
+        election: node.election.clone(),
         lineage: node.lineage.clone(),
-        silent: Arc::default(),
     };
     let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);
     raft.await.map_err(|error| Fatal::Raft(error.to_string()))
 }
 
-fn settings(config: &Config) -> openraft::Config {
-    let timeout = config.election_timeout.as_millis() as u64;
+fn settings() -> openraft::Config {
+    let quorum_timeout = QUORUM_TIMEOUT.as_millis() as u64;
     openraft::Config {
-        heartbeat_interval: timeout / 4,
-        election_timeout_min: timeout,
-        election_timeout_max: timeout * 2,
-        // A node that was cut off must not depose a healthy leader when it returns.
-        enable_pre_vote: Some(true),
-        // A leader that has lost its majority must not keep a minority from voting for another.
-        quorum_loss_probe_interval: Some(timeout * 4),
+        heartbeat_interval: HEARTBEAT_INTERVAL.as_millis() as u64,
+        // The greater is the leader's lease on writes. A hand-over has a time between the two.
+        election_timeout_min: quorum_timeout / 2,
+        election_timeout_max: quorum_timeout,
         // These three are the boot gate's. Without it, the first would lose data.
         allow_log_reversion: Some(true),
         enable_elect: false,

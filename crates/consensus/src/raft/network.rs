@@ -1,6 +1,5 @@
 //! Raft's messages, sent over the transport.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,28 +17,23 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::{Snapshot, SnapshotData, Types, Vote, transfer};
+use crate::election::Election;
 use crate::fork::Lineage;
-use crate::gate::Report;
 use crate::peers::wire::{Appended, Peers, Request};
-use crate::raft::ballot::{SeenVotes, Truce};
+use crate::timeouts::{APPEND_TIMEOUT, CONTROL_TIMEOUT};
 use crate::{Member, NodeId};
 
 /// Appends in flight to one follower. When all are taken, the next carries everything that has
 /// piled up meanwhile, so a slow link or disk costs latency but never builds a backlog.
 const APPEND_WINDOW: usize = 16;
-const APPEND_PATIENCE: Duration = Duration::from_secs(3);
-const CONTROL_PATIENCE: Duration = Duration::from_secs(1);
 
 type Sent<T> = Result<T, RPCError<Types>>;
 
 #[derive(Clone)]
 pub(super) struct Network {
     pub(super) peers: Peers,
-    pub(super) truce: Truce,
-    pub(super) seen_votes: Arc<Mutex<SeenVotes>>,
+    pub(super) election: Arc<Mutex<Election>>,
     pub(super) lineage: Arc<Mutex<Lineage>>,
-    /// Those who left the last append to them unanswered.
-    pub(super) silent: Arc<Mutex<BTreeSet<NodeId>>>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -61,29 +55,16 @@ impl Link {
         answer.map_err(|refusal| Unreachable::new(&refusal).into())
     }
 
-    /// A leader that can send but not hear must fall silent, or nobody would replace it. So once an
-    /// append has failed, a probe must be answered before the next, for a probe delays no election.
-    async fn check_in_earshot(&self) -> Sent<()> {
-        if self.network.silent.lock().contains(&self.to.id) {
-            self.ask::<Report>(Request::Probe, CONTROL_PATIENCE).await?;
-            self.network.silent.lock().remove(&self.to.id);
-        }
-        Ok(())
-    }
-
     async fn append(
         &self,
         append: AppendEntriesRequest<Types>,
         pipelined: bool,
     ) -> Sent<AppendResult<Types>> {
-        let patience = if append.entries.is_empty() && !pipelined {
-            CONTROL_PATIENCE
-        } else {
-            APPEND_PATIENCE
-        };
-        self.check_in_earshot().await?;
-        let answer = self.ask(Request::Append { append, pipelined }, patience).await;
-        Ok(match answer.inspect_err(|_| _ = self.network.silent.lock().insert(self.to.id))? {
+        let patience =
+            if append.entries.is_empty() && !pipelined { CONTROL_TIMEOUT } else { APPEND_TIMEOUT };
+        // A new leader's first appends leave before its next tick.
+        let has_quorum = !self.network.election.lock().has_lost_quorum(append.vote.leader_id);
+        Ok(match self.ask(Request::Append { append, pipelined, has_quorum }, patience).await? {
             Appended::Through(last) => Ok(last),
             Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
             Appended::Conflict { at, hint } => {
@@ -131,21 +112,9 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
         let applied = self.network.lineage.lock().clone();
-        let seen = self.network.seen_votes.lock().before(ballot.vote.leader_id, self.to.id);
-        self.ask(Request::Vote { ballot, seen, applied }, CONTROL_PATIENCE).await
-    }
-
-    async fn pre_vote(
-        &mut self,
-        ballot: VoteRequest<Types>,
-        _: RPCOption,
-    ) -> Sent<VoteResponse<Types>> {
-        let applied = self.network.lineage.lock().clone();
-        let response: VoteResponse<Types> =
-            self.ask(Request::PreVote(ballot, applied), CONTROL_PATIENCE).await?;
-        self.network.seen_votes.lock().note(self.to.id, response.vote.leader_id);
-        self.network.truce.check().map_err(|refusal| Unreachable::new(&refusal))?;
-        Ok(response)
+        let seen =
+            self.network.election.lock().seen_votes.before(ballot.vote.leader_id, self.to.id);
+        self.ask(Request::Vote { ballot, seen, applied }, CONTROL_TIMEOUT).await
     }
 
     async fn transfer_leader(
@@ -153,7 +122,7 @@ impl RaftNetworkV2<Types> for Link {
         hand_over: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Sent<TransferLeaderResponse<Types>> {
-        self.ask(Request::HandOver(hand_over), CONTROL_PATIENCE).await
+        self.ask(Request::HandOver(hand_over), CONTROL_TIMEOUT).await
     }
 
     async fn full_snapshot(

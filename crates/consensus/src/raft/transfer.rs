@@ -1,7 +1,6 @@
 //! Sends a snapshot in pieces, a few at a time, and puts them together at the other end.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt};
@@ -12,11 +11,11 @@ use super::{LogId, SnapshotMeta, Types, Vote};
 use crate::Member;
 use crate::disk::SavedSnapshot;
 use crate::peers::wire::{Answer, Peers, Refusal, Request};
+use crate::timeouts::{SNAPSHOT_INSTALL_PER_PIECE, SNAPSHOT_PIECE_TIMEOUT};
 
 const PIECE_BYTES: usize = 1 << 20;
 const MAX_PIECES: u32 = 4096;
 const PIECES_IN_FLIGHT: usize = 4;
-const PIECE_PATIENCE: Duration = Duration::from_secs(5);
 /// A lost piece is sent again, or a large snapshot would never cross a lossy link.
 const PIECE_ATTEMPTS: usize = 3;
 
@@ -44,8 +43,7 @@ pub(super) async fn send(
         )
     });
     sent.buffered(PIECES_IN_FLIGHT).try_collect::<()>().await?;
-    // The receiver must save and decode it all: allow for as little as 10 MB a second.
-    let patience = PIECE_PATIENCE + Duration::from_millis(100) * pieces as u32;
+    let patience = SNAPSHOT_PIECE_TIMEOUT + SNAPSHOT_INSTALL_PER_PIECE * pieces as u32;
     peers
         .ask(
             to,
@@ -58,7 +56,7 @@ pub(super) async fn send(
 async fn send_piece(peers: &Peers, to: &Member, piece: Piece) -> Answer<()> {
     let request = Request::SnapshotPiece(piece);
     for _ in 0..PIECE_ATTEMPTS {
-        match peers.ask(to, &request, PIECE_PATIENCE).await {
+        match peers.ask(to, &request, SNAPSHOT_PIECE_TIMEOUT).await {
             Err(Refusal::Unreachable) => {}
             answer => return answer,
         }

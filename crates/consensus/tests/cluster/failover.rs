@@ -6,7 +6,7 @@ use std::time::Duration;
 use coppice_consensus::NodeId;
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{Cluster, LAN, SECOND, WAN, simulate};
+use crate::harness::{Cluster, LAN, REGION, SECOND, WAN, simulate};
 
 fn tries() -> u64 {
     std::env::var("FAILOVER_TRIES").map_or(20, |tries| tries.parse().unwrap())
@@ -66,6 +66,43 @@ fn losing_the_leader_costs_under_two_seconds_across_a_wide_area() {
 }
 
 #[test]
+fn losing_the_leader_costs_under_six_tenths_of_a_second_within_a_region() {
+    simulate(async {
+        assert!(worst_gap(REGION, lose_the_leader).await < SECOND * 6 / 10);
+    });
+}
+
+#[test]
+fn disks_that_sync_more_slowly_than_the_least_timeout_still_elect_a_leader_that_stays() {
+    simulate(async {
+        let mut cluster = busy(REGION, 0).await;
+        (1..=5).for_each(|id| cluster.disk(id).set_sync_time(SECOND * 7 / 10));
+        lose_the_leader(&mut cluster, 0).await;
+        sleep(10 * SECOND).await;
+        let leader = cluster.leader().await;
+        let term = cluster.status(leader).term;
+        sleep(20 * SECOND).await;
+        assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn round_trips_of_200_ms_with_one_percent_loss_cause_no_election() {
+    simulate(async {
+        for (size, load_every) in [(3, None), (3, Some(SECOND / 10)), (5, None)] {
+            let mut cluster = Cluster::new(size, Duration::from_millis(200), size);
+            (cluster.load_every, cluster.network.lock().loss) = (load_every, 0.01);
+            let cluster = cluster.launch().await;
+            let leader = cluster.leader().await;
+            let term = cluster.status(leader).term;
+            sleep(6 * tries() as u32 * SECOND).await;
+            assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
+        }
+    });
+}
+
+#[test]
 fn a_leader_that_can_send_but_not_hear_is_replaced() {
     simulate(async {
         for seed in 0..tries() {
@@ -112,6 +149,11 @@ fn stalls_slow_disks_and_returning_nodes_cause_no_election() {
         let mut cluster = busy(LAN, 0).await;
         let (leader, followers) = (cluster.leader().await, cluster.followers().await);
         let term = cluster.status(leader).term;
+        // The first stall is within the least timeout. Each teaches the followers to bear the next.
+        for stall in [200, 350, 600].map(Duration::from_millis) {
+            cluster.network.lock().stalled.insert(NodeId(leader), Instant::now() + stall);
+            sleep(stall + 3 * SECOND).await;
+        }
         for (stalled, stall) in [(leader, SECOND * 3 / 4), (followers[0], 10 * SECOND)] {
             cluster.isolate(stalled);
             sleep(stall).await;

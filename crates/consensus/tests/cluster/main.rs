@@ -10,3 +10,4 @@ mod membership;
 mod old_disks;
 mod replication;
 mod restarts;
+mod suspicion;

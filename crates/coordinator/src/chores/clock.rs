@@ -1,6 +1,6 @@
 //! This node's part in majority time, which also tells it whether a majority can hear it.
 //!
-//! A reading carries the wall clock as it is at that moment, and the monotonic clock. Each is signed
+//! A reading carries the wall clock as it is at that moment, and the monotonic clock. Each is made
 //! only after the last has been applied here, so a leader cannot save readings up, and a node whose
 //! readings stop coming back knows that it is cut off.
 
@@ -9,25 +9,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::Haste;
-use coppice_market::{MAX_CLOCK_SKEW, MonotonicClock, Reading, Space, Span, Timestamp, Workload};
+use coppice_market::{MAX_CLOCK_SKEW, MonotonicClock, Reading, Span, Timestamp, Workload};
 use coppice_protocol::log::Record;
 use tokio::time::{self, Instant, MissedTickBehavior};
 
-use crate::log::{Identity, Log};
+use super::cleared_time::{ClearedTime, Condition};
+use crate::log::{Identity, Log, Watchdog};
 use crate::machine::WallClock;
 use crate::replica::{Replica, space};
 use crate::storage::Storage;
 use crate::strain::Strain;
-use crate::vetting::Checkers;
-
-/// How long a reading may stay uncommitted before clients are sent elsewhere. An election and the
-/// backlog behind it fit with room to spare, or the loss of a leader would hang up on every prover.
-const LEAST_PATIENCE: Duration = Duration::from_millis(2_500);
-const MOST_PATIENCE: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// After an outage the market's time takes three rounds of readings to step. A node waits up to this
-/// long for that before it serves again, so that no overdue batch is final without its late mark.
-const STEP_PATIENCE: Duration = Duration::from_millis(500);
+use crate::timeouts::{
+    CLOCK_STEP_TIMEOUT, MAX_SERVICE_TIMEOUT, MIN_SERVICE_TIMEOUT, READING_RETRY,
+};
 
 /// Tells a log that has stopped from one that is slow, by how long readings have lately taken.
 ///
@@ -40,7 +34,7 @@ struct Patience {
 
 impl Patience {
     fn limit(&self) -> Duration {
-        (self.slowest_lately * 4).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+        (self.slowest_lately * 4).clamp(MIN_SERVICE_TIMEOUT, MAX_SERVICE_TIMEOUT)
     }
 
     /// An outage counts for no more than the limit, and is forgotten within seconds.
@@ -49,13 +43,15 @@ impl Patience {
     }
 }
 
-/// Signs the readings, each of which also says how much work this node can take on.
+type Clocks = (MonotonicClock, ClearedTime);
+
+/// Makes the readings, each of which also says how much work this node can take on.
 pub(crate) struct Timekeeper {
     pub(crate) identity: Arc<Identity>,
     pub(crate) log: Arc<Log>,
+    pub(crate) watchdog: Arc<Watchdog>,
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
-    pub(crate) checkers: Arc<Checkers>,
     pub(crate) strain: Arc<Strain>,
     pub(crate) wall_clock: Arc<dyn WallClock>,
     pub(crate) reading_interval: Span,
@@ -64,15 +60,17 @@ pub(crate) struct Timekeeper {
 impl Timekeeper {
     /// Commits readings for ever.
     pub(crate) async fn run(self) {
-        let (mut clock, mut patience) = (MonotonicClock::default(), Patience::default());
+        let (mut clocks, mut patience) = (Default::default(), Patience::default());
         let (booted, mut back_since) = (Instant::now(), None);
+        self.log.consensus.ready().await;
         let mut ticks = time::interval(self.reading_interval.into());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
             let started = Instant::now();
-            let mut committed = pin!(self.commit_reading(&mut clock, booted));
-            if time::timeout(patience.limit(), &mut committed).await.is_err() {
+            let mut committed = pin!(self.commit_reading(&mut clocks, booted));
+            let is_late = time::timeout(patience.limit(), &mut committed).await.is_err();
+            if is_late {
                 self.replica.set_in_service(false);
                 back_since = None;
                 committed.await;
@@ -80,6 +78,10 @@ impl Timekeeper {
             patience.learn(started.elapsed());
             self.replica.activity.note_commit(started.elapsed());
             self.strain.note_commit(started.elapsed());
+            // A reading that sat out an outage does not show that this node has caught up since.
+            if is_late {
+                continue;
+            }
             let waited = back_since.get_or_insert_with(Instant::now).elapsed();
             if self.market_has_time(waited) {
                 self.replica.set_in_service(true);
@@ -91,35 +93,35 @@ impl Timekeeper {
         let market = self.replica.market();
         let own = market.coordinator(self.replica.own).unwrap_or_default().time;
         market.now() > Timestamp::default()
-            && (own - market.now() <= MAX_CLOCK_SKEW || waited >= STEP_PATIENCE)
+            && (own - market.now() <= MAX_CLOCK_SKEW || waited >= CLOCK_STEP_TIMEOUT)
     }
 
-    async fn commit_reading(&self, clock: &mut MonotonicClock, booted: Instant) {
+    async fn commit_reading(&self, clocks: &mut Clocks, booted: Instant) {
         loop {
-            let reading = self.read(clock, booted);
-            let record = Record::Reading(self.identity.seal(reading));
-            if let Ok(Ok(_)) = self.log.commit_one(&record, Haste::Urgent).await {
+            let reading = self.read(clocks, booted);
+            let outcome = self.log.commit(&Record::Reading(reading), Haste::Urgent).await;
+            if matches!(outcome, Ok(Ok(_))) {
                 return;
             }
-            time::sleep(RETRY_PAUSE).await;
+            time::sleep(READING_RETRY).await;
         }
     }
 
-    fn read(&self, clock: &mut MonotonicClock, booted: Instant) -> Reading {
+    fn read(&self, (clock, cleared): &mut Clocks, booted: Instant) -> Reading {
         let (coordinator, market) = (self.replica.own, self.replica.market());
         let serial = market.coordinator(coordinator).unwrap_or_default().next_serial;
         let provers = self.replica.switchboard.lock().provers();
+        self.strain.note_workers(self.storage.workers.queue_delay());
         let (delay, bearable) = self.strain.assess(&market, provers);
-        let space = space(&self.storage.gauge, &market);
-        // A proof that cannot be stored cannot be accepted, so its job had better not be offered.
-        let bearable = if space == Space::Full { 0 } else { bearable };
+        let space = space(&self.storage, &market);
+        let condition = Condition {
+            is_in_service: self.replica.is_in_service(),
+            queue_delay: delay.into(),
+            unlogged_since: self.watchdog.unlogged_since(),
+        };
         let workload = Workload {
-            cleared_until: self.replica.holdings.lock().cleared_until(&market, coordinator),
-            checks_per_second: self
-                .checkers
-                .built_in
-                .checks_per_second(market.rules())
-                .min(bearable),
+            cleared_until: cleared.advance(market.lease_time(), condition, market.rules()),
+            offers_per_second: bearable,
             delay: delay.into(),
             space,
         };
@@ -147,8 +149,8 @@ mod tests {
             patience.learn(Duration::from_millis(millis));
         }
         patience.learn(Duration::from_hours(1));
-        assert_eq!(patience.limit(), MOST_PATIENCE);
+        assert_eq!(patience.limit(), MAX_SERVICE_TIMEOUT);
         (0..25).for_each(|_| patience.learn(Duration::from_millis(5)));
-        assert_eq!(patience.limit(), LEAST_PATIENCE);
+        assert_eq!(patience.limit(), MIN_SERVICE_TIMEOUT);
     }
 }

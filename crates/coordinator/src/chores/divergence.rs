@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_proof::{Address, Digest};
@@ -15,12 +14,10 @@ use coppice_protocol::codec;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use crate::machine::Workers;
+use crate::machine::Pool;
 use crate::peers::{Peers, Topic};
 use crate::replica::{Mark, Replica};
-
-const ROUND: Duration = Duration::from_millis(500);
-const PATIENCE: Duration = Duration::from_secs(2);
+use crate::timeouts::{DIGEST_INTERVAL, DIGEST_TIMEOUT};
 
 /// A majority of coordinators has another market than this one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +39,7 @@ impl fmt::Display for Divergence {
 pub(crate) struct Comparer {
     pub(crate) peers: Arc<Peers>,
     pub(crate) replica: Arc<Replica>,
-    pub(crate) quick_workers: Workers,
+    pub(crate) quick_pool: Pool,
 }
 
 impl Comparer {
@@ -53,7 +50,7 @@ impl Comparer {
             self.digest_checkpoint().await;
             // By the end of the pause the others should have come as far.
             let marks = self.replica.trail.lock().latest();
-            sleep(ROUND).await;
+            sleep(DIGEST_INTERVAL).await;
             for divergence in join_all(marks.into_iter().map(|it| self.compare(it))).await {
                 let quorum = self.replica.market().membership().quorum();
                 if quorum.is_met(|member| divergence.dissenters.contains_key(&member)) {
@@ -71,14 +68,15 @@ impl Comparer {
     async fn digest_checkpoint(&self) {
         let checkpoint = self.replica.trail.lock().take_checkpoint();
         if let Some((index, market)) = checkpoint {
-            let digest = self.quick_workers.run(move || Digest::of_value("market", &market)).await;
+            let digest = self.quick_pool.run(move || Digest::of_value("market", &market)).await;
             self.replica.trail.lock().note_state(index, digest);
         }
     }
 
     async fn compare(&self, (mark, own): (Mark, Digest)) -> Divergence {
         let question = self.peers.message(Topic::Digest, &mark);
-        let answers = self.peers.ask_each(self.replica.colleagues(), question, PATIENCE).await;
+        let answers =
+            self.peers.ask_each(self.replica.colleagues(), question, DIGEST_TIMEOUT).await;
         let dissent =
             |(peer, theirs): (_, Option<_>)| Some((peer, theirs.filter(|it| *it != own)?));
         Divergence { mark, own, dissenters: answers.into_iter().filter_map(dissent).collect() }

@@ -8,25 +8,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coppice_consensus::Haste;
 use coppice_market::{Hint, LeaseId};
 use coppice_protocol::codec;
 use coppice_protocol::log::Record;
 use tokio::time::sleep;
 
-use crate::log::{Identity, Log};
+use crate::log::Log;
 use crate::machine::Tasks;
 use crate::peers::{Peers, Topic};
 use crate::replica::Replica;
 use crate::strain::Strain;
+use crate::timeouts::HEARTBEAT_SLACK;
 
 const MISSED_HEARTBEATS: u32 = 3;
-/// What a busy machine may add to a heartbeat's journey, however fast the market's time runs.
-const SLACK: Duration = Duration::from_millis(100);
 const MAX_LEASES_PER_HINT: usize = 2_048;
 
 /// Listens for leases that have gone silent.
 pub(crate) struct Listener {
-    pub(crate) identity: Arc<Identity>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
@@ -50,14 +49,14 @@ impl Listener {
     async fn hint(self: Arc<Self>, mut leases: Vec<LeaseId>) {
         let question = self.peers.message(Topic::Hearing, &leases);
         let (colleagues, patience) =
-            (self.replica.colleagues(), self.heartbeat_interval / 2 + SLACK);
+            (self.replica.colleagues(), self.heartbeat_interval / 2 + HEARTBEAT_SLACK);
         let answers = self.peers.ask_each::<Vec<LeaseId>>(colleagues, question, patience).await;
         let heard: BTreeSet<_> = answers.into_iter().flat_map(|(_, heard)| heard).collect();
         leases.retain(|lease| !heard.contains(lease));
         if !leases.is_empty() {
             let hint = Hint { coordinator: self.replica.own, leases };
             // A hint that is lost leaves its leases to be raced when they fall due.
-            let _ = self.log.commit(&Record::Hint(self.identity.seal(hint))).await;
+            let _ = self.log.commit(&Record::Hint(hint), Haste::Urgent).await;
         }
     }
 
@@ -72,6 +71,6 @@ impl Listener {
 
     fn silence_patience(&self) -> Duration {
         let interval = self.heartbeat_interval * self.strain.slowdown_in_force();
-        interval * MISSED_HEARTBEATS + SLACK + self.strain.delay()
+        interval * MISSED_HEARTBEATS + HEARTBEAT_SLACK
     }
 }

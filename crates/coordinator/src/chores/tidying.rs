@@ -7,21 +7,12 @@ use tokio::time::sleep;
 
 use crate::machine::disk::DiskFailure;
 use crate::replica::Replica;
-use crate::storage::{Needs, Upkeep};
+use crate::storage::Upkeep;
 
 /// Writes, prunes and repairs by what the `replica` needs, until the disk fails.
 pub(crate) async fn keep_storage(upkeep: Upkeep, replica: Arc<Replica>) -> DiskFailure {
     // A market that is out of date does not know which bytes are needed.
-    let needs = move || {
-        replica.is_in_service().then(|| {
-            let market = replica.market();
-            Needs {
-                now: market.lease_time(),
-                blobs: market.open_blobs().map(|(_, blob)| blob).collect(),
-                vouched: replica.holdings.lock().vouched(market.lease_time()),
-            }
-        })
-    };
+    let needs = move || replica.is_in_service().then(|| replica.needs(&replica.market()));
     upkeep.run(needs).await
 }
 

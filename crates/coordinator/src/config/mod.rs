@@ -1,18 +1,15 @@
 //! One coordinator's settings. What all coordinators must share is in the genesis file instead.
 
-mod limits;
-
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+pub use coppice_admission::Limits;
 use coppice_backend::Programs;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
-
-pub use self::limits::Limits;
 
 /// A coordinator's config file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +29,7 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where the other coordinators connect.
     pub peer_listen: SocketAddr,
-    /// How long after finality a batch's data and inner proofs are kept.
+    /// How long after finality a batch's data and short inner proofs are kept.
     #[serde(default = "default_retention", with = "humantime_serde")]
     pub retention: Duration,
     /// How much log calls for a snapshot before the usual ten seconds are up.

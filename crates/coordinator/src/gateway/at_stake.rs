@@ -20,13 +20,21 @@ impl Writes {
             Action::Order(_) | Action::Announce(_) | Action::Consent(_) | Action::Abandon(_) => {
                 false
             }
+            Action::Program(_) => {
+                let signed = sealed.open(self.opener.network()).ok()?;
+                market.preview_program(&signed) == Ok(Preview::Check(()))
+            }
             Action::Hello(_) => {
                 let money = market.account(account);
                 market.may_work(account, signed.signer).is_ok()
                     && (money.stake >= market.rules().working_stake() || money.bonded > Amount(0))
             }
-            Action::Claim(_) | Action::GiveBack(_) | Action::Submit(_) | Action::Deliver(_) => {
-                matches!(Request::new(signed).ok()?.preview(&market), Ok(Preview::Vet(_)))
+            Action::Claim(_)
+            | Action::GiveBack(_)
+            | Action::Submit(_)
+            | Action::Deliver(_)
+            | Action::Witness(_) => {
+                matches!(Request::new(signed).ok()?.preview(&market), Ok(Preview::Check(_)))
             }
         };
         is_working.then_some(account)

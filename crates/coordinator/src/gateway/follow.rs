@@ -13,11 +13,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Reads;
 use crate::replica::Replica;
-
-/// A reader that finds nothing for itself looks again no sooner than this.
-const REST: Duration = Duration::from_millis(2);
-/// Many readers rest longer, so that all of them together look only 5,000 times a second.
-const REST_PER_READER: Duration = Duration::from_micros(200);
+use crate::timeouts::{READER_REST, REST_PER_READER};
 
 /// A reader's place in some part of history.
 pub trait Cursor: Send + Sync + 'static {
@@ -149,7 +145,7 @@ impl<C: Cursor> Follower<C> {
                     }
                     let Replica { next_serial, rollup_news, .. } = &*reads.replica;
                     let readers = next_serial.receiver_count() + rollup_news.receiver_count();
-                    let rest = sleep(REST.max(REST_PER_READER * readers as u32));
+                    let rest = sleep(READER_REST.max(REST_PER_READER * readers as u32));
                     let _ = timeout_at(deadline, futures::future::join(news.changed(), rest)).await;
                 }
             })

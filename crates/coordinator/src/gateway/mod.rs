@@ -5,20 +5,27 @@
 
 mod at_stake;
 mod batches;
+mod declarations;
+mod direct;
 mod follow;
 mod lists;
+mod programs;
 mod reads;
 mod roll_call;
+mod room;
 mod seal_time;
 mod tree;
-mod vetting_limit;
 mod work;
 mod writes;
 
+pub(crate) use self::declarations::Declarations;
+pub(crate) use self::direct::{AllWorkers, Attachment};
 pub(crate) use self::follow::{Cursor, Follower};
+pub use self::programs::Programs;
+pub(crate) use self::programs::UPLOAD_MEMORY_BYTES;
 pub use self::reads::Reads;
 pub(crate) use self::roll_call::RollCall;
+pub(crate) use self::room::Room;
 pub(crate) use self::work::MAX_ERRANDS;
 pub use self::work::{Feed, Work};
-pub(crate) use self::writes::Room;
 pub use self::writes::Writes;

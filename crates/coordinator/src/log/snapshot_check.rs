@@ -8,13 +8,13 @@ use coppice_consensus::{self as consensus, BoxError};
 use coppice_protocol::GenesisFile;
 
 use super::applier::decode_snapshot;
-use crate::machine::Workers;
+use crate::machine::Pool;
 use crate::replica::Replica;
 
 pub(crate) struct SnapshotCheck {
     pub(crate) genesis: Arc<GenesisFile>,
     pub(crate) replica: Arc<Replica>,
-    pub(crate) workers: Workers,
+    pub(crate) pool: Pool,
 }
 
 #[async_trait]
@@ -23,10 +23,10 @@ impl consensus::SnapshotCheck for SnapshotCheck {
         let (applied, ours) = self.replica.look(|it| (self.replica.applied(), it.clone())).await;
         let genesis = self.genesis.clone();
         let check = move || {
-            let (index, _, theirs) = decode_snapshot(&state)?;
+            let (index, _, theirs, _) = decode_snapshot(&state)?;
             genesis.check_membership(theirs.membership())?;
             Ok(index >= applied && theirs.could_follow(&ours))
         };
-        self.workers.run(check).await
+        self.pool.run(check).await
     }
 }

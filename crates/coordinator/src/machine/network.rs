@@ -13,7 +13,7 @@ pub enum Lane {
     Control,
     /// Records on their way to the leader, and entries on their way from it.
     Log,
-    /// Proofs on their way to be vetted.
+    /// Copies of proofs and witnesses.
     Proofs,
     /// Batches, snapshots and repair.
     Bulk,
@@ -31,11 +31,6 @@ pub struct Unreachable(pub String);
 pub trait Network: Send + Sync {
     /// Sends `message` at most once.
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable>;
-
-    /// How many unsent bytes keep a lane full, if this network drops each message once it is sent.
-    fn unsent_limit(&self) -> Option<u32> {
-        None
-    }
 
     /// Learns a peer's `host:port`, which a network without sockets has no use for.
     fn locate(&self, _peer: Address, _place: &str) {}

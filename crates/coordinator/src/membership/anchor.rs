@@ -12,7 +12,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{Member, Membership};
@@ -22,13 +21,9 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{GLANCE, Steward};
+use super::Steward;
 use crate::peers::{Confirmation, Topic, node_id};
-
-/// How long an answer is waited for, and the pause between rounds once an era is confirmed.
-pub(super) const ASKING_INTERVAL: Duration = Duration::from_secs(1);
-/// The pause between rounds while the boot gate waits for them.
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+use crate::timeouts::{MEMBERSHIP_POLL_INTERVAL, STANDING_INTERVAL, STANDING_RETRY};
 
 /// What a coordinator says when it is asked who the members are.
 #[derive(Serialize, Deserialize)]
@@ -53,7 +48,7 @@ impl Steward {
     }
 
     async fn ask_standing_of(&self, peer: Address) -> Option<Standing> {
-        self.peers.ask(peer, self.peers.message(Topic::Standing, &()), ASKING_INTERVAL).await
+        self.peers.ask(peer, self.peers.message(Topic::Standing, &()), STANDING_INTERVAL).await
     }
 
     /// Saves each era once consensus has dropped those who left. Until then a boot gate may need
@@ -61,7 +56,7 @@ impl Steward {
     pub(super) async fn renew_anchor(self: Arc<Self>) {
         let mut status = self.log.status();
         loop {
-            let _ = timeout(GLANCE, status.changed()).await;
+            let _ = timeout(MEMBERSHIP_POLL_INTERVAL, status.changed()).await;
             let (saved, membership) = (self.anchor.saved(), self.replica.membership());
             let is_dropped = |renewed: &Anchor| {
                 let status = status.borrow();
@@ -79,7 +74,7 @@ impl Steward {
                     ),
                     Err(error) => {
                         tracing::error!(%error, "cannot save the trust anchor; trying again");
-                        sleep(ASKING_INTERVAL).await;
+                        sleep(STANDING_INTERVAL).await;
                     }
                 }
             }
@@ -93,7 +88,7 @@ impl Steward {
             let ask = async {
                 loop {
                     let is_confirmed = self.confirm_once().await;
-                    sleep(if is_confirmed { ASKING_INTERVAL } else { RETRY_PAUSE }).await;
+                    sleep(if is_confirmed { STANDING_INTERVAL } else { STANDING_RETRY }).await;
                 }
             };
             tokio::select! {

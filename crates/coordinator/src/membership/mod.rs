@@ -18,24 +18,20 @@ mod retirement;
 mod steer;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use coppice_market::Membership;
 use tokio::time::sleep;
 
-use crate::log::{Identity, Log};
+use crate::log::Log;
 use crate::machine::{AnchorStore, Tasks};
 use crate::peers::Peers;
 use crate::replica::Replica;
 use crate::storage::Storage;
-
-/// How often each task looks at the market.
-const GLANCE: Duration = Duration::from_millis(200);
+use crate::timeouts::MEMBERSHIP_POLL_INTERVAL;
 
 /// Does this node's part in every change of members.
 pub(crate) struct Steward {
     pub(crate) anchor: Arc<dyn AnchorStore>,
-    pub(crate) identity: Arc<Identity>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
@@ -68,7 +64,7 @@ impl Steward {
                 }
             }
             known = Some(membership);
-            sleep(GLANCE).await;
+            sleep(MEMBERSHIP_POLL_INTERVAL).await;
         }
     }
 }

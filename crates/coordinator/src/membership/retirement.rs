@@ -5,31 +5,26 @@
 //! believes the anchors of a majority of the present members: no one coordinator can talk another
 //! into stopping, and nor can all the removed keys together.
 
-use std::time::Duration;
-
 use coppice_market::Quorum;
 use coppice_protocol::Anchor;
 use tokio::time::sleep;
 
-use super::anchor::ASKING_INTERVAL;
-use super::{GLANCE, Steward};
-
-/// A client that knows no other coordinator needs a moment to ask this one for its successors.
-const FAREWELL: Duration = Duration::from_secs(3);
+use super::Steward;
+use crate::timeouts::{MEMBERSHIP_POLL_INTERVAL, RETIREMENT_DELAY, STANDING_INTERVAL};
 
 impl Steward {
     /// Waits until this node has been removed, and may stop.
     pub(crate) async fn removed(&self) {
         loop {
-            sleep(GLANCE).await;
+            sleep(MEMBERSHIP_POLL_INTERVAL).await;
             if self.replica.market().membership().is_retired(self.replica.own) {
                 self.log.leave().await;
             }
             if !self.replica.is_in_service() {
                 if self.is_dismissed().await {
-                    return sleep(FAREWELL).await;
+                    return sleep(RETIREMENT_DELAY).await;
                 }
-                sleep(ASKING_INTERVAL).await;
+                sleep(STANDING_INTERVAL).await;
             }
         }
     }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use coppice_consensus::{Members, NodeId, Status};
 use coppice_market::{Membership, Stage};
@@ -10,18 +9,15 @@ use coppice_proof::Address;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::{GLANCE, Steward};
+use super::Steward;
 use crate::peers::{self, node_id};
-
-/// A cold start waits for every learner, so a newcomer that is silent for this long stops being one
-/// until it is heard again.
-const NEWCOMER_PATIENCE: Duration = Duration::from_secs(10);
+use crate::timeouts::{MEMBERSHIP_POLL_INTERVAL, NEWCOMER_TIMEOUT};
 
 impl Steward {
     pub(super) async fn steer(self: Arc<Self>) {
         let (mut status, mut heard) = (self.log.status(), BTreeMap::new());
         loop {
-            sleep(GLANCE).await;
+            sleep(MEMBERSHIP_POLL_INTERVAL).await;
             let Status { leader, term, .. } = *status.borrow();
             if leader == Some(self.peers.id) {
                 self.call_newcomers(&mut heard).await;
@@ -42,7 +38,7 @@ impl Steward {
         let calls = newcomers.map(async |it| self.ask_standing(it).await.map(|_| it.address));
         let answered = join_all(calls).await.into_iter().flatten();
         heard.extend(answered.map(|newcomer| (node_id(newcomer), Instant::now())));
-        heard.retain(|_, at| at.elapsed() < NEWCOMER_PATIENCE);
+        heard.retain(|_, at| at.elapsed() < NEWCOMER_TIMEOUT);
     }
 
     async fn take_a_step(&self, heard: &BTreeMap<NodeId, Instant>) {

@@ -23,6 +23,7 @@ pub(crate) struct Activity {
     rewards: Counter,
     slashed: Counter,
     no_space_votes: Counter,
+    escalations: Counter,
     seal_to_final: Histogram,
     commit: Histogram,
 }
@@ -37,6 +38,7 @@ impl Activity {
             rewards: Counter::default(),
             slashed: Counter::default(),
             no_space_votes: Counter::default(),
+            escalations: Counter::default(),
             seal_to_final: Histogram::new(BATCH_SECONDS),
             commit: Histogram::new(LOG_SECONDS),
         }
@@ -51,6 +53,10 @@ impl Activity {
 
     pub(crate) fn note_no_space(&self) {
         self.no_space_votes.inc();
+    }
+
+    pub(crate) fn note_escalation(&self) {
+        self.escalations.inc();
     }
 
     pub(crate) fn note(&self, events: &[Event]) {
@@ -121,6 +127,8 @@ impl Activity {
         scrape.counter("coppice_slashed", "Stake burnt", self.slashed.get() as f64);
         let help = "Batches for which it had no disk space";
         scrape.counter("coppice_no_space_votes", help, self.no_space_votes.get() as f64);
+        let help = "Times that it asked all other members to vote on an undecided upload";
+        scrape.counter("coppice_upload_escalations", help, self.escalations.get() as f64);
         let help = "From a batch's seal to its finality";
         scrape.histogram("coppice_seal_to_final_seconds", help, &self.seal_to_final);
         let help = "From proposing a record to applying it, which includes a majority's fsync";

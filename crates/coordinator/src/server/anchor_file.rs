@@ -57,7 +57,7 @@ pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError
     Ok(path)
 }
 
-fn locate(config: &Config) -> Result<PathBuf, NodeError> {
+pub(super) fn locate(config: &Config) -> Result<PathBuf, NodeError> {
     let absolute = |path: &Path| std::path::absolute(path).map_err(|error| unusable(path, error));
     let data_dir: PathBuf = absolute(&config.data_dir)?.components().collect();
     let path = match &config.anchor {

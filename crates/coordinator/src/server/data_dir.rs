@@ -2,13 +2,13 @@
 //! and a certificate.
 
 use std::fs;
-use std::io::{self, Write};
 use std::path::Path;
 
 use coppice_consensus::WatermarkPlace;
 use coppice_proof::Address;
 use coppice_protocol::NetworkId;
 use coppice_protocol::tls::Certificate;
+use coppice_worker::disk::claim_directory;
 
 use crate::layout::LAYOUT;
 use crate::machine::Disk;
@@ -24,7 +24,9 @@ pub(super) async fn open_log(
     let (data_dir, directory) = (&config.data_dir, config.watermark_dir.clone());
     let place = WatermarkPlace { directory, owner: owner.clone(), is_enabled: config.watermark };
     let layout = format!("layout {LAYOUT}");
-    let note = claim(data_dir, &format!("{owner}\n{layout}")).map_err(NodeError::DataDirectory)?;
+    // Under an edited genesis file, the old log would replay into a different market.
+    let note = claim_directory(data_dir, &format!("{owner}\n{layout}"))
+        .map_err(NodeError::DataDirectory)?;
     match note.split_once('\n').unwrap_or((&note, "an unnumbered layout")) {
         (_, found) if found != layout => Err(NodeError::ForeignLayout(found.into())),
         (found, _) if found != owner => Err(NodeError::ForeignData(found.into())),
@@ -41,24 +43,6 @@ pub(super) async fn open_storage(data_dir: &Path) -> Result<Disk, NodeError> {
 /// Leaves a copy of the coordinator's certificate, to be handed to users of stock gRPC clients.
 pub(super) fn publish(data_dir: &Path, certificate: &Certificate) -> Result<(), NodeError> {
     fs::write(data_dir.join("certificate.pem"), certificate.pem()).map_err(NodeError::DataDirectory)
-}
-
-/// Reads the directory's note, which says `ours` from now on if there was none.
-///
-/// Under an edited genesis file, the old log would replay into a different market.
-fn claim(data_dir: &Path, ours: &str) -> io::Result<String> {
-    let note = data_dir.join("owner");
-    match fs::read(&note) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        found => return Ok(String::from_utf8_lossy(&found?).trim().to_owned()),
-    }
-    fs::create_dir_all(data_dir)?;
-    let draft = note.with_extension("new");
-    let mut file = fs::File::create(&draft)?;
-    writeln!(file, "{ours}")?;
-    file.sync_all()?;
-    fs::rename(draft, note)?;
-    Ok(ours.to_owned())
 }
 
 #[cfg(test)]

@@ -11,16 +11,14 @@ use futures::future::join_all;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
-const INTERVAL: Duration = Duration::from_secs(5);
-/// Tokio cannot be asked for a particular thread. One that lingers leaves the next task to another.
-const LINGER: Duration = Duration::from_millis(2);
+use crate::timeouts::{TRIM_INTERVAL, TRIM_LINGER};
 
 /// Has every thread of these runtimes empty its heap, whenever all together have used under a core.
 pub(super) async fn trim_when_quiet(runtimes: &[Handle]) -> Infallible {
     loop {
         let before = time_worked(runtimes);
-        sleep(INTERVAL).await;
-        if time_worked(runtimes) - before < INTERVAL {
+        sleep(TRIM_INTERVAL).await;
+        if time_worked(runtimes) - before < TRIM_INTERVAL {
             for runtime in runtimes {
                 trim(runtime).await;
             }
@@ -39,7 +37,7 @@ fn time_worked(runtimes: &[Handle]) -> Duration {
 async fn trim(runtime: &Handle) {
     let visit = || async {
         mimalloc::collect(true);
-        thread::sleep(LINGER);
+        thread::sleep(TRIM_LINGER);
     };
     join_all((0..runtime.metrics().num_workers()).map(|_| runtime.spawn(visit()))).await;
 }

@@ -5,7 +5,7 @@
 //! is taken when nobody contradicts it and a majority has been heard. That many nodes can lack a
 //! thing only when a minority has failed already, which leaves no room for a liar too.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use coppice_protocol::codec::decode;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -13,9 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use super::peers::{Neighbours, Request};
-
-/// How long the peers that have not answered are waited for.
-const PATIENCE: Duration = Duration::from_secs(2);
+use crate::timeouts::CORROBORATION_TIMEOUT;
 
 /// An answer, and how many stand behind it.
 pub(super) enum Word<T> {
@@ -38,7 +36,7 @@ impl Neighbours {
     ) -> Option<Word<T>> {
         let asks = self.all().into_iter().map(|peer| self.hear(peer, request));
         let mut replies: FuturesUnordered<_> = asks.collect();
-        let give_up_at = Instant::now() + PATIENCE;
+        let give_up_at = Instant::now() + CORROBORATION_TIMEOUT;
         let (mut heard, mut answers) = (0, BTreeSet::new());
         while let Ok(Some(reply)) = timeout_at(give_up_at, replies.next()).await {
             heard += usize::from(reply.is_some());

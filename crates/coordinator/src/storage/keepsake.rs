@@ -8,4 +8,5 @@ use serde::{Deserialize, Serialize};
 pub(super) enum Keepsake {
     FinalProof(BatchId),
     Forgery(Blob),
+    Program(Blob),
 }

@@ -2,9 +2,10 @@
 //!
 //! | part | holds | for how long |
 //! |---|---|---|
-//! | `blobs` | batch data and inner proofs | while a verdict, a lease or the archive needs them |
+//! | `blobs` | batch data, short proofs, roots and forgeries | while a vote, a lease or the archive needs them |
+//! | `workers` | this node's share of the long proofs and witnesses | until the job that reads them is proved |
 //! | `history` | the ledger, rollups' events, and settled orders, leases and slashes | for good |
-//! | `archive` | final proofs and forgeries | for good |
+//! | `archive` | final proofs, guest programs and forgeries | for good |
 //!
 //! `repair` restores what any of them lacks from the other coordinators. `gauge` says which
 //! writes the disk has space for.
@@ -15,29 +16,33 @@
 //! check it by is not taken on one peer's word (`corroborate`).
 
 mod archive;
-mod blobs;
 mod corroborate;
-mod gauge;
 mod history;
 mod keepsake;
 mod key_locks;
 mod peers;
 mod repair;
+mod workers;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::{BatchId, CheckError, Digest, Systems};
+use coppice_worker::blobs::{self, Blobs, WHOLE};
+pub use coppice_worker::blobs::{Content, Stopped};
+use coppice_worker::{Backends, Checkers, Listing, LocalWorker};
+pub(crate) use coppice_worker::{Gauge, Watermark};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-pub(crate) use self::gauge::{Gauge, Watermark};
 pub(crate) use self::history::missing_from_history;
+pub(crate) use self::workers::Handle;
+pub use self::workers::Placed;
+use self::workers::Workers;
 use self::{
     archive::Pin,
-    blobs::{Blobs, WHOLE},
     history::History,
     keepsake::Keepsake,
     key_locks::KeyLocks,
@@ -45,27 +50,23 @@ use self::{
     repair::{DOWNLOAD_BUDGET, MENDING_BUDGET, Progress},
 };
 pub use self::{
-    blobs::Content,
     history::{Chapter, SlashRecord},
     peers::Peers,
     repair::{Health, Needs, Upkeep},
 };
-use crate::machine::Workers;
+use crate::machine::Pool;
 use crate::machine::disk::{Disk, DiskFailure};
 
 /// What storage needs to know of its network and its operator's wishes.
-#[derive(Clone, Debug)]
+#[derive(Debug, Default)]
 pub struct Settings {
     /// They assemble and check final proofs.
     pub systems: Systems,
-    /// How long a batch's data and inner proofs stay after its finality, at the least.
+    /// The threads on which the built-in worker calls those that are separate programs.
+    pub backends: Backends,
+    /// How long a batch's data and short proofs stay after its finality, at the least.
     pub retention: Span,
 }
-
-/// Storage has stopped, because the disk failed or the node is shutting down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this node's storage has stopped; try another coordinator")]
-pub struct Stopped;
 
 /// This node cannot answer just now. Another may, and so may this one later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,11 +87,13 @@ pub enum Unavailable {
 
 /// One coordinator's blobs, history and archive.
 pub struct Storage {
-    pub(crate) gauge: Gauge,
+    pub(crate) gauge: Arc<Gauge>,
     settings: Settings,
-    workers: Workers,
+    pool: Pool,
     peers: Neighbours,
-    blobs: Blobs,
+    /// Shared with the built-in worker.
+    pub(crate) blobs: Arc<Blobs>,
+    pub(crate) workers: Workers,
     history: History,
     pins: Mutex<BTreeMap<Keepsake, Pin>>,
     archiving: KeyLocks<Keepsake>,
@@ -107,15 +110,16 @@ impl Storage {
         disk: Disk,
         settings: Settings,
         peers: Arc<dyn Peers>,
-        workers: Workers,
+        pool: Pool,
     ) -> Result<(Arc<Self>, Upkeep), DiskFailure> {
-        let gauge = Gauge::new(disk.segments.clone()).await?;
-        let (blobs, [short_writer, long_writer]) = Blobs::open(disk.segments).await?;
+        let (blobs, blob_writers) = Blobs::open(disk.segments).await?;
         let (history, history_writer) = History::new(disk.table);
+        let checkers = Checkers::new(settings.systems.clone(), pool.clone(), &settings.backends);
         let storage = Arc::new(Self {
-            gauge,
+            workers: Workers::new(LocalWorker::new(Listing::built_in(), blobs.clone(), checkers)),
+            gauge: blobs.gauge.clone(),
             settings,
-            workers,
+            pool,
             peers: Neighbours::new(peers),
             blobs,
             history,
@@ -127,11 +131,7 @@ impl Storage {
             repair: Mutex::default(),
             surveyed: Notify::new(),
         });
-        let writers = vec![
-            short_writer.run().boxed(),
-            long_writer.run().boxed(),
-            history_writer.run().boxed(),
-        ];
+        let writers = vec![blob_writers, history_writer.run().boxed()];
         Ok((storage.clone(), Upkeep { storage, writers }))
     }
 
@@ -147,9 +147,7 @@ impl Storage {
         content: Content,
         keep_until: LeaseTime,
     ) -> Result<bool, Stopped> {
-        let new_bytes = self.blobs.doubtful(&[content.blob()]).iter().map(|blob| blob.size).sum();
-        let Some(_claim) = self.gauge.claim(new_bytes, Watermark::Blobs) else { return Ok(false) };
-        self.put(content, keep_until).await.map(|()| true)
+        self.blobs.put_if_space(content, keep_until).await
     }
 
     /// A blob's bytes, if this node has them without asking anybody.

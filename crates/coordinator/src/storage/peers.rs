@@ -11,16 +11,16 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_proof::{Address, Digest};
+use coppice_market::Blob;
+use coppice_proof::Address;
 use coppice_protocol::codec::{decode, encode};
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
-use super::{Storage, blobs::WHOLE, history::Search, keepsake::Keepsake};
+use super::{Storage, history::Search, keepsake::Keepsake};
+use crate::timeouts::STORAGE_HEDGE_AFTER;
 
-/// A peer that has not answered a short request by now may be frozen, so another is asked as well.
-const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// A peer is given up on after this many times as long.
 const PATIENCE: u32 = 50;
 /// What a healthy link carries at the least: 20 MB a second.
@@ -36,11 +36,11 @@ pub trait Peers: Send + Sync {
     async fn ask(&self, peer: Address, request: Bytes) -> Option<Bytes>;
 }
 
-/// Each is answered from the peer's own disk alone, with an `Option` of what it names.
+/// Each is answered from the peer's own disk and workers alone, with an `Option` of what it names.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// A blob's bytes.
-    Blob(Digest),
+    Blob(Blob),
     /// A keepsake's bytes.
     Keepsake(Keepsake),
     /// For each keepsake, its digest if the peer holds it.
@@ -68,7 +68,7 @@ impl Storage {
 
     async fn answer(&self, request: &[u8]) -> Option<Bytes> {
         Some(match decode(request)? {
-            Request::Blob(digest) => encode(&self.blobs.read(digest, WHOLE).await),
+            Request::Blob(blob) => encode(&self.workers.read_whole(blob).await),
             Request::Keepsake(keepsake) => encode(&self.kept(keepsake).await.ok()?),
             Request::Holdings(keepsakes) => encode(&self.holdings(&keepsakes).await),
             Request::Search(search, range) => {
@@ -154,7 +154,7 @@ impl Neighbours {
     ) -> Option<T> {
         let first = self.turn.fetch_add(1, Relaxed).checked_rem(peers.len())?;
         peers.rotate_left(first);
-        let hedge_after = HEDGE_AFTER + Duration::from_millis(size / BYTES_PER_MILLISECOND);
+        let hedge_after = STORAGE_HEDGE_AFTER + Duration::from_millis(size / BYTES_PER_MILLISECOND);
         let mut attempts = FuturesUnordered::new();
         for peer in peers {
             attempts.push(timeout(hedge_after * PATIENCE, attempt(peer)));

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::TARGET;
+use crate::timeouts::TARGET_QUEUE_DELAY;
 
 /// In offers a second. Queues may be long for reasons that fewer offers would not cure.
 const LEAST_CAPACITY: f64 = 128.0;
@@ -69,7 +69,7 @@ impl Governor {
         }
         self.peak_rate = self.rate.max(self.peak_rate * (1.0 - FADING * step));
 
-        let room = TARGET.div_duration_f64(delay);
+        let room = TARGET_QUEUE_DELAY.div_duration_f64(delay);
         if room < 1.0 {
             self.capacity = self.capacity.min(self.peak_rate).max(LEAST_CAPACITY);
             self.boldness = if self.peak_rate > LEAST_CAPACITY { 0.0 } else { 1.0 };
@@ -87,7 +87,8 @@ impl Governor {
     fn steadiness(&mut self, delay: Duration, step: f64) -> f64 {
         let present = delay.as_secs_f64();
         let follow = |usual: f64| (usual + (present - usual) * step / HABITUATION).min(present);
-        self.usual_delay = (delay > TARGET).then(|| self.usual_delay.map_or(present, follow));
+        self.usual_delay =
+            (delay > TARGET_QUEUE_DELAY).then(|| self.usual_delay.map_or(present, follow));
         self.usual_delay.map_or(1.0, |usual| usual / present)
     }
 }
@@ -138,7 +139,8 @@ mod tests {
             model.run(settling, units);
             let (used, longest) = model.run(120, units);
             // Below the least capacity, only the delay itself holds offers back.
-            let bearable = TARGET.mul_f64(if units < LEAST_CAPACITY { 5.0 } else { 1.5 });
+            let bearable =
+                TARGET_QUEUE_DELAY.mul_f64(if units < LEAST_CAPACITY { 5.0 } else { 1.5 });
             assert!(used > 0.94 && longest < bearable, "{units}: {used} used, {longest:?}");
         }
     }
@@ -160,7 +162,7 @@ mod tests {
     fn a_delay_that_fewer_offers_do_not_cure_still_lets_some_out() {
         let (mut governor, start) = (Governor::default(), Instant::now());
         for tick in 0..600 {
-            assert_eq!(governor.limit(TARGET * 2, 0, start + TICK * tick), 64);
+            assert_eq!(governor.limit(TARGET_QUEUE_DELAY * 2, 0, start + TICK * tick), 64);
         }
     }
 }

@@ -1,10 +1,10 @@
 //! How far behind this node is with its clients, and how much new work it can bear.
 //!
-//! Every queue that a request waits in is timed: the threads that serve clients, those that vet, and
+//! Every queue that a request waits in is timed: the threads for clients, those for uploads, and
 //! the log. None of these figures includes anything that a client can slow down by itself. They go
-//! into the node's readings, where a majority's word slows the market's offers and makes it patient
-//! with expired leases. So work in hand is finished first, and the rest waits as unoffered jobs,
-//! which cost nothing.
+//! into the node's readings, where a majority's figures slow the market's offers and delay its
+//! slashes. So work in hand is finished first, and the rest waits as unoffered jobs, which cost
+//! nothing. `docs/overload.md` shows the whole.
 //!
 //! The `governor` sets the rate of offers. The `tempo` spaces out what provers cost even when idle.
 
@@ -17,27 +17,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use coppice_market::Market;
+use coppice_market::{Market, Span};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::governor::Governor;
 use self::tempo::Tempo;
+use crate::timeouts::{
+    COMMIT_BASELINE_WINDOW, OVERLOAD_WARNING_INTERVAL, QUEUE_SAMPLE_INTERVAL, SLOW_CLAIM,
+    TARGET_QUEUE_DELAY,
+};
 
-/// The delay to settle at. Clients start to send copies elsewhere at half a second.
-const TARGET: Duration = Duration::from_millis(300);
-/// If claims take this long though the queues here are short, it is the provers that lack CPU.
-const SLOW_CLAIM: Duration = Duration::from_secs(2);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-const SAMPLING_INTERVAL: Duration = Duration::from_millis(100);
 /// A queue's wait is the median of so many samples. An election or a pause makes one long sample,
 /// and is no reason to hold back work.
 const SAMPLES: usize = 9;
 /// How often a call goes to the back of a thread's queue before it is answered.
 const TURNS_PER_CALL: u32 = 4;
-/// For how long the quickest commit is taken for what the network and the disks need anyway.
-const BASELINE_MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Strain {
@@ -49,6 +45,8 @@ pub(crate) struct Strain {
 #[derive(Default)]
 struct Gauges {
     threads: Vec<Waits>,
+    /// The threads of whichever remote worker is furthest behind.
+    workers: Waits,
     log: Waits,
     /// Recent commits that no later one has beaten, so the first is the quickest.
     quickest_commits: VecDeque<(Instant, Duration)>,
@@ -60,7 +58,8 @@ struct Gauges {
 
 impl Gauges {
     fn delay(&self) -> Duration {
-        let turns = self.threads.iter().map(|waits| waits.median() * TURNS_PER_CALL);
+        let turns =
+            self.threads.iter().chain([&self.workers]).map(|waits| waits.median() * TURNS_PER_CALL);
         turns.fold(self.log.median(), Duration::max)
     }
 }
@@ -84,9 +83,15 @@ impl Strain {
     /// Learns how long one of this node's own records `took` to be applied here.
     pub(crate) fn note_commit(&self, took: Duration) {
         let Gauges { log, quickest_commits, .. } = &mut *self.gauges.lock();
-        quickest_commits.retain(|(at, quick)| *quick < took && at.elapsed() < BASELINE_MEMORY);
+        quickest_commits
+            .retain(|(at, quick)| *quick < took && at.elapsed() < COMMIT_BASELINE_WINDOW);
         quickest_commits.push_back((Instant::now(), took));
         log.note(took - quickest_commits[0].1);
+    }
+
+    /// Learns the longest `wait` for a turn on a remote worker's threads.
+    pub(crate) fn note_workers(&self, wait: Span) {
+        self.gauges.lock().workers.note(wait.into());
     }
 
     /// How long a request now waits.
@@ -109,12 +114,13 @@ impl Strain {
     pub(crate) fn assess(&self, market: &Market, provers: usize) -> (Duration, u32) {
         let (gauges, now) = (&mut *self.gauges.lock(), Instant::now());
         let delay = gauges.delay();
-        let is_jammed = delay > TARGET || Duration::from(market.claim_delay()) > SLOW_CLAIM;
+        let is_jammed =
+            delay > TARGET_QUEUE_DELAY || Duration::from(market.claim_delay()) > SLOW_CLAIM;
         let crowd = tempo::crowd(provers, market.rules());
         self.slowdown.store(gauges.tempo.slowdown(is_jammed, crowd, now), Ordering::Relaxed);
         let limit = gauges.governor.limit(delay, market.offers_made(), now);
-        if delay > TARGET && gauges.quiet_until.is_none_or(|until| until <= now) {
-            gauges.quiet_until = Some(now + WARNING_INTERVAL);
+        if delay > TARGET_QUEUE_DELAY && gauges.quiet_until.is_none_or(|until| until <= now) {
+            gauges.quiet_until = Some(now + OVERLOAD_WARNING_INTERVAL);
             tracing::warn!(?delay, offers_per_second = limit, "overloaded; asking for less work");
         }
         (delay, limit)
@@ -130,11 +136,11 @@ impl Strain {
         loop {
             let (queued, mut turn) = (Instant::now(), pin!(threads.spawn(async {})));
             // A turn that does not come at all must show as well.
-            while timeout(SAMPLING_INTERVAL, &mut turn).await.is_err() {
+            while timeout(QUEUE_SAMPLE_INTERVAL, &mut turn).await.is_err() {
                 self.gauges.lock().threads[gauge].note(queued.elapsed());
             }
             self.gauges.lock().threads[gauge].note(queued.elapsed());
-            sleep(SAMPLING_INTERVAL).await;
+            sleep(QUEUE_SAMPLE_INTERVAL).await;
         }
     }
 }
@@ -155,7 +161,7 @@ mod tests {
         assert_eq!(delay_after(&strain, &[5_000, 900, 600]), 0);
         assert_eq!(delay_after(&strain, &[1_600; 5]), 1_000);
 
-        tokio::time::advance(BASELINE_MEMORY).await;
+        tokio::time::advance(COMMIT_BASELINE_WINDOW).await;
         assert_eq!(delay_after(&strain, &[1_600; 5]), 0, "the leader has moved further away");
     }
 }

@@ -7,17 +7,13 @@
 use std::time::Duration;
 
 use coppice_market::Rules;
-use coppice_protocol::{MAX_SLOWDOWN, PULSE};
+use coppice_protocol::MAX_SLOWDOWN;
 use tokio::time::Instant;
+
+use crate::timeouts::{SLOWDOWN_HOLD, SLOWDOWN_NOTICE, SLOWDOWN_ONSET};
 
 /// How many provers an overloaded node keeps at the full tempo. It shares that much among them all.
 const PROVERS_AT_FULL_TEMPO: usize = 256;
-/// For how long the queues must be long. A hiccup is not worth a minute of slower failovers.
-const ONSET: Duration = Duration::from_secs(2);
-/// For how long the queues must stay short. It is the slowdown itself that shortens them.
-const HOLD: Duration = Duration::from_secs(60);
-/// By when every prover has heard of a quicker tempo, and has sent a heartbeat at it.
-const NOTICE: Duration = PULSE.saturating_mul(2 * MAX_SLOWDOWN);
 
 /// How many provers at the usual heartbeat would cost as much as these `provers` under `rules`.
 pub(super) fn crowd(provers: usize, rules: &Rules) -> usize {
@@ -36,15 +32,15 @@ impl Tempo {
     /// The slowdown from `now` on. It only grows until the overload is over.
     pub(super) fn slowdown(&mut self, is_jammed: bool, crowd: usize, now: Instant) -> u32 {
         self.long_since = is_jammed.then(|| self.long_since.unwrap_or(now));
-        if self.long_since.is_some_and(|since| since + ONSET <= now) {
+        if self.long_since.is_some_and(|since| since + SLOWDOWN_ONSET <= now) {
             let wanted = (crowd / PROVERS_AT_FULL_TEMPO).min(MAX_SLOWDOWN as usize) as u32;
             self.slowed = Some((wanted.max(self.in_force(now)), now));
         }
-        self.lasting(HOLD, now)
+        self.lasting(SLOWDOWN_HOLD, now)
     }
 
     pub(super) fn in_force(&self, now: Instant) -> u32 {
-        self.lasting(HOLD + NOTICE, now)
+        self.lasting(SLOWDOWN_HOLD + SLOWDOWN_NOTICE, now)
     }
 
     fn lasting(&self, span: Duration, now: Instant) -> u32 {
@@ -60,12 +56,16 @@ mod tests {
     fn only_a_crowded_node_with_long_queues_slows_down_and_only_for_a_while() {
         let (mut tempo, first) = (Tempo::default(), Instant::now());
         assert_eq!(tempo.slowdown(true, 20_000, first), 1, "it may be a hiccup");
-        let start = first + ONSET;
+        let start = first + SLOWDOWN_ONSET;
         assert_eq!(tempo.slowdown(true, 300, start), 1);
         assert_eq!(tempo.slowdown(true, 20_000, start), MAX_SLOWDOWN);
-        assert_eq!(tempo.slowdown(false, 20_000, start + HOLD), 1);
-        assert_eq!(tempo.in_force(start + HOLD), MAX_SLOWDOWN, "not every prover knows yet");
-        assert_eq!(tempo.in_force(start + HOLD + NOTICE), 1);
+        assert_eq!(tempo.slowdown(false, 20_000, start + SLOWDOWN_HOLD), 1);
+        assert_eq!(
+            tempo.in_force(start + SLOWDOWN_HOLD),
+            MAX_SLOWDOWN,
+            "not every prover knows yet"
+        );
+        assert_eq!(tempo.in_force(start + SLOWDOWN_HOLD + SLOWDOWN_NOTICE), 1);
     }
 
     #[test]

@@ -243,7 +243,7 @@ async fn a_rollup_whose_proofs_would_be_too_large_to_deliver() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_batch_that_is_refused_after_its_vetting_cannot_be_vetted_without_end() -> Result<()> {
+async fn a_batch_that_is_refused_after_its_check_cannot_be_checked_without_end() -> Result<()> {
     let scene = Scene::start().await?;
     let node = CoordinatorClient::connect(scene.cluster.cleartext_urls().remove(0)).await?;
     let junk = Bytes::from_static(b"not a batch");

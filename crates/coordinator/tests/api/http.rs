@@ -159,7 +159,10 @@ async fn a_batch_can_be_followed_to_its_proof_in_json() -> Result<()> {
     assert_eq!(page["entries"].as_array().map(Vec::len), Some(1));
     assert_eq!(page["entries"][0]["from"], json!({ "mint": {} }));
     let inputs = ok(&scene, "/v1/jobs/kestrel/0/0/1/inputs").await;
-    assert_eq!(inputs, json!({ "leaf": "0x000000066a736f6e2032000000066a736f6e2033" }));
+    assert_eq!(
+        inputs,
+        json!({ "leaf": "0x000000066a736f6e2032000000066a736f6e2033", "witness": "0x" })
+    );
     assert_eq!(ok(&scene, "/v1/rollups?after=kestrel").await, json!({ "rollups": [] }));
     assert_eq!(ok(&scene, "/v1/rollups/%6bestrel").await["next_sequence"], "1");
     let quote = ok(&scene, "/v1/rollups/kestrel/quote?data_bytes=0&depth=0&leaf_work=3000").await;

@@ -13,3 +13,4 @@ mod proving;
 mod repeats;
 mod scene;
 mod trickery;
+mod witnesses;

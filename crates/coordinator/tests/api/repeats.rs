@@ -87,7 +87,11 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
         depth: None,
     };
     let rules = scene.cluster.genesis().rules.clone();
-    let handling_fee = rules.handling_fee(&kestrel().profile, submission.data.size);
+    let handling_fee = rules.handling_fee(
+        &coppice_proof::Declaration::fixed(348, 0),
+        kestrel().profile.depth,
+        submission.data.size,
+    );
     transcript.add(&scene, Request::Batch(owner.sign(submission).await?, data)).await?;
 
     let mut rewards = Amount::ZERO;

@@ -93,8 +93,10 @@ impl Scene {
         let systems = self.cluster.genesis().systems();
         let system = systems.get(task.profile.system)?;
         Ok(match self.client.inputs(lease.job).await? {
-            JobInputs::Leaf(input) => system.prove_leaf(task, &input, &|| false)?,
-            JobInputs::Merge(children) => system.merge(task, &children, &|| false)?,
+            JobInputs::Leaf { transactions, witness } => {
+                system.prove_leaf(task, &transactions, &witness, None, &|| false)?
+            }
+            JobInputs::Merge(children) => system.merge(task, &children, None, &|| false)?,
         })
     }
 

@@ -53,7 +53,8 @@ async fn forge_and_leave(cluster: &Cluster) -> LeaseId {
     };
     forger.announce(0, cluster.genesis().systems().names().collect()).await.unwrap();
     forger.claim(lease).await.unwrap();
-    assert!(matches!(forger.deliver(lease, FORGERY).await, Ok(LeaseOutcome::Forged { .. })));
+    let outcome = forger.deliver(lease, FORGERY).await;
+    assert!(matches!(outcome, Ok(LeaseOutcome::Forged { .. })), "{outcome:?}");
     lease
 }
 

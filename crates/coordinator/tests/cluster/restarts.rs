@@ -149,7 +149,7 @@ async fn rejoins_by_snapshot(leave: fn(&mut Cluster, usize)) {
     cluster.ready().await;
     world.audit(&cluster.client_of(2)).await;
 
-    // Now nothing can be vetted or committed without it.
+    // Now nothing can be checked or committed without it.
     cluster.kill(0);
     world.prove().await;
     world.audit(&cluster.client_of(2)).await;

@@ -27,10 +27,16 @@ pub(crate) struct World {
 impl World {
     /// Registers a rollup whose trees have this `depth`.
     pub(crate) async fn new(cluster: &Cluster, depth: u8) -> World {
+        World::with_proofs_of(cluster, depth, 0).await
+    }
+
+    /// The same, with proofs of at least so many bytes.
+    pub(crate) async fn with_proofs_of(cluster: &Cluster, depth: u8, proof_bytes: u32) -> World {
+        let settings = StandInSettings { proof_bytes, ..StandInSettings::new(Work(10), Work(10)) };
         let depth = Depth::new(depth).unwrap();
         let registration = Registration {
             name: "kestrel".parse().unwrap(),
-            profile: StandInSettings::new(Work(10), Work(10)).profile(depth),
+            profile: settings.profile(depth),
             start: START,
             window: Span::seconds(600),
             backlog_limit: 100,
@@ -121,7 +127,7 @@ async fn follower(cluster: &Cluster) -> Signer {
 }
 
 /// The leases that were rewarded, according to a ledger that must have no gap and no slash.
-async fn rewards(node: &Client) -> Vec<LeaseId> {
+pub(crate) async fn rewards(node: &Client) -> Vec<LeaseId> {
     let (mut rewards, mut from) = (Vec::new(), 0);
     loop {
         let page = node.ledger(LedgerQuery { from, ..LedgerQuery::default() }).await.unwrap();

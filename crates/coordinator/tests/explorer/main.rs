@@ -287,6 +287,8 @@ async fn the_cluster_page_works_without_a_majority_and_shows_who_is_catching_up(
     browser.go(&format!("{}#/cluster", first_coordinator(&cluster).explorer())).await;
     browser.sees(".badge", "Healthy").await;
     browser.sees("td", "Leader").await;
+    cluster.add_worker(0).await;
+    browser.sees("td", "worker-0").await;
 
     cluster.kill(1);
     browser.sees(".badge", "Degraded").await;

@@ -45,6 +45,31 @@ async fn withstand_and_cut_off(attack: Attack, attackers: usize) {
     eventually("an attacker to be cut off", async || (flood.cut_offs() > 0).then_some(())).await;
 }
 
+/// Workers are attacked too, and have to check proofs under the attack.
+async fn workers_withstand(attack: Attack, attackers: usize, is_cut_off: bool) {
+    let mut cluster = Cluster::builder(NODES).config(|config| config.limits = LIMITS).start().await;
+    for node in 0..NODES {
+        cluster.add_worker(node).await;
+    }
+    let mut world = World::with_proofs_of(&cluster, 3, 250_000).await;
+    let flood = Flood::start(&cluster, attack, attackers).await;
+    let rages = async || (flood.blows() >= (2 * NODES * attackers) as u64).then_some(());
+    eventually("the flood to rise", rages).await;
+
+    world.hire(&cluster, 2).await;
+    let events = async {
+        for worker in 0..NODES {
+            let checks = async || cluster.worker_status(worker).await.filter(|it| it.checks >= 8);
+            eventually("each worker to check proofs", checks).await;
+        }
+        let cut_off = async || (!is_cut_off || flood.cut_offs() > 0).then_some(());
+        eventually("an attacker to be cut off", cut_off).await;
+    };
+    world.keeps_proving(events).await;
+    world.audit(&cluster.client()).await;
+    assert!((0..NODES).all(|worker| !holds_junk(&cluster.worker_config(worker).data_dir)));
+}
+
 fn holds_junk(path: &Path) -> bool {
     match fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|entry| holds_junk(&entry.path())),
@@ -147,4 +172,34 @@ async fn batches_that_cannot_be_paid_for() {
 #[tokio::test]
 async fn long_messages_left_unended_on_work_streams() {
     withstand_and_cut_off(Attack::Bloat, 1).await;
+}
+
+#[tokio::test]
+async fn junk_uploaded_to_workers() {
+    workers_withstand(Attack::JunkPuts, 4, false).await;
+}
+
+#[tokio::test]
+async fn workers_asked_for_blobs_that_do_not_exist() {
+    workers_withstand(Attack::BlindGets, 4, false).await;
+}
+
+#[tokio::test]
+async fn transfers_that_come_a_byte_at_a_time() {
+    workers_withstand(Attack::SlowTransfers, 16, true).await;
+}
+
+#[tokio::test]
+async fn squatters_on_the_ports_of_workers() {
+    workers_withstand(Attack::Squat, LIMITS.connections + 10, true).await;
+}
+
+#[tokio::test]
+async fn pings_to_workers_without_end() {
+    workers_withstand(Attack::Pings, 4, false).await;
+}
+
+#[tokio::test]
+async fn calls_to_workers_that_are_reset_at_once() {
+    workers_withstand(Attack::Resets, 4, false).await;
 }

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_market::{Amount, Announcement, Instruction, Order};
+use coppice_market::{Amount, Announcement, BootId, Instruction, Order};
 use coppice_proof::Address;
-use coppice_protocol::{Action, Key};
+use coppice_protocol::Key;
+use coppice_protocol::log::{Head, Record, Segment};
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 use crate::network::Tamper;
-use crate::stage::Stage;
+use crate::stage::{Stage, key};
 
 /// Damages some bytes wherever they occur in one lane, as bad memory might.
 struct Rot(Lane, Bytes);
@@ -49,27 +50,33 @@ async fn last_words(stage: &Stage, victim: usize) -> String {
     failure.to_string()
 }
 
-/// Has one follower skip a request that the others apply.
-async fn mishear(action: impl Into<Action>) -> String {
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_misses_a_payment_stops() {
     let stage = Stage::new(3, 0, |_| {}).await;
-    let request = stage.sign(&stage.hire("prover", 1).await, action);
+    let order = Order { nonce: 2, instruction: Instruction::Unbond(Amount(1)) };
+    let request = stage.sign(&stage.hire("prover", 1).await, order);
     let victim = stage.follower();
     stage.tamper(victim, Arc::new(Rot(Lane::Log, request.payload.clone())));
     stage.nodes[stage.leader()].writes.send(request).await.unwrap();
-    last_words(&stage, victim).await
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_replica_that_misses_a_payment_stops() {
-    let why = mishear(Order { nonce: 2, instruction: Instruction::Unbond(Amount(1)) }).await;
+    let why = last_words(&stage, victim).await;
     assert!(why.contains("the events up to log entry"), "{why}");
 }
 
+/// A damaged segment stops its whole stream, and a stream of readings is soon missed. So the request
+/// travels in the only segment of a newcomer that never starts.
 #[tokio::test(start_paused = true)]
 async fn a_replica_whose_state_differs_in_silence_stops() {
+    let stage = Stage::new(3, 0, |_| {}).await;
     let systems = vec![coppice_proof::StandIn::NAME.parse().unwrap()];
-    let why =
-        mishear(Announcement { serial: 2, slots: 2, systems, machine: None, instance: 0 }).await;
+    let announcement = Announcement { serial: 2, slots: 2, systems, machine: None, instance: 0 };
+    let request = stage.sign(&stage.hire("prover", 1).await, announcement);
+    stage.agree_by(&[0, 1], &[0, 1, 2, 3]).await;
+    let (victim, leader) = (stage.follower(), &stage.nodes[stage.leader()]);
+    stage.tamper(victim, Arc::new(Rot(Lane::Log, request.payload.clone())));
+    let (network, records) = (leader.genesis().id(), [Record::Request(request).encode()]);
+    let (segment, _) = Segment::sign(&key(3), network, BootId(0), Head::default(), &records);
+    leader.propose(segment).await.unwrap();
+    let why = last_words(&stage, victim).await;
     assert!(why.contains("the state after log entry"), "{why}");
 }
 

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use coppice_market::{Assignment, Blob, Claim};
-use coppice_protocol::{Key, ProofUpload, Purpose};
+use coppice_protocol::{ErrorCode, Key, ProofUpload, Purpose};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::stage::{Stage, proof_for};
-use crate::vetting::has_won;
+use crate::network::Manner;
+use crate::stage::{PROOF_BYTES, Stage, proof_for};
+use crate::verification::has_won;
 
 /// A valid delivery, with so many `copies` of a field that no message has.
 fn guise(stage: &Stage, prover: &Key, held: &Assignment, copies: usize) -> ProofUpload {
@@ -48,4 +49,19 @@ async fn guises_that_fill_the_gateways_do_not_keep_a_proof_from_a_majority() {
         stage.nodes[number / 4].writes.deliver(name_only).await.unwrap_err();
     }
     assert!(has_won(&stage.nodes[0].writes.deliver(guise(0)).await));
+}
+
+/// With the others frozen no decision comes, which would drop the lease's remaining checks.
+#[tokio::test(start_paused = true)]
+async fn one_lease_buys_only_four_checks_at_a_node() {
+    let stage = &Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = &stage.lease_leaves("prover").await;
+    (1..3).for_each(|node| stage.behave(node, Manner::Frozen));
+    let send = async |fill: u8| {
+        let garbage = vec![fill; PROOF_BYTES as usize].into();
+        let answer = stage.deliver(0, prover, leases[0].lease, garbage);
+        timeout(Duration::from_secs(1), answer).await.ok()?.err().map(|error| error.code)
+    };
+    let refusals = join_all((0..20).map(send)).await;
+    assert_eq!(Vec::from_iter(refusals.into_iter().flatten()), [ErrorCode::Busy; 16]);
 }

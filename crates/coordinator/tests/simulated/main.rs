@@ -14,7 +14,8 @@ mod silence;
 mod space;
 mod stage;
 mod standby;
-mod vetting;
+mod streams;
+mod verification;
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Links between nodes in one process, on which a node can be made to vet badly.
+//! Links between nodes in one process, on which a node can be made to vote badly.
 
 use std::collections::BTreeMap;
 use std::future::pending;
@@ -12,6 +12,7 @@ use coppice_coordinator::machine::{Lane, Network, Unreachable};
 use coppice_market::Membership;
 use coppice_proof::Address;
 use coppice_protocol::NetworkId;
+use coppice_protocol::log::{Record, Segment};
 use coppice_testbed::Thief;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -30,7 +31,7 @@ pub(crate) enum Manner {
     Backlogged,
     /// It takes them and never answers.
     Frozen,
-    /// It answers before anyone else can, with a signature that is worth nothing.
+    /// It answers before anyone else can that it holds each copy, and takes none.
     QuickAndFalse,
     /// Proofs reach it only if it fetches them.
     MissesProofs,
@@ -58,6 +59,19 @@ pub(crate) trait Tamper: Send + Sync {
 /// A message without the network's id, the version and the topic.
 pub(crate) fn body(message: &Bytes) -> &[u8] {
     &message[size_of::<NetworkId>() + 2..]
+}
+
+/// The genuine segments that start near the beginning of a message.
+pub(crate) fn segments_in(message: &Bytes, network: NetworkId) -> Vec<Segment> {
+    let segment_at = |start| {
+        let (encoded, _) = postcard::take_from_bytes::<&[u8]>(&message[start..]).ok()?;
+        Segment::decode(message.slice_ref(encoded)).filter(|it| it.verify(network).is_some())
+    };
+    (0..message.len().min(256)).filter_map(segment_at).collect()
+}
+
+pub(crate) fn records_of(segment: &Segment) -> impl Iterator<Item = Record> {
+    segment.records.iter().filter_map(|encoded| Record::decode(encoded))
 }
 
 /// The calls made and the bytes sent in each lane.
@@ -124,10 +138,6 @@ impl Network for Plug {
         let answer = self.carry(peer, lane, message.clone()).await?;
         Ok(tamper.answer(lane, &message, answer))
     }
-
-    fn unsent_limit(&self) -> Option<u32> {
-        Some(1)
-    }
 }
 
 impl Plug {
@@ -159,10 +169,9 @@ impl Plug {
                 sleep(Duration::from_secs(12)).await;
                 answer
             }
+            // Each zero reads as the first variant of the answer.
             (Manner::QuickAndFalse, Lane::Proofs) => {
-                let mut report = node.answer_peer(self.owner, message).await?.to_vec();
-                *report.iter_mut().nth_back(10).expect("a report ends in a signature") ^= 1;
-                Ok(report.into())
+                Ok(postcard::to_stdvec(&vec![0u8; 256]).unwrap().into())
             }
             _ => {
                 sleep(ONE_WAY).await;

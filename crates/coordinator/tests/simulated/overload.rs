@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use coppice_coordinator::machine::Lane;
-use coppice_market::{LeaseOutcome, Receipt};
-use coppice_protocol::WatchQuery;
+use coppice_market::{Instruction, LeaseOutcome, Order, Receipt};
+use coppice_protocol::{Key, WatchQuery};
 use coppice_testbed::eventually;
 use futures::future::join_all;
 use tokio::runtime::Builder;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::network::Manner;
 use crate::stage::{Stage, first_batch, proof_for, transactions};
-use crate::vetting::has_won;
+use crate::verification::has_won;
 
 #[tokio::test(start_paused = true)]
 async fn the_log_and_the_clock_go_on_while_no_heavy_work_gets_a_turn() {
@@ -36,55 +36,42 @@ async fn verdicts_that_waited_in_a_backlog_are_not_thrown_away() {
 
     stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
 
-    assert_eq!(stage.network.traffic()[&Lane::Proofs].0, 4, "the proof went to each peer once");
+    let copies = stage.network.traffic()[&Lane::Proofs].0;
+    assert!(copies <= 3, "the proof went once to each of a majority, and not {copies} times");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_proof_that_went_round_while_its_copy_waited_for_the_links_is_not_sent_again() {
-    let stage = Stage::new(3, 1, |_| {}).await;
-    let (prover, leases) = stage.lease_leaves("prover").await;
-    let deliver = async |node, leaf: usize, after| {
-        sleep(after).await;
-        stage.deliver(node, &prover, leases[leaf].lease, proof_for(&leases[leaf])).await
-    };
-    // Unanswered groups fill the first node's links, until it gives them up after 30 s.
-    (1..3).for_each(|node| stage.behave(node, Manner::Frozen));
-    let jam = join_all((0..1_024).map(|copy| deliver(0, 0, Duration::from_millis(26) * copy)));
-    let original = deliver(0, 1, Duration::from_secs(28));
-    let hedge = async {
-        sleep(Duration::from_secs(29)).await;
-        (1..3).for_each(|node| stage.behave(node, Manner::Sound));
-        deliver(1, 1, Duration::ZERO).await.unwrap();
+async fn a_proof_that_is_resent_while_the_links_are_slow_crosses_each_of_them_once() {
+    for manner in [Manner::Narrow, Manner::Slow] {
+        let stage = Stage::new(3, 0, |_| {}).await;
+        let (prover, leases) = stage.lease_leaves("prover").await;
+        (1..3).for_each(|node| stage.behave(node, manner));
         stage.network.traffic();
-    };
+        let deliver = async |resend: u32| {
+            sleep(Duration::from_millis(26) * resend).await;
+            stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await
+        };
 
-    let (_, answer, ()) = tokio::join!(jam, original, hedge);
+        assert!(join_all((0..64).map(deliver)).await.iter().all(has_won));
 
-    assert!(has_won(&answer), "{answer:?}");
-    let (calls, bytes) = stage.network.traffic()[&Lane::Proofs];
-    assert!(calls == 2 && bytes < proof_for(&leases[1]).len(), "{calls} calls, {bytes} bytes");
+        let (_, bytes) = stage.network.traffic()[&Lane::Proofs];
+        assert!(bytes < 3 * proof_for(&leases[0]).len(), "{bytes} bytes");
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_narrow_link_does_not_carry_a_proof_that_has_gone_round_while_it_waited() {
-    let stage = Stage::new(3, 1, |_| {}).await;
-    let (prover, leases) = stage.lease_leaves("prover").await;
-    let deliver = async |node, leaf: usize, after| {
-        sleep(Duration::from_millis(after)).await;
-        stage.deliver(node, &prover, leases[leaf].lease, proof_for(&leases[leaf])).await.unwrap()
+async fn a_flood_of_free_orders_gets_only_a_part_of_each_commit() {
+    const SYNC: Duration = Duration::from_millis(400);
+    let stage = Stage::new(3, 0, |_| {}).await;
+    stage.slow_log_disks(SYNC);
+    let order = async |number: u32| {
+        let order = Order { nonce: 0, instruction: Instruction::Faucet };
+        let order = stage.sign(&Key::from_seed(&number.to_le_bytes()), order);
+        stage.nodes[0].writes.send(order).await.map(|_| Instant::now()).unwrap()
     };
-    (1..3).for_each(|node| stage.behave(node, Manner::Narrow));
-    let hedge = async {
-        sleep(Duration::from_millis(600)).await;
-        (1..3).for_each(|node| stage.behave(node, Manner::Sound));
-        deliver(1, 1, 0).await;
-        stage.network.traffic();
-    };
-
-    tokio::join!(deliver(0, 0, 0), deliver(0, 1, 100), hedge);
-
-    let (calls, bytes) = stage.network.traffic()[&Lane::Proofs];
-    assert!(calls == 2 && bytes < proof_for(&leases[1]).len(), "{calls} calls, {bytes} bytes");
+    let mut answered = join_all((0..300).map(order)).await;
+    answered.sort();
+    assert!(answered[256] >= answered[0] + SYNC && answered[255] < answered[256]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,4 +136,17 @@ async fn new_work_waits_while_clients_get_no_turn_and_goes_out_afterwards() {
     stage.hire("latecomer", 256).await;
     eventually("every leaf to be offered", async || (offers() >= 256).then_some(())).await;
     assert!(while_strained < 32, "{while_strained} offers");
+}
+
+/// The others are no better off, so sending clients to them would only add reconnections to the load.
+#[tokio::test(start_paused = true)]
+async fn nodes_stay_in_service_while_the_log_grows_slow_for_all_of_them() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    for sync_millis in [500, 1_500, 2_900] {
+        stage.slow_log_disks(Duration::from_millis(sync_millis));
+        for _ in 0..100 {
+            sleep(Duration::from_millis(100)).await;
+            assert!(stage.nodes.iter().all(|node| node.status().ready), "{sync_millis} ms");
+        }
+    }
 }

@@ -2,16 +2,21 @@
 
 use std::time::Duration;
 
-use coppice_market::LeaseId;
+use coppice_coordinator::Feed;
+use coppice_market::{Claim, LeaseId, Span};
 use coppice_protocol::{Heartbeat, Hello, Key, Notice};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
+use tokio::runtime::Builder;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::stage::Stage;
+use crate::stage::{Stage, transactions};
 
 /// A small part of the time until a lease falls due.
 const A_WHILE: Duration = Duration::from_secs(5);
+/// 25 times as often as usual.
+const HEARTBEAT: Span = Span(20);
 
 /// Holds a work stream open, with heartbeats that name `leases`.
 async fn connect(stage: &Stage, node: usize, prover: &Key, leases: Vec<LeaseId>) -> JoinHandle<()> {
@@ -67,4 +72,61 @@ async fn a_prover_may_move_to_another_node_but_not_vanish() {
 
     second.abort();
     assert!(is_raced(&stage, &rescuer, leases[0]).await);
+}
+
+/// Opens streams to node 1. At [`HEARTBEAT`], 42 provers cost as much as 1,050 usually do.
+async fn crowd(stage: &Stage) -> Vec<Feed<Vec<Notice>>> {
+    let open = async |number: u8| {
+        let hello = stage.sign(&Key::from_seed(&[number, 0]), Hello::default());
+        stage.nodes[1].work.open(hello, stream::empty()).await.unwrap()
+    };
+    join_all((0..42).map(open)).await
+}
+
+async fn is_slowed(updates: &mut Feed<Vec<Notice>>) -> bool {
+    let is_told = updates.any(async |notices| notices.unwrap().contains(&Notice::Slowdown(4)));
+    timeout(2 * A_WHILE, is_told).await.unwrap_or(false)
+}
+
+/// The provers are then the ones that lack CPU, and heartbeats are most of their load too.
+#[tokio::test(start_paused = true)]
+async fn a_crowded_node_asks_for_fewer_heartbeats_when_claims_are_slow() {
+    let stage = Stage::new(3, 8, |rules| {
+        // One claim can raise the mean delay by a 256th of this interval, and little more.
+        (rules.reading_interval, rules.lease_clock_step) = (Span::seconds(2), Span::seconds(2));
+        rules.heartbeat_interval = HEARTBEAT;
+    })
+    .await;
+    let mut crowd = crowd(&stage).await;
+    let prover = stage.hire("starved", 256).await;
+    stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+    let offers = stage.assignments(&prover).await;
+    assert!(!is_slowed(&mut crowd[0]).await);
+
+    let claims = offers.iter().map(|offer| stage.sign(&prover, Claim::from(offer.lease)));
+    join_all(claims.map(|claim| stage.nodes[0].writes.send(claim))).await;
+    assert!(is_slowed(&mut crowd[0]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_node_with_long_queues_asks_for_fewer_heartbeats_and_waits_for_them() {
+    let stage = Stage::new(3, 6, |rules| rules.heartbeat_interval = HEARTBEAT).await;
+    let mut crowd = crowd(&stage).await;
+    let never_run = Builder::new_current_thread().build().unwrap();
+    stage.nodes[1].mind_queue(never_run.handle().clone());
+    let is_slowed = is_slowed(&mut crowd[0]).await;
+    never_run.shutdown_background();
+    assert!(is_slowed);
+
+    // At the full rate, a lease would be silent after 160 ms.
+    let (prover, leases) = stage.lease_leaves("obedient").await;
+    let heartbeat = Heartbeat { leases: leases.iter().map(|held| held.lease).collect() };
+    let heartbeats = stream::repeat(heartbeat).then(|heartbeat| async {
+        sleep(HEARTBEAT.scaled(12, 1).into()).await;
+        heartbeat
+    });
+    let hello = stage.sign(&prover, Hello::default());
+    let notices = stage.nodes[1].work.open(hello, heartbeats).await.unwrap();
+    tokio::spawn(notices.for_each(async |notices| drop(notices.unwrap())));
+    assert!(!is_raced(&stage, &stage.hire("rescuer", 64).await, leases[0].lease).await);
 }

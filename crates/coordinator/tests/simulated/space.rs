@@ -1,5 +1,6 @@
 //! No client fills a disk, whatever it pays, and bytes that are not paid for harm no other rollup.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::network::Manner;
 use crate::stage::{PROOF_BYTES, Stage, WORK, batch_of, first_batch, proof_for, transactions};
-use crate::vetting::has_won;
+use crate::verification::has_won;
 
 const MIB: u64 = 1 << 20;
 const DISK: u64 = 16 * MIB;
@@ -215,6 +216,33 @@ async fn space_is_reserved_for_the_proofs_of_every_batch_that_is_accepted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn merges_wait_for_the_space_of_the_level_below_and_every_lease_wins() {
+    let stage = on_small_disks(5).await;
+    let prover = stage.hire("prover", 32).await;
+    stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+    // Each node holds two proofs in three. Above the watermark of 2 MiB, 24 of its 42 fit.
+    leave_free(&stage, &[0, 1, 2], 2 * MIB + 24 * u64::from(PROOF_BYTES)).await;
+    let (stage, prover, retries) = (&stage, &prover, &Cell::new(0));
+    let prove = async |held: Assignment| {
+        let deliver = || stage.deliver(0, prover, held.lease, proof_for(&held));
+        let mut answer = deliver().await;
+        while answer.as_ref().is_err_and(|error| error.retryable) {
+            retries.update(|count| count + 1);
+            sleep(MOMENT).await;
+            answer = deliver().await;
+        }
+        assert!(has_won(&answer), "{answer:?}");
+    };
+    let is_final = async || {
+        join_all(stage.lease_offers(prover).await.into_iter().map(prove)).await;
+        stage.nodes[0].reads.batch(first_batch()).await.unwrap().record.finality
+    };
+    eventually("the batch to be final", is_final).await;
+    assert!(retries.get() > 0, "the whole tree fitted");
+    assert_all_up(stage);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_short_majority_refuses_new_work_finishes_the_open_batch_and_recovers() {
     let stage = on_small_disks(2).await;
     let mut other = Operator::register(&stage, "other").await;
@@ -256,6 +284,21 @@ async fn forgeries_get_no_space_that_open_batches_need() {
     assert!(join_all(leases.iter().zip(0..).map(forge)).await.iter().all(Result::is_err));
     assert_eq!(stage.stored(), before);
     finish(&stage, &forger).await;
+}
+
+/// The check is so slow that a majority's receipts come before it.
+#[tokio::test(start_paused = true)]
+async fn a_forgery_that_gets_no_space_still_costs_its_bond() {
+    let stage =
+        Stage::with_checks_of(Duration::from_secs(1), 3, 0, |rules| rules.speedup = 60).await;
+    stage.disks.iter().for_each(|disk| disk.with(|platter| platter.size = Some(DISK)));
+    let (forger, leases) = stage.lease_leaves("forger").await;
+    leave_free(&stage, &[0, 1, 2], 3 * MIB).await;
+    let forgery = vec![0; PROOF_BYTES as usize].into();
+    assert!(stage.deliver(0, &forger, leases[0].lease, forgery).await.is_err());
+    sleep((leases[0].time_allowed + Span::seconds(15)).into()).await;
+    let slash = stage.nodes[0].reads.slash(leases[0].lease).await.unwrap().slash;
+    assert_eq!(slash.amount, leases[0].bond);
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
-use coppice_coordinator::machine::{AnchorStore, WallClock, Workers};
+use coppice_coordinator::machine::{AnchorStore, Pool, WallClock};
 use coppice_coordinator::{Machine, Node, Settings};
 use coppice_market::*;
 use coppice_proof::{
@@ -190,6 +190,11 @@ impl Stage {
         }
     }
 
+    /// From now on each sync of any node's log takes this long.
+    pub(crate) fn slow_log_disks(&self, sync_time: Duration) {
+        self.log_disks.iter().for_each(|disk| disk.set_sync_time(sync_time));
+    }
+
     /// A copy of a node's log.
     pub(crate) fn back_up(&self, number: usize) -> SimulatedDisk {
         self.log_disks[number].backup()
@@ -219,9 +224,9 @@ impl Stage {
             anchor: self.anchors[number].clone(),
             wall_clock: self.clocks[number].clone(),
             heavy_runtime: self.heavy_runtime.clone(),
-            log_workers: Workers::inline(),
-            quick_workers: Workers::inline(),
-            check_workers: Workers::simulated(self.check_time),
+            log_pool: Pool::inline(),
+            quick_pool: Pool::inline(),
+            check_pool: Pool::simulated(self.check_time),
             backends: Default::default(),
         };
         self.boots += 1;

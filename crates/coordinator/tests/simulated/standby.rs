@@ -1,4 +1,4 @@
-//! A majority checks each proof while the rest stand by, and step in for one that fails.
+//! A majority checks each proof, and the rest step in for a holder that fails.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::network::Manner;
 use crate::stage::{Stage, first_batch, proof_for};
-use crate::vetting::has_won;
+use crate::verification::has_won;
 
 const CHECK: Duration = Duration::from_millis(40);
 const LEAVES: u32 = 128;
@@ -64,21 +64,14 @@ async fn five_keep_up_with_more_proofs_than_any_one_could_check() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_backlog_neither_makes_everybody_check_nor_makes_them_seem_slower() {
+async fn a_backlog_does_not_make_everybody_check() {
     let rush = Rush::new().await;
     let started = Instant::now();
     rush.deliver(CHECK / 4, &[0, 1, 2, 3, 4]).await;
     assert!(started.elapsed() < CHECK * LEAVES * 7 / 10, "{:?}", started.elapsed());
-
-    sleep(Duration::from_secs(1)).await;
-    for node in &rush.stage.nodes {
-        let view = node.inspect(|market, _| market.coordinator(node.address()).unwrap());
-        let checks_for = CHECK * view.workload.checks_per_second;
-        assert!(checks_for > Duration::from_millis(1_750), "{checks_for:?} of checks a second");
-    }
 }
 
-/// Some group has both of the two on duty when they fail, and the next few are still given to them.
+/// Some proof has both of the two as holders when they fail, and the next few are still sent to them.
 #[tokio::test(start_paused = true)]
 async fn those_who_stand_by_step_in_and_what_they_vouch_for_survives() {
     for manner in [Manner::Frozen, Manner::CutOff, Manner::Slow, Manner::MissesProofs] {
@@ -88,7 +81,9 @@ async fn those_who_stand_by_step_in_and_what_they_vouch_for_survives() {
             rush.deliver(CHECK * 5 / 4, &rest),
             rush.strike(20 * CHECK, failing, manner)
         );
-        assert!((10 * CHECK..50 * CHECK).contains(&slowest), "{slowest:?}");
+        // A holder that fails at once is replaced at once.
+        let is_silent = matches!(manner, Manner::Frozen | Manner::Slow);
+        assert!(slowest < 50 * CHECK && (slowest >= 10 * CHECK) == is_silent, "{slowest:?}");
 
         rush.stage.cut_power(&[0, 1, 2, 3, 4]).await;
         rush.strike(Duration::from_secs(5), [rest[1], rest[2]], Manner::Frozen).await;

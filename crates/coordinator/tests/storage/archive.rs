@@ -8,13 +8,16 @@ use tokio::time::Instant;
 
 use crate::{
     story::{Batch, noise},
-    world::{COMMAND, Conduct, RETENTION, World, wait},
+    world::{Conduct, RETENTION, World, wait},
 };
+use coppice_market::{Attested, Claim};
+use coppice_protocol::log::accusation;
+use coppice_protocol::{Key, NetworkId, SignedRequest};
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_who_is_first_gets_the_proof_from_a_node_that_missed_every_part() {
     let (mut world, batch) = (World::of(3).await, Batch::prove(0));
-    batch.vet(&world, &[0, 1]).await;
+    batch.hold(&world, &[0, 1]).await;
     assert_eq!(world.node(2).final_proof(batch.id).await, Ok(None));
     assert_eq!(world.node(2).batch(batch.id).await, Ok(None));
 
@@ -26,7 +29,7 @@ async fn a_reader_who_is_first_gets_the_proof_from_a_node_that_missed_every_part
 #[tokio::test(start_paused = true)]
 async fn blobs_go_a_retention_after_finality() {
     let (mut world, batch) = (World::of(3).await, Batch::prove(0));
-    batch.vet(&world, &[0, 1, 2]).await;
+    batch.hold(&world, &[0, 1, 2]).await;
     world.commit(batch.finality());
 
     wait(RETENTION - 5).await;
@@ -43,7 +46,7 @@ async fn the_archive_keeps_up_with_far_more_keepsakes_than_the_disk_has_syncs() 
     let (mut world, batch) = (World::of(1).await, Batch::prove(0));
     let mut slashes = Vec::new();
     for seed in 0..1000 {
-        let slash = batch.forgery(world.vet(&[0], &noise(seed, 100)).await);
+        let slash = batch.forgery(world.hold(&[0], &noise(seed, 100)).await);
         slashes.push(Event::Slashed(Box::new(slash)));
     }
     world.disks[0].with(|disk| disk.sync_delay = Duration::from_secs(1));
@@ -57,7 +60,7 @@ async fn the_archive_keeps_up_with_far_more_keepsakes_than_the_disk_has_syncs() 
 async fn a_restart_neither_cuts_the_retention_short_nor_begins_it_again() {
     for from_snapshot in [false, true] {
         let (mut world, batch) = (World::of(3).await, Batch::prove(0));
-        batch.vet(&world, &[0, 1, 2]).await;
+        batch.hold(&world, &[0, 1, 2]).await;
         world.commit(batch.finality());
         if from_snapshot {
             world.cut_power(0).await;
@@ -79,7 +82,7 @@ async fn a_restart_neither_cuts_the_retention_short_nor_begins_it_again() {
 #[tokio::test(start_paused = true)]
 async fn blobs_stay_while_a_lease_needs_them() {
     let (mut world, batch) = (World::of(1).await, Batch::prove(0));
-    world.need(&batch.vet(&world, &[0]).await);
+    world.need(&batch.hold(&world, &[0]).await);
     world.commit(batch.finality());
 
     wait(10 * RETENTION).await;
@@ -92,7 +95,7 @@ async fn blobs_stay_while_a_lease_needs_them() {
 #[tokio::test(start_paused = true)]
 async fn blobs_stay_while_only_a_minority_has_the_final_proof_even_across_a_restart() {
     let (mut world, batch) = (World::of(5).await, Batch::prove(0));
-    batch.vet(&world, &[0, 1, 2]).await;
+    batch.hold(&world, &[0, 1, 2]).await;
     world.set_conduct(&[2, 3, 4], Conduct::Unreachable);
     world.commit(batch.finality());
 
@@ -112,7 +115,7 @@ async fn blobs_stay_while_only_a_minority_has_the_final_proof_even_across_a_rest
 async fn a_node_that_skips_past_finality_keeps_the_only_parts_left() {
     let (mut world, batch) = (World::of(3).await, Batch::prove(0));
     world.until_whole(0).await;
-    batch.vet(&world, &[0]).await;
+    batch.hold(&world, &[0]).await;
     world.cut_power(0).await;
     world.commit(batch.finality());
     world.set_conduct(&[1, 2], Conduct::Unreachable);
@@ -130,7 +133,7 @@ async fn a_node_that_skips_past_finality_keeps_the_only_parts_left() {
 async fn a_final_proof_survives_a_power_cut_to_every_node_after_its_parts_are_pruned() {
     let (mut world, batch) = (World::of(3).await, Batch::prove(0));
     wait(5).await;
-    batch.vet(&world, &[0, 1, 2]).await;
+    batch.hold(&world, &[0, 1, 2]).await;
     world.commit(batch.finality());
     wait(2 * RETENTION).await;
 
@@ -149,9 +152,13 @@ async fn a_final_proof_survives_a_power_cut_to_every_node_after_its_parts_are_pr
 #[tokio::test(start_paused = true)]
 async fn a_forgery_and_its_verdicts_outlive_pruning_and_a_wipe() {
     let (mut world, forged) = (World::of(3).await, noise(0, 5000));
-    let blob = world.vet(&[0, 1], &forged).await;
+    let blob = world.hold(&[0, 1], &forged).await;
     let slash = Batch::prove(0).forgery(blob);
-    world.commit(vec![Event::Slashed(Box::new(slash.clone()))]);
+    let (key, claim) = (Key::from_seed(b"forger"), Claim::from(slash.lease).deliver(blob));
+    let delivery = SignedRequest::new(&key, NetworkId(blob.digest), key.address(), claim).encode();
+    let attested = Attested { delivery, task: blob.digest, attestations: Vec::new() };
+    let verdicts = Some(accusation(&attested).unwrap());
+    world.commit(vec![Event::Slashed(Box::new(slash.clone())), Event::Attested(attested.into())]);
     wait(2 * RETENTION).await;
     assert_eq!(world.blob_bytes(0), 0);
 
@@ -159,14 +166,14 @@ async fn a_forgery_and_its_verdicts_outlive_pruning_and_a_wipe() {
     world.until_whole(0).await;
     world.set_conduct(&[1, 2], Conduct::Unreachable);
     let found = world.node(0).slash(slash.lease).await;
-    assert_eq!(found, Ok(Some(SlashRecord { slash, command: Some(COMMAND) })));
+    assert_eq!(found, Ok(Some(SlashRecord { slash, verdicts })));
     assert_eq!(world.node(0).forged_proof(blob).await, Ok(forged));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_frozen_peer_does_not_keep_a_wiped_node_from_a_forgery_whose_blob_is_pruned() {
     let (mut world, forged) = (World::of(3).await, noise(0, 5000));
-    let blob = world.vet(&[0, 1, 2], &forged).await;
+    let blob = world.hold(&[0, 1, 2], &forged).await;
     world.commit(vec![Event::Slashed(Box::new(Batch::prove(0).forgery(blob)))]);
     wait(2 * RETENTION).await;
     assert_eq!(world.blob_bytes(1), 0);
@@ -181,9 +188,9 @@ async fn a_frozen_peer_does_not_keep_a_wiped_node_from_a_forgery_whose_blob_is_p
 #[tokio::test(start_paused = true)]
 async fn a_frozen_peer_does_not_keep_a_reader_from_a_proof_with_one_part_missing() {
     let (mut world, batch) = (World::of(3).await, Batch::prove(0));
-    batch.vet(&world, &[1]).await;
+    batch.hold(&world, &[1]).await;
     for (_, _, proof) in &batch.proofs {
-        world.vet(&[0], proof).await;
+        world.hold(&[0], proof).await;
     }
     world.set_conduct(&[2], Conduct::Frozen);
     world.commit(batch.finality());
@@ -197,7 +204,7 @@ async fn a_frozen_peer_does_not_keep_a_reader_from_a_proof_with_one_part_missing
 async fn lost_requests_for_many_short_final_proofs_hold_up_repair_for_one_short_timeout() {
     let mut world = World::of(3).await;
     for batch in (0..16).map(Batch::prove) {
-        batch.vet(&world, &[0, 1, 2]).await;
+        batch.hold(&world, &[0, 1, 2]).await;
         world.commit(batch.finality());
     }
     wait(RETENTION + 10).await;

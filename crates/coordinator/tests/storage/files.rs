@@ -36,7 +36,7 @@ fn files_in(directory: &Path) -> Vec<PathBuf> {
 async fn outgrow_the_journal(world: &mut World, directory: &Path) -> Vec<Bytes> {
     let forgeries: Vec<Bytes> = (1..=5).map(|seed| noise(seed, 4 << 20)).collect();
     for (sequence, forgery) in (1..).zip(&forgeries) {
-        let slash = Batch::prove(sequence).forgery(world.vet(&[0, 1], forgery).await);
+        let slash = Batch::prove(sequence).forgery(world.hold(&[0, 1], forgery).await);
         world.commit(vec![Event::Slashed(Box::new(slash))]);
     }
     let is_long = |path: &PathBuf| fs::metadata(path).is_ok_and(|file| file.len() > 10 << 20);
@@ -50,9 +50,9 @@ async fn recovers_from(damage: fn(&mut Vec<u8>)) {
     start_in(&mut world, directory.path()).await;
     world.start(1).await;
     let (batch, data) = (Batch::prove(0), noise(0, 1_100_000));
-    let blob = world.vet(&[0, 1], &data).await;
+    let blob = world.hold(&[0, 1], &data).await;
     world.need(&[blob]);
-    batch.vet(&world, &[0, 1]).await;
+    batch.hold(&world, &[0, 1]).await;
     world.commit(batch.finality());
     commit_payments(&mut world, 0..30);
     batch.check_on(&world, 0).await;

@@ -17,12 +17,12 @@ async fn wiping_every_node_in_turn_loses_nothing() {
     let mut world = World::of(3).await;
     let batches: Vec<Batch> = (0..4).map(Batch::prove).collect();
     for batch in &batches[..3] {
-        batch.vet(&world, &[0, 1]).await;
+        batch.hold(&world, &[0, 1]).await;
         world.commit(batch.finality());
     }
     commit_payments(&mut world, 0..100);
     let open = &batches[3];
-    world.need(&open.vet(&world, &[0, 1]).await);
+    world.need(&open.hold(&world, &[0, 1]).await);
     wait(2 * RETENTION).await;
 
     for node in [0, 1, 2, 0] {
@@ -47,7 +47,7 @@ async fn neither_a_frozen_nor_a_lying_peer_holds_up_a_fetch() {
     world.set_conduct(&[1], Conduct::Frozen);
     world.set_conduct(&[2], Conduct::Garbles);
     for seed in 0..8 {
-        let blob = world.vet(&[1, 2, 3], &noise(seed, 300)).await;
+        let blob = world.hold(&[1, 2, 3], &noise(seed, 300)).await;
         let asked = Instant::now();
         assert_eq!(world.node(0).read(blob).await, Ok(noise(seed, 300)));
         assert!(asked.elapsed() < Duration::from_millis(200));
@@ -62,7 +62,7 @@ async fn repair_stops_asking_for_what_has_been_pruned_meanwhile() {
     world.need(&pruned);
     wait(5).await;
 
-    let wanted = world.vet(&[2], &noise(1000, 300)).await;
+    let wanted = world.hold(&[2], &noise(1000, 300)).await;
     world.need(&[wanted]);
     wait(15).await;
     assert_ne!(world.blob_bytes(0), 0);
@@ -71,7 +71,7 @@ async fn repair_stops_asking_for_what_has_been_pruned_meanwhile() {
 #[tokio::test(start_paused = true)]
 async fn a_crowd_of_leaves_fetches_its_batch_once() {
     let (mut world, data) = (World::of(2).await, noise(0, 256_000));
-    let blob = world.vet(&[1], &data).await;
+    let blob = world.hold(&[1], &data).await;
     world.restart(1).await;
     world.disks[1].with(|disk| disk.bytes_read = 0);
 
@@ -86,7 +86,7 @@ async fn a_crowd_of_leaves_fetches_its_batch_once() {
 #[tokio::test(start_paused = true)]
 async fn the_scrub_replaces_a_blob_that_rots_unread() {
     let (mut world, data) = (World::of(2).await, noise(0, 50_000));
-    let blob = world.vet(&[0, 1], &data).await;
+    let blob = world.hold(&[0, 1], &data).await;
     world.need(&[blob]);
     wait(5).await;
     world.disks[0].with(|disk| disk.flip(30_000));
@@ -100,7 +100,7 @@ async fn the_scrub_replaces_a_blob_that_rots_unread() {
 #[tokio::test(start_paused = true)]
 async fn a_damaged_history_is_replaced_only_once_a_peer_has_all_of_it() {
     let (mut world, batch) = (World::of(3).await, Batch::prove(0));
-    batch.vet(&world, &[0, 1, 2]).await;
+    batch.hold(&world, &[0, 1, 2]).await;
     world.commit(batch.finality());
     commit_payments(&mut world, 0..50);
     wait(2 * RETENTION).await;
@@ -145,7 +145,7 @@ async fn a_node_carries_on_while_corruption_keeps_its_history_from_taking_writes
 async fn a_peer_with_a_false_history_is_neither_copied_nor_read_through() {
     let mut world = World::of(5).await;
     let batch = Batch::prove(0);
-    batch.vet(&world, &[0, 1, 2, 3, 4]).await;
+    batch.hold(&world, &[0, 1, 2, 3, 4]).await;
     world.commit(batch.finality());
     commit_payments(&mut world, 0..100);
     wait(2 * RETENTION).await;
@@ -169,7 +169,7 @@ async fn a_peer_with_a_false_history_is_neither_copied_nor_read_through() {
 async fn a_final_proof_that_only_one_peer_has_is_assembled_rather_than_copied() {
     let mut world = World::of(3).await;
     let batch = Batch::prove(0);
-    batch.vet(&world, &[1, 2]).await;
+    batch.hold(&world, &[1, 2]).await;
     world.set_conduct(&[1], Conduct::Counterfeits);
     world.commit(batch.finality());
     batch.check_on(&world, 0).await;

@@ -83,10 +83,10 @@ impl Batch {
     }
 
     /// Stores its data and proofs on some nodes.
-    pub(crate) async fn vet(&self, world: &World, nodes: &[usize]) -> Vec<Blob> {
-        let mut blobs = vec![world.vet(nodes, self.transactions.bytes()).await];
+    pub(crate) async fn hold(&self, world: &World, nodes: &[usize]) -> Vec<Blob> {
+        let mut blobs = vec![world.hold(nodes, self.transactions.bytes()).await];
         for (_, _, bytes) in &self.proofs {
-            blobs.push(world.vet(nodes, bytes).await);
+            blobs.push(world.hold(nodes, bytes).await);
         }
         blobs
     }
@@ -95,7 +95,8 @@ impl Batch {
         let (root_task, root, _) = self.proofs.last().expect("there is a root");
         let (batch, data, time) = (self.id, Blob::of(self.transactions.bytes()), Timestamp(0));
         let proofs = self.proofs.iter().map(|(_, accepted, _)| *accepted).collect();
-        let proved = ProvedBatch { batch, profile: root_task.profile.clone(), data, proofs };
+        let (profile, seals) = (root_task.profile.clone(), vec![Bytes::new(); self.proofs.len()]);
+        let proved = ProvedBatch { batch, profile, data, proofs, seals };
         let (fee, end) = (Amount(0), root_task.statement.after);
         let record = BatchRecord {
             abandonment: None,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::{
-    machine::{Disk, Workers, disk::DiskFailure},
+    machine::{Disk, Pool, disk::DiskFailure},
     storage::{Chapter, Content, Needs, Peers, Settings, Storage},
 };
 use coppice_market::{Blob, Event, LeaseTime, Span};
@@ -17,7 +17,7 @@ use tokio::{task::JoinHandle, time::Instant};
 pub(crate) const RETENTION: u64 = 100;
 pub(crate) const VERDICT_LIFETIME: u64 = 60;
 /// The log's form of every command.
-pub(crate) const COMMAND: Bytes = Bytes::from_static(b"a command and its verdicts");
+const COMMAND: Bytes = Bytes::from_static(b"a command and its verdicts");
 
 #[derive(Clone, Copy, Default)]
 pub(crate) enum Conduct {
@@ -75,17 +75,18 @@ impl World {
         let settings = Settings {
             systems: Systems::default().with(StandIn::default()),
             retention: Span::seconds(RETENTION),
+            ..Settings::default()
         };
         let others = (0..self.disks.len()).filter(|other| *other != node).map(address).collect();
         let link = Arc::new(Link { network: self.network.clone(), others });
-        let opened = Storage::open(disk, settings, link, Workers::inline()).await;
+        let opened = Storage::open(disk, settings, link, Pool::inline()).await;
         let (storage, upkeep) = opened.expect("the disk works");
         let (needed, began) = (self.needed.clone(), self.began);
         let needs = move || {
             Some(Needs {
                 now: time_since(began),
                 blobs: needed.lock().clone()?,
-                vouched: Vec::new(),
+                ..Needs::default()
             })
         };
         self.upkeeps.insert(node, tokio::spawn(upkeep.run(needs)));
@@ -142,12 +143,12 @@ impl World {
     fn record(&self, storage: &Storage, index: usize) {
         let mut chapter = Chapter::default();
         let (time, events) = &self.log[index];
-        events.iter().for_each(|event| chapter.note(event, &COMMAND));
+        events.iter().for_each(|event| chapter.note(event));
         storage.record(index as u64, *time, chapter);
     }
 
-    /// Stores bytes on some nodes, as vetting does.
-    pub(crate) async fn vet(&self, nodes: &[usize], bytes: &Bytes) -> Blob {
+    /// Stores bytes on some nodes, as an upload does.
+    pub(crate) async fn hold(&self, nodes: &[usize], bytes: &Bytes) -> Blob {
         let expiry = time_since(self.began) + Span::seconds(VERDICT_LIFETIME);
         for node in nodes {
             self.node(*node).put(Content::new(bytes.clone()), expiry).await.expect("it is running");

@@ -67,6 +67,8 @@ pub(crate) struct Offer {
     pub(crate) plan: Plan,
     /// How long from now the lease would expire.
     pub(crate) expires_in: Duration,
+    /// For how long after that a proof still counts.
+    pub(crate) margin: Duration,
     /// How long from now it falls due.
     pub(crate) due_in: Duration,
     /// The job's declared work, over that of its rollup's mean leaf.

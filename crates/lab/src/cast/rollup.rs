@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use coppice_market::{Amount, BatchFees, QuoteQuery, Registration, Rules, Timestamp};
 use coppice_proof::{
-    Digest, Position, Profile, RollupName, Sequence, Settings, StandIn, StandInSettings, State,
-    Transactions, Work,
+    Blob, Declaration, Digest, Position, Profile, RollupName, Sequence, Settings, StandIn,
+    StandInSettings, State, Transactions, Work,
 };
 use rand::{Rng, RngCore};
 use rand_distr::LogNormal;
@@ -35,6 +36,8 @@ pub struct Rollup {
     pub merge: Duration,
     leaf_spread: f64,
     proof_bytes: u32,
+    /// The size of each leaf's witness, or zero.
+    pub(crate) witness_bytes: u32,
     first_seal: Duration,
     stop: Duration,
     seed: Seed,
@@ -51,6 +54,7 @@ impl Rollup {
                 merge: scenario.work.merge.mul_f64(group.weight),
                 leaf_spread: scenario.work.leaf_spread,
                 proof_bytes: scenario.work.proof_bytes,
+                witness_bytes: scenario.work.witness_bytes,
                 first_seal: group.start + group.every * turn / group.count,
                 stop: group.stop.map_or(scenario.duration, |stop| stop.min(scenario.duration)),
                 seed: Seed(scenario.seed),
@@ -78,6 +82,19 @@ impl Rollup {
         })
     }
 
+    /// The witness of one leaf. Like the transactions, it can be made again.
+    pub(crate) fn witness(&self, sequence: Sequence, leaf: u16) -> Bytes {
+        let key = Digest::of_value("witness", &(self.seed.0, self.name, sequence, leaf));
+        let mut witness = vec![0; self.witness_bytes as usize];
+        blake3::Hasher::new_keyed(key.as_bytes()).finalize_xof().fill(&mut witness);
+        witness.into()
+    }
+
+    /// The size of all the witnesses of one batch.
+    pub(crate) fn witness_bytes_per_batch(&self) -> u64 {
+        u64::from(self.witness_bytes) * u64::from(self.group.depth.leaves())
+    }
+
     /// The work of each leaf of one batch, from the left. It is drawn as the transactions are.
     pub(crate) fn leaf_work(&self, sequence: Sequence) -> Vec<Work> {
         let (mean, leaves) = (self.settings().leaf_work, self.group.depth.leaves().into());
@@ -103,7 +120,7 @@ impl Rollup {
     pub(crate) fn funds_for(
         &self,
         rules: &Rules,
-        profile: &Profile,
+        declaration: &Declaration,
         sequence: Sequence,
         data_bytes: u64,
     ) -> Amount {
@@ -112,7 +129,9 @@ impl Rollup {
             0 => leaves[usize::from(job.index)].max(settings.leaf_work),
             _ => settings.merge_work,
         };
-        let BatchFees { fee, handling_fee } = rules.fees(profile, work, data_bytes);
+        let bytes = data_bytes + self.witness_bytes_per_batch();
+        let BatchFees { fee, handling_fee } =
+            rules.fees(declaration, self.group.depth, work, bytes);
         fee + handling_fee
     }
 
@@ -122,8 +141,8 @@ impl Rollup {
         draws.random_bool(self.group.poison).then(|| draws.random_range(0..self.group.transactions))
     }
 
-    /// One batch as it is submitted: the declaration of its leaves' work if they differ, and then
-    /// its [transactions](Self::transactions), with the one at the index `poison` poisoned.
+    /// One batch as it is submitted: the declarations of its leaves' work and witnesses if need
+    /// be, and then its [transactions](Self::transactions), with the one at the index `poison` poisoned.
     pub(crate) fn batch(
         &self,
         sequence: Sequence,
@@ -136,7 +155,12 @@ impl Rollup {
                 }
                 transaction
             });
-        let transactions = Transactions::new(transactions)?;
+        let mut transactions = Transactions::new(transactions)?;
+        if self.witness_bytes > 0 {
+            let name = |leaf| Some(Blob::of(&self.witness(sequence, leaf)));
+            let names = Vec::from_iter((0..self.group.depth.leaves()).map(name));
+            transactions = transactions.with_witnesses(&names)?;
+        }
         // A backend finds the work for itself.
         if self.leaf_spread == 0.0 || self.group.system.as_str() != StandIn::NAME {
             return Ok(transactions);
@@ -153,7 +177,13 @@ impl Rollup {
     ) -> QuoteQuery {
         let is_stand_in = self.group.system.as_str() == StandIn::NAME;
         let leaves = if is_stand_in { self.leaf_work(sequence) } else { Vec::new() };
-        QuoteQuery { leaves, sealed_at: Some(sealed_at), ..QuoteQuery::new(self.name, bytes) }
+        let witness_bytes = self.witness_bytes_per_batch();
+        QuoteQuery {
+            leaves,
+            witness_bytes,
+            sealed_at: Some(sealed_at),
+            ..QuoteQuery::new(self.name, bytes)
+        }
     }
 
     /// Its jobs' work, in scenario time, and its proofs' size.

@@ -1,5 +1,5 @@
 //! Only a bad proof or an expired held lease is slashed: never an unclaimed offer, a cancelled
-//! lease, a valid proof delivered before expiry, or time lost to an outage of the market. A lease
+//! lease, a valid proof delivered within the margin after expiry, or time lost to an outage of the market. A lease
 //! that was given back is slashed only if its job was proved, and none for outlasting an abandon.
 
 use std::ops::Range;
@@ -74,11 +74,17 @@ fn conduct(lease: &LeaseStory, slashed_by: Duration, story: &Story) -> Grounds {
     let lost: Duration = outages.map(|outage| outage.saturating_sub(step)).sum();
     require(expiry <= slashed_by, "before it could have expired")?;
     require(expiry + lost <= slashed_by, "whose time ran out in an outage of the market")?;
+    let margin_ends = expiry + story.run.timeline.length(story.run.rules.slash_delay);
+    require(margin_ends <= slashed_by, "before the margin after its expiry had passed")?;
 
     // A delivery that was never answered may never have arrived.
     let Some(Range { start: sent, end: answered }) = lease.delivery_refused else { return Ok(()) };
-    let had_time = sent + story.faults.tolerance < expiry && story.faults.is_calm(sent..expiry);
-    require(answered >= expiry && !had_time, "though it delivered a valid proof before expiry")
+    let had_time = |end| sent + story.faults.tolerance < end && story.faults.is_calm(sent..end);
+    require(
+        answered >= expiry && !had_time(expiry),
+        "though it delivered a valid proof before expiry",
+    )?;
+    require(!had_time(margin_ends), "though it delivered a valid proof within the margin")
 }
 
 /// A report that came after expiry may be acknowledged too, and saves nothing.

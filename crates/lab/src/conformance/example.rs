@@ -6,8 +6,9 @@ use std::{hint, process, thread};
 
 use bytes::Bytes;
 use coppice_proof::{
-    Address, BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId,
-    ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task, Transactions, Work,
+    Address, BatchId, Blob, Cancelled, CheckError, Declaration, Digest, GuestProgram, Manifest,
+    Profile, Proof, ProofId, ProofSystem, ProveError, Settings, StandIn, StandInSettings, State,
+    SystemName, Task, Transactions, Work,
 };
 
 use super::flaw::{Flaw, POISON};
@@ -22,7 +23,7 @@ fn work(input_bytes: usize) -> Work {
     Work(JOB_TIME.0 + (input_bytes / BYTES_PER_MILLISECOND) as u64)
 }
 
-/// A proof system called `example`, which takes no settings.
+/// A proof system called `example`. Its settings are empty, or [name a guest program](Self::settings).
 #[derive(Debug)]
 pub struct Example {
     stand_in: StandIn,
@@ -35,20 +36,37 @@ impl Example {
         Self { stand_in: StandIn::default(), flaw_file }
     }
 
+    /// The settings that name `program`: its digest, and its size as eight big-endian bytes. The
+    /// example runs no program, but proves nothing without it.
+    pub fn settings(program: Blob) -> Settings {
+        let bytes = [&program.digest.0[..], &program.size.to_be_bytes()].concat();
+        Settings::new(&bytes).expect("forty bytes fit")
+    }
+
+    fn check_program(&self, task: &Task, given: Option<&GuestProgram>) -> Result<(), CheckError> {
+        let is_right = named_program(&task.profile)? == given.map(GuestProgram::blob);
+        if is_right || self.flaw() == Some(Flaw::IgnoresProgram) {
+            return Ok(());
+        }
+        Err(CheckError::rejected("this is not the program that the settings name"))
+    }
+
     fn flaw(&self) -> Option<Flaw> {
         Flaw::named_in(self.flaw_file.as_ref()?)
     }
 
     /// The stand-in's profile for one of ours.
     fn inner(&self, profile: &Profile) -> Result<Profile, CheckError> {
-        if !profile.settings.as_bytes().is_empty() {
-            return Err(CheckError::rejected("the example takes no settings"));
+        if named_program(profile)?.is_none() && self.flaw() == Some(Flaw::NeedsProgram) {
+            return Err(CheckError::rejected("the settings must name a program"));
         }
         Ok(StandInSettings::new(JOB_TIME, JOB_TIME).profile(profile.depth))
     }
 
     fn inner_task(&self, task: &Task) -> Result<Task, CheckError> {
-        let task = Task { profile: self.inner(&task.profile)?, ..task.clone() };
+        let mut task = task.clone();
+        task.statement.job.batch = inner_batch(&task.profile, task.statement.job.batch);
+        task.profile = self.inner(&task.profile)?;
         Ok(match self.flaw() {
             Some(Flaw::IgnoresProver) => Task { prover: Address::ZERO, ..task },
             Some(Flaw::IgnoresChildren) => Task { children: None, ..task },
@@ -103,8 +121,10 @@ impl ProofSystem for Example {
         self.stand_in.seal_bytes()
     }
 
-    fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
-        self.inner(profile).map(drop)
+    fn validate(&self, profile: &Profile) -> Result<Declaration, CheckError> {
+        let declared = self.stand_in.validate(&self.inner(profile)?)?.proof_bytes;
+        let proof_bytes = declared - u64::from(self.flaw() == Some(Flaw::UnderstatesSize));
+        Ok(Declaration { program: named_program(profile)?, ..Declaration::fixed(proof_bytes, 0) })
     }
 
     fn describe(
@@ -127,10 +147,22 @@ impl ProofSystem for Example {
         &self,
         task: &Task,
         input: &[u8],
+        witness: &[u8],
+        program: Option<&GuestProgram>,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        let proof = self.stand_in.prove_leaf(&self.inner_task(task)?, input, &|| false)?;
+        self.check_program(task, program)?;
+        let task = self.inner_task(task)?;
+        let proof = match self.flaw() {
+            Some(Flaw::IgnoresWitness) if !witness.is_empty() => {
+                self.stand_in.solve(&task, &|| false)
+            }
+            _ => self.stand_in.prove_leaf(&task, input, witness, None, &|| false),
+        }?;
         let is_poisoned = input.windows(POISON.len()).any(|bytes| bytes == POISON);
+        if is_poisoned && self.flaw() == Some(Flaw::RejectsPoison) {
+            return Err(CheckError::rejected("the statement is false").into());
+        }
         while self.flaw() == Some(Flaw::NeverFinishes) && is_poisoned && !cancelled() {
             thread::sleep(Duration::from_millis(5));
         }
@@ -145,13 +177,18 @@ impl ProofSystem for Example {
         &self,
         task: &Task,
         children: &[Proof; 2],
+        program: Option<&GuestProgram>,
         cancelled: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
         if self.flaw() == Some(Flaw::FailsMerging) {
             return Err(ProveError::Unable("the merge circuit is missing".into()));
         }
+        self.check_program(task, program)?;
+        let [left, right] = children.each_ref().map(|Proof { task, bytes }| {
+            self.inner_task(task).map(|task| Proof { task, bytes: bytes.clone() })
+        });
         self.hand_over(
-            self.stand_in.merge(&self.inner_task(task)?, children, &|| false)?,
+            self.stand_in.merge(&self.inner_task(task)?, &[left?, right?], None, &|| false)?,
             JOB_TIME,
             cancelled,
         )
@@ -178,13 +215,33 @@ impl ProofSystem for Example {
         transactions: &Transactions,
         proof: &[u8],
     ) -> Result<State, CheckError> {
-        let profile = self.inner(profile)?;
+        let (batch, profile) = (inner_batch(profile, batch), self.inner(profile)?);
         let mut manifest = self.stand_in.describe(&profile, start, transactions)?;
         // Its time is spent waiting, so every seal has one difficulty, whatever the batch declares.
         manifest.leaves.iter_mut().for_each(|leaf| leaf.work = JOB_TIME);
         self.stand_in.check_seals(&profile, batch, &manifest, proof)?;
         Ok(manifest.end())
     }
+}
+
+fn named_program(profile: &Profile) -> Result<Option<Blob>, CheckError> {
+    let settings = profile.settings.as_bytes();
+    let program = settings.split_first_chunk().and_then(|(digest, size)| {
+        Some(Blob { digest: Digest(*digest), size: u64::from_be_bytes(size.try_into().ok()?) })
+    });
+    if program.is_none() && !settings.is_empty() {
+        return Err(CheckError::rejected("the example's settings are empty, or name a program"));
+    }
+    Ok(program)
+}
+
+/// Binds a proof to the settings, which the stand-in never sees, through the rollup's name.
+fn inner_batch(profile: &Profile, batch: BatchId) -> BatchId {
+    if profile.settings.as_bytes().is_empty() {
+        return batch;
+    }
+    let name = Digest::of_value("example", &(&profile.settings, batch.rollup)).to_string();
+    BatchId { rollup: name[..32].parse().expect("hexadecimal digits are a name"), ..batch }
 }
 
 fn crash() -> ! {

@@ -19,6 +19,10 @@ pub(super) enum Flaw {
     CrashesProving,
     /// It runs out of memory on any leaf with [`POISON`] in its transactions.
     OutOfMemory,
+    /// It rejects any leaf with [`POISON`] in its transactions, as a zkVM rejects a false statement.
+    RejectsPoison,
+    /// It rejects a profile that names no guest program, as a zkVM does.
+    NeedsProgram,
     /// It answers every merge with `failed`, and still proves leaves.
     FailsMerging,
     /// It works on any leaf with [`POISON`] in its transactions until that is cancelled.
@@ -43,6 +47,12 @@ pub(super) enum Flaw {
     IgnoresProver,
     /// A merge passes whatever its children.
     IgnoresChildren,
+    /// It proves a leaf from any witness.
+    IgnoresWitness,
+    /// It proves with any guest program.
+    IgnoresProgram,
+    /// Its proofs are longer than it declares.
+    UnderstatesSize,
     /// No two of its manifests are alike.
     Fickle,
 }

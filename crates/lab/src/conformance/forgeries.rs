@@ -24,6 +24,14 @@ pub(super) fn try_out(forgery: Forgery, rig: &Rig, specimen: &Specimen) -> Resul
             // from the other side that the check depends on what the lie changes.
             let what = format!("the true proof of job {position} for the forger's task");
             must_reject(rig.checker.check(&lie, bytes), what)?;
+            // The same goes for a theft: the true proof, with the other prover's name written in.
+            let renamed = Forgery::Stolen.doctor(bytes, task.prover, lie.prover);
+            if renamed != bytes {
+                must_reject(rig.checker.check(&lie, &renamed), format!("it for job {position}"))?;
+            }
+            if !rig.options.thorough {
+                continue;
+            }
             specimen.prove_as(rig, &lie, position, NEVER)
         };
         match made {
@@ -35,7 +43,8 @@ pub(super) fn try_out(forgery: Forgery, rig: &Rig, specimen: &Specimen) -> Resul
             Err(failure) => return Err(failure).context("it neither proved the lie nor refused"),
         }
     }
-    if forgery == Forgery::UnacceptedChild { over_a_rival(rig, specimen) } else { Ok(()) }
+    let tries_a_rival = rig.options.thorough && forgery == Forgery::UnacceptedChild;
+    if tries_a_rival { over_a_rival(rig, specimen) } else { Ok(()) }
 }
 
 /// A merge over a child that is valid, but lost its race.
@@ -45,7 +54,8 @@ fn over_a_rival(rig: &Rig, specimen: &Specimen) -> Result<()> {
     let rival = specimen.work(rig, rival)?;
     let task = &specimen.job(Position::leaf(0).parent()).proof.task;
     let lie = Task { children: Some([left.id, rival.id]), ..task.clone() };
-    let proof = rig.prover.merge(&lie, &[left.proof.clone(), rival.proof], NEVER)?;
+    let (children, guest) = ([left.proof.clone(), rival.proof], rig.options.guest.as_ref());
+    let proof = rig.prover.merge(&lie, &children, guest, NEVER)?;
     must_reject(rig.checker.check(task, &proof), "a merge over another prover's child")
 }
 

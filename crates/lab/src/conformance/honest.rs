@@ -1,19 +1,18 @@
 //! What a backend must do with honest input.
 
 use std::process::Stdio;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use coppice_backend::wire::{self, call::Kind};
 use coppice_proof::{
-    CheckError, Depth, Leaf, Position, ProofSystem, ProveError, Task, Transactions,
+    CheckError, Depth, Leaf, Position, Proof, ProofSystem, ProveError, Transactions,
 };
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::specimen::Job;
-use super::{NEVER, Rig, Specimen};
+use super::{Rig, Specimen};
 
 const PAUSE: Duration = Duration::from_millis(10);
 /// How long a backend with nothing to do is watched, and how much of a core it may use meanwhile.
@@ -59,16 +58,15 @@ pub(super) fn checks_alike(rig: &Rig, specimen: &Specimen) -> Result<()> {
     })
 }
 
-/// A batch may have fewer transactions than its tree has leaves.
+/// A batch may have fewer transactions than its tree has leaves, unless the system rejects that.
 pub(super) fn proves_an_empty_leaf(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let Specimen { profile, batch, transactions, manifest, .. } = specimen;
-    let single = Transactions::new(transactions.iter().take(1))?;
-    let small = rig.checker.describe(profile, manifest.start, &single)?;
-    let index = (0..profile.depth.leaves()).find(|&index| small.input_range(index).is_empty());
-    let index = index.context("one transaction was spread over every leaf")?;
-    let statement = small.leaf_statement(*batch, index);
-    let task = Task { statement, ..specimen.job(Position::leaf(0)).proof.task.clone() };
-    rig.checker.check(&task, &rig.prover.prove_leaf(&task, &[], NEVER)?)?;
+    let single = Transactions::new(specimen.transactions.iter().take(1))?;
+    let Ok(small) = Specimen::describe(rig, specimen.profile.clone(), single)? else {
+        return Ok(());
+    };
+    let mut leaves = (0..small.profile.depth.leaves()).map(Position::leaf);
+    let empty = leaves.find(|&leaf| small.input(leaf).is_empty());
+    small.work(rig, small.task(empty.context("one transaction was spread over every leaf")?))?;
     Ok(())
 }
 
@@ -78,9 +76,28 @@ pub(super) fn proves_or_refuses_one_leaf(rig: &Rig, specimen: &Specimen) -> Resu
     match rig.checker.validate(&profile) {
         Err(CheckError::Rejected(_)) => return Ok(()),
         answer => answer?,
+    };
+    // The first transaction may describe the whole tree, and so be rejected in this one.
+    let all = || specimen.transactions.iter();
+    for single in [all().next(), all().last()] {
+        if let Ok(small) = Specimen::describe(rig, profile.clone(), Transactions::new(single)?)? {
+            return accepts_the_final_proof(rig, &small.prove_all(rig)?);
+        }
     }
-    let single = Transactions::new(specimen.transactions.iter().take(1))?;
-    accepts_the_final_proof(rig, &Specimen::prove_under(rig, profile, single)?)
+    Ok(())
+}
+
+/// Coordinators that differ on a declaration never agree to register its rollup, and a proof that
+/// is far over its maximum is refused.
+pub(super) fn keeps_to_its_declaration(rig: &Rig, specimen: &Specimen) -> Result<()> {
+    let declared = rig.checker.validate(&specimen.profile)?;
+    ensure!(rig.prover.validate(&specimen.profile)? == declared, "it has two declarations");
+    let most = declared.max_proof_bytes;
+    for Job { proof, .. } in &specimen.jobs {
+        let (job, size) = (proof.task.statement.job.position, proof.bytes.len() as u64);
+        ensure!(size <= most, "the proof of job {job} has {size} bytes, and it declares {most}");
+    }
+    Ok(())
 }
 
 pub(super) fn accepts_the_final_proof(rig: &Rig, specimen: &Specimen) -> Result<()> {
@@ -90,28 +107,24 @@ pub(super) fn accepts_the_final_proof(rig: &Rig, specimen: &Specimen) -> Result<
 }
 
 /// A prover with several slots checks one job's inputs while it proves another.
-pub(super) fn answers_while_proving(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let (root, leaf) = (specimen.profile.depth.root(), &specimen.job(Position::leaf(0)).proof);
-    let (task, is_proved) = (&specimen.job(root).proof.task, AtomicBool::new(false));
-    let began = Instant::now();
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            let _ = specimen.prove_as(rig, task, root, NEVER);
-            is_proved.store(true, Ordering::Relaxed);
-        });
-        let (mut answers, mut slowest) = (0, Duration::ZERO);
-        while !is_proved.load(Ordering::Relaxed) {
-            let asked = Instant::now();
-            rig.prover.check(&leaf.task, &leaf.bytes)?;
-            (answers, slowest) = (answers + 1, slowest.max(asked.elapsed()));
-            thread::sleep(PAUSE);
-        }
-        // A job that is over in a moment shows nothing either way.
-        let is_held_up =
-            answers <= 3 && began.elapsed() > 2 * WATCH && slowest > began.elapsed() / 2;
-        ensure!(!is_held_up, "a check waited {slowest:.1?} for a job to end");
-        Ok(())
-    })
+pub(super) fn answers_while_proving(_: &Rig, specimen: &Specimen) -> Result<()> {
+    specimen.held_up.clone().map_or(Ok(()), |trouble| Err(anyhow!(trouble)))
+}
+
+/// Has the proving process check `leaf` again and again, until its job `is_proved`.
+pub(super) fn check_meanwhile(rig: &Rig, leaf: &Proof, is_proved: impl Fn() -> bool) -> Result<()> {
+    let (began, mut answers, mut slowest) = (Instant::now(), 0, Duration::ZERO);
+    while !is_proved() {
+        let asked = Instant::now();
+        rig.prover.check(&leaf.task, &leaf.bytes)?;
+        (answers, slowest) = (answers + 1, slowest.max(asked.elapsed()));
+        // The checks must not take the job's CPU for all of its minutes.
+        thread::sleep((began.elapsed() / 10).clamp(PAUSE, WATCH));
+    }
+    // A job that is over in a moment shows nothing either way.
+    let is_held_up = answers <= 3 && began.elapsed() > 2 * WATCH && slowest > began.elapsed() / 2;
+    ensure!(!is_held_up, "a check waited {slowest:.1?} for a job to end");
+    Ok(())
 }
 
 pub(super) fn stops_when_cancelled(rig: &Rig, specimen: &Specimen) -> Result<()> {

@@ -67,21 +67,7 @@ pub(super) fn calls(rig: &Rig, specimen: &Specimen) -> Result<()> {
     calls.into_iter().try_for_each(|(what, call)| must_refuse(rig.checker.call(call, NEVER), what))
 }
 
-/// A prover has its inputs on one coordinator's word, and asks another only if they are rejected.
-pub(super) fn inputs(rig: &Rig, specimen: &Specimen) -> Result<()> {
-    let [left, right] = [0, 1].map(|index| specimen.job(Position::leaf(index)).proof.clone());
-    let input = specimen.input(Position::leaf(0));
-    let longer = [input, input].concat();
-    for (what, wrong) in
-        [("no input", &[][..]), ("a cut input", &input[1..]), ("more input", &longer)]
-    {
-        must_refuse(rig.prover.prove_leaf(&left.task, wrong, NEVER), what)?;
-    }
-    let merge = &specimen.job(Position::leaf(0).parent()).proof.task;
-    must_refuse(rig.prover.merge(merge, &[right, left], NEVER), "children the wrong way round")
-}
-
-fn must_refuse<T>(answer: Result<T, ProveError>, what: &str) -> Result<()> {
+pub(super) fn must_refuse<T>(answer: Result<T, ProveError>, what: &str) -> Result<()> {
     match answer {
         Ok(answer) => must_reject(Ok::<_, CheckError>(answer), what),
         Err(ProveError::Failed(error)) => must_reject(Err::<T, _>(error), what),

@@ -3,19 +3,25 @@
 //! It proves one small batch, and then attacks those proofs. One process proves and another
 //! checks, as on a network. Passing shows that a backend keeps to the protocol and that a proof is
 //! bound to its task. It cannot show that a circuit is sound.
+//!
+//! A zkVM takes minutes over one proof, so the tests reuse the batch's proofs. They make only two
+//! more, both of leaves, unless they are asked to be [thorough](Options::thorough).
 
 mod example;
 mod flaw;
 mod forgeries;
 mod honest;
+mod inputs;
 mod malformed;
 mod specimen;
 
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
 use coppice_backend::{Deadlines, Process, Program, Purpose};
-use coppice_proof::{CheckError, Settings, State, Transactions};
+use coppice_proof::{CheckError, Depth, GuestProgram, Settings, State, Transactions};
 use serde::Serialize;
 
 pub use self::example::Example;
@@ -31,8 +37,18 @@ pub struct Options {
     pub settings: Settings,
     /// The state before the batch.
     pub start: State,
-    /// A batch of at least four transactions that the backend can prove.
+    /// A batch that the backend can prove, with a transaction or more for each leaf.
     pub transactions: Transactions,
+    /// The witnesses that the batch names, in any order.
+    pub witnesses: Vec<Bytes>,
+    /// The guest program that the settings name.
+    pub guest: Option<GuestProgram>,
+    /// The batch's tree, which has at least one merge. Depth 2 is the least with a merge of merges.
+    pub depth: Depth,
+    /// How many jobs are proved at once.
+    pub jobs: NonZeroUsize,
+    /// Whether the backend is also asked to prove each forgery, which costs about eight more jobs.
+    pub thorough: bool,
     /// How long the backend may take.
     pub deadlines: Deadlines,
 }
@@ -63,7 +79,10 @@ const TESTS: &[(&str, Test)] = &[
     ("rejects a final proof that is not whole", forgeries::partial_finals),
     ("rejects malformed proofs", malformed::proofs),
     ("rejects malformed calls", malformed::calls),
-    ("rejects inputs that are not the job's", malformed::inputs),
+    ("rejects inputs that are not the job's", inputs::wrong_inputs),
+    ("rejects a witness that is not the leaf's", inputs::wrong_witnesses),
+    ("rejects a guest program that is not the rollup's", inputs::wrong_programs),
+    ("makes no proof longer than it declares", honest::keeps_to_its_declaration),
     ("answers while it proves", honest::answers_while_proving),
     ("stops a job that is cancelled", honest::stops_when_cancelled),
     ("exits when its input ends", honest::exits_at_the_end),
@@ -76,7 +95,7 @@ pub fn run(options: Options, mut tell: impl FnMut(Finding)) {
     else {
         return;
     };
-    let proved = attempt("proves a batch of four leaves", &mut tell, || Specimen::prove(&rig));
+    let proved = attempt("proves a batch", &mut tell, || Specimen::prove(&rig));
     let Some(specimen) = proved else { return };
 
     let mut try_out = |name: &str, test: &dyn Fn(&Rig) -> Result<()>| {

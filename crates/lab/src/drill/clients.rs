@@ -31,8 +31,9 @@ impl Clients {
     /// Connects, and registers the cast's rollups.
     pub(super) async fn open(stage: &Stage, genesis: &GenesisFile) -> Result<Self> {
         let (seed, urls) = (stage.cast.seed, genesis.urls());
-        let uplink =
-            |conditions| Uplink::new(&urls, conditions, seed.draws("operators' uplink", 0));
+        let uplink = |conditions| {
+            Uplink::new(&stage.endpoints(genesis), conditions, seed.draws("operators' uplink", 0))
+        };
         let uplink = stage.network().map(uplink);
         let client = |number: usize| {
             let client = Client::builder(&urls).network(genesis.id());

@@ -4,14 +4,15 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use itertools::Itertools;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::Drill;
 use crate::history::Fact;
-use crate::live::cluster::Node;
+use crate::live::cluster::Server;
 use crate::scenario::cut::{Cut, Cuts, Party};
 use crate::scenario::{Fault, FaultKind, Role, Target};
 
@@ -20,6 +21,14 @@ const ROLLBACK_AGE: Duration = Duration::from_mins(1);
 /// How long a fault waits for an election to tell it whom to strike, in real time.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const ELECTION_POLL: Duration = Duration::from_millis(20);
+
+/// Whom a fault strikes.
+struct Targets {
+    /// Coordinators, each with its workers.
+    nodes: Vec<usize>,
+    /// The coordinator whose first worker is struck by itself.
+    owner_of_worker: Option<usize>,
+}
 
 pub(super) struct Faults<'a> {
     drill: &'a Drill,
@@ -46,8 +55,8 @@ impl<'a> Faults<'a> {
 
         if fault.kind == FaultKind::Rollback && comes(fault.at.saturating_sub(ROLLBACK_AGE)).await {
             // Nobody knows yet who will lead. One at a time, so that a majority is never frozen.
-            for node in self.nodes(&self.candidates(fault)) {
-                node.back_up(&backup_name(index)).await?;
+            for server in self.candidates(fault) {
+                server.back_up(&backup_name(index)).await?;
             }
         }
         if !comes(fault.at).await {
@@ -55,7 +64,7 @@ impl<'a> Faults<'a> {
         }
         let targets = self.targets(fault).await;
         let end = clock.now() + fault.duration;
-        recorder.record(Fact::FaultStarted { fault: index, nodes: targets.clone() });
+        recorder.record(Fact::FaultStarted { fault: index, nodes: targets.nodes.clone() });
         self.start(index, fault, &targets).await?;
 
         clock.sleep_until(end).await;
@@ -63,47 +72,64 @@ impl<'a> Faults<'a> {
         self.end(index, fault, &targets).await?;
 
         let over = clock.now() + Fault::AFTERMATH;
-        for node in cluster.nodes() {
-            node.discard_backup(&backup_name(index)).await?;
+        for server in cluster.servers() {
+            server.discard_backup(&backup_name(index)).await?;
         }
         clock.sleep_until(over).await;
         Ok(())
     }
 
-    async fn start(&self, index: usize, fault: &Fault, targets: &[usize]) -> Result<()> {
-        let each = self.nodes(targets).map(async |node| {
-            match fault.kind {
-                FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => node.kill().await,
-                FaultKind::Pause => node.pause().await,
-                FaultKind::Skew => node.skew(offset(fault)).await?,
-                FaultKind::Isolate | FaultKind::Partition | FaultKind::CutProvers => {}
+    async fn start(&self, index: usize, fault: &Fault, targets: &Targets) -> Result<()> {
+        let each = self.servers(targets).map(async |server| match fault.kind {
+            FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => server.kill().await,
+            FaultKind::Pause => server.pause().await,
+            FaultKind::Skew | FaultKind::Isolate | FaultKind::Partition | FaultKind::CutProvers => {
             }
-            anyhow::Ok(())
         });
-        try_join_all(each).await?;
-        for node in self.nodes(targets) {
+        join_all(each).await;
+        for server in self.servers(targets) {
             match fault.kind {
-                FaultKind::Wipe => node.replace_disk(None).await?,
-                FaultKind::Rollback => node.replace_disk(Some(&backup_name(index))).await?,
+                FaultKind::Wipe => server.replace_disk(None).await?,
+                FaultKind::Rollback => server.replace_disk(Some(&backup_name(index))).await?,
                 _ => {}
             }
         }
-        let provers = self.drill.stage.cast.provers_cut_by(index, fault.share.unwrap_or(0.0));
-        self.set_cut(index, Cut::of(fault.kind, targets, &provers)).await
+        self.skew(fault, targets, 1)?;
+        let Drill { stage, .. } = self.drill;
+        let provers = stage.cast.provers_cut_by(index, fault.share.unwrap_or(0.0));
+        let mut cut = Cut::of(fault.kind, &targets.nodes, &provers);
+        let workers = targets.nodes.iter().copied().cartesian_product(0..stage.scenario.workers);
+        let workers = workers.chain(targets.owner_of_worker.map(|owner| (owner, 0)));
+        if let Some(cut) = &mut cut {
+            cut.parties.extend(workers.map(|(node, worker)| Party::Worker(node, worker)));
+        }
+        self.set_cut(index, cut).await
     }
 
-    async fn end(&self, index: usize, fault: &Fault, targets: &[usize]) -> Result<()> {
-        for node in self.nodes(targets) {
+    async fn end(&self, index: usize, fault: &Fault, targets: &Targets) -> Result<()> {
+        for server in self.servers(targets) {
             match fault.kind {
                 FaultKind::Kill | FaultKind::Wipe | FaultKind::Rollback => {
-                    node.revive(self.program).await?;
+                    server.revive(self.program).await?;
                 }
-                FaultKind::Pause => node.resume().await,
-                FaultKind::Skew => node.skew(-offset(fault)).await?,
-                FaultKind::Isolate | FaultKind::Partition | FaultKind::CutProvers => {}
+                FaultKind::Pause => server.resume().await,
+                FaultKind::Skew
+                | FaultKind::Isolate
+                | FaultKind::Partition
+                | FaultKind::CutProvers => {}
             }
         }
+        self.skew(fault, targets, -1)?;
         self.set_cut(index, None).await
+    }
+
+    /// Moves the targets' clocks by the fault's offset, times `sign`. A worker reads no wall clock.
+    fn skew(&self, fault: &Fault, targets: &Targets, sign: i64) -> Result<()> {
+        let Some(offset) = fault.offset.filter(|_| fault.kind == FaultKind::Skew) else {
+            return Ok(());
+        };
+        let nodes = self.drill.cluster.nodes();
+        targets.nodes.iter().try_for_each(|&node| nodes[node].skew(sign * offset.milliseconds))
     }
 
     async fn set_cut(&self, index: usize, cut: Option<Cut>) -> Result<()> {
@@ -111,18 +137,16 @@ impl<'a> Faults<'a> {
         if !cuts.set(index, cut) {
             return Ok(());
         }
-        let links = self.drill.mesh.as_ref().zip(self.drill.clients.uplink.as_ref());
-        let (mesh, operators) = links.expect("faults call for links");
-        mesh.reach(|from, to| cuts.reaches(Party::Node(from), Party::Node(to)));
-        operators.reach(|node| cuts.reaches(Party::Operators, Party::Node(node)));
-        self.drill
-            .fleet
-            .reach(|prover, node| cuts.reaches(Party::Prover(prover), Party::Node(node)))
-            .await
+        let Drill { stage, mesh, clients, fleet, .. } = self.drill;
+        let (mesh, operators) =
+            mesh.as_ref().zip(clients.uplink.as_ref()).expect("faults call for links");
+        mesh.reach(|from, to| cuts.reaches(from, to));
+        operators.reach(|to| cuts.reaches(Party::Operators, stage.party_at(to)));
+        fleet.reach(|prover, to| cuts.reaches(Party::Prover(prover), stage.party_at(to))).await
     }
 
-    /// The nodes that the fault strikes if it starts now.
-    async fn targets(&self, fault: &Fault) -> Vec<usize> {
+    /// Whom the fault strikes if it starts now.
+    async fn targets(&self, fault: &Fault) -> Targets {
         let cluster = &self.drill.cluster;
         let election = async {
             while depends_on_leader(fault) {
@@ -134,28 +158,33 @@ impl<'a> Faults<'a> {
             0
         };
         // With a majority down nobody leads, and one node is as good a target as another.
-        let leader = timeout(ELECTION_TIMEOUT, election).await.unwrap_or(0);
-        fault.nodes(leader, cluster.nodes().len())
+        self.targets_under(fault, timeout(ELECTION_TIMEOUT, election).await.unwrap_or(0))
     }
 
-    /// The nodes that the fault may strike, whoever leads.
-    fn candidates(&self, fault: &Fault) -> Vec<usize> {
+    fn targets_under(&self, fault: &Fault, leader: usize) -> Targets {
         let size = self.drill.cluster.nodes().len();
-        if depends_on_leader(fault) { (0..size).collect() } else { fault.nodes(0, size) }
+        Targets {
+            nodes: fault.nodes(leader, size),
+            owner_of_worker: fault.owner_of_worker(leader, size),
+        }
     }
 
-    fn nodes(&self, numbers: &[usize]) -> impl Iterator<Item = &'a Node> {
+    /// The servers that the fault may strike, whoever leads.
+    fn candidates(&self, fault: &Fault) -> Vec<&'a Server> {
+        let leaders = 0..self.drill.cluster.nodes().len();
+        let struck = |leader| Vec::from_iter(self.servers(&self.targets_under(fault, leader)));
+        leaders.flat_map(struck).unique_by(|server| server.data_dir()).collect()
+    }
+
+    fn servers(&self, targets: &Targets) -> impl Iterator<Item = &'a Server> {
         let nodes = self.drill.cluster.nodes();
-        numbers.iter().map(move |&number| &nodes[number])
+        let alone = targets.owner_of_worker.and_then(|owner| nodes[owner].workers().next());
+        targets.nodes.iter().flat_map(move |&number| nodes[number].servers()).chain(alone)
     }
 }
 
 fn depends_on_leader(fault: &Fault) -> bool {
     matches!(fault.target, Some(Target::Role(role)) if role != Role::All)
-}
-
-fn offset(fault: &Fault) -> i64 {
-    fault.offset.expect("the scenario's validation requires an offset").milliseconds
 }
 
 fn backup_name(index: usize) -> String {

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coppice_client::{Client, Signer};
-use coppice_market::{Amount, Instruction, Order};
+use coppice_market::{Amount, Instruction, Order, RefusalCode};
 use coppice_proof::Address;
 use coppice_protocol::Key;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::cast::Seed;
 use crate::history::Fact;
@@ -75,8 +75,14 @@ impl Probe {
 
 async fn pay(from: &Signer, nonce: u64, to: Address) -> Result<()> {
     let order = Order { nonce, instruction: Instruction::Transfer { to, amount: Amount(1) } };
-    from.client().send(&from.sign(order).await?).await?;
-    Ok(())
+    let order = from.sign(order).await?;
+    loop {
+        match from.client().send(&order).await {
+            // An overload may fill the disks. The wait then shows as a pause of writes.
+            Err(error) if error.is(RefusalCode::OutOfSpace) => sleep(WRITING_INTERVAL * 50).await,
+            answer => return Ok(answer.map(drop)?),
+        }
+    }
 }
 
 fn keys(seed: Seed) -> impl Iterator<Item = Key> {

@@ -3,13 +3,14 @@
 use std::time::Instant;
 
 use coppice_market::{Amount, Registration, Rules};
-use coppice_proof::{StandInConfig, calibrate};
+use coppice_proof::{Address, StandInConfig, calibrate};
 use coppice_protocol::{GenesisFile, Key};
 use serde::{Deserialize, Serialize};
 
-use crate::cast::{Cast, Rollup, Seed};
+use crate::cast::{Cast, Prover, Rollup, Seed};
 use crate::live::Backends;
 use crate::live::network::Conditions;
+use crate::scenario::cut::Party;
 use crate::scenario::{Network, Scenario};
 
 /// Enough that no operator ever runs short, however long the run.
@@ -44,6 +45,8 @@ pub struct Stage {
     pub pace: Pace,
     /// The programs for its real proofs, if it has any.
     pub backends: Backends,
+    /// Where clients reach the workers that the drill runs itself, node by node.
+    pub(crate) workers: Vec<String>,
     /// What one core of this machine does, if anything depends on it.
     pub(crate) hashes_per_second: u64,
 }
@@ -58,9 +61,9 @@ impl Stage {
     }
 
     /// The same stage as on the machine that measured `hashes_per_second`.
-    pub(crate) fn calibrated(scenario: Scenario, pace: Pace, hashes_per_second: u64) -> Self {
+    pub fn calibrated(scenario: Scenario, pace: Pace, hashes_per_second: u64) -> Self {
         let (cast, backends) = (Cast::draw(&scenario), Backends::default());
-        Self { cast, scenario, pace, backends, hashes_per_second }
+        Self { cast, scenario, pace, backends, workers: Vec::new(), hashes_per_second }
     }
 
     /// A genesis, still without coordinators, that funds the cast. A prover gets its stake and
@@ -86,6 +89,11 @@ impl Stage {
         rollup.registration(self.pace.speedup, self.check_hashes())
     }
 
+    /// The account of one of the cast's provers.
+    pub fn prover_address(&self, prover: &Prover) -> Address {
+        prover_key(self.cast.seed, prover.owner).address()
+    }
+
     pub(crate) fn operator_key(&self, rollup: &Rollup) -> Key {
         Key::from_seed(&self.cast.seed.bytes(&format!("operator of {}", rollup.name), 0))
     }
@@ -95,6 +103,20 @@ impl Stage {
         let network = self.scenario.network;
         let conditions = Conditions { network, speedup: self.pace.speedup };
         (network != Network::default() || !self.scenario.faults.is_empty()).then_some(conditions)
+    }
+
+    /// All that a client may dial: the coordinators in the order of their numbers, and then the workers.
+    pub(crate) fn endpoints(&self, genesis: &GenesisFile) -> Vec<String> {
+        [genesis.urls(), self.workers.clone()].concat()
+    }
+
+    /// Who is at the `endpoint` with this place in that list.
+    pub(crate) fn party_at(&self, endpoint: usize) -> Party {
+        let each = self.scenario.workers;
+        match endpoint.checked_sub(self.scenario.coordinators) {
+            None => Party::Node(endpoint),
+            Some(worker) => Party::Worker(worker / each, worker % each),
+        }
     }
 
     fn stand_in(&self) -> StandInConfig {

@@ -1,7 +1,7 @@
 //! How long a merge waits between the sending of its second child and its offer reaching a prover.
 //!
 //! A batch's critical path has one such wait for each level. It takes in the child's whole way
-//! through vetting and the log, and any time for which no prover was free.
+//! through verification and the log, and any time for which no prover was free.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

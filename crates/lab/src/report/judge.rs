@@ -86,6 +86,7 @@ impl Judge {
             },
             redone_jobs: self.redone_jobs,
             most_live_leases: self.most_live_leases,
+            term: None,
             delivery_to_offer_ms: handovers.finish(timeline.speedup),
             rollups: rollups
                 .into_iter()

@@ -70,6 +70,9 @@ pub struct Report {
     pub final_proofs: BTreeMap<String, ProofCost>,
     /// The faults that struck before the run ended.
     pub faults: Vec<FaultReport>,
+    /// Raft's term when a drill on one machine ended. It starts at 1, and rises with every election.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub term: Option<u64>,
     /// The broken promises.
     pub violations: Vec<Violation>,
     /// The limits in `[expect]` that were missed.

@@ -9,6 +9,8 @@ use super::FaultKind;
 pub(crate) enum Party {
     /// A coordinator, by its number.
     Node(usize),
+    /// A worker in a drill, by its coordinator's number and its own.
+    Worker(usize, usize),
     /// A prover, by its number.
     Prover(usize),
     /// Operators, readers and the probe, who are never on the far side of a cut.

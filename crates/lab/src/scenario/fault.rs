@@ -51,7 +51,7 @@ pub enum FaultKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(
     untagged,
-    expecting = r#"`target` must be "leader", "follower", "minority", "all" or a list of node numbers"#
+    expecting = r#"`target` must be "leader", "follower", "minority", "all", "worker" or a list of node numbers"#
 )]
 pub enum Target {
     /// Whoever has this role when the fault starts.
@@ -72,6 +72,8 @@ pub enum Role {
     Minority,
     /// Every node.
     All,
+    /// One worker of a follower, and no coordinator.
+    Worker,
 }
 
 /// A duration that may be negative, written like `1h` or `-90s`.
@@ -91,11 +93,12 @@ impl Fault {
         self.at + self.duration
     }
 
-    /// The numbers of the coordinators that it strikes, given who leads as it starts.
+    /// The numbers of the coordinators that it strikes, each with its workers, given who leads as it
+    /// starts.
     pub fn nodes(&self, leader: usize, coordinators: usize) -> Vec<usize> {
         let from_leader = (0..coordinators).map(|step| (leader + step) % coordinators);
         match &self.target {
-            None => Vec::new(),
+            None | Some(Target::Role(Role::Worker)) => Vec::new(),
             Some(Target::Nodes(nodes)) => nodes.clone(),
             Some(Target::Role(Role::Leader)) => vec![leader],
             Some(Target::Role(Role::Follower)) => from_leader.skip(1).take(1).collect(),
@@ -103,6 +106,18 @@ impl Fault {
                 from_leader.take((coordinators - 1) / 2).collect()
             }
             Some(Target::Role(Role::All)) => (0..coordinators).collect(),
+        }
+    }
+
+    /// The coordinator whose first worker it strikes, if its target is `"worker"`.
+    pub fn owner_of_worker(&self, leader: usize, coordinators: usize) -> Option<usize> {
+        (self.target == Some(Target::Role(Role::Worker))).then_some((leader + 1) % coordinators)
+    }
+
+    /// A built-in worker fails only together with its coordinator.
+    pub(super) fn aim_at_built_in_worker(&mut self) {
+        if self.target == Some(Target::Role(Role::Worker)) {
+            self.target = Some(Target::Role(Role::Follower));
         }
     }
 }

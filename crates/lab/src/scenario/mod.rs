@@ -66,6 +66,9 @@ pub struct Scenario {
     /// How many coordinators there are.
     #[serde(default = "five")]
     pub coordinators: usize,
+    /// How many worker processes each coordinator has. With none, it uses the one built into it.
+    #[serde(default)]
+    pub workers: usize,
     /// What proving costs.
     pub work: ProvingCosts,
     /// What lies between any two processes.
@@ -105,6 +108,9 @@ pub struct ProvingCosts {
     /// Each check is padded to this much CPU time.
     #[serde(default, with = "humantime_serde")]
     pub check: Duration,
+    /// The fresh bytes that each leaf needs besides its transactions.
+    #[serde(default)]
+    pub witness_bytes: u32,
 }
 
 /// The `[expect]` table.
@@ -141,6 +147,9 @@ impl Scenario {
             toml::from_str(text).map_err(|error| ScenarioError::Malformed(error.to_string()))?;
         scenario.seed = overrides.seed.unwrap_or(scenario.seed);
         scenario.duration = overrides.duration.unwrap_or(scenario.duration);
+        if scenario.workers == 0 {
+            scenario.faults.iter_mut().for_each(Fault::aim_at_built_in_worker);
+        }
         scenario.validate()?;
         Ok(scenario)
     }

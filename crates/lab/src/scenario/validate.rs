@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use coppice_market::look_of;
 use coppice_market::{MAX_MACHINES, Rules};
-use coppice_proof::{Depth, Digest, StandIn, SystemName};
+use coppice_proof::{Depth, Digest, MAX_WITNESS_BYTES, StandIn, SystemName};
 use coppice_protocol::GenesisFile;
 
 use super::room::MOST_TRANSACTIONS;
@@ -62,6 +62,7 @@ impl Scenario {
         let top = Section(String::new());
         top.span("duration", self.duration)?;
         top.require((1..=15).contains(&self.coordinators), "coordinators", "must be from 1 to 15")?;
+        top.require(self.workers <= 64, "workers", "must be from 0 to 64")?;
         top.require(!self.rollups.is_empty(), "rollups", "must have at least one group")?;
         top.require(!self.provers.is_empty(), "provers", "must have at least one group")?;
 
@@ -71,6 +72,15 @@ impl Scenario {
         work.within("spread", self.work.spread, 0.0..=10.0)?;
         work.within("leaf_spread", self.work.leaf_spread, 0.0..=10.0)?;
         work.moment("check", self.work.check)?;
+        let witness_bytes = u64::from(self.work.witness_bytes);
+        work.require(
+            witness_bytes <= MAX_WITNESS_BYTES,
+            "witness_bytes",
+            "must be at most 64 MiB",
+        )?;
+        // The lab can name witnesses only in the stand-in's own way.
+        let is_stand_in = self.rollups.iter().all(|group| group.system.as_str() == StandIn::NAME);
+        work.require(witness_bytes == 0 || is_stand_in, "witness_bytes", "needs the stand-in")?;
 
         let network = Section::named("network");
         network.moment("rtt", self.network.rtt)?;
@@ -124,8 +134,12 @@ impl Scenario {
             );
             section.require(u64::from(value) <= most, key, &advice)
         };
-        let work = Section::named("work");
-        at_most(work, "proof_bytes", self.work.proof_bytes, GenesisFile::MOST_PROOF_BYTES)?;
+        at_most(
+            Section::named("work"),
+            "proof_bytes",
+            self.work.proof_bytes,
+            GenesisFile::MOST_PROOF_BYTES,
+        )?;
         self.rollups.iter().enumerate().try_for_each(|(index, group)| {
             let section = Section::entry("rollups", index);
             at_most(section, "transactions", group.transactions, MOST_TRANSACTIONS)

@@ -11,7 +11,7 @@ use super::{Happening, World};
 use crate::adversary::Plan;
 use crate::attack::scheme::{Answer, Offer, Race, Renames, Scheme, is_attacker};
 
-/// How long before expiry a withheld proof is sent, whatever the scheme would like.
+/// How long before the end of its margin a withheld proof is sent, whatever the scheme would like.
 const TIME_TO_DELIVER: Duration = Duration::from_secs(1);
 
 /// A scheme under way.
@@ -106,7 +106,9 @@ impl World<'_> {
         let size = work.0 as f64 / rollup.settings.leaf_work.0 as f64;
         let chance = self.provers[prover].character.chance();
         let due_in = self.time_to_due(lease);
-        match scheme.answer(&Offer { lease, plan, expires_in, due_in, size, outsider, chance }) {
+        let margin = self.market.rules().slash_margin(false).into();
+        let offer = Offer { lease, plan, expires_in, margin, due_in, size, outsider, chance };
+        match scheme.answer(&offer) {
             Answer::Take(plan) => {
                 if plan.delivers_after.is_none() && scheme.names().renames == Renames::AfterMiss {
                     self.send_after(due_in, prover, Request::Rename(machine));
@@ -129,13 +131,16 @@ impl World<'_> {
         let Some(outsiders) = attacker.outsiders.get(&lease.job) else { return false };
         let outsider = outsiders.first().map(|&(_, offered)| self.now - offered);
         attacker.scheme.withholds(&Race { lease, proving, outsider })
-            && self.time_to_expiry(prover, lease).is_some_and(|left| left > TIME_TO_DELIVER)
+            && self.time_to_slash(lease).is_some_and(|left| left > TIME_TO_DELIVER)
     }
 
-    fn time_to_expiry(&self, prover: usize, lease: LeaseId) -> Option<Duration> {
-        let held = self.assignments(prover);
-        let expires_at = held.iter().find(|assignment| assignment.lease == lease)?.expires_at?;
-        Some((expires_at - self.market.lease_time()).into())
+    fn time_to_slash(&self, lease: LeaseId) -> Option<Duration> {
+        let open = self.market.attempts(lease.job)?.open;
+        let expires_at = open.iter().find(|open| open.lease == lease)?.term?.expires_at;
+        Some(
+            (expires_at + self.market.rules().slash_margin(false) - self.market.lease_time())
+                .into(),
+        )
     }
 
     fn attacker_of(&self, prover: usize) -> Option<&Attacker> {

@@ -37,6 +37,8 @@ struct Affliction {
     kind: FaultKind,
     nodes: Vec<usize>,
     offset: Option<Offset>,
+    /// The node whose first worker it holds down.
+    worker_of: Option<usize>,
 }
 
 pub(super) struct Cluster {
@@ -98,10 +100,19 @@ impl Cluster {
             self.nodes[node].has_empty_disk |= fault.kind == FaultKind::Wipe;
         }
         self.cuts.set(index, Cut::of(fault.kind, &nodes, provers));
+        // A worker has no clock that matters.
+        let worker_of = fault
+            .owner_of_worker(self.last_leader, self.nodes.len())
+            .filter(|_| fault.kind != FaultKind::Skew);
         let affliction =
-            Affliction { kind: fault.kind, nodes: nodes.clone(), offset: fault.offset };
+            Affliction { kind: fault.kind, nodes: nodes.clone(), offset: fault.offset, worker_of };
         self.afflictions.insert(index, affliction);
         nodes
+    }
+
+    /// The node whose first worker is held down by the `index`th fault, which is in force.
+    pub(super) fn worker_struck_by(&self, index: usize) -> Option<usize> {
+        self.afflictions.get(&index)?.worker_of
     }
 
     /// Undoes a fault, and returns the nodes that are to start again.

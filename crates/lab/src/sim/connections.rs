@@ -155,12 +155,18 @@ impl World<'_> {
         let fault = &self.scenario.faults[index];
         let provers = self.cast.provers_cut_by(index, fault.share.unwrap_or_default());
         let nodes = self.cluster.afflict(index, fault, &provers);
+        if let Some(node) = self.cluster.worker_struck_by(index) {
+            self.workers.strike(node, self.now);
+        }
         self.observe(Fact::FaultStarted { fault: index, nodes });
         self.feel_change();
     }
 
     pub(super) fn end_fault(&mut self, index: usize) {
         self.observe(Fact::FaultEnded { fault: index });
+        if let Some(node) = self.cluster.worker_struck_by(index) {
+            self.workers.relieve(node);
+        }
         for node in self.cluster.relieve(index) {
             self.after(STARTUP, Happening::Booted(node));
         }
@@ -173,8 +179,12 @@ impl World<'_> {
     }
 
     fn feel_change(&mut self) {
+        let before = self.cluster.serving.clone();
         for node in self.cluster.settle() {
             self.sign_reading(node, self.now);
+        }
+        for node in before.into_iter().filter(|node| !self.cluster.serving.contains(node)) {
+            self.workers.lose_node(node, self.now);
         }
         if self.cluster.leader().is_none() {
             let election = self.delays.election();

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    BootId, Command, Event, Hint, Instruction, LeaseId, LeaseTime, MonotonicTime, Order, Receipt,
-    Refusal, Signed, Span, Timestamp, Verdict,
+    BootId, Command, Declared, Event, Hint, Instruction, LeaseId, MonotonicTime, Order, Receipt,
+    Refusal, Registration, Signed, Timestamp,
 };
-use coppice_proof::{Address, Digest};
+use coppice_proof::{Address, Digest, StandInSettings};
 
 use super::connections::Client;
 use super::{Happening, TIMELINE, World};
@@ -68,20 +68,15 @@ impl World<'_> {
     pub(super) fn order(&mut self, account: Address, instruction: Instruction) -> Option<u64> {
         let nonce = self.market.account(account).next_nonce;
         let order = signed(account, nonce, Order { nonce, instruction });
-        self.apply(Command::Order(order)).ok().map(|_| nonce)
-    }
-
-    /// The serving nodes' verdicts on bytes that they have had since `received`.
-    pub(super) fn verdicts(&self, received: Duration) -> Vec<Verdict> {
-        let held_for = Span::from(self.now.saturating_sub(received));
-        let received_at = LeaseTime(self.market.lease_time().0.saturating_sub(held_for.0));
-        let expires_at = self.market.lease_time() + self.market.rules().verdict_lifetime;
-        let verdict = |&node: &usize| {
-            let coordinator = self.cluster.nodes[node].address;
-            let boot = self.market.coordinator(coordinator)?.boot?;
-            Some(Verdict { coordinator, boot, expires_at, received_at })
+        let command = match &order.request.instruction {
+            Instruction::Register(Registration { profile, .. }) => {
+                let declaration = StandInSettings::of(profile).ok()?.declaration();
+                let voters = self.market.membership().quorum().members().into_iter().collect();
+                Command::Register(Declared { signed: order, declaration, voters })
+            }
+            _ => Command::Order(order),
         };
-        self.cluster.serving.iter().filter_map(verdict).collect()
+        self.apply(command).ok().map(|_| nonce)
     }
 
     /// Between `gateway` and the leader, either way.

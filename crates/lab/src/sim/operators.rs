@@ -6,7 +6,7 @@ use std::time::Duration;
 use coppice_market::{
     Abandon, AbandonReceipt, Admission, Amount, BatchChange, BatchFinding, Blob, Command,
     Instruction, Preview, ProvedBatch, Receipt, Refusal, Registration, RollupEvent, Rules, Signed,
-    Submission, Vetted,
+    Subject, Submission,
 };
 use coppice_proof::{
     Address, BatchId, Digest, JobId, Manifest, Position, Sequence, StandInSettings, State,
@@ -16,6 +16,7 @@ use rustc_hash::FxHashSet;
 
 use super::connections::{Client, Line};
 use super::coordinators::signed;
+use super::witnesses::witness_of;
 use super::{Happening, TIMELINE, World, address, proofs};
 use crate::cast::{self, Outbox, Rollup, Seed};
 use crate::history::{Fact, Submitted};
@@ -78,10 +79,11 @@ impl SimulatedRollup {
 
     /// Enough to register, and to pay for every batch.
     pub(super) fn funds(&self, rules: &Rules) -> Amount {
-        let (profile, bytes) = (&self.registration.profile, self.batch_bytes());
+        let settings = StandInSettings::of(&self.registration.profile).unwrap_or(self.settings);
+        let (declared, bytes) = (settings.declaration(), self.batch_bytes());
         let sequences = (0..).map(Sequence).zip(self.rollup.seals());
         let costs =
-            sequences.map(|(sequence, _)| self.rollup.funds_for(rules, profile, sequence, bytes));
+            sequences.map(|(sequence, _)| self.rollup.funds_for(rules, &declared, sequence, bytes));
         // Each poisoned batch can have a whole backlog submitted again.
         let group = &self.rollup.group;
         let copies = if group.poison > 0.0 { 1 + u64::from(group.backlog_limit) } else { 1 };
@@ -120,6 +122,7 @@ impl SimulatedRollup {
             start,
             self.data(batch).digest,
             count,
+            witness_of(self.rollup.witness_bytes),
         )
     }
 
@@ -257,11 +260,15 @@ impl World<'_> {
     }
 
     fn admit(&mut self, rollup: usize, signed: Signed<Submission>) -> Result<Admission, Refusal> {
-        if let Preview::Vet(task) = self.market.preview_submission(&signed)? {
+        if let Preview::Check(task) = self.market.preview_submission(&signed)? {
             let manifest = self.rollups[rollup].describe(signed.request.batch, task.start);
             let finding = BatchFinding { profile: task.profile, manifest };
-            let vetted = Vetted { signed, finding, verdicts: self.verdicts(self.now) };
-            if let Receipt::Admitted(admission) = self.apply(Command::Submit(vetted))? {
+            let expires_at = self.market.lease_time() + self.market.rules().verdict_lifetime;
+            let (submission, finding) = (Box::new(signed), Box::new(finding));
+            let subject = Subject::Batch { submission, finding, expires_at };
+            if let Receipt::Admitted(admission) =
+                self.vote(self.cluster.serving.clone(), &subject)?
+            {
                 self.rollups[rollup].admitted = Some(admission);
             }
         }
@@ -278,9 +285,13 @@ impl World<'_> {
             Err(_) => rollup.outbox.refused(),
         }
         let answer = answer.map_err(code);
+        let is_accepted = answer.is_ok();
         let (quoted, data, is_poisoned) = (rollup.quoted, data.digest, poison.is_some());
         let submitted = Submitted { batch, sealed, sent, quoted, data, is_poisoned, answer };
         self.observe(Fact::Submitted(Box::new(submitted)));
+        if is_accepted {
+            self.start_witnesses(batch);
+        }
         self.await_seal(number);
     }
 

@@ -26,6 +26,10 @@ impl Presence {
         self.0.insert(coordinator, now + timeout);
     }
 
+    pub(super) fn includes(&self, member: Address, now: LeaseTime) -> bool {
+        self.0.get(&member).is_some_and(|&until| now <= until)
+    }
+
     /// The highest value that a majority has reached, where an absent member counts as
     /// `if_absent`, whatever it last reported.
     pub(super) fn reached_by_majority<T: Ord + Copy>(
@@ -35,8 +39,7 @@ impl Presence {
         report: impl Fn(Address) -> T,
     ) -> T {
         clock.quorum().reached(|member| {
-            let is_present = self.0.get(&member).is_some_and(|&until| clock.lease_time() <= until);
-            if is_present { report(member) } else { if_absent }
+            if self.includes(member, clock.lease_time()) { report(member) } else { if_absent }
         })
     }
 }

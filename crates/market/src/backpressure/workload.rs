@@ -1,10 +1,4 @@
-//! What follows from the [`Workload`] that each coordinator reports with its readings.
-//!
-//! - Offers go out about as fast as a majority can check the proofs that will come of them.
-//! - A slash for expiry waits while a majority still holds a proof that came in time, or is so
-//!   far behind with its clients that one may be waiting to be read.
-
-use std::time::Duration;
+//! What each coordinator reports of its load, with its readings.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,13 +9,13 @@ use crate::{LeaseTime, Span};
 /// The delay of an absent coordinator.
 const NO_ANSWER: Span = Span(u64::MAX);
 
-/// How one coordinator's vetting stands.
+/// How one coordinator's queues and disks stand.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
-    /// It holds no punctual proof, still waiting for the log, of a lease that expired before this.
+    /// Its earlier records have a receipt or a vote for each proof that reached it before this time.
     pub cleared_until: LeaseTime,
-    /// How many proofs it can take in and check in a second, or zero while it works off a backlog.
-    pub checks_per_second: u32,
+    /// How many offers a second its own CPU can bear.
+    pub offers_per_second: u32,
     /// How long a request now waits in its queues.
     pub delay: Span,
     /// How much disk space it has.
@@ -31,21 +25,7 @@ pub struct Workload {
 impl Workload {
     /// That of a coordinator with nothing in hand at `now`, and no limit in sight.
     pub fn idle(now: LeaseTime) -> Workload {
-        Workload { cleared_until: now, checks_per_second: u32::MAX, ..Workload::default() }
-    }
-
-    /// The rate to report, for a node that gets through a proof in `each` and has this `backlog`.
-    ///
-    /// It starts a quarter higher than that: a tenth of offers never come to a proof, and checks
-    /// that come in a burst seem slower than they are. It falls to zero at `limit`, which must be
-    /// far off. An offer's proof comes a whole proving time later, so a sharp cut would leave the
-    /// node idle then, and the catching up would build the next backlog.
-    pub fn rate(each: Duration, backlog: Duration, limit: Duration) -> u32 {
-        let Some(room) = limit.checked_sub(backlog) else { return 0 };
-        let overbooked = Duration::from_millis(1_250).as_nanos() * room.as_millis();
-        let rate = overbooked.checked_div(each.as_nanos() * limit.as_millis());
-        // Never zero for slowness alone, or no check would come to correct the estimate.
-        rate.and_then(|rate| rate.max(1).try_into().ok()).unwrap_or(u32::MAX)
+        Workload { cleared_until: now, offers_per_second: u32::MAX, ..Workload::default() }
     }
 
     /// What a majority reports. With a majority absent, as before the first readings, there is no
@@ -55,10 +35,10 @@ impl Workload {
         let delay = presence.reached_by_majority(clock, NO_ANSWER, |member| reported(member).delay);
         let space = presence.reached_by_majority(clock, None, |it| Some(reported(it).space));
         Workload {
-            // This is about the past, so it stays true when its coordinator stops.
-            cleared_until: clock.reached_by_majority(|view| view.workload.cleared_until),
-            checks_per_second: presence
-                .reached_by_majority(clock, 0, |member| reported(member).checks_per_second),
+            // Each lease asks this of the members that have no receipt for it.
+            cleared_until: LeaseTime::default(),
+            offers_per_second: presence
+                .reached_by_majority(clock, 0, |member| reported(member).offers_per_second),
             delay: if delay == NO_ANSWER { self.delay } else { delay },
             space: space.unwrap_or(self.space),
         }

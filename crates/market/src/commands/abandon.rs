@@ -31,7 +31,7 @@ impl Market {
         if from >= rollup.next_sequence {
             return Err(Refusal::NothingToAbandon { next: rollup.next_sequence });
         }
-        Ok(Preview::Vet(()))
+        Ok(Preview::Check(()))
     }
 
     pub(crate) fn abandon(&mut self, signed: Signed<Abandon>) -> Result<Receipt, Refusal> {

@@ -42,10 +42,10 @@ impl Market {
         Refusal::check_range("the serial", *serial, 0, reached.saturating_add(MAX_SERIAL_LEAP))?;
         Refusal::check_range("slots", (*slots).into(), 0, self.rules.max_slots.into())?;
         // It leaves no history, but costs nothing, and a flood of them would lengthen the log.
-        self.backpressure.check_space(Space::Short)?;
+        self.backpressure.check_space(Space::Scarce)?;
         match systems.iter().find(|system| !self.systems.contains(system)) {
             Some(&unknown) => Err(Refusal::UnknownSystem(unknown)),
-            None => Ok(Preview::Vet(())),
+            None => Ok(Preview::Check(())),
         }
     }
 

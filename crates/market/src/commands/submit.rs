@@ -1,12 +1,14 @@
 //! An operator submits a sealed batch.
 
-use coppice_proof::{Address, Depth, Position, Profile, RollupName, StandInSettings, State, Work};
+use coppice_proof::{Address, Depth, Digest, Position, Profile, RollupName, State, Work};
 
+use super::Counted;
 use crate::batch::Batch;
-use crate::rollup::Rollup;
+use crate::rollup::{BatchVote, Rollup};
 use crate::{
-    Admission, BatchChange, BatchFees, BatchFinding, BatchRecord, BatchTask, Market, Pot, Preview,
-    Reason, Receipt, Refusal, Rewind, Signed, Space, Span, Submission, Timestamp, Vetted,
+    Admission, BatchChange, BatchFees, BatchFinding, BatchRecord, BatchTask, BootId, LeaseTime,
+    Market, Pot, Preview, Reason, Receipt, Refusal, Rewind, Signed, Space, Span, Submission,
+    Timestamp,
 };
 
 /// Majority time trails the operator's clock a little. A seal further ahead than this is pulled
@@ -25,8 +27,8 @@ impl Market {
             && sealed_at.distance(gateway_time) < sealed_at.distance(self.now())
     }
 
-    /// What this batch's bytes must be vetted against. Only they say what work the batch is. Until
-    /// then the balance must cover the work that the rollup registered, which for a backend is none.
+    /// What this batch's bytes must be checked against. Only they say what work the batch is. Until
+    /// then the balance must cover the usual work, if the proof system has declared any.
     pub fn preview_submission(
         &self,
         signed: &Signed<Submission>,
@@ -45,15 +47,18 @@ impl Market {
         }
         let profile = profile_of_batch(&rollup.registration.profile, depth)?;
         self.check_size_and_backlog(rollup, data.size)?;
-        let settings = StandInSettings::of(&profile).ok();
-        let registered_work = |position| settings.map_or(Work(0), |it| it.work(position));
-        self.check_fees(signed.account, &profile, registered_work, data.size)?;
+        let usual_work = |job| rollup.declaration.usual_work.map_or(Work(0), |work| work.of(job));
+        self.check_fees(rollup, profile.depth, usual_work, data.size)?;
         self.backpressure.check_space(Space::Ample)?;
-        Ok(Preview::Vet(BatchTask { profile, start: start_of_next_batch(rollup, rewind)? }))
+        Ok(Preview::Check(BatchTask { profile, start: start_of_next_batch(rollup, rewind)? }))
     }
 
-    /// Refuses the rollup's next batch if its `size` or the backlog is beyond a limit.
+    /// Refuses the rollup's next batch if its `size` or the backlog is beyond a limit, or if no
+    /// prover could get the program.
     pub(crate) fn check_size_and_backlog(&self, rollup: &Rollup, size: u64) -> Result<(), Refusal> {
+        if rollup.program_votes.is_some() {
+            return Err(Refusal::ProgramMissing(rollup.registration.name));
+        }
         if size == 0 {
             return Err(Refusal::EmptyBatch);
         }
@@ -91,43 +96,86 @@ impl Market {
     pub fn check_batch_funds(
         &self,
         signed: &Signed<Submission>,
-        BatchFinding { profile, manifest }: &BatchFinding,
+        finding: &BatchFinding,
     ) -> Result<(), Refusal> {
-        let work = |position| manifest.work(position);
-        self.check_fees(signed.account, profile, work, signed.request.data.size).map(drop)
+        self.check_found_fees(&signed.request, finding).map(drop)
+    }
+
+    fn check_found_fees(
+        &self,
+        submission: &Submission,
+        BatchFinding { profile, manifest }: &BatchFinding,
+    ) -> Result<BatchFees, Refusal> {
+        let rollup = self.rollups.find(submission.batch.rollup)?;
+        let bytes = submission.data.size.saturating_add(manifest.witness_bytes());
+        self.check_fees(rollup, profile.depth, |position| manifest.work(position), bytes)
     }
 
     /// A batch's escrow and its handling fee, if the operator can pay both.
     fn check_fees(
         &self,
-        operator: Address,
-        profile: &Profile,
+        rollup: &Rollup,
+        depth: Depth,
         work: impl Fn(Position) -> Work,
         data_bytes: u64,
     ) -> Result<BatchFees, Refusal> {
-        let fees = self.rules.fees(profile, work, data_bytes);
-        self.ledger.check_balance_for_both(operator, fees.fee, fees.handling_fee)?;
+        let fees = self.rules.fees(&rollup.declaration, depth, work, data_bytes);
+        self.ledger.check_balance_for_both(rollup.operator, fees.fee, fees.handling_fee)?;
         Ok(fees)
     }
 
-    pub(crate) fn submit(
+    /// The members whose votes on this submission count, until its batch is accepted.
+    pub fn submission_voters(&self, signed: &Signed<Submission>) -> Vec<Address> {
+        let Ok(rollup) = self.rollups.find(signed.request.batch.rollup) else { return Vec::new() };
+        let counts =
+            |it: &BatchVote| it.request == signed.digest && it.expires_at > self.lease_time();
+        let members = self.clock.quorum().members().into_iter();
+        members.filter(|&member| rollup.votes.has(member, &self.clock, counts)).collect()
+    }
+
+    pub(super) fn count_batch_vote(
         &mut self,
-        vetted: Vetted<Submission, BatchFinding>,
-    ) -> Result<Receipt, Refusal> {
-        let Vetted { signed, finding, verdicts } = vetted;
+        voter: (Address, BootId),
+        signed: Signed<Submission>,
+        finding: BatchFinding,
+        expires_at: LeaseTime,
+    ) -> Result<Counted, Refusal> {
         match self.preview_submission(&signed)? {
-            Preview::Answered(receipt) => return Ok(receipt),
-            Preview::Vet(task) if !task.matches(&finding) => return Err(Refusal::VerdictMismatch),
-            Preview::Vet(_) => self.clock.check_majority(&verdicts)?,
+            Preview::Answered(receipt) => return Ok(Counted::Decisive(receipt)),
+            Preview::Check(task) if !task.matches(&finding) => {
+                return Err(Refusal::VerdictMismatch);
+            }
+            Preview::Check(_) => {}
         }
-        let BatchFinding { profile, manifest } = finding;
-        if manifest.transaction_count == 0 {
+        let (name, now) = (signed.request.batch.rollup, self.clock.lease_time());
+        let found = Digest::of_value("batch finding", &finding);
+        let matches = |it: &BatchVote| (it.request, it.finding) == (signed.digest, found);
+        let votes = &self.rollups.get(name).votes;
+        let agrees = |member| {
+            (member == voter.0 && expires_at > now)
+                || votes.has(member, &self.clock, |it| matches(it) && it.expires_at > now)
+        };
+        if self.clock.quorum().is_met(agrees) {
+            return self.admit(signed, finding).map(Counted::Decisive);
+        }
+        let vote = BatchVote { request: signed.digest, finding: found, expires_at };
+        let replaces = |_: &BatchVote, old: &BatchVote| matches(old) || old.expires_at <= now;
+        self.rollups.votes_mut(name).add(voter, vote, &self.clock, replaces);
+        Ok(Counted::Only)
+    }
+
+    /// Accepts a batch on which a majority agrees, unless it is empty or cannot be paid for.
+    fn admit(
+        &mut self,
+        signed: Signed<Submission>,
+        finding: BatchFinding,
+    ) -> Result<Receipt, Refusal> {
+        if finding.manifest.transaction_count == 0 {
             return Err(Refusal::EmptyBatch);
         }
         let Submission { batch: id, data, sealed_at, .. } = signed.request;
-        let work = |position| manifest.work(position);
-        let BatchFees { fee, handling_fee } =
-            self.check_fees(signed.account, &profile, work, data.size)?;
+        let BatchFees { fee, handling_fee } = self.check_found_fees(&signed.request, &finding)?;
+        let BatchFinding { profile, manifest } = finding;
 
         let now = self.clock.now();
         let sealed_at = seal_time(sealed_at, now);
@@ -156,7 +204,8 @@ impl Market {
             abandonment: None,
             failing: None,
         };
-        self.rollups.admit(Batch::new(record, profile, manifest));
+        let declaration = self.rollups.get(id.rollup).declaration;
+        self.rollups.admit(Batch::new(record, profile, declaration, manifest));
 
         self.pay(Pot::Balance(signed.account), Pot::Escrow(id), fee, Reason::Fee);
         self.pay(Pot::Balance(signed.account), Pot::Burnt, handling_fee, Reason::HandlingFee(id));

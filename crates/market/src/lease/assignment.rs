@@ -1,6 +1,6 @@
 //! A lease as its prover sees it: what it is given to do, for how long, and how that ends.
 
-use coppice_proof::{Address, Digest, MachineName, Task, Work};
+use coppice_proof::{Address, Blob, Declaration, Digest, MachineName, Task, Work};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,10 @@ pub struct Assignment {
     pub expires_at: Option<LeaseTime>,
     /// Which of its prover's machines it is for.
     pub machine: Option<MachineName>,
+    /// What its rollup's proofs cost, and the guest program that they need.
+    pub declaration: Declaration,
+    /// For a leaf, its witness, if it has one.
+    pub witness: Option<Blob>,
 }
 
 impl Assignment {
@@ -35,7 +39,8 @@ impl Assignment {
         self.task.prover
     }
 
-    /// Commits to everything but the expiry, which the claim sets, and the machine, which risks nothing.
+    /// Commits to all that could cost the bond. The claim sets the expiry. The machine risks
+    /// nothing, and nor does a false witness or program, which the proof system rejects.
     pub fn terms(&self) -> Digest {
         let Assignment { lease, task, work, reward, bond, offered_at, time_allowed, .. } = self;
         let expires_at = None::<LeaseTime>;
@@ -62,7 +67,7 @@ pub enum LeaseOutcome {
         /// What it earned.
         reward: Amount,
     },
-    /// It was overdue and another had won, but its proof was valid and came before expiry.
+    /// Its proof was valid and in time, but another had won before it was checked.
     #[display("discharged")]
     Discharged,
     /// Another prover won before it was due, or its batch was abandoned. Nobody is to blame.

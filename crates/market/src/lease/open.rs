@@ -57,6 +57,8 @@ pub enum OpenPhase {
     Expired,
     /// Its prover gave it back late. It is slashed if the job is proved.
     GivenBack,
+    /// A majority has received its proof, which waits to be checked.
+    Delivered,
 }
 
 impl Batch {
@@ -77,6 +79,7 @@ fn view(job: JobId, lease: &Lease, now: LeaseTime) -> OpenLease {
         Phase::Held(_) if lease.is_overdue(now) => OpenPhase::Overdue,
         Phase::Held(_) if lease.hinted_by.is_some() => OpenPhase::Silent,
         Phase::Held(_) => OpenPhase::Held,
+        Phase::Delivered { .. } | Phase::Stuck { .. } => OpenPhase::Delivered,
         Phase::Expired(_) => OpenPhase::Expired,
         Phase::GivenBack { .. } => OpenPhase::GivenBack,
     };

@@ -99,4 +99,7 @@ pub enum Reason {
     /// A batch was admitted, and its bytes and checks were paid for.
     #[display("handling fee for {_0}")]
     HandlingFee(BatchId),
+    /// Keeping a rollup's guest program for good.
+    #[display("program fee for {_0}")]
+    ProgramFee(RollupName),
 }

@@ -36,7 +36,7 @@ impl Membership {
         if is_overtaken || is_from_the_future || has_expired {
             return Err(Refusal::StaleConsent);
         }
-        Ok(Preview::Vet(()))
+        Ok(Preview::Check(()))
     }
 
     fn check_proposal(&self, proposal: &Proposal) -> Result<(), Refusal> {

@@ -24,6 +24,11 @@ impl Quorum {
         self.0.iter().flatten().copied().collect()
     }
 
+    /// How many members there are, counting twice each that is both old and new.
+    pub(crate) fn seats(&self) -> usize {
+        self.0.iter().map(BTreeSet::len).sum()
+    }
+
     /// Whether enough members agree.
     pub fn is_met(&self, agrees: impl Fn(Address) -> bool) -> bool {
         self.is_exceeded_by(0, agrees)

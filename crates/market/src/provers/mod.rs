@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::outlook::Outlook;
 pub use self::prover::MAX_MACHINES;
 pub(crate) use self::prover::Prover;
+pub(crate) use self::report::Reporter;
 pub use self::report::{MachineReport, Performance, ProverPage, ProverReport, ProverSummary};
 use crate::{Amount, Tally};
 

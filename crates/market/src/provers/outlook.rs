@@ -1,11 +1,12 @@
 //! Why a prover is or is not getting work: the scheduler, seen from one machine.
 
 use coppice_proof::{Address, SystemName};
+use coppice_scheduler::Offerable;
 use serde::{Deserialize, Serialize};
 
 use super::Prover;
-use super::report::Demand;
-use crate::{Market, Pot, Standing};
+use super::report::{Demand, Reporter};
+use crate::{Pot, Standing};
 
 /// Why a prover is or is not getting work, from the bleakest to the best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
@@ -41,7 +42,7 @@ pub enum Outlook {
 
 type Explained = (Outlook, String);
 
-impl Market {
+impl Reporter<'_> {
     pub(super) fn outlook(
         &self,
         address: Address,
@@ -66,7 +67,8 @@ impl Market {
                 (Outlook::Busy, text.into())
             }
             Standing::ShortOfStake => {
-                let (free, needed) = (self.free_stake(address), self.rules.working_stake());
+                let free = self.ledger.amount(Pot::Stake(address)) - prover.bonded();
+                let needed = self.rules.working_stake();
                 let text = format!(
                     "Its free stake is {free}, and an offer needs {needed}. Add some with \
                      `coppice stake deposit`."
@@ -106,8 +108,7 @@ impl Market {
         };
         let pace = measured.pace.unwrap_or_default().thousandths();
         let usual = self.scheduler.usual_pace(system).thousandths().max(1);
-        let horizon = self.lease_time() + self.rules.check_burst();
-        let can_check = self.backpressure.has_time_for(system, horizon);
+        let can_check = self.backpressure.offerable(system) == Offerable::All;
         if !prover.is_idle(index, system) {
             let text = format!(
                 "The coordinators cannot check one of its {system} proofs. It gets no more such \

@@ -4,12 +4,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use coppice_proof::{Address, MachineName, SystemName};
-use coppice_scheduler::Ratio;
+use coppice_scheduler::{Ratio, Scheduler};
 use serde::{Deserialize, Serialize};
 
+use super::Provers;
 use super::prover::Machine;
 use super::{Outlook, Prover};
-use crate::{AccountView, Amount, LeaseTime, Market, Pot, ProverView, Standing, Tally};
+use crate::backpressure::Backpressure;
+use crate::ledger::Ledger;
+use crate::rollup::Rollups;
+use crate::{AccountView, Amount, LeaseTime, Pot, ProverView, Rules, Standing, Tally};
 
 /// How an account is doing as a prover.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,24 +99,25 @@ pub struct ProverSummary {
 /// The systems that have a batch open.
 pub(super) type Demand = BTreeSet<SystemName>;
 
-impl Market {
-    /// How an account is doing as a prover. Any address has a report.
-    pub fn prover_report(&self, address: Address) -> ProverReport {
-        let machines = self.provers.find(address).map_or(0..0, Prover::indexes);
-        self.report_on(address, machines, self.prover(address))
-    }
+/// The parts that a prover's report reads.
+pub(crate) struct Reporter<'a> {
+    pub rules: &'a Rules,
+    pub systems: &'a BTreeSet<SystemName>,
+    pub ledger: &'a Ledger,
+    pub rollups: &'a Rollups,
+    pub provers: &'a Provers,
+    pub scheduler: &'a Scheduler,
+    pub backpressure: &'a Backpressure,
+    pub now: LeaseTime,
+}
 
-    /// The same report, as if the account had only this machine.
-    pub fn machine_report(&self, address: Address, name: Option<MachineName>) -> ProverReport {
-        let index = self.provers.find(address).and_then(|prover| prover.index_of(name));
-        let machines = index.map_or(0..0, |index| index..index + 1);
-        self.report_on(address, machines, self.machine(address, name))
-    }
-
-    fn report_on(
+impl Reporter<'_> {
+    /// The report on those of an account's machines that have these `indexes`.
+    pub(crate) fn report_on(
         &self,
         address: Address,
         indexes: Range<u16>,
+        account: AccountView,
         view: Option<ProverView>,
     ) -> ProverReport {
         let (prover, demand) = (self.provers.find(address), self.demand());
@@ -128,18 +133,18 @@ impl Market {
         let (outlook, explanation) = best
             .map_or_else(|| self.before_start(address), |it| (it.outlook, it.explanation.clone()));
         ProverReport {
-            account: self.account(address),
+            account,
             prover: view,
             performance: prover.map_or(Vec::new(), |it| self.performance(it, indexes, &demand)),
             outlook,
             explanation,
-            lease_time: self.lease_time(),
+            lease_time: self.now,
             machines,
         }
     }
 
     /// The first `limit` provers whose address is `from` or higher.
-    pub fn provers(&self, from: Address, limit: usize) -> ProverPage {
+    pub(crate) fn page(&self, from: Address, limit: usize) -> ProverPage {
         let demand = self.demand();
         let summarize = |(address, prover): (Address, &Prover)| ProverSummary {
             address,

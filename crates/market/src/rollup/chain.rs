@@ -8,6 +8,7 @@ use super::Rollups;
 use crate::batch::Batch;
 use crate::clock::Clock;
 use crate::ledger::Ledger;
+use crate::votes::Votes;
 use crate::{
     Abandonment, Amount, BatchChange, BatchRecord, Finality, Pot, ProvedBatch, RollupEvent,
     Timestamp,
@@ -20,6 +21,7 @@ impl Rollups {
         let rollup = self.get_mut(id.rollup);
         rollup.batches.insert(id.sequence, batch.into());
         (rollup.next_sequence, rollup.state) = (id.sequence.next(), admission.end);
+        rollup.votes = Votes::default();
         self.deadlines.insert((admission.deadline, id));
     }
 
@@ -55,6 +57,7 @@ impl Rollups {
             profile: batch.profile.clone(),
             data: batch.record.data,
             proofs: batch.depth().positions().map(proof).collect(),
+            seals: batch.depth().positions().map(|position| batch.seal(position)).collect(),
         })
     }
 
@@ -68,6 +71,7 @@ impl Rollups {
         let last_open = rollup.batches.range(rollup.next_final..).next_back();
         rollup.state = last_open.map_or(rollup.final_state, |(_, it)| it.record.admission.end);
         (rollup.next_sequence, rollup.epoch) = (from, Epoch(rollup.epoch.0 + 1));
+        rollup.votes = Votes::default();
         ids
     }
 

@@ -11,18 +11,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use coppice_proof::{
-    Address, BatchId, Digest, Epoch, JobId, RollupName, Sequence, State, SystemName,
+    Address, BatchId, Declaration, Digest, Epoch, JobId, RollupName, Sequence, State, SystemName,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::risk::AtRiskPage;
 use crate::batch::{Batch, Contest};
 use crate::quote::RecentBatches;
+use crate::votes::Votes;
 use crate::{LeaseTime, Refusal, Registration, RollupView, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rollup {
     pub registration: Registration,
+    pub declaration: Declaration,
+    /// Until a majority has its guest program: the votes on that, each with its expiry.
+    pub program_votes: Option<Votes<LeaseTime>>,
     pub operator: Address,
     pub next_sequence: Sequence,
     pub next_final: Sequence,
@@ -38,15 +42,29 @@ pub(crate) struct Rollup {
     pub batches: BTreeMap<Sequence, Arc<Batch>>,
     /// Abandoned batches on which a lease is still binding. They are not part of the backlog.
     pub abandoned: BTreeMap<BatchId, Arc<Batch>>,
+    /// The votes on its next batch.
+    pub votes: Votes<BatchVote>,
+}
+
+/// A member has checked and synced a batch. Two votes match if their digests are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BatchVote {
+    /// The digest of the operator's request.
+    pub request: Digest,
+    /// The digest of what the member found.
+    pub finding: Digest,
+    pub expires_at: LeaseTime,
 }
 
 impl Rollup {
-    fn new(registration: Registration, operator: Address) -> Rollup {
+    fn new(registration: Registration, declaration: Declaration, operator: Address) -> Rollup {
         Rollup {
             state: registration.start,
             final_state: registration.start,
             epoch: Epoch::FIRST,
             registration,
+            declaration,
+            program_votes: declaration.program.map(|_| Votes::default()),
             operator,
             next_sequence: Sequence(0),
             next_final: Sequence(0),
@@ -54,6 +72,7 @@ impl Rollup {
             recent: RecentBatches::default(),
             batches: BTreeMap::new(),
             abandoned: BTreeMap::new(),
+            votes: Votes::default(),
         }
     }
 
@@ -69,8 +88,18 @@ impl Rollup {
 
     pub(crate) fn view(&self) -> RollupView {
         let Rollup { operator, next_sequence, next_final, state, next_cursor, epoch, .. } = *self;
-        let registration = self.registration.clone();
-        RollupView { registration, operator, next_sequence, next_final, state, next_cursor, epoch }
+        let (registration, declaration) = (self.registration.clone(), self.declaration);
+        RollupView {
+            registration,
+            operator,
+            next_sequence,
+            next_final,
+            state,
+            next_cursor,
+            epoch,
+            declaration,
+            awaits_program: self.program_votes.is_some(),
+        }
     }
 
     /// How many batches are open.
@@ -98,10 +127,15 @@ pub fn look_of(name: RollupName) -> Digest {
 }
 
 impl Rollups {
-    pub(crate) fn register(&mut self, registration: Registration, operator: Address) {
+    pub(crate) fn register(
+        &mut self,
+        registration: Registration,
+        declaration: Declaration,
+        operator: Address,
+    ) {
         let name = registration.name;
         self.by_look.insert(look_of(name), name);
-        self.by_name.insert(name, Rollup::new(registration, operator));
+        self.by_name.insert(name, Rollup::new(registration, declaration, operator));
     }
 
     /// The registered name that is this one, or looks like it.
@@ -133,6 +167,14 @@ impl Rollups {
 
     fn get_mut(&mut self, name: RollupName) -> &mut Rollup {
         self.by_name.get_mut(&name).expect("a rollup is never removed")
+    }
+
+    pub(crate) fn votes_mut(&mut self, name: RollupName) -> &mut Votes<BatchVote> {
+        &mut self.get_mut(name).votes
+    }
+
+    pub(crate) fn program_votes_mut(&mut self, name: RollupName) -> &mut Option<Votes<LeaseTime>> {
+        &mut self.get_mut(name).program_votes
     }
 
     pub(crate) fn system(&self, job: JobId) -> SystemName {

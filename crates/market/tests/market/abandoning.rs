@@ -30,7 +30,7 @@ impl World {
         let mut submission = self.submission(self.kestrel().next_batch(), "after a reorganisation");
         submission.signed.request.rewind = Some(Rewind { after: after.map(Sequence), state });
         submission.finding.manifest.start = state;
-        self.apply(Command::Submit(submission))
+        self.decide(submission)
     }
 }
 
@@ -109,7 +109,7 @@ fn abandoning_shields_neither_a_forgery_nor_an_earlier_expiry() {
     world.announce(ADA, 0).unwrap();
     world.join(BEN, 1);
     world.wait(stalled.time_allowed);
-    assert!(world.market.awaits_slash(stalled.lease));
+    assert_eq!(world.market.attempts(stalled.lease.job).unwrap().open[0].phase, OpenPhase::Expired);
     let forged = world.take(BEN);
 
     world.abandon(0).unwrap();
@@ -152,14 +152,14 @@ fn nothing_from_an_earlier_epoch_touches_the_new_batch() {
 
     let replayed = Command::Abandon(signed(OPERATOR, request(0, 0)));
     assert_eq!(refused(world.apply(replayed)), RefusalCode::Forgotten);
-    assert_eq!(refused(world.apply(Command::Submit(never_sent))), RefusalCode::Forgotten);
+    assert_eq!(refused(world.decide(never_sent)), RefusalCode::Forgotten);
     world.deliver(&old).unwrap();
     assert_eq!(world.story(), [(Admitted, 0), (Abandoned, 0), (Admitted, 0)]);
 
     let new = world.take(ADA);
     let mut old_verdicts = world.delivery(&new, true);
     old_verdicts.finding.task = old.task.digest();
-    assert_eq!(refused(world.apply(Command::Deliver(old_verdicts))), RefusalCode::VerdictMismatch);
+    assert_eq!(refused(world.decide(old_verdicts)), RefusalCode::VerdictMismatch);
     world.deliver(&new).unwrap();
     assert_eq!(world.story()[3..], [(Final, 0)]);
 }

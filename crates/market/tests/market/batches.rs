@@ -90,10 +90,10 @@ fn a_resent_batch_gets_the_first_answer_whatever_its_seal_time() {
 fn bad_submissions_are_refused() {
     let mut world = World::new(Policy::Timeout, 0);
     world.submit(kestrel(0)).unwrap();
-    let mut attempt = |sequence, data, change: fn(&mut Vetted<Submission, BatchFinding>)| {
+    let mut attempt = |sequence, data, change: fn(&mut Upload<Submission, BatchFinding>)| {
         let mut submission = world.submission(kestrel(sequence), data);
         change(&mut submission);
-        refused(world.apply(Command::Submit(submission)))
+        refused(world.decide(submission))
     };
 
     assert_eq!(attempt(0, "other", |_| ()), RefusalCode::BatchConflict);

@@ -4,10 +4,8 @@ use coppice_market::*;
 
 use crate::world::*;
 
-const OUT: u32 = 0;
-const FINE: u32 = 1_000;
 /// How long an unchecked lease stays open past its expiry, if its prover has no strikes.
-const HOLD: Span = Span::seconds(120);
+const HOLD: Span = Span::seconds(600);
 
 fn ada_holds_the_only_job() -> (World, Assignment) {
     let mut world = World::new(Policy::Race, 0);
@@ -15,11 +13,6 @@ fn ada_holds_the_only_job() -> (World, Assignment) {
     world.submit(kestrel(0)).unwrap();
     let lease = world.take(ADA);
     (world, lease)
-}
-
-fn abstain(world: &mut World, count: usize, rate: u32, lease: &Assignment) {
-    let proof = world.delivery(lease, true).signed.request.proof.digest;
-    world.report(count, rate, &[Abstention { lease: lease.lease, proof }]);
 }
 
 /// How long after its expiry the lease ends.
@@ -38,48 +31,42 @@ fn reliability(world: &World) -> u64 {
 #[test]
 fn an_outage_of_a_majority_costs_the_prover_neither_bond_nor_record() {
     let (mut world, lease) = ada_holds_the_only_job();
-    abstain(&mut world, 3, OUT, &lease);
+    world.receive(3, &lease);
+    world.wait(lease.time_allowed + Span::seconds(120));
+    assert_eq!(world.assignments(ADA), [], "nothing is offered that could not be checked");
     assert!(wait_for_the_end(&mut world, &lease) >= HOLD);
     assert_eq!(world.outcome(&lease), Some(LeaseOutcome::Excused));
     assert_eq!((world.market.account(ADA).stake, reliability(&world)), (STAKE, 1_000));
 
-    assert_eq!(world.assignments(ADA), [], "nothing is offered that could not be checked");
-    world.report(1, FINE, &[]);
     world.prove_everything(ADA);
     assert_eq!(world.story().last(), Some(&(BatchChange::Final, 0)));
 }
 
 #[test]
-fn the_proof_wins_when_the_checkers_come_back_but_other_bytes_are_late() {
+fn the_proof_wins_when_the_checkers_come_back_and_the_wait_is_not_its_pace() {
     let (mut world, lease) = ada_holds_the_only_job();
-    abstain(&mut world, 3, OUT, &lease);
+    world.wait(Span(LEAF.0));
+    world.receive(3, &lease);
     world.wait(lease.time_allowed + Span::seconds(60));
 
-    let mut other = world.delivery(&lease, true);
-    other.signed.request.proof = Blob::of(b"made at leisure");
-    assert_eq!(refused(world.apply(Command::Deliver(other))), RefusalCode::LeaseExpired);
     assert!(matches!(world.deliver(&lease), Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))));
-    assert_eq!(
-        world.market.prover_report(ADA).performance[0].pace,
-        None,
-        "the wait is not its pace"
-    );
+    assert_eq!(world.market.prover_report(ADA).performance[0].pace, Some(1_000));
 }
 
 #[test]
 fn a_minority_can_neither_shield_a_staller_nor_stop_offers() {
     let (mut world, lease) = ada_holds_the_only_job();
-    abstain(&mut world, 2, OUT, &lease);
-    assert!(wait_for_the_end(&mut world, &lease) < Span::seconds(12));
+    world.receive(2, &lease);
+    assert!(wait_for_the_end(&mut world, &lease) < Span::seconds(32));
     assert!(matches!(world.outcome(&lease), Some(LeaseOutcome::Expired { .. })));
     world.take(ADA);
 }
 
 #[test]
-fn two_abstentions_save_a_bond_if_a_third_coordinator_is_down() {
+fn two_receipts_save_a_bond_if_a_third_coordinator_is_down() {
     let (mut world, lease) = ada_holds_the_only_job();
     world.workloads.insert(COORDINATORS[4], Workload::idle(world.market.lease_time()));
-    abstain(&mut world, 2, OUT, &lease);
+    world.receive(2, &lease);
     wait_for_the_end(&mut world, &lease);
     assert_eq!(world.outcome(&lease), Some(LeaseOutcome::Excused));
 }
@@ -87,7 +74,7 @@ fn two_abstentions_save_a_bond_if_a_third_coordinator_is_down() {
 #[test]
 fn a_forgery_is_still_slashed_once_it_can_be_checked() {
     let (mut world, lease) = ada_holds_the_only_job();
-    abstain(&mut world, 5, OUT, &lease);
+    world.receive(5, &lease);
     assert!(matches!(world.forge(&lease), Ok(Receipt::Delivered(LeaseOutcome::Forged { .. }))));
     world.market.assert_consistent();
 }
@@ -96,7 +83,7 @@ fn a_forgery_is_still_slashed_once_it_can_be_checked() {
 fn a_poisoner_is_sidelined_for_twice_as_long_each_time() {
     let (mut world, mut lease) = ada_holds_the_only_job();
     for round in 0..3 {
-        abstain(&mut world, 5, FINE, &lease);
+        world.receive(5, &lease);
         world.join(BEN, 1);
         while world.assignments(BEN).is_empty() {
             world.wait(Span::seconds(1));
@@ -117,10 +104,10 @@ fn a_poisoner_is_sidelined_for_twice_as_long_each_time() {
 }
 
 #[test]
-fn a_poisoner_cannot_give_its_lease_back_and_one_abstention_binds_nobody() {
-    for (abstainers, outcome) in [(5, None), (1, Some(LeaseOutcome::GivenBack))] {
+fn a_poisoner_cannot_give_its_lease_back_and_one_receipt_binds_nobody() {
+    for (receivers, outcome) in [(5, None), (1, Some(LeaseOutcome::GivenBack))] {
         let (mut world, lease) = ada_holds_the_only_job();
-        abstain(&mut world, abstainers, FINE, &lease);
+        world.receive(receivers, &lease);
         let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other };
         let answer = world.apply(Command::GiveBack(signed(ADA, report)));
         assert_eq!((answer.is_ok(), world.outcome(&lease)), (outcome.is_some(), outcome));
@@ -128,18 +115,57 @@ fn a_poisoner_cannot_give_its_lease_back_and_one_abstention_binds_nobody() {
 }
 
 #[test]
-fn an_old_checkup_or_a_strangers_does_nothing() {
-    let (mut world, _) = ada_holds_the_only_job();
-    let (signed_at, rates) = (world.market.lease_time(), vec![(system(), OUT)]);
-    let old = |coordinator| {
-        let (rates, abstentions) = (rates.clone(), Vec::new());
-        Command::Checkup(Checkup { coordinator, signed_at, rates, abstentions })
-    };
+fn a_delivered_job_is_not_raced_while_the_queue_moves_and_has_not_overtaken_it() {
+    let mut world = World::new(Policy::Race, 3);
+    world.join(ADA, 8);
+    world.submit(kestrel(0)).unwrap();
+    let queue = world.assignments(ADA);
+    for lease in &queue {
+        world.claim(lease).unwrap();
+        world.receive(3, lease);
+    }
+    world.announce(ADA, 0).unwrap();
+    world.join(BEN, 8);
+    for lease in &queue {
+        world.wait(Span::seconds(9));
+        let attempts = world.market.attempts(lease.lease.job).unwrap();
+        assert_eq!((attempts.count, attempts.open[0].phase), (1, OpenPhase::Delivered));
+        world.deliver(lease).unwrap();
+    }
+}
+
+#[test]
+fn a_rival_s_win_does_not_spare_a_delivered_proof_its_verdict() {
+    let mut world = World::new(Policy::Duplicate, 0);
+    [ADA, BEN].into_iter().for_each(|prover| world.join(prover, 1));
+    world.submit(kestrel(0)).unwrap();
+    let [first, second] = [ADA, BEN].map(|prover| world.take(prover));
+    world.receive(3, &first);
+    world.deliver(&second).unwrap();
+    assert!(matches!(world.forge(&first), Ok(Receipt::Delivered(LeaseOutcome::Forged { .. }))));
+}
+
+#[test]
+fn checkers_that_are_all_out_get_only_probes_and_one_verdict_reopens_the_system() {
+    let mut world = World::new(Policy::Race, 6);
+    world.join(ADA, 64);
+    world.submit(kestrel(0)).unwrap();
+    for lease in world.assignments(ADA) {
+        world.claim(&lease).unwrap();
+        world.receive(3, &lease);
+    }
+    world.wait(Span::seconds(15));
+    world.join(BEN, 64);
+    let (before, mut probes) = (world.market.offers_made(), Vec::new());
+    for _ in 0..60 {
+        world.wait(Span::seconds(1));
+        probes = world.assignments(BEN);
+        probes.iter().for_each(|probe| _ = world.claim(probe).unwrap());
+    }
+    assert!((5..=7).contains(&(world.market.offers_made() - before)));
+
+    // The queue was poison, and none of it is ever checked.
+    world.deliver(&probes[0]).unwrap();
     world.wait(Span::seconds(1));
-    world.report(5, FINE, &[]);
-    assert_eq!(refused(world.apply(old(STRANGER))), RefusalCode::NotCoordinator);
-    COORDINATORS.into_iter().for_each(|member| _ = world.apply(old(member)).unwrap());
-    world.submit(kestrel(1)).unwrap();
-    world.join(BEN, 1);
-    world.take(BEN);
+    assert_eq!(world.assignments(BEN).len(), 63);
 }

@@ -2,7 +2,7 @@
 
 use coppice_market::Instruction::*;
 use coppice_market::*;
-use coppice_proof::{Address, BatchId, Depth, StandInSettings};
+use coppice_proof::{Address, BatchId};
 
 use crate::world::*;
 
@@ -25,10 +25,10 @@ fn give_everything_away(world: &mut World, account: Address) {
     assert_eq!(world.market.account(account).balance, Amount::ZERO);
 }
 
-fn large_batch(world: &World, size: u64) -> Command {
-    let mut vetted = world.submission(kestrel(0), "one long transaction");
-    vetted.signed.request.data.size = size;
-    Command::Submit(vetted)
+fn large_batch(world: &World, size: u64) -> Upload<Submission, BatchFinding> {
+    let mut upload = world.submission(kestrel(0), "one long transaction");
+    upload.signed.request.data.size = size;
+    upload
 }
 
 #[test]
@@ -86,8 +86,8 @@ fn an_operator_that_proves_its_own_batch_pays_for_the_bytes_once() {
     world.join(OPERATOR, 1);
     let before = world.market.account(OPERATOR).balance;
 
-    let answer = world.apply(large_batch(&world, 64 * MEBIBYTE));
-    assert_eq!(world.apply(large_batch(&world, 64 * MEBIBYTE)), answer);
+    let answer = world.decide(large_batch(&world, 64 * MEBIBYTE));
+    assert_eq!(world.decide(large_batch(&world, 64 * MEBIBYTE)), answer);
     world.prove_everything(OPERATOR);
 
     let Ok(Receipt::Admitted(admission)) = answer else { panic!("it can pay") };
@@ -102,27 +102,24 @@ fn a_batch_is_refused_unless_both_its_fees_can_be_paid() {
     give_everything_away(&mut world, OPERATOR);
     world.order(BEN, Transfer { to: OPERATOR, amount: needed - Amount(1) }).unwrap();
     assert_eq!(
-        world.apply(large_batch(&world, MEBIBYTE)),
+        world.decide(large_batch(&world, MEBIBYTE)),
         Err(Refusal::InsufficientFunds { needed, available: needed - Amount(1) })
     );
 
     world.order(BEN, Transfer { to: OPERATOR, amount: Amount(1) }).unwrap();
-    world.apply(large_batch(&world, MEBIBYTE)).unwrap();
+    world.decide(large_batch(&world, MEBIBYTE)).unwrap();
 }
 
 #[test]
 fn padded_proofs_and_costly_checks_are_paid_for_job_by_job() {
     let mut world = World::new(Policy::Timeout, 0);
-    let plain = StandInSettings::new(LEAF, MERGE);
-    let padded = StandInSettings { proof_bytes: 1 << 20, ..plain };
-    let costly = StandInSettings { check_hashes: 500_000, ..plain };
-    for (name, settings, due) in
+    let [plain, padded, costly] = [(348, 0), (1 << 20, 0), (348, 31_250)]
+        .map(|(bytes, micros)| Declaration::fixed(bytes, micros));
+    for (name, declaration, due) in
         [("plain", plain, 4_990), ("padded", padded, 5_110_000), ("costly", costly, 2_559_990)]
     {
         let batch = BatchId { rollup: name.parse().unwrap(), ..kestrel(0) };
-        let profile = settings.profile(Depth::new(8).unwrap());
-        let terms = Registration { profile, ..registration(batch.rollup, 8) };
-        world.order(OPERATOR, Register(terms)).unwrap();
+        world.register(batch, 8, declaration).unwrap();
 
         let before = world.market.supply().burnt;
         world.submit(batch).unwrap();

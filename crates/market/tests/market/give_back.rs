@@ -91,10 +91,21 @@ fn a_waiting_slash_is_void_and_the_record_restored_if_the_job_is_unproved_a_wind
 }
 
 #[test]
-fn an_expired_lease_cannot_be_given_back() {
+fn a_report_within_the_margin_is_a_late_one_and_none_counts_after_it() {
     let (mut world, lease) = ada_holds_the_job();
     world.wait(lease.time_allowed + Span(250));
-    assert_eq!(refused(give_back(&mut world, &lease)), RefusalCode::LeaseExpired);
+    let mut silent = World {
+        market: world.market.clone(),
+        events: Vec::new(),
+        workloads: world.workloads.clone(),
+    };
+    give_back(&mut world, &lease).unwrap();
+    world.wait(Span::seconds(20));
+    assert_eq!(world.market.prover(ADA).unwrap().waiting_bonds.len(), 1);
+
+    silent.wait(Span::seconds(12));
+    assert_eq!(refused(give_back(&mut silent, &lease)), RefusalCode::Forgotten);
+    assert_eq!(silent.slashes().len(), 1);
 }
 
 #[test]
@@ -112,6 +123,28 @@ fn a_job_is_failing_once_every_prover_there_is_has_given_it_back_and_until_it_is
         assert_eq!(story, [BatchChange::Admitted, BatchChange::Failing, BatchChange::Final]);
         assert!(world.slashes().is_empty());
     }
+}
+
+#[test]
+fn a_panel_waits_for_a_prover_whose_proof_is_unchecked_only_until_that_is_overtaken() {
+    let (mut world, lease) = ada_holds_the_job();
+    world.receive(3, &lease);
+    give_back_everything(&mut world, &[BEN], Span::seconds(60));
+    assert_eq!(failing(&world), None, "the checkers may be out, and Ada's proof may be good");
+
+    world.submit(kestrel(1)).unwrap();
+    while world.market.batch(kestrel(1)).is_some_and(|batch| batch.levels[0].proved == 0) {
+        for offer in world.assignments(BEN) {
+            match offer.lease.job.batch == kestrel(1) {
+                true => world.claim(&offer).and_then(|_| world.deliver(&offer)),
+                false => give_back(&mut world, &offer),
+            }
+            .unwrap();
+        }
+        world.wait(Span(250));
+    }
+    give_back_everything(&mut world, &[BEN], lease.time_allowed);
+    assert!(failing(&world).is_some() && world.outcome(&lease).is_none());
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Offers and leases, and each way in which they end.
 
 use coppice_market::*;
-use coppice_proof::{BatchId, Depth, StandInSettings};
+use coppice_proof::BatchId;
 
 use crate::world::*;
 
@@ -40,20 +40,6 @@ fn an_expired_lease_is_reissued_for_longer_and_slashed_once() {
     assert_eq!(world.outcome(&stalled), Some(LeaseOutcome::Expired { slashed: stalled.bond }));
     assert!(matches!(world.slashes()[..], [Slash { evidence: Evidence::Expiry { .. }, .. }]));
     assert_eq!(world.market.account(ADA).stake, STAKE - stalled.bond);
-}
-
-#[test]
-fn a_proof_received_before_expiry_voids_the_slash() {
-    let (mut world, lease) = ada_holds_a_lease(Policy::Timeout);
-    world.wait(lease.time_allowed - Span(1));
-    let slow_to_commit = world.delivery(&lease, true);
-
-    world.wait(Span::seconds(1));
-    assert_eq!(refused(world.deliver(&lease)), RefusalCode::LeaseExpired);
-    world.apply(Command::Deliver(slow_to_commit)).unwrap();
-
-    world.wait(Span::seconds(300));
-    assert!(world.slashes().is_empty());
 }
 
 #[test]
@@ -187,7 +173,7 @@ fn a_prover_that_was_told_false_terms_is_refused_and_not_slashed() {
     let lease = world.take(ADA);
     let mut delivery = world.delivery(&misreported, false);
     delivery.finding.task = lease.task.digest();
-    assert_eq!(refused(world.apply(Command::Deliver(delivery))), RefusalCode::WrongTerms);
+    assert_eq!(refused(world.decide(delivery)), RefusalCode::WrongTerms);
     assert_eq!(world.market.account(ADA).stake, STAKE);
 }
 
@@ -228,39 +214,13 @@ fn a_choked_market_still_allows_a_quick_prover_time_for_slow_coordinators() {
 }
 
 #[test]
-fn while_every_claim_is_slow_a_proof_that_was_stuck_on_its_way_is_not_slashed() {
-    let mut world = World::new(Policy::Race, 8);
-    world.join(ADA, 2);
-    world.submit(kestrel(0)).unwrap();
-    let [stuck, stalled] = &world.assignments(ADA)[..] else { panic!("Ada has two slots") };
-    world.claim(stuck).unwrap();
-    world.claim(stalled).unwrap();
-    world.announce(ADA, 0).unwrap();
-
-    // Shortly before those two expire, hundreds of claims each take nearly two seconds.
-    world.wait(stuck.time_allowed - Span::seconds(2));
-    world.submit(kestrel(1)).unwrap();
-    world.submit(kestrel(2)).unwrap();
-    world.join(BEN, 768);
-    world.wait(Span(1_900));
-    world.assignments(BEN).iter().for_each(|offer| _ = world.claim(offer).unwrap());
-
-    world.wait(Span::seconds(5));
-    assert_eq!(world.market.assignment(stuck.lease), None, "it has expired");
-    assert!(matches!(world.deliver(stuck), Ok(Receipt::Delivered(_))));
-    world.wait(Span::seconds(60));
-    assert!(matches!(world.outcome(stalled), Some(LeaseOutcome::Expired { .. })));
-}
-
-#[test]
 fn a_lease_is_a_second_longer_for_each_megabyte_that_its_job_moves() {
     let [plain, padded] = [0, 30_000_000].map(|proof_bytes| {
-        let mut world = World::new(Policy::Race, 0);
+        let mut genesis = genesis(Policy::Race);
+        genesis.rules.max_proof_bytes = 30_000_000;
+        let mut world = World::starting_from(&genesis, 0);
         let batch = BatchId { rollup: "tern".parse().unwrap(), ..kestrel(0) };
-        let settings = StandInSettings { proof_bytes, ..StandInSettings::new(LEAF, MERGE) };
-        let profile = settings.profile(Depth::new(1).unwrap());
-        let terms = Registration { profile, ..registration(batch.rollup, 1) };
-        world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+        world.register(batch, 1, Declaration::fixed(proof_bytes, 0)).unwrap();
         world.join(ADA, 1);
         world.submit(batch).unwrap();
         world.take(ADA).time_allowed

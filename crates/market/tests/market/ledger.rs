@@ -141,10 +141,10 @@ proptest! {
         let rules = Rules { price: Amount(price.into()), ..Rules::default() };
         let depth = coppice_proof::Depth::new(levels).unwrap();
         let [leaf, merge] = [leaf, merge].map(|work| coppice_proof::Work(work.into()));
-        let settings = coppice_proof::StandInSettings::new(leaf, merge);
-        let works = depth.positions().map(|position| settings.work(position));
+        let usual = coppice_proof::UsualWork { leaf, merge };
+        let works = depth.positions().map(|position| usual.of(position));
         let most: Amount = works.map(|work| rules.reward(work) + rules.premium(work)).sum();
-        let fees = rules.fees(&settings.profile(depth), |job| settings.work(job), 0);
+        let fees = rules.fees(&Declaration::ASSUMED, depth, |job| usual.of(job), 0);
         prop_assert_eq!(fees.fee, most);
     }
 }

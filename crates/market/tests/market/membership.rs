@@ -46,10 +46,11 @@ impl World {
 
     fn submit_on_the_word_of(&mut self, coordinators: &[Address]) -> Answer {
         let sequence = self.market.rollup(kestrel(0).rollup).unwrap().next_sequence;
-        let mut vetted = self.submission(kestrel(sequence.0), "data");
-        let verdict = |&coordinator| Verdict { coordinator, ..self.verdicts()[0] };
-        vetted.verdicts = coordinators.iter().map(verdict).collect();
-        self.apply(Command::Submit(vetted))
+        // Each attempt has bytes of its own, so that no earlier vote counts.
+        let data =
+            format!("{coordinators:?} {:?}", (self.stage(), self.market.membership().eras.len()));
+        let upload = self.submission(kestrel(sequence.0), &data);
+        self.decide(Upload { voters: coordinators.into(), ..upload })
     }
 }
 
@@ -101,16 +102,19 @@ fn newcomers_count_for_nothing_then_as_well_as_the_old_members_then_instead() {
     world.agree(&SUCCESSORS);
     let before = world.market.now();
     NEWCOMERS.into_iter().for_each(|it| world.clock_reads(it, before + DAY));
-    assert_eq!(refused(world.submit_on_the_word_of(&SUCCESSORS)), RefusalCode::TooFewVerdicts);
-    world.submit_on_the_word_of(&COORDINATORS[..3]).unwrap();
+    assert_eq!(world.submit_on_the_word_of(&SUCCESSORS), Ok(Receipt::Applied));
+    assert!(matches!(world.submit_on_the_word_of(&COORDINATORS[..3]), Ok(Receipt::Admitted(_))));
 
     world.get_ready(&SUCCESSORS[..2]);
     assert_eq!(world.stage(), Some(Stage::Learning), "every newcomer must be ready");
     world.get_ready(&SUCCESSORS[2..]);
     for too_few in [&SUCCESSORS[..], &COORDINATORS] {
-        assert_eq!(refused(world.submit_on_the_word_of(too_few)), RefusalCode::TooFewVerdicts);
+        assert_eq!(world.submit_on_the_word_of(too_few), Ok(Receipt::Applied));
     }
-    world.submit_on_the_word_of(&[&COORDINATORS[..3], &NEWCOMERS].concat()).unwrap();
+    assert!(matches!(
+        world.submit_on_the_word_of(&[&COORDINATORS[..3], &NEWCOMERS].concat()),
+        Ok(Receipt::Admitted(_))
+    ));
     world.clock_reads(NEWCOMERS[0], before + DAY);
     assert_eq!(world.market.now(), before, "the old members still have a say in the time");
     let retreat = world.propose(&COORDINATORS);
@@ -118,8 +122,9 @@ fn newcomers_count_for_nothing_then_as_well_as_the_old_members_then_instead() {
 
     world.get_ready(&NEWCOMERS);
     assert_eq!(world.stage(), None);
-    assert_eq!(refused(world.submit_on_the_word_of(&COORDINATORS)), RefusalCode::TooFewVerdicts);
-    world.submit_on_the_word_of(&NEWCOMERS).unwrap();
+    assert_eq!(refused(world.submit_on_the_word_of(&COORDINATORS)), RefusalCode::NotCoordinator);
+    assert_eq!(world.submit_on_the_word_of(&COORDINATORS[4..]), Ok(Receipt::Applied));
+    assert!(matches!(world.submit_on_the_word_of(&NEWCOMERS), Ok(Receipt::Admitted(_))));
 }
 
 #[test]

@@ -61,11 +61,21 @@ fn systems_that_share_a_prover_share_its_time() {
 
 #[test]
 fn slow_or_dead_checkers_hold_back_only_their_own_system() {
-    for (rate, most) in [(0, 0), (2, 8)] {
-        let mut world = two_systems(5);
-        world.report(3, rate, &[]);
-        join(&mut world, ADA, 64, &[system(), other_system()]);
+    for (checks_per_second, most) in [(0, 1), (1, 8)] {
+        let mut world = two_systems(6);
+        join(&mut world, BEN, 40, &[system()]);
+        let mut queue = world.assignments(BEN);
+        world.announce(BEN, 0).unwrap();
+        for lease in &queue {
+            world.claim(lease).unwrap();
+            world.receive(3, lease);
+        }
+        for _ in 0..15 {
+            world.wait(Span::seconds(1));
+            queue.drain(..checks_per_second).for_each(|it| _ = world.deliver(&it).unwrap());
+        }
+        join(&mut world, ADA, 128, &[system(), other_system()]);
         assert!(offers(&world, ADA, system()) <= most);
-        assert_eq!(offers(&world, ADA, other_system()), 32);
+        assert_eq!(offers(&world, ADA, other_system()), 64);
     }
 }

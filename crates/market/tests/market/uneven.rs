@@ -5,28 +5,28 @@ use coppice_proof::{Depth, Position, Work};
 
 use crate::world::*;
 
-fn at_depth(world: &World, levels: u8) -> Command {
-    let (mut vetted, depth) = (world.submission(kestrel(0), "data"), Depth::new(levels).unwrap());
-    vetted.signed = signed(OPERATOR, Submission { depth: Some(depth), ..vetted.signed.request });
-    vetted.finding.profile.depth = depth;
-    vetted.finding.manifest.leaves.truncate(depth.leaves().into());
-    Command::Submit(vetted)
+fn at_depth(world: &World, levels: u8) -> Upload<Submission, BatchFinding> {
+    let (mut upload, depth) = (world.submission(kestrel(0), "data"), Depth::new(levels).unwrap());
+    upload.signed = signed(OPERATOR, Submission { depth: Some(depth), ..upload.signed.request });
+    upload.finding.profile.depth = depth;
+    upload.finding.manifest.leaves.truncate(depth.leaves().into());
+    upload
 }
 
 #[test]
 fn fee_reward_bond_and_time_follow_each_leafs_work() {
     let mut world = World::new(Policy::Timeout, 1);
     world.join(ADA, 2);
-    let mut vetted = world.submission(kestrel(0), "data");
-    vetted.finding.manifest.leaves[0].work = Work(1_000);
-    vetted.finding.manifest.leaves[1].work = Work(30_000);
-    let Ok(Receipt::Admitted(admission)) = world.apply(Command::Submit(vetted)) else { panic!() };
+    let mut upload = world.submission(kestrel(0), "data");
+    upload.finding.manifest.leaves[0].work = Work(1_000);
+    upload.finding.manifest.leaves[1].work = Work(30_000);
+    let Ok(Receipt::Admitted(admission)) = world.decide(upload) else { panic!() };
     assert_eq!(admission.fee, Amount((1_000 + 30_000 + 4_000) * 3 / 2));
 
     let mut offers = Vec::new();
     while let Some(offer) = world.assignments(ADA).pop() {
         world.claim(&offer).unwrap();
-        world.apply(Command::Deliver(world.delivery(&offer, true))).unwrap();
+        world.decide(world.delivery(&offer, true)).unwrap();
         offers.push(offer);
     }
     offers.sort_by_key(|offer| offer.lease.job.position);
@@ -41,7 +41,7 @@ fn fee_reward_bond_and_time_follow_each_leafs_work() {
 #[test]
 fn a_smaller_tree_pays_and_reserves_what_a_rollup_of_that_depth_would() {
     let (mut deep, mut shallow) = (World::new(Policy::Timeout, 8), World::new(Policy::Timeout, 1));
-    assert_eq!(deep.apply(at_depth(&deep, 1)), shallow.apply(at_depth(&shallow, 1)));
+    assert_eq!(deep.decide(at_depth(&deep, 1)), shallow.decide(at_depth(&shallow, 1)));
     assert_eq!(deep.market.account(OPERATOR), shallow.market.account(OPERATOR));
     assert_eq!(deep.market.space_reserved(), shallow.market.space_reserved());
     assert_eq!(deep.market.space_taken_by(OPERATOR), shallow.market.space_taken_by(OPERATOR));
@@ -55,14 +55,13 @@ fn a_smaller_tree_pays_and_reserves_what_a_rollup_of_that_depth_would() {
 #[test]
 fn the_depth_is_signed_for_and_is_at_most_the_rollups() {
     let mut world = World::new(Policy::Timeout, 2);
-    assert_eq!(refused(world.apply(at_depth(&world, 3))), RefusalCode::OutOfRange);
-    let Command::Submit(mut unasked) = at_depth(&world, 1) else { unreachable!() };
+    assert_eq!(refused(world.decide(at_depth(&world, 3))), RefusalCode::OutOfRange);
+    let mut unasked = at_depth(&world, 1);
     unasked.signed.request.depth = None;
-    let unasked = Command::Submit(unasked);
-    assert_eq!(refused(world.apply(unasked.clone())), RefusalCode::VerdictMismatch);
+    assert_eq!(refused(world.decide(unasked.clone())), RefusalCode::VerdictMismatch);
 
-    let answer = world.apply(at_depth(&world, 1));
-    assert_eq!(world.apply(at_depth(&world, 1)), answer);
-    assert_eq!(world.apply(unasked), answer, "a repeat need not name the depth");
-    assert_eq!(refused(world.apply(at_depth(&world, 2))), RefusalCode::BatchConflict);
+    let answer = world.decide(at_depth(&world, 1));
+    assert_eq!(world.decide(at_depth(&world, 1)), answer);
+    assert_eq!(world.decide(unasked), answer, "a repeat need not name the depth");
+    assert_eq!(refused(world.decide(at_depth(&world, 2))), RefusalCode::BatchConflict);
 }

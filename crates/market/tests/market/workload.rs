@@ -1,60 +1,14 @@
-//! The market waits for coordinators that are behind with their checks, if a majority is.
+//! Offers keep to what a majority of the coordinators says that it can bear.
 
 use coppice_market::*;
 
 use crate::world::*;
 
-/// Ada holds the only job, and `busy` coordinators hold a proof that came before its expiry.
-fn expire_while_vetting(busy: usize) -> (World, Assignment) {
-    let mut world = World::new(Policy::Race, 0);
-    world.join(ADA, 1);
-    world.submit(kestrel(0)).unwrap();
-    let lease = world.take(ADA);
-    world.announce(ADA, 0).unwrap();
-    let holding = Workload::idle(world.market.lease_time() + lease.time_allowed);
-    world.workloads.extend(COORDINATORS[..busy].iter().map(|&busy| (busy, holding)));
-    world.wait(lease.time_allowed + world.market.rules().slash_delay + Span::seconds(2));
-    (world, lease)
-}
-
-fn is_slashed(world: &World) -> bool {
-    world.market.account(ADA).stake < STAKE
-}
-
-#[test]
-fn a_punctual_proof_wins_however_long_its_check_had_to_wait() {
-    let (mut world, lease) = expire_while_vetting(3);
-    world.wait(Span::seconds(120));
-    let mut delivery = world.delivery(&lease, true);
-    delivery.verdicts.iter_mut().for_each(|verdict| verdict.received_at = lease.offered_at);
-    let answer = world.apply(Command::Deliver(delivery));
-    assert!(matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))), "{answer:?}");
-    assert!(!is_slashed(&world));
-}
-
-#[test]
-fn a_slash_settles_once_a_majority_has_nothing_that_could_void_it() {
-    assert!(is_slashed(&expire_while_vetting(2).0), "a minority cannot put it off");
-
-    let (mut world, _) = expire_while_vetting(3);
-    assert!(!is_slashed(&world));
-    world.workloads.remove(&COORDINATORS[0]);
-    world.wait(Span::seconds(2));
-    assert!(is_slashed(&world));
-}
-
-#[test]
-fn nobody_can_put_off_a_slash_for_ever() {
-    let (mut world, _) = expire_while_vetting(5);
-    world.wait(world.market.rules().longest_slash_delay());
-    assert!(is_slashed(&world));
-}
-
 /// How many of 256 leaves are offered at once, and a second later, if `slow` coordinators can
-/// check only `checks_per_second`.
-fn offers(slow: usize, checks_per_second: u32) -> [usize; 2] {
+/// bear only `offers_per_second`.
+fn offers(slow: usize, offers_per_second: u32) -> [usize; 2] {
     let mut world = World::new(Policy::Timeout, 8);
-    let workload = Workload { checks_per_second, ..Workload::default() };
+    let workload = Workload { offers_per_second, ..Workload::default() };
     world.workloads.extend(COORDINATORS[..slow].iter().map(|&slow| (slow, workload)));
     world.wait(Span::seconds(1));
     world.join(ADA, 256);
@@ -65,7 +19,7 @@ fn offers(slow: usize, checks_per_second: u32) -> [usize; 2] {
 }
 
 #[test]
-fn work_goes_out_no_faster_than_a_majority_can_check_it() {
+fn work_goes_out_no_faster_than_a_majority_can_bear() {
     assert_eq!(offers(3, 10), [21, 31]);
     assert_eq!(offers(3, 0), [0, 0]);
     assert_eq!(offers(2, 0), [256, 256]);
@@ -89,7 +43,7 @@ fn lose_coordinators(dead: usize, ahead: Span, busy: usize, workload: Workload) 
 
 #[test]
 fn a_dead_coordinator_checks_nothing_whatever_it_last_reported() {
-    let jammed = Workload { checks_per_second: 0, ..Workload::default() };
+    let jammed = Workload { offers_per_second: 0, ..Workload::default() };
     for ahead in [Span::ZERO, Span::seconds(3_600)] {
         let offers =
             |dead, busy| lose_coordinators(dead, ahead, busy, jammed).assignments(ADA).len();
@@ -108,28 +62,6 @@ fn a_dead_coordinator_does_not_hide_the_queues_of_the_others() {
     assert!(usual < extended);
     assert_eq!([time_allowed(1, 2), time_allowed(2, 1)], [extended; 2]);
     assert_eq!([time_allowed(1, 1), time_allowed(2, 0)], [usual; 2]);
-}
-
-/// Whether a proof is taken half a minute past its expiry, if `strained` coordinators said just
-/// before then that requests wait for three seconds.
-fn is_late_proof_taken(strained: usize) -> bool {
-    let mut world = World::new(Policy::Race, 0);
-    world.join(ADA, 1);
-    world.submit(kestrel(0)).unwrap();
-    let lease = world.take(ADA);
-    world.announce(ADA, 0).unwrap();
-    let workload = Workload { delay: Span::seconds(3), ..Workload::idle(LeaseTime(u64::MAX)) };
-    world.workloads.extend(COORDINATORS[..strained].iter().map(|&node| (node, workload)));
-    world.wait(lease.time_allowed);
-    world.workloads.clear();
-    world.wait(Span::seconds(30));
-    world.deliver(&lease).is_ok() && !is_slashed(&world)
-}
-
-#[test]
-fn a_proof_may_be_late_while_a_majority_is_behind_with_its_clients() {
-    assert!(is_late_proof_taken(3));
-    assert!(!is_late_proof_taken(2));
 }
 
 #[test]

@@ -44,6 +44,10 @@ pub(crate) fn kestrel(sequence: u64) -> BatchId {
     BatchId::new("kestrel".parse().expect("a valid name"), Sequence(sequence))
 }
 
+/// What a rollup is declared to cost unless a test says otherwise: the least, with no limit of its own.
+pub(crate) const TINY_PROOFS: Declaration =
+    Declaration { max_proof_bytes: Declaration::NETWORK_LIMIT, ..Declaration::fixed(0, 0) };
+
 pub(crate) fn signed<T: std::fmt::Debug>(account: Address, request: T) -> Signed<T> {
     let envelope = Bytes::from(format!("{account} {request:?}"));
     Signed { account, signer: account, digest: Digest::of(&envelope), envelope, request }
@@ -69,6 +73,46 @@ pub(crate) fn genesis(policy: Policy) -> Genesis {
         systems: [system(), other_system()].into(),
         balances: (1..=90).map(|number| (address(number), FUNDS)).collect(),
         faucet: Some(STAKE),
+    }
+}
+
+/// A request with bytes, what coordinators found in them, and who will say so.
+#[derive(Clone)]
+pub(crate) struct Upload<T, Finding> {
+    pub signed: Signed<T>,
+    pub finding: Finding,
+    pub voters: Vec<Address>,
+    pub expires_at: LeaseTime,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ProofFinding {
+    pub task: Digest,
+    pub valid: Option<ProofId>,
+}
+
+pub(crate) trait Votable {
+    /// What an honest coordinator votes, unless it refuses the request.
+    fn subject(&self, market: &Market) -> Result<Subject, Refusal>;
+}
+
+impl Votable for Upload<Submission, BatchFinding> {
+    fn subject(&self, _: &Market) -> Result<Subject, Refusal> {
+        let (submission, finding) = (self.signed.clone().into(), self.finding.clone().into());
+        Ok(Subject::Batch { submission, finding, expires_at: self.expires_at })
+    }
+}
+
+impl Votable for Upload<Delivery, ProofFinding> {
+    fn subject(&self, market: &Market) -> Result<Subject, Refusal> {
+        let (Delivery { lease, proof, .. }, ProofFinding { task, valid }) =
+            (self.signed.request, self.finding);
+        let Some(id) = valid else {
+            let delivery = self.signed.clone().into();
+            return Ok(Subject::Forged { delivery, task, attestation: Bytes::new() });
+        };
+        market.preview_delivery(&self.signed)?;
+        Ok(Subject::Valid { lease, proof, task, id, seal: Bytes::new() })
     }
 }
 
@@ -148,8 +192,30 @@ impl World {
     }
 
     pub(crate) fn order(&mut self, account: Address, instruction: Instruction) -> Answer {
+        if let Instruction::Register(terms) = instruction {
+            return self.apply(Command::Register(self.declared(account, terms, TINY_PROOFS)));
+        }
         let nonce = self.market.account(account).next_nonce;
         self.apply(Command::Order(signed(account, Order { nonce, instruction })))
+    }
+
+    /// The account's next order, to register `terms`, with a majority's votes on `declaration`.
+    pub(crate) fn declared(
+        &self,
+        account: Address,
+        terms: Registration,
+        declaration: Declaration,
+    ) -> Declared {
+        let (nonce, instruction) =
+            (self.market.account(account).next_nonce, Instruction::Register(terms));
+        let signed = signed(account, Order { nonce, instruction });
+        Declared { signed, declaration, voters: COORDINATORS[..3].into() }
+    }
+
+    /// Registers the rollup of `batch`.
+    pub(crate) fn register(&mut self, batch: BatchId, levels: u8, costs: Declaration) -> Answer {
+        let declared = self.declared(OPERATOR, registration(batch.rollup, levels), costs);
+        self.apply(Command::Register(declared))
     }
 
     pub(crate) fn announce(&mut self, prover: Address, slots: u32) -> Answer {
@@ -173,37 +239,53 @@ impl World {
         self.announce(prover, slots).expect("it has the stake");
     }
 
-    /// The first `count` coordinators say how many of kestrel's proofs they can check in a second.
-    pub(crate) fn report(&mut self, count: usize, rate: u32, abstentions: &[Abstention]) {
-        for &coordinator in &COORDINATORS[..count] {
-            let (signed_at, rates) = (self.market.lease_time(), vec![(system(), rate)]);
-            let checkup =
-                Checkup { coordinator, signed_at, rates, abstentions: abstentions.into() };
-            self.apply(Command::Checkup(checkup)).expect("a member may report");
-        }
-        self.market.assert_consistent();
+    pub(crate) fn vote(&mut self, coordinator: Address, subject: Subject) -> Answer {
+        self.apply(Command::Vote(Vote { coordinator, boot: BootId(1), subject }))
     }
 
-    pub(crate) fn verdicts(&self) -> Vec<Verdict> {
-        let verdict = |&coordinator| Verdict {
-            coordinator,
-            boot: BootId(1),
-            expires_at: self.market.lease_time() + self.market.rules().verdict_lifetime,
-            received_at: self.market.lease_time(),
-        };
-        COORDINATORS[..3].iter().map(verdict).collect()
+    /// Each of the `voters` votes in turn, until a vote is refused or decides.
+    pub(crate) fn votes(&mut self, voters: &[Address], subject: &Subject) -> Answer {
+        let mut answers = voters.iter().map(|&voter| self.vote(voter, subject.clone()));
+        answers.find(|answer| *answer != Ok(Receipt::Applied)).unwrap_or(Ok(Receipt::Applied))
+    }
+
+    /// The upload's voters vote in turn. It is `Applied` if they are too few.
+    pub(crate) fn decide<T, F>(&mut self, upload: Upload<T, F>) -> Answer
+    where
+        Upload<T, F>: Votable,
+    {
+        let subject = upload.subject(&self.market)?;
+        self.votes(&upload.voters, &subject)
+    }
+
+    /// The first `count` coordinators have received the lease's valid proof, and not checked it.
+    pub(crate) fn receive(&mut self, count: usize, lease: &Assignment) {
+        let proof = self.delivery(lease, true).signed.request.proof;
+        let receipt = Subject::Received { lease: lease.lease, proof };
+        self.votes(&COORDINATORS[..count], &receipt).expect("the lease is open");
+    }
+
+    fn by_a_majority<T, F>(&self, signed: Signed<T>, finding: F) -> Upload<T, F> {
+        let expires_at = self.market.lease_time() + self.market.rules().verdict_lifetime;
+        Upload { signed, finding, voters: COORDINATORS[..3].into(), expires_at }
     }
 
     pub(crate) fn submission(
         &self,
         batch: BatchId,
         data: &str,
-    ) -> Vetted<Submission, BatchFinding> {
+    ) -> Upload<Submission, BatchFinding> {
         let rollup = self.market.rollup(batch.rollup).expect("it is registered");
         let profile = rollup.registration.profile;
         let leaf = |index: u16| {
             let transactions = Digest::of(format!("{data} {index}").as_bytes());
-            Leaf { transactions, after: State(transactions), input_end: index.into(), work: LEAF }
+            Leaf {
+                transactions,
+                after: State(transactions),
+                input_end: index.into(),
+                work: LEAF,
+                witness: None,
+            }
         };
         let manifest = Manifest {
             start: rollup.state,
@@ -213,18 +295,13 @@ impl World {
             merge_work: MERGE,
         };
         let data = Blob::of(data.as_bytes());
-        Vetted {
-            signed: signed(
-                OPERATOR,
-                Submission { batch, data, sealed_at: self.market.now(), rewind: None, depth: None },
-            ),
-            finding: BatchFinding { profile, manifest },
-            verdicts: self.verdicts(),
-        }
+        let sealed_at = self.market.now();
+        let submission = Submission { batch, data, sealed_at, rewind: None, depth: None };
+        self.by_a_majority(signed(OPERATOR, submission), BatchFinding { profile, manifest })
     }
 
     pub(crate) fn submit(&mut self, batch: BatchId) -> Answer {
-        self.apply(Command::Submit(self.submission(batch, &format!("transactions of {batch}"))))
+        self.decide(self.submission(batch, &format!("transactions of {batch}")))
     }
 
     pub(crate) fn assignments(&self, prover: Address) -> Vec<Assignment> {
@@ -254,24 +331,21 @@ impl World {
         &self,
         lease: &Assignment,
         valid: bool,
-    ) -> Vetted<Delivery, ProofFinding> {
+    ) -> Upload<Delivery, ProofFinding> {
         let proof = Blob::of(format!("{} {valid}", lease.lease).as_bytes());
-        Vetted {
-            signed: signed(lease.prover(), Claim::from(lease).deliver(proof)),
-            finding: ProofFinding {
-                task: lease.task.digest(),
-                valid: valid.then_some(ProofId(proof.digest)),
-            },
-            verdicts: self.verdicts(),
-        }
+        let (task, valid) = (lease.task.digest(), valid.then_some(ProofId(proof.digest)));
+        self.by_a_majority(
+            signed(lease.prover(), Claim::from(lease).deliver(proof)),
+            ProofFinding { task, valid },
+        )
     }
 
     pub(crate) fn deliver(&mut self, lease: &Assignment) -> Answer {
-        self.apply(Command::Deliver(self.delivery(lease, true)))
+        self.decide(self.delivery(lease, true))
     }
 
     pub(crate) fn forge(&mut self, lease: &Assignment) -> Answer {
-        self.apply(Command::Deliver(self.delivery(lease, false)))
+        self.decide(self.delivery(lease, false))
     }
 
     /// Has `prover` claim and prove whatever it is offered, until nothing is left.

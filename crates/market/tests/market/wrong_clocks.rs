@@ -177,14 +177,14 @@ fn a_wrong_majority_ends_no_lease_or_verdict_and_leases_go_on_running() {
         let mut hosts = Hosts::new();
         hosts.world.join(ADA, 1);
         hosts.world.submit(kestrel(0)).unwrap();
-        let (lease, vetted) = (hosts.world.take(ADA), hosts.world.submission(kestrel(1), "data"));
+        let (lease, upload) = (hosts.world.take(ADA), hosts.world.submission(kestrel(1), "data"));
         let before = hosts.world.market.lease_time();
 
         hosts.skew_majority(skew_ms);
         hosts.skew_majority(0);
 
         assert!((1_800..=2_000).contains(&(hosts.world.market.lease_time() - before).0));
-        hosts.world.apply(Command::Submit(vetted)).unwrap();
+        assert!(matches!(hosts.world.decide(upload), Ok(Receipt::Admitted(_))));
         let won = LeaseOutcome::Won { reward: lease.reward };
         assert_eq!(hosts.world.deliver(&lease), Ok(Receipt::Delivered(won)));
     }
@@ -196,12 +196,12 @@ fn mending_reopens_no_lease_verdict_or_late_mark_and_keeps_the_ledger_in_order()
     hosts.world.join(ADA, 1);
     hosts.skew_majority(HOUR_MS);
     hosts.world.submit(kestrel(0)).unwrap();
-    let (lease, vetted) = (hosts.world.take(ADA), hosts.world.submission(kestrel(1), "data"));
+    let (lease, upload) = (hosts.world.take(ADA), hosts.world.submission(kestrel(1), "data"));
     hosts.run(WINDOW + SECOND);
 
     hosts.skew_majority(0);
 
-    assert_eq!(refused(hosts.world.apply(Command::Submit(vetted))), RefusalCode::TooFewVerdicts);
+    assert_eq!(hosts.world.decide(upload), Ok(Receipt::Applied), "the votes have expired");
     assert!(hosts.world.deliver(&lease).is_err());
     assert!(hosts.world.market.batch(kestrel(0)).unwrap().record.late);
     hosts.world.submit(kestrel(1)).unwrap();

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::puzzle::{MOST_HASHES, SEAL_BYTES};
-use crate::{CheckError, Depth, Position, Profile, Settings, Work};
+use crate::{CheckError, Declaration, Depth, Position, Profile, Settings, UsualWork, Work};
+
+/// What one core of a usual machine does, which turns a check's hashes into its declared time.
+const CHECK_HASHES_PER_MICROSECOND: u64 = 16;
 
 /// What the genesis file says about the stand-in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +100,15 @@ impl StandInSettings {
     /// What the job at `position` takes to prove under these settings.
     pub fn work(&self, position: Position) -> Work {
         if position.is_leaf() { self.leaf_work } else { self.merge_work }
+    }
+
+    /// What the stand-in declares for these settings. An unpadded check is too quick to count.
+    pub fn declaration(&self) -> Declaration {
+        let check_micros = self.check_hashes.div_ceil(CHECK_HASHES_PER_MICROSECOND);
+        Declaration {
+            usual_work: Some(UsualWork { leaf: self.leaf_work, merge: self.merge_work }),
+            ..Declaration::fixed(self.proof_length() as u64, check_micros)
+        }
     }
 
     /// The size of each job's proof.

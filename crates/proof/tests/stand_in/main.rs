@@ -5,3 +5,4 @@ mod forgeries;
 mod settings;
 mod tree;
 mod uneven;
+mod witnesses;

@@ -34,7 +34,7 @@ fn a_final_proof_leaves_the_padding_out() {
 fn settings_beyond_the_networks_limits_are_refused() {
     let system = StandIn::default();
     let valid = settings().profile(Depth::FULL);
-    assert_eq!(system.validate(&valid), Ok(()));
+    assert!(system.validate(&valid).is_ok());
     for settings in [
         StandInSettings { leaf_work: Work(0), ..settings() },
         StandInSettings { merge_work: Work(u64::MAX), ..settings() },

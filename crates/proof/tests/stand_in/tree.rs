@@ -74,14 +74,14 @@ impl Tree {
             let statement = self.manifest.leaf_statement(self.batch, position.index);
             let task = Task { profile, statement, children: None, prover };
             let input = &self.transactions.bytes()[self.manifest.input_range(position.index)];
-            return Ok(Proof { bytes: system.prove_leaf(&task, input, NEVER)?, task });
+            return Ok(Proof { bytes: system.prove_leaf(&task, input, &[], None, NEVER)?, task });
         };
         let [left, right] = children.map(|child| self.proof(child));
         let statement = Statement::merge(&left.task.statement, &right.task.statement);
         let statement = statement.map_err(CheckError::rejected)?;
         let task =
             Task { profile, statement, children: Some(children.map(|c| self.id(c))), prover };
-        Ok(Proof { bytes: system.merge(&task, &[left, right], NEVER)?, task })
+        Ok(Proof { bytes: system.merge(&task, &[left, right], None, NEVER)?, task })
     }
 
     pub(crate) fn proof(&self, position: Position) -> Proof {

@@ -29,8 +29,10 @@ pub enum ErrorCode {
     NotFinal,
     /// The batch was abandoned, and will never have a final proof.
     Abandoned,
-    /// The bytes were deleted after their batch became final or was abandoned.
+    /// The bytes were deleted after their job was proved, or their batch became final or was abandoned.
     Pruned,
+    /// No coordinator has a copy of the job's inputs. It is free to give the job back.
+    InputsLost,
     /// The coordinator cannot answer. The request may or may not have taken effect.
     Unavailable,
     /// The coordinator has too much in hand.
@@ -72,7 +74,7 @@ impl ErrorCode {
     pub(super) fn grpc(self) -> Code {
         use RefusalCode::*;
         match self {
-            Self::Unavailable | Self::Refused(TooFewVerdicts | VerdictMismatch) => {
+            Self::Unavailable | Self::Refused(TooFewVerdicts | VerdictMismatch | StaleBoot) => {
                 Code::Unavailable
             }
             Self::Busy | Self::Refused(BacklogFull | OutOfSpace) => Code::ResourceExhausted,
@@ -86,9 +88,8 @@ impl ErrorCode {
             | Self::Refused(OutOfRange | EmptyBatch | TooLarge | UnknownSystem | BadMembers) => {
                 Code::InvalidArgument
             }
-            Self::NotFound | Self::Pruned | Self::Refused(UnknownRollup | UnknownLease) => {
-                Code::NotFound
-            }
+            Self::NotFound | Self::Pruned | Self::InputsLost => Code::NotFound,
+            Self::Refused(UnknownRollup | UnknownLease) => Code::NotFound,
             Self::Refused(NonceConflict | RollupExists | BatchConflict | DeliveryConflict) => {
                 Code::AlreadyExists
             }

@@ -6,7 +6,7 @@ mod status;
 use std::fmt;
 
 use coppice_market::{Blob, Refusal, Span};
-use coppice_proof::{Address, BatchId, BatchQuery, CheckError, InvalidTransactions};
+use coppice_proof::{Address, BatchId, BatchQuery, CheckError, InvalidTransactions, JobId};
 use tonic::Code;
 
 pub use self::code::ErrorCode;
@@ -80,6 +80,18 @@ impl ApiError {
     pub fn pruned(batch: BatchId) -> Self {
         let message = format!("batch {batch} is over and its inputs are gone; drop the job");
         Self::new(ErrorCode::Pruned, message)
+    }
+
+    /// The witness or the long children of `job` are gone, since it has been proved.
+    pub fn inputs_pruned(job: JobId) -> Self {
+        let message = format!("job {job} is proved and its inputs are gone; drop the job");
+        Self::new(ErrorCode::Pruned, message)
+    }
+
+    /// Every copy of an input of `job` is gone, although it is needed.
+    pub fn inputs_lost(job: JobId) -> Self {
+        let message = format!("no coordinator has the inputs of {job}; give the job back");
+        Self::new(ErrorCode::InputsLost, message)
     }
 
     /// The bytes that came with a request are not the `named` ones.

@@ -2,11 +2,10 @@
 
 use coppice_market::{
     Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, GiveBack, Market,
-    Order, Preview, Refusal, Signed, Submission, Verdict, Vetted,
+    Order, Preview, Refusal, Signed, Submission, WitnessUpload,
 };
-use coppice_proof::{Address, Digest, SystemName, Task};
+use coppice_proof::{Address, Digest, JobId, SystemName, Task};
 
-use super::Finding;
 use crate::{Action, ApiError, Malformed, Opener, SignedRequest};
 
 /// Every [`Action`] that can enter the log.
@@ -21,6 +20,7 @@ pub enum Request {
     Consent(Signed<Consent>),
     Abandon(Signed<Abandon>),
     GiveBack(Signed<GiveBack>),
+    Witness(Signed<WitnessUpload>),
 }
 
 /// What a request's bytes have to be checked against.
@@ -31,13 +31,15 @@ pub enum Terms {
     Batch(BatchTask),
     /// It is a delivery.
     Proof(Box<Task>),
+    /// It is a witness, which is only stored.
+    Witness,
 }
 
 impl Terms {
     /// The proof system that checks the bytes.
     pub fn system(&self) -> Option<SystemName> {
         match self {
-            Terms::NoBytes => None,
+            Terms::NoBytes | Terms::Witness => None,
             Terms::Batch(task) => Some(task.profile.system),
             Terms::Proof(task) => Some(task.profile.system),
         }
@@ -56,6 +58,7 @@ macro_rules! on_signed {
             Request::Consent($signed) => $body,
             Request::Abandon($signed) => $body,
             Request::GiveBack($signed) => $body,
+            Request::Witness($signed) => $body,
         }
     };
 }
@@ -83,6 +86,8 @@ impl Request {
             Action::Consent(consent) => Request::Consent(signed!(consent)),
             Action::Abandon(abandon) => Request::Abandon(signed!(abandon)),
             Action::GiveBack(report) => Request::GiveBack(signed!(report)),
+            Action::Witness(upload) => Request::Witness(signed!(upload)),
+            Action::Program(_) => return Err(ApiError::misdirected()),
             Action::Hello(_) => return Err(Malformed::new("a hello only opens Work").into()),
         })
     }
@@ -97,11 +102,12 @@ impl Request {
         on_signed!(self, signed => signed.digest)
     }
 
-    /// The bytes that have to be vetted before the request may enter the log.
+    /// The bytes that have to be checked before the request may enter the log.
     pub fn blob(&self) -> Option<Blob> {
         match self {
             Request::Submit(signed) => Some(signed.request.data),
             Request::Deliver(signed) => Some(signed.request.proof),
+            Request::Witness(signed) => Some(signed.request.witness),
             Request::Order(_)
             | Request::Announce(_)
             | Request::Claim(_)
@@ -111,11 +117,20 @@ impl Request {
         }
     }
 
+    /// The job whose proof or witness those bytes are.
+    pub fn job(&self) -> Option<JobId> {
+        match self {
+            Request::Deliver(signed) => Some(signed.request.lease.job),
+            Request::Witness(signed) => Some(signed.request.job),
+            _ => None,
+        }
+    }
+
     /// What `market` would make of the request.
     pub fn preview(&self, market: &Market) -> Result<Preview<Terms>, Refusal> {
         fn map<T>(preview: Preview<T>, terms: impl FnOnce(T) -> Terms) -> Preview<Terms> {
             match preview {
-                Preview::Vet(found) => Preview::Vet(terms(found)),
+                Preview::Check(found) => Preview::Check(terms(found)),
                 Preview::Answered(receipt) => Preview::Answered(receipt),
             }
         }
@@ -127,6 +142,7 @@ impl Request {
             Request::GiveBack(signed) => map(market.preview_give_back(signed)?, no_bytes),
             Request::Consent(signed) => map(market.preview_consent(signed)?, no_bytes),
             Request::Abandon(signed) => map(market.preview_abandon(signed)?, no_bytes),
+            Request::Witness(signed) => map(market.preview_witness(signed)?, |()| Terms::Witness),
             Request::Submit(signed) => map(market.preview_submission(signed)?, Terms::Batch),
             Request::Deliver(signed) => {
                 map(market.preview_delivery(signed)?, |task| Terms::Proof(task.into()))
@@ -143,20 +159,7 @@ impl Request {
             Request::GiveBack(signed) => Some(Command::GiveBack(signed)),
             Request::Consent(signed) => Some(Command::Consent(signed)),
             Request::Abandon(signed) => Some(Command::Abandon(signed)),
-            Request::Submit(_) | Request::Deliver(_) => None,
-        }
-    }
-
-    /// The market's command for a request with bytes, if `finding` is of the matching kind.
-    pub(super) fn vetted(self, finding: Finding, verdicts: Vec<Verdict>) -> Option<Command> {
-        match (self, finding) {
-            (Request::Submit(signed), Finding::Batch(finding)) => {
-                Some(Command::Submit(Vetted { signed, finding: *finding, verdicts }))
-            }
-            (Request::Deliver(signed), Finding::Proof(finding)) => {
-                Some(Command::Deliver(Vetted { signed, finding, verdicts }))
-            }
-            _ => None,
+            Request::Submit(_) | Request::Deliver(_) | Request::Witness(_) => None,
         }
     }
 }

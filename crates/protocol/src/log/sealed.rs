@@ -1,12 +1,8 @@
-//! What coordinators sign.
+//! What coordinators sign outside their streams, so that it can be shown by itself.
 
-use coppice_market::{
-    BatchFinding, BootId, Checkup, Hint, LeaseTime, ProofFinding, Readiness, Reading, Verdict,
-};
-use coppice_proof::{Address, Digest};
+use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use super::MAX_GROUP;
 use crate::{Key, NetworkId, Purpose, Signature, codec};
 
 /// Something that a coordinator says under its own name.
@@ -38,90 +34,5 @@ impl<T: Testimony> Sealed<T> {
         let payload = codec::encode(&self.testimony);
         let signer = self.signature.recover(T::PURPOSE, network, &payload).ok()?;
         (signer == self.testimony.coordinator()).then_some(self.testimony)
-    }
-}
-
-impl Testimony for Reading {
-    const PURPOSE: Purpose = Purpose("Coppice reading v1\n");
-
-    fn coordinator(&self) -> Address {
-        self.coordinator
-    }
-}
-
-impl Testimony for Readiness {
-    const PURPOSE: Purpose = Purpose("Coppice readiness v1\n");
-
-    fn coordinator(&self) -> Address {
-        self.coordinator
-    }
-}
-
-impl Testimony for Hint {
-    const PURPOSE: Purpose = Purpose("Coppice hint v1\n");
-
-    fn coordinator(&self) -> Address {
-        self.coordinator
-    }
-}
-
-impl Testimony for Checkup {
-    const PURPOSE: Purpose = Purpose("Coppice checkup v1\n");
-
-    fn coordinator(&self) -> Address {
-        self.coordinator
-    }
-}
-
-/// What a coordinator found in a request's bytes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Finding {
-    /// In a submission.
-    Batch(Box<BatchFinding>),
-    /// In a delivery.
-    Proof(ProofFinding),
-}
-
-impl Finding {
-    /// What a verdict is about: this finding, in the bytes of the request with this digest. The
-    /// request names the account, the lease or batch, and the bytes; the finding names the task.
-    pub fn subject(&self, request: Digest) -> Digest {
-        Digest::of_value("verdict", &(request, self))
-    }
-}
-
-/// Many verdicts under one signature.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Attestation {
-    /// Who gives them.
-    pub coordinator: Address,
-    /// See [`Verdict::boot`].
-    pub boot: BootId,
-    /// See [`Verdict::expires_at`].
-    pub expires_at: LeaseTime,
-    /// Each verdict's [subject](Finding::subject) and when its bytes first arrived.
-    pub subjects: Vec<(Digest, LeaseTime)>,
-}
-
-impl Attestation {
-    pub(super) fn verdict(&self, subject: Digest) -> Option<Verdict> {
-        let Attestation { coordinator, boot, expires_at, ref subjects } = *self;
-        let &(_, received_at) = subjects.iter().find(|(attested, _)| *attested == subject)?;
-        Some(Verdict { coordinator, boot, expires_at, received_at })
-    }
-}
-
-impl Sealed<Attestation> {
-    /// Whether it is short enough. One that was padded would make its record too large for the log, and sink the others.
-    pub fn fits_a_record(&self) -> bool {
-        self.testimony.subjects.len() <= MAX_GROUP
-    }
-}
-
-impl Testimony for Attestation {
-    const PURPOSE: Purpose = Purpose("Coppice verdicts v1\n");
-
-    fn coordinator(&self) -> Address {
-        self.coordinator
     }
 }

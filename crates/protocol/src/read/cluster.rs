@@ -1,7 +1,7 @@
 //! The coordinators' condition, as each sees itself and the others.
 
-use coppice_market::{Member, Timestamp};
-use coppice_proof::{Address, SystemName};
+use coppice_market::{Member, Span, Timestamp};
+use coppice_proof::{Address, MachineName, SystemName};
 use serde::{Deserialize, Serialize};
 
 use crate::NetworkId;
@@ -31,6 +31,8 @@ pub struct NodeStatus {
     pub clock_skew_ms: i64,
     /// The disk space that it has left for new batches. At zero it is short of space.
     pub spare_bytes: u64,
+    /// Its built-in worker, and then those that are connected to it.
+    pub workers: Vec<WorkerStatus>,
     /// The serial of the last change of members in its trust anchor.
     pub anchor: u64,
     /// Whose forks of the committed history it has refused in the last ten minutes, if any.
@@ -46,6 +48,41 @@ pub struct BackendStatus {
     pub outage: Option<String>,
     /// How many checks have come to no opinion since the coordinator started.
     pub abstentions: u64,
+}
+
+/// One worker's view of itself, as its coordinator last heard it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// Unique among its coordinator's workers, and named in its certificate.
+    pub name: MachineName,
+    /// Where it serves uploads and reads, as `host:port`. The built-in worker has none: it is
+    /// served on its coordinator's own port.
+    pub address: Option<String>,
+    /// Its share of its coordinator's uploads, relative to the other workers. Zero while it drains.
+    pub weight: u32,
+    /// The disk space that it has left for blobs.
+    pub free_bytes: u64,
+    /// The blobs on its disk.
+    pub blobs: u64,
+    /// The bytes that they take.
+    pub blob_bytes: u64,
+    /// The checks that wait for a thread.
+    pub check_backlog: u64,
+    /// How long the oldest of them has waited.
+    pub check_delay: Span,
+    /// How long a call to its public port waits for a thread.
+    pub queue_delay: Span,
+    /// The proofs that it has checked since it started.
+    pub checks: u64,
+    /// Its checker for each proof system that is a separate program.
+    pub backends: Vec<BackendStatus>,
+}
+
+impl WorkerStatus {
+    /// Whether its checker for `system` is out.
+    pub fn is_out(&self, system: SystemName) -> bool {
+        self.backends.iter().any(|backend| backend.system == system && backend.outage.is_some())
+    }
 }
 
 /// The coordinators, as one of them heard from the others within the last second or two.

@@ -29,6 +29,12 @@ struct Lease {
     progress: Progress,
 }
 
+impl Lease {
+    fn is_proving_past_expiry(&self, now: LeaseTime) -> bool {
+        self.progress == Progress::Proving && self.expires_at.is_some_and(|at| at <= now)
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 enum Progress {
     Proving,
@@ -71,16 +77,28 @@ impl Book {
         // is on its way will bring the ending itself.
         let gone = self.held.iter().filter(|(id, lease)| {
             let older = |expires_at| expires_at < now + lease.time_allowed;
+            // An expired lease is not listed either, though a proof in its margin still saves the bond.
             !listed.contains(id)
+                && !lease.is_proving_past_expiry(now)
                 && lease.expires_at.is_some_and(older)
                 && lease.progress != Progress::Delivering
         });
-        for id in gone.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.release(id);
-            self.actions.push_back(Action::Conclude(id, None));
-        }
+        self.give_up_as_gone(gone.map(|(&id, _)| id).collect());
         for assignment in open {
             self.assigned(Box::new(assignment));
+        }
+    }
+
+    /// The machine was slashed by lease time `now`, out of sight. So what had expired is over.
+    pub(crate) fn slashed(&mut self, now: LeaseTime) {
+        let expired = self.held.iter().filter(|(_, lease)| lease.is_proving_past_expiry(now));
+        self.give_up_as_gone(expired.map(|(&id, _)| id).collect());
+    }
+
+    fn give_up_as_gone(&mut self, leases: Vec<LeaseId>) {
+        for id in leases {
+            self.release(id);
+            self.actions.push_back(Action::Conclude(id, None));
         }
     }
 

@@ -33,6 +33,8 @@ pub(crate) fn offer(index: u16) -> Box<Assignment> {
         time_allowed: Span(30),
         expires_at: None,
         machine: None,
+        declaration: coppice_proof::Declaration::ASSUMED,
+        witness: None,
     })
 }
 
@@ -95,6 +97,15 @@ fn a_new_stream_keeps_work_under_way_and_adds_what_was_missed() {
 fn a_lease_that_ended_out_of_sight_is_dropped() {
     let mut book = leased();
     book.welcomed(LeaseTime(101), vec![]);
+    assert_eq!(actions(&mut book), [StopProving(id(0)), Conclude(id(0), None)]);
+}
+
+#[test]
+fn a_lease_in_its_margin_outlives_a_list_that_lacks_it_unless_there_was_a_slash() {
+    let mut book = leased();
+    book.welcomed(EXPIRY, vec![]);
+    assert_eq!(actions(&mut book), []);
+    book.slashed(EXPIRY);
     assert_eq!(actions(&mut book), [StopProving(id(0)), Conclude(id(0), None)]);
 }
 

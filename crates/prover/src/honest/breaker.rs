@@ -11,10 +11,7 @@ use std::time::Duration;
 use coppice_proof::{JobId, SystemName};
 use tokio::time::Instant;
 
-/// About one job's time, so that two unprovable jobs in a row cost a sound backend little.
-const SHORTEST_OPEN: Duration = Duration::from_secs(10);
-/// A broken backend then risks six bonds an hour for each slot.
-const LONGEST_OPEN: Duration = Duration::from_mins(10);
+use crate::timeouts::{MAX_BREAKER_OPEN, MIN_BREAKER_OPEN};
 
 /// One state for each proof system's leaves, and one for its merges.
 #[derive(Debug, Default)]
@@ -32,7 +29,7 @@ impl Breaker {
     }
 
     pub(super) fn failed(&mut self, system: SystemName, job: JobId, now: Instant) {
-        let first = State::Failing { latest: job, open_until: now, next_open: SHORTEST_OPEN };
+        let first = State::Failing { latest: job, open_until: now, next_open: MIN_BREAKER_OPEN };
         if let State::Failing { latest, open_until, next_open } =
             self.0.entry((system, job.position.is_leaf())).or_insert(first)
             && *latest != job
@@ -44,7 +41,7 @@ impl Breaker {
                  no offers are taken for {next_open:?}"
             );
             (*latest, *open_until) = (job, now + *next_open);
-            *next_open = LONGEST_OPEN.min(2 * *next_open);
+            *next_open = MAX_BREAKER_OPEN.min(2 * *next_open);
         }
     }
 

@@ -1,5 +1,7 @@
 //! What an honest worker refuses to prove or to deliver.
 
+use std::time::Duration;
+
 use coppice_proof::*;
 
 use super::*;
@@ -33,7 +35,7 @@ fn merge_of(transactions: &Transactions) -> (Task, [Proof; 2]) {
 }
 
 fn attempt_merge(task: &Task, children: [Proof; 2]) -> Result<Bytes, Setback> {
-    attempt(&StandIn::default(), task, &JobInputs::Merge(children.into()), NEVER)
+    attempt(&StandIn::default(), task, &JobInputs::Merge(children.into()), None, NEVER)
 }
 
 #[test]
@@ -69,7 +71,8 @@ fn either_child_is_checked_before_merging() {
 fn a_leafs_input_is_checked_too() {
     let (merge, [leaf, _]) = merge();
     for task in [leaf.task, merge] {
-        let outcome = attempt(&StandIn::default(), &task, &JobInputs::Leaf("three".into()), NEVER);
+        let inputs = JobInputs::Leaf { transactions: "three".into(), witness: Bytes::new() };
+        let outcome = attempt(&StandIn::default(), &task, &inputs, None, NEVER);
         assert!(matches!(outcome, Err(Setback::BadInputs(_))));
     }
 }
@@ -96,14 +99,15 @@ impl ProofSystem for Faulty {
         &self,
         task: &Task,
         children: &[Proof; 2],
+        _: Option<&GuestProgram>,
         stop: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        Ok(self.0.merge(task, children, stop)?.iter().map(|byte| byte ^ 1).collect())
+        Ok(self.0.merge(task, children, None, stop)?.iter().map(|byte| byte ^ 1).collect())
     }
     fn name(&self) -> SystemName {
         self.0.name()
     }
-    fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+    fn validate(&self, profile: &Profile) -> Result<Declaration, CheckError> {
         self.0.validate(profile)
     }
     fn describe(
@@ -118,9 +122,11 @@ impl ProofSystem for Faulty {
         &self,
         task: &Task,
         input: &[u8],
+        witness: &[u8],
+        _: Option<&GuestProgram>,
         stop: Cancelled<'_>,
     ) -> Result<Bytes, ProveError> {
-        self.0.prove_leaf(task, input, stop)
+        self.0.prove_leaf(task, input, witness, None, stop)
     }
     fn check(&self, task: &Task, proof: &[u8]) -> Result<ProofId, CheckError> {
         self.0.check(task, proof)
@@ -143,7 +149,12 @@ impl ProofSystem for Faulty {
 #[test]
 fn our_own_proof_is_checked_before_it_can_be_delivered() {
     let (task, children) = merge();
-    let outcome =
-        attempt(&Faulty(StandIn::default()), &task, &JobInputs::Merge(children.into()), NEVER);
+    let outcome = attempt(
+        &Faulty(StandIn::default()),
+        &task,
+        &JobInputs::Merge(children.into()),
+        None,
+        NEVER,
+    );
     assert!(matches!(outcome, Err(Setback::BadProof(_))));
 }

@@ -15,9 +15,7 @@ use tokio::time::Instant;
 
 use self::speed::Speed;
 use crate::Step;
-
-const SHORTEST_REST: Duration = Duration::from_secs(10);
-const LONGEST_REST: Duration = Duration::from_mins(10);
+use crate::timeouts::{MAX_REST, MIN_REST};
 
 /// How careful a prover's owner wants it to be.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -68,7 +66,7 @@ impl Prudence {
             waiting: BTreeMap::new(),
             deficit: Amount::ZERO,
             slashed: None,
-            rest: SHORTEST_REST,
+            rest: MIN_REST,
             rests_until: None,
         }
     }
@@ -80,10 +78,10 @@ impl Prudence {
         }
         let verdict = self.check_risk(offer).and_then(|()| self.speed.check(offer));
         if verdict.is_ok() {
-            self.rest = SHORTEST_REST;
+            self.rest = MIN_REST;
         } else if self.rests_until.is_none() {
             self.rests_until = Some(now + self.rest);
-            self.rest = LONGEST_REST.min(2 * self.rest);
+            self.rest = MAX_REST.min(2 * self.rest);
         }
         verdict
     }

@@ -1,10 +1,9 @@
-//! One coordinator, on a runtime of its own so that it can be made to vanish.
+//! One coordinator or worker, on a runtime of its own so that it can be made to vanish.
 
+use std::fmt::Display;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::thread::{self, JoinHandle};
 
-use coppice_coordinator::{Config, NodeError};
-use coppice_protocol::Key;
 use tokio::net::TcpSocket;
 use tokio::sync::oneshot;
 
@@ -25,19 +24,22 @@ impl Port {
     }
 }
 
-pub(crate) struct Host {
+pub(crate) struct Host<Error> {
     stop: oneshot::Sender<()>,
     kill: oneshot::Sender<()>,
-    thread: JoinHandle<Result<(), NodeError>>,
+    thread: JoinHandle<Result<(), Error>>,
 }
 
-impl Host {
-    pub(crate) fn start(config: Config, key: Key) -> Host {
+impl<Error: Display + Send + 'static> Host<Error> {
+    /// Runs a `program`, which is given the signal to stop in good order.
+    pub(crate) fn start<Running: Future<Output = Result<(), Error>>>(
+        program: impl FnOnce(oneshot::Receiver<()>) -> Running + Send + 'static,
+    ) -> Host<Error> {
         let ((stop, stopped), (kill, killed)) = (oneshot::channel(), oneshot::channel());
         let thread = thread::spawn(move || {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             let runtime = builder.worker_threads(2).enable_all().build().expect("a runtime");
-            let node = coppice_coordinator::run(config, key, async { _ = stopped.await });
+            let node = program(stopped);
             let result = runtime.block_on(async {
                 tokio::select! {
                     biased;
@@ -45,7 +47,7 @@ impl Host {
                     result = node => result,
                 }
             });
-            result.inspect_err(|error| tracing::error!(%error, "a coordinator failed"))
+            result.inspect_err(|error| tracing::error!(%error, "a node failed"))
         });
         Host { stop, kill, thread }
     }
@@ -55,14 +57,14 @@ impl Host {
     }
 
     /// Drops the node's every task and socket wherever it happens to be.
-    pub(crate) fn kill(self) -> Result<(), NodeError> {
+    pub(crate) fn kill(self) -> Result<(), Error> {
         drop(self.kill);
-        self.thread.join().expect("a coordinator never panics")
+        self.thread.join().expect("a node never panics")
     }
 
     /// Lets the node leave in good order.
-    pub(crate) fn stop(self) -> Result<(), NodeError> {
+    pub(crate) fn stop(self) -> Result<(), Error> {
         drop(self.stop);
-        self.thread.join().expect("a coordinator never panics")
+        self.thread.join().expect("a node never panics")
     }
 }

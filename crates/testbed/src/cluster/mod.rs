@@ -5,18 +5,20 @@
 mod host;
 mod membership;
 mod web;
+mod workers;
 
 use std::fs;
 use std::path::Path;
 
 use coppice_client::{Client, Signer};
-use coppice_coordinator::Config;
+use coppice_coordinator::{Config, NodeError};
 use coppice_market::{Amount, Instruction};
 use coppice_protocol::{GenesisFile, Key, Member, NodeStatus, RpcUrl};
 use tempfile::TempDir;
 use tracing_subscriber::EnvFilter;
 
 use self::host::{Host, Port};
+use self::workers::WorkerSeat;
 use crate::{PATIENCE, eventually};
 
 /// What the faucet gives, unless the test says otherwise.
@@ -26,13 +28,14 @@ pub const FUNDS: Amount = Amount(1_000_000_000);
 pub struct Cluster {
     genesis: GenesisFile,
     seats: Vec<Seat>,
+    workers: Vec<WorkerSeat>,
     folder: TempDir,
 }
 
 struct Seat {
     key: Key,
     config: Config,
-    host: Option<Host>,
+    host: Option<Host<NodeError>>,
     _ports: [Port; 2],
 }
 
@@ -100,7 +103,7 @@ impl Cluster {
         let seats: Vec<_> = (0..size).map(|node| Seat::new(folder.path(), node)).collect();
         let mut genesis = GenesisFile::new("testbed", seats.iter().map(Seat::member).collect());
         genesis.faucet = Some(FUNDS);
-        Builder(Cluster { genesis, seats, folder })
+        Builder(Cluster { genesis, seats, workers: Vec::new(), folder })
     }
 
     /// The network's genesis file.
@@ -201,16 +204,23 @@ impl Cluster {
     pub fn restart(&mut self, node: usize) {
         let Seat { key, config, host, .. } = &mut self.seats[node];
         assert!(host.is_none(), "node {node} is running already");
-        *host = Some(Host::start(config.clone(), key.clone()));
+        let (config, key) = (config.clone(), key.clone());
+        *host = Some(Host::start(|stop| {
+            coppice_coordinator::run(config, key, async { _ = stop.await })
+        }));
     }
 
-    fn take_host(&mut self, node: usize) -> Host {
+    fn take_host(&mut self, node: usize) -> Host<NodeError> {
         self.seats[node].host.take().expect("the node is running")
     }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        for host in self.workers.iter_mut().filter_map(|seat| seat.host.take()) {
+            let result = host.kill();
+            assert!(result.is_ok() || std::thread::panicking(), "a worker failed: {result:?}");
+        }
         for host in self.seats.iter_mut().filter_map(|seat| seat.host.take()) {
             let result = host.kill();
             assert!(result.is_ok() || std::thread::panicking(), "a node failed: {result:?}");

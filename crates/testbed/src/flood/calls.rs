@@ -27,7 +27,7 @@ const PROOF_BYTES: usize = 2 << 20;
 const BLOATED_STREAMS: usize = 500;
 const BLOATED_BYTES: usize = 256 << 10;
 
-fn sign(plot: &Plot, key: &Key, action: impl Into<Action>) -> SignedRequest {
+pub(super) fn sign(plot: &Plot, key: &Key, action: impl Into<Action>) -> SignedRequest {
     SignedRequest::new(key, plot.network, key.address(), action)
 }
 
@@ -40,7 +40,7 @@ fn first_order() -> Order {
 }
 
 /// Calls `method` for ever, with the `message` for each blow's number.
-async fn hammer(
+pub(super) async fn hammer(
     plot: &Plot,
     line: &Line,
     method: &str,
@@ -115,7 +115,7 @@ pub(super) async fn replay(plot: &Plot, victim: &Member) -> Result<()> {
     send(plot, &line, |_| order.clone()).await
 }
 
-fn junk_upload(plot: &Plot, key: &Key, size: usize) -> ProofUpload {
+pub(super) fn junk_upload(plot: &Plot, key: &Key, size: usize) -> ProofUpload {
     let batch = BatchId::new(plot.rollup, Sequence(0));
     let lease = LeaseId { job: JobId { batch, position: Position::leaf(0) }, attempt: 0 };
     let delivery =

@@ -52,7 +52,13 @@ pub(super) async fn hoard(plot: &Plot, victim: &Member) -> Result<()> {
 }
 
 /// Sends `start`, and then a `drop` now and then until the node loses patience.
-async fn drip(plot: &Plot, line: &Line, method: &str, start: Bytes, drop: Bytes) -> Result<()> {
+pub(super) async fn drip(
+    plot: &Plot,
+    line: &Line,
+    method: &str,
+    start: Bytes,
+    drop: Bytes,
+) -> Result<()> {
     let (mut response, mut body) = line.begin(method, start).await?;
     while timeout(DRIP_INTERVAL, &mut response).await.is_err() {
         body.send_data(drop.clone(), false)?;

@@ -30,7 +30,8 @@ pub(super) async fn shake_hands(
     place: &str,
     own: Option<&Certificate>,
 ) -> Result<TlsStream<TcpStream>> {
-    let connector = TlsConnector::from(Arc::new(tls::client(Verifier::new(|_| true), own)));
+    let anybody = Verifier::new(|_| true).or(Verifier::for_workers(|_, _| true));
+    let connector = TlsConnector::from(Arc::new(tls::client(anybody, own)));
     Ok(connector.connect(SERVER_NAME.try_into()?, connect(place, None).await?).await?)
 }
 
@@ -59,14 +60,15 @@ impl Line {
         Ok(Line(sender))
     }
 
-    /// Starts a call with `bytes`, and leaves it open.
+    /// Starts a call with `bytes`, and leaves it open. A `method` of another service than the
+    /// coordinator's is named with it, as in `Worker/Put`.
     pub(super) async fn begin(
         &self,
         method: &str,
         bytes: Bytes,
     ) -> Result<(ResponseFuture, SendStream<Bytes>)> {
-        let request =
-            http::Request::post(format!("https://victim/coppice.v1.Coordinator/{method}"));
+        let service = if method.contains('/') { "" } else { "Coordinator/" };
+        let request = http::Request::post(format!("https://victim/coppice.v1.{service}{method}"));
         let request = request.header("content-type", "application/grpc").body(())?;
         let (response, mut body) = self.0.clone().ready().await?.send_request(request, false)?;
         body.send_data(bytes, false)?;

@@ -1,9 +1,10 @@
-//! Attacks on the open ports of every node of a [`Cluster`], from the honest clients' own address.
+//! Attacks on the open ports of every node and worker of a [`Cluster`], from the honest clients' own address.
 
 mod calls;
 mod frames;
 mod line;
 mod sockets;
+mod transfers;
 mod web;
 
 use std::sync::Arc;
@@ -64,6 +65,12 @@ pub enum Attack {
     Unpaid,
     /// Stakes once, opens work streams under free keys, and leaves a long message unended on each.
     Bloat,
+    /// Uploads megabytes to workers, with a request that the market has no use for, or with none.
+    JunkPuts,
+    /// Asks workers for blobs that do not exist, each time with the hello of a new free key.
+    BlindGets,
+    /// Starts uploads and reads at workers, and sends a byte of each now and then.
+    SlowTransfers,
 }
 
 impl Attack {
@@ -91,6 +98,9 @@ impl Attack {
             Attack::Errands => calls::pour_errands(plot, victim).await,
             Attack::Rewind => calls::rewind(plot, victim).await,
             Attack::Unpaid => calls::submit_unpaid(plot, victim).await,
+            Attack::JunkPuts => transfers::put_junk(plot, victim).await,
+            Attack::BlindGets => transfers::get_blindly(plot, victim).await,
+            Attack::SlowTransfers => transfers::dribble(plot, victim).await,
             Attack::Bloat => calls::bloat(plot, victim).await,
             Attack::StakedSpam => calls::announce_with_stake(plot, victim).await,
         }
@@ -143,14 +153,16 @@ pub struct Flood {
 }
 
 impl Flood {
-    /// Sets so many `attackers` on each node. One that loses its connection makes another.
+    /// Sets so many `attackers` on each node and worker. One that loses its connection makes another.
     pub async fn start(cluster: &Cluster, attack: Attack, attackers: usize) -> Flood {
         let plot = Arc::new(Plot::hatch(cluster).await);
         let threads =
             std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
         let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build();
         let runtime = runtime.expect("a runtime");
-        for victim in (0..attackers).flat_map(|_| &cluster.genesis().coordinators) {
+        let nodes = cluster.genesis().coordinators.iter().cloned();
+        let victims = Vec::from_iter(nodes.chain(cluster.worker_ports()));
+        for victim in (0..attackers).flat_map(|_| &victims) {
             let (plot, victim) = (plot.clone(), victim.clone());
             runtime.spawn(async move {
                 loop {

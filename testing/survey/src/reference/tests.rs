@@ -81,6 +81,12 @@ fn checks_queue_for_the_coordinators_cores() {
 }
 
 #[test]
+fn proofs_queue_for_the_coordinators_links() {
+    // 511 proofs of 200 MB take 153 s.
+    assert!(changed(|it| it.work.proof_bytes = Some(200_000_000)).window_used > 1.53);
+}
+
+#[test]
 fn a_dragged_lease_is_raced_only_once_it_is_late_and_later_without_hurry() {
     let dragged = |hurry| {
         changed(|it| {

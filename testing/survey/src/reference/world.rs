@@ -12,6 +12,8 @@ const SILENCE: Seconds = 3.0;
 const ELECTION: Seconds = 2.5;
 /// A stalled lease holds its slot for twice its usual time, and at least this long.
 const LEAST_LEASE: Seconds = 10.0;
+/// Five coordinators take in 400 MB a second each, and a proof goes to three of them.
+const PROOF_BYTES_PER_SECOND: f64 = 400e6 * 5.0 / 3.0;
 
 pub(super) struct World<'a> {
     scenario: &'a Scenario,
@@ -95,7 +97,9 @@ impl<'a> World<'a> {
     /// When a proof that is delivered `now` has a verdict.
     pub(super) fn check(&mut self, now: Seconds) -> Seconds {
         let (starts, check) = (self.checks_done.max(now), self.scenario.work.check.unwrap_or(0.0));
-        self.checks_done = starts + check / CHECKING_CORES;
+        let transfer =
+            f64::from(self.scenario.work.proof_bytes.unwrap_or(0)) / PROOF_BYTES_PER_SECOND;
+        self.checks_done = starts + transfer.max(check / CHECKING_CORES);
         starts + check
     }
 

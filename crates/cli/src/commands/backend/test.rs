@@ -1,29 +1,33 @@
 //! `coppice backend test`
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use coppice_backend::{Deadlines, Program};
 use coppice_lab::conformance::{self, Finding, Options};
-use coppice_proof::{Digest, Settings, State, Transactions};
+use coppice_proof::{Depth, Digest, GuestProgram, Settings, State, Transactions};
 use serde_json::json;
 
 use crate::failure::{Exit, Failure, Outcome};
+use crate::files;
 use crate::options::{Format, parse_settings};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
-It proves a batch of four leaves, and attacks the proofs. That takes some twenty jobs' time. Passing
-does not show that a circuit is sound. Flags for this command go before the program.
+It proves a batch of four leaves, and attacks the proofs. That takes nine jobs' time, or five with
+--depth 1. Passing does not show that a circuit is sound. Flags for this command go before the program.
 
 Examples:
   coppice backend test ./my-backend --threads 4
-  coppice backend test --transactions signed.txt --format hex --start 0x5e1f.. ./my-backend";
+  coppice backend test --transactions signed.txt --format hex --start 0x5e1f.. ./my-backend
+  coppice backend test --transactions blocks.txt --format hex --settings 0x01.. \\
+    --guest guest.elf --witness 0.bin --witness 1.bin --depth 1 ./my-zkvm";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub(crate) struct Arguments {
-    /// At least four transactions that the backend can prove [default: some lines of text]
+    /// Transactions that the backend can prove, at least one for each leaf [default: some lines of text]
     #[arg(long, value_name = "FILE")]
     transactions: Option<PathBuf>,
     /// How that file sets its transactions apart
@@ -35,6 +39,21 @@ pub(crate) struct Arguments {
     /// The backend's own settings, in hexadecimal [default: none]
     #[arg(long, value_name = "HEX", value_parser = parse_settings)]
     settings: Option<Settings>,
+    /// The guest program that the settings name
+    #[arg(long, value_name = "FILE")]
+    guest: Option<PathBuf>,
+    /// A witness that the transactions name. Repeat it for each, in any order
+    #[arg(long = "witness", value_name = "FILE")]
+    witnesses: Vec<PathBuf>,
+    /// The batch has 2^depth leaves. With 1, no merge of merges is tested
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=8))]
+    depth: u8,
+    /// How many jobs to prove at once
+    #[arg(long, value_name = "COUNT", default_value = "1")]
+    jobs: NonZeroUsize,
+    /// Ask the backend to prove each forgery too, which takes about eight more jobs' time
+    #[arg(long)]
+    thorough: bool,
     /// How long a check may take [default: as on a network, 10s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     check_within: Option<Duration>,
@@ -68,9 +87,12 @@ fn options(arguments: Arguments) -> Outcome<Options> {
         None => Transactions::new((1..=18).map(|number| format!("transaction {number}")))
             .expect("they are few and short"),
     };
-    if transactions.count() < 4 {
-        return Err(Failure::bad_input("bad_transactions", "give at least four transactions"));
+    let depth = Depth::new(arguments.depth).expect("the parser has checked its range");
+    if transactions.count() < depth.leaves().into() {
+        let message = format!("give at least {} transactions", depth.leaves());
+        return Err(Failure::bad_input("bad_transactions", message));
     }
+    let read = |path: &PathBuf| files::read(path).map(Into::into);
     let usual = Deadlines::default();
     let deadlines = Deadlines {
         check: arguments.check_within.unwrap_or(usual.check),
@@ -82,6 +104,11 @@ fn options(arguments: Arguments) -> Outcome<Options> {
         settings: arguments.settings.unwrap_or_default(),
         start: arguments.start.unwrap_or(State(Digest::ZERO)),
         transactions,
+        witnesses: arguments.witnesses.iter().map(read).collect::<Outcome<_>>()?,
+        guest: arguments.guest.as_ref().map(read).transpose()?.map(GuestProgram::new),
+        depth,
+        jobs: arguments.jobs,
+        thorough: arguments.thorough,
         deadlines,
     })
 }

@@ -61,7 +61,7 @@ pub(super) async fn follow(
 
 /// A bar for each level: `#` is proved, `+` is leased, and `.` is still to start.
 pub(super) fn tree(levels: &[LevelProgress]) -> String {
-    let row = |(level, &LevelProgress { jobs, leased, proved })| {
+    let row = |(level, &LevelProgress { jobs, leased, proved, .. })| {
         let cells = |count: u16| usize::from(count) * BAR_WIDTH / usize::from(jobs.max(1));
         let started = format!("{:+<1$}", "#".repeat(cells(proved)), cells(proved + leased));
         let name = if level == 0 { "leaves".into() } else { format!("level {level}") };
@@ -83,8 +83,12 @@ pub(super) fn outlook(view: &BatchView) -> String {
     }
     let deadline = date(admission.deadline);
     let is_proved = view.levels.iter().all(|level| level.proved == level.jobs);
+    let awaited = view.levels.first().map_or(0, |leaves| leaves.awaiting_witness);
     let stand = match (finality, view.estimate) {
         (Some(finality), _) => format!("final {} after its seal", length(finality.at - sealed_at)),
+        (None, _) if awaited > 0 => {
+            format!("waiting for its operator's witnesses: {awaited} missing")
+        }
         (None, None) if is_proved => WAITING.into(),
         (None, Some(estimate)) if is_proved => format!("{WAITING}, expected at {}", date(estimate)),
         (None, Some(estimate)) => format!("expected at {}", date(estimate)),
@@ -156,7 +160,7 @@ mod tests {
             finality: None,
             abandonment: None,
         };
-        let levels = vec![LevelProgress { jobs: 1, leased: 0, proved }];
+        let levels = vec![LevelProgress { jobs: 1, leased: 0, proved, awaiting_witness: 0 }];
         BatchView { record, levels, estimate: estimate.map(Timestamp) }
     }
 
@@ -168,12 +172,16 @@ mod tests {
         assert!(says(1, Some(1_000)).starts_with("proved, and waiting for an earlier batch"));
         assert!(!says(0, Some(60_000)).contains("AT RISK"));
         assert!(says(0, Some(60_001)).contains("AT RISK"));
+
+        let mut blocked = open_batch(0, Some(1_000));
+        blocked.levels[0].awaiting_witness = 1;
+        assert!(outlook(&blocked).starts_with("waiting for its operator's witnesses: 1 missing"));
     }
 
     #[test]
     fn each_level_shows_what_is_proved_leased_and_waiting() {
-        let leaves = LevelProgress { jobs: 4, leased: 1, proved: 2 };
-        let merges = LevelProgress { jobs: 2, leased: 0, proved: 0 };
+        let leaves = LevelProgress { jobs: 4, leased: 1, proved: 2, awaiting_witness: 0 };
+        let merges = LevelProgress { jobs: 2, leased: 0, proved: 0, awaiting_witness: 0 };
         assert_eq!(
             tree(&[leaves, merges]),
             "leaves   [################++++++++........] 2/4\n\

@@ -3,16 +3,19 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use coppice_client::{BatchOptions, Client, Signer};
 use coppice_market::{Admission, BatchRecord, QuoteQuery, RefusalCode, Rewind, Span, Timestamp};
-use coppice_proof::{BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, Transactions};
+use coppice_proof::{
+    BatchId, BatchQuery, Depth, Epoch, Profile, RollupName, Sequence, Transactions,
+};
 use serde::Serialize;
 
 use super::quote::{DryRun, warn_if_at_risk};
 use super::terms::Terms;
 use super::{progress, proof};
 use crate::failure::{Failure, Outcome};
-use crate::options::{BackendOptions, Format, LeafWorkOptions, SignerOptions};
+use crate::options::{BackendOptions, Format, LeafWorkOptions, SignerOptions, WitnessOptions};
 use crate::output::Output;
 use crate::runtime::unless_stopped;
 use crate::shell;
@@ -28,6 +31,7 @@ Examples:
   coppice batch submit --wait transactions.txt
   coppice batch submit --rollup demo --sequence 7 --format hex signed.txt --json
   coppice batch submit --depth 2 --work-per-leaf 1s,9s,2s,500ms --wait transactions.txt
+  coppice batch submit --depth 1 --witness left.bin --witness right.bin --wait transactions.txt
   coppice batch submit --rewind-to 4 after-the-reorganisation.txt";
 
 #[derive(clap::Args)]
@@ -57,6 +61,8 @@ pub(crate) struct Arguments {
     depth: Option<Depth>,
     #[command(flatten)]
     leaf_work: LeafWorkOptions,
+    #[command(flatten)]
+    witnesses: WitnessOptions,
     /// When the window started, in UTC, such as 2030-01-31T12:00:00Z. A time in the future counts
     /// as now [default: now]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -107,10 +113,12 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let registered = signer.client().rollup(rollup).await?.registration.profile;
     let profile = registered.with_depth(arguments.depth.unwrap_or(registered.depth));
     let transactions = arguments.leaf_work.declare(&profile, transactions)?;
+    let (transactions, witnesses) = arguments.witnesses.read(&profile, transactions)?;
     if arguments.dry_run {
-        return dry_run(&arguments, &signer, rollup, &transactions, output).await;
+        return dry_run(&arguments, &signer, rollup, &transactions, &witnesses, output).await;
     }
     let admission = submit(&arguments, &signer, rollup, &transactions).await?;
+    upload(&signer, admission.batch, witnesses).await?;
     warn_if_at_risk(signer.client(), admission).await;
 
     let Admission { batch, fee, handling_fee, deadline, .. } = admission;
@@ -130,7 +138,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let advice = format!("The batch was accepted, so do not submit it again. Next: {watch}");
     let collected = unless_stopped(async {
         output.note(&admission, accepted);
-        collect(arguments, &signer, batch, &transactions, output).await
+        collect(arguments, &signer, &profile, batch, &transactions, output).await
     });
     let collected = collected.await.flatten();
     collected.map_err(|failure| failure.if_unanswered(&advice).if_code("interrupted", &advice))
@@ -202,11 +210,28 @@ async fn submit(
     }
 }
 
+/// Uploads the `witnesses`, and fails if the batch needs any more.
+async fn upload(signer: &Signer, batch: BatchId, witnesses: Vec<Bytes>) -> Outcome {
+    let advice = format!(
+        "{batch} was accepted, and waits for its witnesses. Repeat this command with the right \
+         --witness files and --sequence {} --epoch {}, or abandon the batch.",
+        batch.sequence, batch.epoch
+    );
+    let uploaded = signer.upload_witnesses(batch, &witnesses).await.map_err(Failure::from);
+    uploaded.map_err(|it| it.if_unanswered(&advice).if_code("unknown_witness", &advice))?;
+    let levels = signer.client().batch(batch).await.map(|view| view.levels).unwrap_or_default();
+    match levels.first().map_or(0, |leaves| leaves.awaiting_witness) {
+        0 => Ok(()),
+        _ => Err(Failure::bad_input("witness_missing", advice)),
+    }
+}
+
 async fn dry_run(
     arguments: &Arguments,
     signer: &Signer,
     rollup: RollupName,
     transactions: &Transactions,
+    witnesses: &[Bytes],
     output: Output,
 ) -> Outcome {
     let rewind = match arguments.rewind_to {
@@ -216,6 +241,7 @@ async fn dry_run(
     let query = QuoteQuery {
         sealed_at: arguments.sealed_at.map(timestamp),
         depth: arguments.depth,
+        witness_bytes: witnesses.iter().map(|witness| witness.len() as u64).sum(),
         ..QuoteQuery::new(rollup, transactions.bytes().len() as u64)
     };
     let (name, backends) = ((arguments.sequence, arguments.epoch), &arguments.backends);
@@ -244,6 +270,7 @@ async fn only_rollup(signer: &Signer) -> Outcome<RollupName> {
 async fn collect(
     arguments: Arguments,
     signer: &Signer,
+    profile: &Profile,
     batch: BatchId,
     transactions: &Transactions,
     output: Output,
@@ -261,7 +288,8 @@ async fn collect(
     };
 
     let verify = terms.command(&arguments.backends, &path, &arguments.file, arguments.format)
-        + &arguments.leaf_work.flag();
+        + &arguments.leaf_work.flag()
+        + &arguments.witnesses.flags(profile);
     let proof = path.display().to_string();
     let text = format!(
         "{batch} is final. Its proof is in {proof}, {finding}.\n\

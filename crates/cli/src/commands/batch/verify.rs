@@ -9,7 +9,7 @@ use serde_json::json;
 use super::terms::{Standard, Terms};
 use crate::failure::Outcome;
 use crate::files;
-use crate::options::{BackendOptions, Format, LeafWorkOptions, ProfileOptions};
+use crate::options::{BackendOptions, Format, LeafWorkOptions, ProfileOptions, WitnessOptions};
 use crate::output::Output;
 
 const EXAMPLES: &str = "\
@@ -60,6 +60,8 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     leaf_work: LeafWorkOptions,
     #[command(flatten)]
+    witnesses: WitnessOptions,
+    #[command(flatten)]
     backends: BackendOptions,
 }
 
@@ -73,6 +75,7 @@ pub(crate) fn run(arguments: Arguments, output: Output) -> Outcome {
     };
     let proof = files::read(proof)?;
     let transactions = arguments.leaf_work.declare(&profile, format.read(transactions)?)?;
+    let (transactions, _) = arguments.witnesses.read(&profile, transactions)?;
     let terms = Terms { batch: *batch, profile, start: *start, previous: *previous, standard };
     let end = terms.check(&arguments.backends, &transactions, &proof)?;
 

@@ -8,7 +8,7 @@ use crate::failure::Outcome;
 use crate::output::Output;
 
 const DETAILS: &str = "\
-Five real coordinators run with fsync, signatures and vetting on. They are saturated by 600 provers \
+Five real coordinators run with fsync, signatures and verification on. They are saturated by 600 provers \
 whose proofs take next to no work, on batches of 256 transactions, and every final proof is checked.
 
 The coordinators' data goes under TMPDIR, which should be on the disk that you mean to measure. \

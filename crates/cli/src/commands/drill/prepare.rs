@@ -54,10 +54,18 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     block_on(async { Ok(Plan::prepare(out, &stage, rules, hosts, shares.get()).await?) })?;
 
     let (last_node, last_share) = (wanted - 1, shares.get() - 1);
+    let workers = match stage.scenario.workers.checked_sub(1) {
+        None => String::new(),
+        Some(last) => format!(
+            "Then each of its workers, W from 0 to {last}, on a machine of its own:\n  \
+             coppice worker --genesis {directory}/genesis.toml \
+             --credential {directory}/node-N/worker-W.pem --data-dir data\n"
+        ),
+    };
     let text = format!(
         "Copy {directory} to every machine. Start each coordinator, N from 0 to {last_node}:\n  \
          COPPICE_PASSWORD={PASSWORD} coppice node --config {directory}/node-N/node.toml\n\
-         Then each share, N from 0 to {last_share}:\n  \
+         {workers}Then each share, N from 0 to {last_share}:\n  \
          coppice drill share {directory} N --out N.history\n\
          Faults in the scenario, which are yours to inflict: {faults}"
     );

@@ -1,8 +1,10 @@
 //! `coppice rollup show`
 
+use std::time::Duration;
+
 use coppice_client::Client;
 use coppice_market::{Amount, Registration, RollupView};
-use coppice_proof::{RollupName, StandInSettings};
+use coppice_proof::{Blob, Declaration, RollupName};
 use serde::Serialize;
 
 use crate::failure::Outcome;
@@ -43,9 +45,12 @@ struct Rollup {
 pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> Outcome {
     let (view, genesis) = (client.rollup(name).await?, client.genesis().await?);
     let Registration { profile, window, backlog_limit, thrifty, .. } = &view.registration;
-    let fee = StandInSettings::of(profile)
-        .map(|settings| genesis.rules.fees(profile, |job| settings.work(job), 0).fee)
-        .ok();
+    let (declared, depth) = (view.declaration, profile.depth);
+    let fee = declared
+        .usual_work
+        .map(|work| genesis.rules.fees(&declared, depth, |it| work.of(it), 0).fee);
+    let Declaration { proof_bytes, max_proof_bytes, check_micros, .. } = declared;
+    let check = Duration::from_micros(check_micros);
 
     let mode = match thrifty {
         true => "thrifty: each deadline at the least cost",
@@ -56,17 +61,26 @@ pub(super) async fn show(client: &Client, name: RollupName, output: Output) -> O
         .field("rollup", name)
         .field("operator", view.operator)
         .field("proofs", format!("{} {}", profile.system, ProfileOptions::flags(profile)))
+        .field(
+            "each proof",
+            format!("{proof_bytes} bytes, at most {max_proof_bytes}; {check:?} to check"),
+        )
         .field("window", length(*window))
         .field("mode", mode)
         .field("backlog limit", backlog_limit)
         .field("batches", format!("{} accepted, {} final", view.next_sequence, view.next_final))
         .field("epoch", format!("{}, counting its abandons", view.epoch))
         .field("state", view.state);
+    if let Some(Blob { digest, size }) = declared.program {
+        let state =
+            if view.awaits_program { "NOT UPLOADED, so it takes no batch" } else { "stored" };
+        table.field("program", format!("{digest}, {size} bytes, {state}"));
+    }
     if let Some(fee) = fee {
         table.field("fee", format!("{fee} a batch of the registered tree and work; what provers do not earn is refunded"));
     }
     let (least_handling_fee, storage_price) =
-        (genesis.rules.handling_fee(profile, 0), genesis.rules.storage_price);
+        (genesis.rules.handling_fee(&declared, depth, 0), genesis.rules.storage_price);
     let handling = format!("{least_handling_fee} a batch and {storage_price} a MiB of data, burnt");
     table.field("handling fee", handling);
     output.print(&Rollup { view, fee, least_handling_fee, storage_price }, table);

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use crate::network::{Network, backend_flag, flags};
 use crate::user::{BAD_INPUT, FAILED, Terminal, User, eventually};
 
-/// A slash would settle half a second after expiry, and an unchecked lease is held for six.
+/// A slash would settle half a second after expiry, and an unchecked lease is held for thirty.
 const BRISK: (&str, u64) = ("slash_delay", 500);
 
 /// Someone who operates `real` on the backend, and `toy` on the stand-in.
@@ -150,7 +150,7 @@ fn poison_that_kills_every_checker_sidelines_its_sender_and_stalls_nobody() {
     }
     let (operator, poisoner) = (operator(&network), Prover::start(&network, "poisoner"));
     operator.run("coppice batch submit --rollup real batch.txt");
-    eventually("a checker dies", || network.nodes[0].log().contains("abstaining"));
+    eventually("a checker dies", || network.nodes[0].log().contains("could not check a proof"));
 
     let _honest = Prover::start(&network, "");
     operator.run("coppice batch watch real/0");
@@ -217,6 +217,28 @@ fn a_job_that_runs_out_of_memory_everywhere_is_reported_and_abandoned_and_costs_
         eventually("no bond waits", || prover.view()["waiting_bonds"] == json!([]));
     }
     assert_eq!(slashes(&operator), 0);
+}
+
+/// A zkVM's self-test takes minutes, and any operator can state a false job.
+#[test]
+fn a_false_job_is_given_back_and_starts_no_self_test() {
+    let network = Network::with_backend(3, &[]);
+    let (operator, prover) = (operator(&network), Prover::start(&network, "rejects-poison"));
+    operator.run("coppice rollup register bad --system example --depth 0 && echo poison > bad.txt");
+    operator.run("coppice batch submit --rollup bad bad.txt");
+    eventually("it gives the job back", || prover.terminal.log().contains("giving the job back"));
+    prove(&operator, "real");
+    assert_eq!(prover.terminal.log().matches("a backend is fit for work").count(), 1);
+    assert_eq!(slashes(&operator), 0);
+}
+
+#[test]
+fn a_prover_is_set_up_without_calibration_if_its_backend_needs_a_program() {
+    let network = Network::with_backend(1, &[]);
+    let owner = network.newcomer();
+    owner.write("flaw", "needs-program");
+    let setup = owner.json(&format!("coppice prover init{}", backend_flag("flaw")));
+    assert!(setup["settings"]["paces"]["example"].is_null());
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn leaf(prover: Address) -> (Task, Vec<u8>) {
 
 fn proved(prover: Address) -> Proof {
     let (task, input) = leaf(prover);
-    Proof { bytes: example().prove_leaf(&task, &input, NEVER).unwrap(), task }
+    Proof { bytes: example().prove_leaf(&task, &input, &[], None, NEVER).unwrap(), task }
 }
 
 fn is_unavailable<T>(answer: Result<T, CheckError>) -> bool {
@@ -145,9 +145,9 @@ fn others_are_checked_while_poison_hangs() {
 fn a_job_whose_cancel_is_ignored_is_killed_with_all_that_it_started() {
     let bench = Bench::new("ignores-cancel");
     let (backend, (task, input)) = (bench.backend(Purpose::Prove), leaf(ADA));
-    assert_eq!(backend.prove_leaf(&task, &input, &|| true), Err(ProveError::Cancelled));
+    assert_eq!(backend.prove_leaf(&task, &input, &[], None, &|| true), Err(ProveError::Cancelled));
     eventually("it is killed", || !is_running(bench.starts()[0]));
-    eventually("another proves", || backend.prove_leaf(&task, &input, NEVER).is_ok());
+    eventually("another proves", || backend.prove_leaf(&task, &input, &[], None, NEVER).is_ok());
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn a_job_that_heeds_its_cancel_keeps_its_process() {
     let (bench, (task, input)) = (Bench::new(""), leaf(ADA));
     let process = Process::start(&bench.program(), Purpose::Prove, Deadlines::default(), NEVER);
     let process = process.unwrap();
-    assert_eq!(process.prove_leaf(&task, &input, &|| true), Err(ProveError::Cancelled));
+    assert_eq!(process.prove_leaf(&task, &input, &[], None, &|| true), Err(ProveError::Cancelled));
     eventually("it stops", || process.is_idle());
     assert_eq!(process.death(), None);
 }
@@ -177,7 +177,7 @@ fn a_job_that_failed_is_not_the_test_of_its_backend() {
     let manifest = example().describe(&task.profile, State(Digest::ZERO), &poison).unwrap();
     task.statement = manifest.leaf_statement(task.statement.job.batch, 0);
     let failure = ProveError::Unable("out of memory".into());
-    assert_eq!(backend.prove_leaf(&task, poison.bytes(), NEVER), Err(failure));
+    assert_eq!(backend.prove_leaf(&task, poison.bytes(), &[], None, NEVER), Err(failure));
     eventually("it is fit again", || backend.outage().is_none());
     assert_eq!(bench.starts().len(), 1);
 }

@@ -106,6 +106,19 @@ async fn a_client_that_is_itself_starved_does_not_blame_its_coordinator() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn quick_answers_to_other_calls_do_not_put_a_hedge_off() {
+    let transport = transport(0);
+    hedge(&transport, &[AnswerAfter(4_000), Freeze]).await;
+    let others = async {
+        for _ in 0..30 {
+            hedge(&transport, &[AnswerAfter(10)]).await;
+        }
+    };
+    let (frozen, ()) = tokio::join!(hedge(&transport, &[Freeze, AnswerAfter(10)]), others);
+    assert_eq!(frozen.millis, 5_010);
+}
+
+#[tokio::test(start_paused = true)]
 async fn patience_ends_and_a_long_outage_is_not_hammered() {
     for reaction in [Fail, Freeze] {
         let outcome = hedge(&transport(0), &[reaction]).await;

@@ -106,6 +106,13 @@ async fn a_late_stream_is_kept_if_it_speaks_before_another_does() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_idle_client_learns_from_late_pulses_that_answers_will_be_slow() {
+    let transport = transport(0);
+    transport.follow(pulses(1_900, 0, 1)).take(20).count().await;
+    assert_eq!(hedge(&transport, &[AnswerAfter(1_200)]).await.attempts, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_coordinator_that_has_slowed_down_is_neither_left_nor_hedged() {
     let transport = transport(0);
     let speakers = transport.follow(pulses(6_400, 0, 8)).take(3).try_collect::<Vec<_>>().await;

@@ -23,6 +23,7 @@ use self::load::Record;
 use self::network::{Network, Socket};
 
 pub(crate) const LAN: Duration = Duration::from_millis(2);
+pub(crate) const REGION: Duration = Duration::from_millis(30);
 pub(crate) const WAN: Duration = Duration::from_millis(150);
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 const SYNC_TIME: Duration = Duration::from_millis(3);

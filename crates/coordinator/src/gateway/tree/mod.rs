@@ -8,23 +8,21 @@
 mod critical_path;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use coppice_market::{Attempts, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime, OpenLease};
 use coppice_proof::{BatchId, BatchQuery, Depth, JobId};
-use coppice_protocol::{ApiError, AttemptPage, AttemptsQuery, MAX_PAGE, PULSE, TreeUpdate};
+use coppice_protocol::{ApiError, AttemptPage, AttemptsQuery, MAX_PAGE, TreeUpdate};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use self::critical_path::critical_path;
 use super::Reads;
 use crate::storage::missing_from_history;
+use crate::timeouts::TREE_POLL_INTERVAL;
 
 const ATTEMPTS_PER_PAGE: usize = 100;
 /// Each look at history waits for the write in progress, and these share that wait.
 const JOBS_AT_ONCE: usize = 16;
-/// How often a stream looks at its tree.
-const GLANCE: Duration = PULSE.checked_div(4).expect("four is not zero");
 
 /// What one reader has been told of one job.
 #[derive(Clone, Default)]
@@ -157,7 +155,7 @@ impl TreeWatch {
     /// Waits until the next update is due.
     pub(crate) async fn rest(&self) {
         if !self.has_more {
-            sleep(GLANCE).await;
+            sleep(TREE_POLL_INTERVAL).await;
         }
     }
 

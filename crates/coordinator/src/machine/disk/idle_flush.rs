@@ -1,10 +1,10 @@
 //! When to empty the memtable early, so that a node at rest does not hold its last busy spell.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use super::Change;
+use crate::timeouts::IDLE_FLUSH_AFTER;
 
-const QUIET: Duration = Duration::from_secs(5);
 /// Each flush leaves a file for good, which less than this is not worth.
 const WORTH_FLUSHING_BYTES: u64 = 1 << 20;
 /// fjall keeps a flushed memtable in memory until another flush begins after that one has ended.
@@ -34,7 +34,7 @@ impl IdleFlush {
 
     /// Whether to flush now. If so, the caller must.
     pub(super) fn claim_flush(&mut self, now: Instant) -> bool {
-        if now - self.began < QUIET {
+        if now - self.began < IDLE_FLUSH_AFTER {
             return false;
         }
         if self.bytes >= WORTH_FLUSHING_BYTES {
@@ -48,6 +48,8 @@ impl IdleFlush {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// How many flushes a minute brings, with a sync every ten seconds and these writes before each.
@@ -68,7 +70,8 @@ mod tests {
     fn the_second_flush_leaves_time_for_the_first() {
         let start = Instant::now();
         let mut idle_flush = IdleFlush::new(WORTH_FLUSHING_BYTES, start);
-        let flushes = [1, 1, 2].map(|spells| idle_flush.claim_flush(start + QUIET * spells));
+        let flushes =
+            [1, 1, 2].map(|spells| idle_flush.claim_flush(start + IDLE_FLUSH_AFTER * spells));
         assert_eq!(flushes, [true, false, true]);
     }
 

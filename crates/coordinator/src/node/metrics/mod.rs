@@ -11,7 +11,7 @@ use coppice_telemetry::{Monitored, Scrape};
 
 use super::{Core, Node};
 use crate::machine::disk::Capacity;
-use crate::replica::spare_bytes;
+use crate::replica::Spare;
 
 impl Monitored for Node {
     fn readiness(&self) -> Result<(), String> {
@@ -25,7 +25,8 @@ impl Monitored for Node {
     fn measure(&self, scrape: &mut Scrape) {
         self.measure_condition(scrape);
         self.measure_disk(scrape);
-        self.core.checkers.built_in.measure(&self.genesis().rules, scrape);
+        self.core.watchdog.measure(scrape);
+        self.core.storage.workers.local.measure(scrape);
         self.core.replica.activity.measure(scrape);
         // A market that is out of date would raise alarms about batches that are long final.
         if self.core.replica.is_in_service() {
@@ -47,7 +48,7 @@ impl Node {
         let Capacity { size, free } = storage.gauge.capacity();
         let (reserved, spare) = {
             let market = replica.market();
-            (market.space_reserved(), spare_bytes(&storage.gauge, &market))
+            (market.space_reserved().total(), Spare::of(storage, &market).bytes())
         };
         let uncommitted = replica.reservations.lock().bytes();
         for (name, help, bytes) in [
@@ -83,6 +84,8 @@ impl Node {
         scrape.gauge("coppice_backends_out", "Proof systems on which it abstains", out as f64);
         let help = "How far its wall clock is ahead of the market's time";
         scrape.gauge("coppice_clock_skew_seconds", help, status.clock_skew_ms as f64 / 1000.0);
+        let remote = status.workers.iter().filter(|worker| worker.address.is_some()).count();
+        scrape.gauge("coppice_remote_workers", "Workers that are linked to it", remote as f64);
         scrape.gauge("coppice_term", "Rises with every election", status.term as f64);
         scrape.gauge("coppice_applied_index", "The last log entry applied", status.applied as f64);
     }
@@ -94,6 +97,13 @@ fn measure_members(market: &Market, scrape: &mut Scrape) {
     let readings = members.filter_map(|it| Some((it, market.coordinator(it)?.next_serial as f64)));
     let help = "A member's clock readings in the log. It stands still while the member is away";
     scrape.gauges("coppice_member_readings", help, "member", readings);
+    let lag = |it| {
+        market.lease_time() - market.coordinator(it).unwrap_or_default().workload.cleared_until
+    };
+    let lags = market.membership().quorum().members().into_iter().map(|it| (it, seconds(lag(it))));
+    let help =
+        "How far a member's cleared time is behind the lease clock. Slashes wait for a majority's";
+    scrape.gauges("coppice_member_cleared_lag_seconds", help, "member", lags);
 }
 
 fn measure_headroom(market: &Market, scrape: &mut Scrape) {

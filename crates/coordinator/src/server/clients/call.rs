@@ -1,64 +1,48 @@
-//! What surrounds every call: its price, and how much it may send.
+//! Where each call goes, and how much it may send.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use coppice_protocol::proto::coordinator_server::CoordinatorServer;
 use coppice_protocol::{ApiError, MAX_ERRAND_PROOF_BYTES, SignedRequest};
+use coppice_worker::Port;
 use hyper::body::Incoming;
-use hyper::header::CONTENT_TYPE;
-use hyper::{Request, Response, Version};
+use hyper::{Request, Response};
 use prost::encoding::decode_varint;
-use tonic::Status;
 use tonic::body::Body;
 use tower::ServiceExt;
 
-use super::framing::PREFIX_BYTES;
-use super::intake::{Intake, SMALL_MESSAGE_BYTES};
-use super::outflow::Outflow;
 use super::{health, reflection};
-use crate::server::door::{CALL, CALL_MEMORY, Class};
 use crate::server::service::Service;
+use coppice_admission::Class;
+use coppice_admission::http::{Handler, Intake, PREFIX_BYTES, SMALL_MESSAGE_BYTES};
 
 /// The most that a heartbeat needs to name a lease.
 const LEASE_BYTES: usize = 64;
 /// Protobuf's key for `ProofUpload.request`.
 const REQUEST_KEY: u64 = 0x0a;
 
-/// The call is charged before anything is awaited, so resetting it saves the caller nothing.
-pub(super) fn answer(
-    service: Arc<Service>,
-    web: &Router,
-    request: Request<Incoming>,
-) -> impl Future<Output = Result<Response<Outflow>, Infallible>> + use<> {
-    let web = (!is_grpc(&request)).then(|| web.clone());
-    let visitor = service.visitor.clone();
-    let (debt, hold) = (visitor.charge(CALL), visitor.hold(CALL_MEMORY));
-    async move {
-        debt.await;
-        let refuse = |error| Status::from(error).into_http();
-        let response = match web {
-            Some(web) => Box::pin(browse(web, service, request)).await,
-            None => route(service, request).await.unwrap_or_else(refuse),
-        };
-        Ok(response.map(|body| Outflow::new(body, visitor, hold)))
+/// One connection to the public port.
+pub(super) struct Connection {
+    pub(super) service: Arc<Service>,
+    pub(super) port: Arc<Port>,
+    pub(super) web: Router,
+}
+
+impl Handler for Connection {
+    async fn grpc(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<Body>, ApiError> {
+        if Port::serves(request.uri().path()) {
+            return Ok(self.port.answer(self.service.visitor.clone(), request).await);
+        }
+        route(self.service.clone(), request).await
     }
-}
 
-fn is_grpc(request: &Request<Incoming>) -> bool {
-    let kind = request.headers().get(CONTENT_TYPE);
-    request.version() == Version::HTTP_2
-        && kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
-}
-
-/// The web only reads, so a request's body is dropped unread.
-async fn browse(web: Router, service: Arc<Service>, request: Request<Incoming>) -> Response<Body> {
-    let mut request = request.map(|_| Body::empty());
-    request.extensions_mut().insert(service);
-    let Ok(response) = web.oneshot(request).await;
-    response.map(Body::new)
+    async fn web(self: Arc<Self>, mut request: Request<Body>) -> Response<Body> {
+        request.extensions_mut().insert(self.service.clone());
+        let Ok(response) = self.web.clone().oneshot(request).await;
+        response.map(Body::new)
+    }
 }
 
 async fn route(
@@ -87,7 +71,7 @@ async fn route(
             let intake = screen_delivery(&service, Intake::timed(body, visitor)).await?;
             (genesis.max_request_bytes(), intake)
         }
-        Some("Deliver" | "SubmitBatch") => {
+        Some("Deliver" | "SubmitBatch" | "UploadProgram") => {
             (genesis.max_request_bytes(), Intake::timed(body, visitor))
         }
         _ => (SMALL_MESSAGE_BYTES, Intake::timed(body, visitor)),

@@ -13,8 +13,8 @@ use tonic_health::pb::health_server::{Health, HealthServer};
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 use tower::ServiceExt;
 
-use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 use crate::replica::Replica;
+use coppice_admission::http::{Intake, SMALL_MESSAGE_BYTES};
 
 pub(super) async fn answer(
     replica: Arc<Replica>,

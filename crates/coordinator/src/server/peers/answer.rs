@@ -1,11 +1,10 @@
-//! Answering the other coordinators. A stranger gets no further than the handshake.
+//! Answering the other coordinators, and this one's workers. A stranger gets no further than the handshake.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_proof::Address;
+use coppice_proof::{Address, Digest};
 use coppice_protocol::tls::{self, Certificate, Verifier};
 use http_body_util::Full;
 use hyper::body::Incoming;
@@ -24,11 +23,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, read_message};
 use crate::machine::Unreachable;
-use crate::server::door::{self, CALL, Visitor};
-use crate::{Limits, Node};
+use crate::server::workers::serve_unless_revoked;
+use crate::{Limits, Node, Revocations};
+use coppice_admission::{CALL, Visitor};
+
+use crate::timeouts::INCOMING_PING_INTERVAL;
 
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
-const PING_INTERVAL: Duration = Duration::from_secs(30);
 /// One that has been removed, or has yet to join, has only short questions, and few of them.
 const MAX_QUESTION_BYTES: usize = 1 << 10;
 const QUESTION_COST: u64 = 8 * CALL;
@@ -41,14 +42,16 @@ pub(in crate::server) async fn serve(
     node: Arc<Node>,
     listener: TcpListener,
     own: Certificate,
+    revocations: Revocations,
     heavy: &Handle,
 ) -> Infallible {
-    let peers = node.core.peers.clone();
+    let (peers, address) = (node.core.peers.clone(), node.address());
     let verifier = Verifier::new(move |holder| peers.may_connect(holder));
+    let verifier = verifier.or(Verifier::for_workers(move |owner, _| owner == address));
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
     let tls = TlsAcceptor::from(Arc::new(tls));
-    door::keep(door::arrivals(listener), LIMITS, |visitor, socket| {
-        attend(node.clone(), tls.clone(), heavy.clone(), visitor, socket)
+    coppice_admission::keep(coppice_admission::arrivals(listener), LIMITS, |visitor, socket| {
+        attend(node.clone(), tls.clone(), heavy.clone(), revocations.clone(), visitor, socket)
     })
     .await
 }
@@ -57,15 +60,25 @@ async fn attend(
     node: Arc<Node>,
     tls: TlsAcceptor,
     heavy: Handle,
+    revocations: Revocations,
     visitor: Arc<Visitor>,
     socket: TcpStream,
 ) -> Option<()> {
     socket.peek(&mut [0]).await.ok().filter(|count| *count > 0 && visitor.may_shake_hands())?;
     let stream = tls.accept(buffered(socket)).await.ok()?;
-    let sender = tls::holder(stream.get_ref().1.peer_certificates()?.first()?)?;
-    visitor.promote(sender, Default::default);
+    let certificate = stream.get_ref().1.peer_certificates()?.first()?;
     // A lane may be silent for hours. Pings tell whether it is alive.
     let _never_idle = visitor.hold(1);
+    // One certificate can carry both kinds of voucher, so each is checked again where it is used.
+    if let Some((_, name)) = tls::worker(certificate).filter(|(owner, _)| *owner == node.address())
+    {
+        let digest = Digest::of(name.as_str().as_bytes());
+        visitor.promote(Address(*digest.as_bytes().first_chunk()?), Default::default);
+        let link = heavy.spawn(serve_unless_revoked(node, name, stream, revocations));
+        return AbortOnDropHandle::new(link).await.ok();
+    }
+    let sender = tls::holder(certificate).filter(|holder| node.core.peers.may_connect(*holder))?;
+    visitor.promote(sender, Default::default);
     let is_heavy = stream.get_ref().1.server_name() == Some(HEAVY_NAME);
     let runtime = if is_heavy { heavy } else { Handle::current() };
     AbortOnDropHandle::new(runtime.spawn(converse(stream, node, sender, visitor))).await.ok()?
@@ -87,7 +100,7 @@ async fn converse(
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
         // Callers give up on slow answers as a matter of course, which is not an attack.
         .max_pending_accept_reset_streams(MAX_CALLS_PER_CONNECTION as usize)
-        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_interval(INCOMING_PING_INTERVAL)
         .serve_connection(TokioIo::new(stream), service)
         .await
         .ok()

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -25,12 +24,10 @@ use tower::ServiceExt;
 use super::{FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, read_message};
 use crate::NodeError;
 use crate::machine::{Lane, Network, Unreachable};
-
-/// For TCP and TLS together, which take a round trip each.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// Two full groups. The socket has a buffer of its own behind them.
-const UNSENT_BYTES: u32 = 4 << 20;
+use crate::timeouts::{
+    BULK_PING_TIMEOUT, LOG_PING_TIMEOUT, OUTGOING_PING_INTERVAL, PEER_CONNECT_TIMEOUT,
+    PROOFS_PING_TIMEOUT,
+};
 
 /// Connections to the other coordinators, made on first use and again after every loss.
 pub(in crate::server) struct Dialler {
@@ -77,9 +74,9 @@ impl Dialler {
     /// answering pings is replaced. A ping queues behind the data, so busy lanes are given longer.
     fn connect(&self, peer: Address, place: String, lane: Lane) -> Channel {
         let patience = match lane {
-            Lane::Control | Lane::Log => Duration::from_secs(2),
-            Lane::Proofs => Duration::from_secs(3),
-            Lane::Bulk => Duration::from_secs(10),
+            Lane::Control | Lane::Log => LOG_PING_TIMEOUT,
+            Lane::Proofs => PROOFS_PING_TIMEOUT,
+            Lane::Bulk => BULK_PING_TIMEOUT,
         };
         let (runtime, name) = match lane {
             Lane::Control | Lane::Log => (&self.urgent, SERVER_NAME),
@@ -99,8 +96,8 @@ impl Dialler {
             }
         });
         Endpoint::from_static("http://peer")
-            .connect_timeout(CONNECT_TIMEOUT)
-            .http2_keep_alive_interval(PING_INTERVAL)
+            .connect_timeout(PEER_CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(OUTGOING_PING_INTERVAL)
             .keep_alive_timeout(patience)
             .keep_alive_while_idle(true)
             .initial_stream_window_size(WINDOW_BYTES)
@@ -126,10 +123,6 @@ impl Network for Dialler {
             Some(reason) => Err(Unreachable(String::from_utf8_lossy(&reason).into())),
             None => Err(Unreachable("its answer was cut short, or is too long".into())),
         }
-    }
-
-    fn unsent_limit(&self) -> Option<u32> {
-        Some(UNSENT_BYTES)
     }
 
     fn introductions(&self) -> BTreeMap<Address, String> {

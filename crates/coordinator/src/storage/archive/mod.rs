@@ -1,4 +1,4 @@
-//! The bytes that are kept for good: final proofs, and the forgeries for which provers were slashed.
+//! The bytes that are kept for good: final proofs, guest programs, and forgeries that were slashed.
 //!
 //! Each such *keepsake* is made from blobs, which are pruned. The chapter that calls for one also
 //! writes a pending row, and pins those blobs in memory. Every node then makes its own copy, or
@@ -11,8 +11,6 @@
 mod obtain;
 mod shelf;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime};
 use coppice_proof::{BatchId, Digest};
@@ -23,10 +21,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::{
     Stopped, Storage, Unavailable, Watermark, history::Key, keepsake::Keepsake, peers::Request,
 };
+use crate::timeouts::{ARCHIVE_INTERVAL, ARCHIVE_POLL_TIMEOUT};
 
-const ROUND: Duration = Duration::from_millis(250);
 const KEEPSAKES_PER_POLL: usize = 256;
-const POLL_PATIENCE: Duration = Duration::from_secs(2);
 const OBTAINED_AT_ONCE: usize = 16;
 
 /// The blobs of a keepsake that is not yet safe.
@@ -49,10 +46,15 @@ impl Storage {
         self.obtain(Keepsake::Forgery(proof)).await?.ok_or(Unavailable::Blob(proof.digest))
     }
 
+    /// A guest program that the market has accepted.
+    pub async fn program(&self, program: Blob) -> Result<Bytes, Unavailable> {
+        self.obtain(Keepsake::Program(program)).await?.ok_or(Unavailable::Blob(program.digest))
+    }
+
     /// Secures each keepsake soon after it is pinned.
     pub(super) async fn archive(&self) -> Result<(), Stopped> {
         loop {
-            sleep(ROUND).await;
+            sleep(ARCHIVE_INTERVAL).await;
             if self.gauge.is_below(Watermark::History) {
                 continue;
             }
@@ -136,7 +138,7 @@ impl Storage {
         let mut tally = vec![0; keepsakes.len()];
         let request = Request::Holdings(keepsakes.to_vec());
         let mut answers = self.peers.ask_all::<Vec<Option<Digest>>>(&request);
-        let give_up_at = Instant::now() + POLL_PATIENCE;
+        let give_up_at = Instant::now() + ARCHIVE_POLL_TIMEOUT;
         while tally.iter().any(|holders| *holders < enough)
             && let Ok(Some(digests)) = timeout_at(give_up_at, answers.next()).await
         {

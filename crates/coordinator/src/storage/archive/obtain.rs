@@ -1,8 +1,8 @@
 //! Coming by a keepsake: from its blobs, or from the peers that already have it.
 
 use bytes::Bytes;
-use coppice_market::{BatchRecord, Blob, ProvedBatch};
-use coppice_proof::{BatchId, CheckError, Part, Transactions};
+use coppice_market::{Blob, ProvedBatch};
+use coppice_proof::{BatchId, CheckError, Part};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Keepsake;
@@ -21,7 +21,9 @@ impl Storage {
         }
         let made = match keepsake {
             Keepsake::FinalProof(batch) => self.make_final_proof(batch).await?,
-            Keepsake::Forgery(proof) => Some(self.find_forgery(proof).await?),
+            Keepsake::Forgery(blob) | Keepsake::Program(blob) => {
+                Some(self.find_whole(keepsake, blob).await?)
+            }
         };
         if let Some(bytes) = &made {
             self.shelve(keepsake, bytes.clone()).await?;
@@ -31,24 +33,26 @@ impl Storage {
 
     /// The peers are asked for the blob and the keepsake at once. They may have only either, and
     /// to learn that nobody has a thing means waiting out any peer that is dead.
-    async fn find_forgery(&self, proof: Blob) -> Result<Bytes, Unavailable> {
-        if let Some(bytes) = self.read_own(proof).await {
+    async fn find_whole(&self, keepsake: Keepsake, blob: Blob) -> Result<Bytes, Unavailable> {
+        if let Some(bytes) = self.read_own(blob).await {
             return Ok(bytes);
         }
-        let request = Request::Keepsake(Keepsake::Forgery(proof));
+        let request = Request::Keepsake(keepsake);
         tokio::select! {
             biased;
-            Ok(bytes) = self.read(proof) => Ok(bytes),
-            Some(copy) = self.download(self.peers.all(), &request, proof) => Ok(copy.into_bytes()),
-            else => Err(Unavailable::Blob(proof.digest)),
+            Ok(bytes) = self.read(blob) => Ok(bytes),
+            Some(copy) = self.download(self.peers.all(), &request, blob) => Ok(copy.into_bytes()),
+            else => Err(Unavailable::Blob(blob.digest)),
         }
     }
 
     async fn make_final_proof(&self, batch: BatchId) -> Result<Option<Bytes>, Unavailable> {
-        let Some((proved, record)) = self.finality(batch).await? else { return Ok(None) };
+        let Some((proved, _)) = self.finality(batch).await? else { return Ok(None) };
         // A few missing blobs are still on their way. If most are missing, they have been pruned.
         let blobs = blobs_of(&proved);
-        let lacks_most = self.blobs.doubtful(&blobs).len() > blobs.len() / 2;
+        let lacking = self.blobs.doubtful(&blobs).into_iter();
+        let lacks_most =
+            lacking.filter(|&it| self.at_hand(it, 0..0).is_none()).count() > blobs.len() / 2;
         let keepsake = Keepsake::FinalProof(batch);
         let (request, size) = (Request::KeepsakeDigest(keepsake), self.final_proof_bytes(&proved));
         // The first peer to hold a fresh proof may have made it up, so assembly beats a sole copy.
@@ -58,7 +62,7 @@ impl Storage {
         {
             return Ok(Some(copy));
         }
-        let failure = match self.assemble(proved, record).await {
+        let failure = match self.assemble(proved).await {
             Ok(proof) => return Ok(Some(proof)),
             Err(failure) => failure,
         };
@@ -84,34 +88,22 @@ impl Storage {
         self.download(self.peers.all(), &request, expected).await.map(Content::into_bytes)
     }
 
-    /// Builds a final proof, and checks it as its reader will if that takes no backend.
-    async fn assemble(
-        &self,
-        proved: ProvedBatch,
-        record: BatchRecord,
-    ) -> Result<Bytes, Unavailable> {
-        let ProvedBatch { batch, profile, data, proofs } = proved;
+    /// Builds a final proof. A majority has checked every part, so this needs no backend.
+    async fn assemble(&self, proved: ProvedBatch) -> Result<Bytes, Unavailable> {
+        let ProvedBatch { batch, profile, proofs, seals, .. } = &proved;
         let failed = |cause: CheckError| {
             tracing::error!(%batch, %cause, "could not assemble a final proof");
-            Unavailable::Assembly(batch, cause)
+            Unavailable::Assembly(*batch, cause)
         };
-        let system = self.settings.systems.get(profile.system).map_err(failed)?.clone();
-        let reads = stream::iter(system.parts(&profile)).map(|part| {
+        let system = self.settings.systems.get(profile.system).map_err(failed)?;
+        let reads = stream::iter(system.parts(profile)).map(|part| async move {
             let slot = profile.depth.slot(part.position).expect("a part is in the tree");
-            self.read_range(proofs[slot].blob, 0..part.prefix)
+            match seals.get(slot).filter(|seal| !seal.is_empty()) {
+                Some(seal) => Ok(seal.clone()),
+                None => self.read_range(proofs[slot].blob, 0..part.prefix).await,
+            }
         });
         let parts: Vec<Bytes> = reads.buffered(PARTS_READ_AT_ONCE).try_collect().await?;
-        if system.is_remote() {
-            // A majority has checked every part, and a backend that is down must not lose the whole.
-            return system.assemble(&profile, &parts).map_err(failed);
-        }
-        let data = self.read(data).await?;
-        let assembled = self.workers.run(move || {
-            let proof = system.assemble(&profile, &parts)?;
-            let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
-            system.check_final(&profile, batch, record.admission.start, &transactions, &proof)?;
-            Ok(proof)
-        });
-        assembled.await.map_err(failed)
+        system.assemble(profile, &parts).map_err(failed)
     }
 }

@@ -37,7 +37,7 @@ impl Storage {
             Request::Deliver(signed) => {
                 Some(lease(signed.request.lease).await?.answer_delivery(signed))
             }
-            Request::Announce(_) | Request::Consent(_) => None,
+            Request::Announce(_) | Request::Consent(_) | Request::Witness(_) => None,
         };
         Ok(answer.ok_or_else(missing_from_history)??)
     }

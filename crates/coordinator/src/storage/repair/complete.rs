@@ -1,16 +1,16 @@
 //! Being sure of having everything, where [`super::Health`] allows for what is on its way.
 
-use coppice_market::Blob;
 use futures::{StreamExt, stream};
 
+use super::Needs;
 use super::survey::MENDED_AT_ONCE;
 use crate::storage::Storage;
 
 impl Storage {
-    /// Fetches what is missing of `blobs`, which are all that the market needed a moment ago. Says
+    /// Fetches what is missing of `needs`, which the market had a moment ago. Says
     /// whether this node now has its own durable copy of all that was acknowledged by then.
-    pub async fn gather_all(&self, blobs: &[Blob]) -> bool {
-        let mends = stream::iter(self.blobs.doubtful(blobs)).map(|blob| self.mend(blob));
+    pub async fn gather_all(&self, needs: &Needs) -> bool {
+        let mends = stream::iter(self.absent(needs)).map(|blob| self.mend(blob));
         let mends = mends.buffer_unordered(MENDED_AT_ONCE);
         self.health().is_whole()
             && mends.all(async |mended| mended.is_ok()).await

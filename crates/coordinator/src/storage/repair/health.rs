@@ -9,6 +9,8 @@ pub struct Health {
     pub is_reconciling: bool,
     /// Part of its history failed a checksum, and has not been replaced yet.
     pub is_damaged: bool,
+    /// A worker has gone, and the blobs that it had have not been counted yet.
+    pub has_lost_worker: bool,
     /// Blobs that open work needs.
     pub missing_blobs: usize,
     /// Log entries whose history it has yet to copy.
@@ -20,7 +22,8 @@ pub struct Health {
 impl Health {
     /// Whether this node has its own copy of everything.
     pub fn is_whole(&self) -> bool {
-        !self.is_reconciling && !self.is_damaged && self.missing_blobs + self.missing_keepsakes == 0
+        !(self.is_reconciling || self.is_damaged || self.has_lost_worker)
+            && self.missing_blobs + self.missing_keepsakes == 0
     }
 }
 
@@ -32,6 +35,7 @@ impl fmt::Display for Health {
             (missing_chapters > 0, format!("the history of {missing_chapters} log entries")),
             (missing_blobs > 0, format!("{missing_blobs} blobs of open batches")),
             (missing_keepsakes > 0, format!("{missing_keepsakes} recent final proofs")),
+            (self.has_lost_worker, "whatever was on a worker that has gone".into()),
             (self.is_reconciling, "whatever it missed while it was away".into()),
         ];
         let lacks: Vec<_> =

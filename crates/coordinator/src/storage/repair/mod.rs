@@ -14,24 +14,26 @@ mod survey;
 use std::{collections::BTreeSet, future::pending, sync::Arc};
 
 use coppice_market::{Blob, LeaseTime};
-use coppice_proof::Digest;
-use futures::{FutureExt, future::BoxFuture};
+use coppice_proof::{Digest, JobId};
+use futures::future::BoxFuture;
 use tokio::task::JoinSet;
 
 pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
 pub use self::health::Health;
-use super::{Storage, keepsake::Keepsake};
+use super::{Placed, Storage, keepsake::Keepsake};
 use crate::machine::disk::DiskFailure;
 
 /// What the market needs, read from one and the same state.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Needs {
-    /// The lease clock. No verdict that expired before it can still enter the log.
+    /// The lease clock. No vote that expired before it can still enter the log.
     pub now: LeaseTime,
-    /// The data and accepted proofs of open batches, and the inputs of open leases.
+    /// What every coordinator keeps on its own disk: open batches' data, short proofs and roots.
     pub blobs: Vec<Blob>,
-    /// What this node's verdicts vouch for, if they have neither expired nor done their work.
-    pub vouched: Vec<Digest>,
+    /// The long proofs and witnesses that this node holds. Any of its workers may have them.
+    pub placed: Vec<Placed>,
+    /// Uploads on which this node may have voted, or be about to. They are kept if they are here.
+    pub undecided: Vec<Digest>,
 }
 
 /// How far this node has come since it last lost track of why it holds its blobs.
@@ -46,14 +48,21 @@ enum Stage {
     Released,
 }
 
+/// A blob that should be here, and the job by which it is placed if a worker may have it.
+type Wanted = (Blob, Option<JobId>);
+
 #[derive(Default)]
 pub(super) struct Progress {
     stage: Stage,
     /// Counts the times it lost track, so that a pass begun before one cannot finish after it.
     skips: u64,
     /// What the latest survey did not find, if there has been one.
-    absences: Option<(BTreeSet<Blob>, BTreeSet<Keepsake>)>,
-    missing_blobs: Vec<Blob>,
+    absences: Option<(BTreeSet<Wanted>, BTreeSet<Keepsake>)>,
+    /// How many workers had gone when each of the last two surveys began, the earlier first. The
+    /// second finds the blobs whose votes were still on their way to the log during the first.
+    departures: [u64; 2],
+    to_fetch: BTreeSet<Wanted>,
+    missing_blobs: usize,
     missing_keepsakes: usize,
     missing_chapters: u64,
 }
@@ -61,11 +70,13 @@ pub(super) struct Progress {
 impl Storage {
     /// What this node lacks.
     pub fn health(&self) -> Health {
+        let departures = self.workers.departures();
         let repair = self.repair.lock();
         Health {
             is_reconciling: repair.stage == Stage::Reconciling || repair.absences.is_none(),
             is_damaged: self.history.is_damaged(),
-            missing_blobs: repair.missing_blobs.len(),
+            has_lost_worker: repair.departures[0] < departures,
+            missing_blobs: repair.missing_blobs,
             missing_chapters: repair.missing_chapters,
             missing_keepsakes: repair.missing_keepsakes,
         }
@@ -89,7 +100,7 @@ impl Upkeep {
     ///
     /// `needs` must give nothing until the node has caught up with the log, since an old state
     /// does not know what is needed now. By then the log must also know of this boot, so that no
-    /// verdict from an earlier one can still count.
+    /// vote from an earlier one can still count.
     pub async fn run(
         self,
         needs: impl Fn() -> Option<Needs> + Send + Sync + 'static,
@@ -99,7 +110,6 @@ impl Upkeep {
         tasks.spawn(async move {
             let chores = async {
                 let _stopped = futures::try_join!(
-                    storage.gauge.run().map(Ok),
                     storage.archive(),
                     storage.reconcile(),
                     storage.mend_missing(),

@@ -1,6 +1,6 @@
 //! Making history whole: its gaps, the keepsakes that they call for, and a damaged table.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use coppice_market::LeaseTime;
 use coppice_proof::Digest;
@@ -8,8 +8,7 @@ use tokio::time::sleep;
 
 use super::Stage;
 use crate::storage::{Stopped, Storage, Watermark, history::Excerpt, peers::Request};
-
-const ROUND: Duration = Duration::from_millis(500);
+use crate::timeouts::RECONCILE_INTERVAL;
 
 impl Storage {
     pub(super) async fn reconcile(&self) -> Result<(), Stopped> {
@@ -31,7 +30,7 @@ impl Storage {
                     repair.stage = Stage::Reconciled;
                 }
             }
-            sleep(ROUND).await;
+            sleep(RECONCILE_INTERVAL).await;
         }
     }
 
@@ -74,7 +73,7 @@ impl Storage {
     async fn replace_damaged_history(&self) -> Result<(), Stopped> {
         let next = self.history.coverage().await?.next;
         // Time for the peers to apply as much as this node has.
-        sleep(ROUND).await;
+        sleep(RECONCILE_INTERVAL).await;
         if self.peers.ask_any::<()>(&Request::WholeBefore(next)).await.is_some() {
             self.lose_track(LeaseTime::default());
             self.history.start_afresh().await?;

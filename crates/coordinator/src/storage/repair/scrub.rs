@@ -6,13 +6,11 @@ use tokio::time::sleep;
 
 use super::Needs;
 use crate::storage::{Stopped, Storage};
+use crate::timeouts::{BLOB_SCRUB_PAUSE, HISTORY_SCRUB_PAUSE, HISTORY_SCRUB_STEP};
 
 /// Blobs are read at 4 MB a second at most.
 const BYTES_PER_MILLISECOND: u64 = 4_000;
-const BLOB_PAUSE: Duration = Duration::from_secs(30);
 const HISTORY_STEP_BYTES: usize = 256 << 10;
-const HISTORY_STEP: Duration = Duration::from_millis(100);
-const HISTORY_PAUSE: Duration = Duration::from_secs(600);
 
 impl Storage {
     /// Most blobs are written, used and done with inside one pause, and are never worth reading.
@@ -20,10 +18,12 @@ impl Storage {
         &self,
         needs: &impl Fn() -> Option<Needs>,
     ) -> Result<(), Stopped> {
-        let needed = || needs().map(|needs| BTreeSet::from_iter(needs.blobs)).unwrap_or_default();
+        let blobs =
+            |it: Needs| it.placed.iter().map(|placed| placed.blob).chain(it.blobs).collect();
+        let needed = || -> BTreeSet<_> { needs().map(blobs).unwrap_or_default() };
         loop {
             let earlier = needed();
-            sleep(BLOB_PAUSE).await;
+            sleep(BLOB_SCRUB_PAUSE).await;
             for blob in &earlier & &needed() {
                 // A corrupt blob is forgotten by this, and then the surveys find it missing.
                 self.blobs.verify(blob.digest).await;
@@ -40,9 +40,9 @@ impl Storage {
                 let view = self.history.view().await?;
                 next = view.read(|table| table.scrub(from, HISTORY_STEP_BYTES)).await.flatten();
                 drop(view);
-                sleep(HISTORY_STEP).await;
+                sleep(HISTORY_SCRUB_STEP).await;
             }
-            sleep(HISTORY_PAUSE).await;
+            sleep(HISTORY_SCRUB_PAUSE).await;
         }
     }
 }

@@ -6,7 +6,7 @@ use coppice_proof::{Address, BatchId, Digest, Sequence, State};
 use coppice_protocol::codec;
 
 use crate::stage::{Stage, batch_of, first_batch, key, proof_for};
-use crate::vetting::has_won;
+use crate::verification::has_won;
 
 #[tokio::test(start_paused = true)]
 async fn every_coordinator_compares_the_state_of_a_rewind_with_its_own_history() {

@@ -2,56 +2,31 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use coppice_coordinator::machine::Lane;
-use coppice_market::ProofFinding;
-use coppice_proof::{Digest, ProofId};
-use coppice_protocol::SignedRequest;
-use coppice_protocol::log::{Attestation, Finding, Sealed};
-use serde::{Deserialize, Serialize};
+use async_trait::async_trait;
+use coppice_protocol::log::Record;
 
 use super::{Rogue, Seat, trial};
-use crate::network::{Tamper, body};
+use crate::network::Tamper;
 
 struct FalseVerdicts(Arc<Seat>);
 
-/// The vetting messages, as far as a rogue needs to understand them.
-type Parcel = (u64, Vec<(SignedRequest, Option<Bytes>)>);
-type Report = (Vec<Opinion>, Sealed<Attestation>);
+impl Tamper for FalseVerdicts {}
 
-#[derive(Serialize, Deserialize)]
-enum Opinion {
-    Found(Finding),
-    Unprovable(String),
-    Abstain,
-}
-
-impl Tamper for FalseVerdicts {
-    fn answer(&self, lane: Lane, message: &Bytes, answer: Bytes) -> Bytes {
-        if lane != Lane::Proofs {
-            return answer;
-        }
-        let (_, cases): Parcel = postcard::from_bytes(body(message)).unwrap();
-        let (mut opinions, _): Report = postcard::from_bytes(&answer).unwrap();
-        let mut lies = Vec::new();
-        for ((request, _), opinion) in cases.into_iter().zip(&mut opinions) {
-            if let Opinion::Found(Finding::Proof(finding)) = opinion {
-                let valid = finding.valid.xor(Some(ProofId(Digest::ZERO)));
-                *finding = ProofFinding { valid, ..*finding };
-                lies.push((request, *finding));
-            }
-        }
-        let report: Report = (opinions, self.0.seal(self.0.attestation(&lies)));
-        postcard::to_stdvec(&report).unwrap().into()
-    }
-}
-
+#[async_trait]
 impl Rogue for FalseVerdicts {
     fn new(seat: Arc<Seat>) -> Self {
         Self(seat)
     }
 
-    /// Its peers hear its verdicts only when one of them is the gateway.
+    /// It overhears each delivery early, so its vote is always the first.
+    async fn meddle(&self) {
+        for request in self.0.overheard() {
+            if let Some(lie) = self.0.false_vote(&self.0.key, &request).await {
+                self.0.propose(Record::Vote(lie)).await;
+            }
+        }
+    }
+
     fn takes_proofs(&self) -> bool {
         false
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use coppice_market::{Hint, LeaseId};
 use coppice_proof::Depth;
-use coppice_protocol::log::{Record, Sealed};
+use coppice_protocol::log::Record;
 
 use super::trial::DEPTH;
 use super::{Rogue, Seat, trial};
@@ -23,12 +23,12 @@ impl Rogue for HintsAtEveryone {
     }
 
     async fn meddle(&self) {
-        let (seat, network) = (&self.0, self.0.network());
+        let seat = &self.0;
         let jobs = Depth::new(DEPTH).unwrap().positions().map(|it| first_batch().job(it));
         let leases = jobs.flat_map(|job| (0..32).map(move |attempt| LeaseId { job, attempt }));
         let leases = leases.collect();
         let hint = Hint { coordinator: seat.key.address(), leases };
-        seat.propose(Record::Hint(Sealed::new(&seat.key, network, hint))).await;
+        seat.propose(Record::Hint(hint)).await;
     }
 }
 

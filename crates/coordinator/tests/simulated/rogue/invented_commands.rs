@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use coppice_market::{Amount, BootId, Delivery, Instruction, Order, ProofFinding};
-use coppice_proof::{Address, Digest, ProofId};
-use coppice_protocol::log::{Attestation, Finding, Record};
+use coppice_market::{Amount, BootId, Instruction, Order};
+use coppice_proof::Address;
+use coppice_protocol::log::{Head, Record, Segment};
 use coppice_protocol::{Key, SignedRequest};
 
 use super::{Rogue, Seat, trial};
@@ -26,25 +26,23 @@ impl InventedCommands {
         self.0.propose(Record::Request(SignedRequest { signer: victim, ..theft })).await;
     }
 
-    /// Makes up the numbers with its own verdict twice, others' names, and a stranger's key.
+    /// Makes up the numbers with its own vote twice, strangers' streams, and those under others' names.
     async fn rule_alone(&self, request: SignedRequest) -> Option<()> {
-        let (seat, delivery) = (&self.0, request.open::<Delivery>(self.0.network()).ok()?);
-        let lease = seat.node.reads.prover(delivery.account).await.ok()?.assignments.pop()?;
-        let is_bad = delivery.request.proof.size < 100;
-        let valid = is_bad.then_some(ProofId(Digest::ZERO));
-        let finding = ProofFinding { task: lease.task.digest(), valid };
-        let own = seat.attestation(&[(request.clone(), finding)]);
-
-        let members = (0..).map(BootId).zip(&seat.node.genesis().coordinators);
-        let as_others = members.map(|(boot, member)| {
-            seat.seal(Attestation { coordinator: member.address, boot, ..own.clone() })
-        });
-        let stranger = Key::from_seed(b"stranger");
-        let unknown = Attestation { coordinator: stranger.address(), ..own.clone() };
-        let unknown = coppice_protocol::log::Sealed::new(&stranger, seat.network(), unknown);
-        let attestations = as_others.chain([seat.seal(own.clone()), unknown]).collect();
-        let findings = vec![(request.clone(), Finding::Proof(finding))];
-        seat.propose(Record::Vetted { findings, attestations }).await;
+        let seat = &self.0;
+        let own = Record::Vote(seat.false_vote(&seat.key, &request).await?);
+        seat.propose(own.clone()).await;
+        seat.propose(own).await;
+        for (boot, member) in (0..).map(BootId).zip(&seat.node.genesis().coordinators) {
+            let stranger = Key::from_seed(&[&request.payload[..], &member.address.0].concat());
+            let vote = Record::Vote(seat.false_vote(&stranger, &request).await?).encode();
+            let (segment, _) =
+                Segment::sign(&stranger, seat.network(), boot, Head::default(), &[vote]);
+            let mut renamed = segment.to_vec();
+            let name = renamed.windows(20).position(|it| it == stranger.address().0).unwrap();
+            renamed[name..][..20].copy_from_slice(&member.address.0);
+            seat.node.propose(segment).await.unwrap();
+            seat.node.propose(renamed.into()).await.unwrap();
+        }
         seat.propose(Record::Request(request)).await;
         Some(())
     }

@@ -3,6 +3,7 @@
 //! A rogue is a sound node in the hands of someone who holds its key, rewrites what it says to its
 //! peers, and proposes what they like. Each faces the same [`trial`], as leader and as follower.
 
+mod censorship;
 mod false_digests;
 mod false_rewinds;
 mod false_verdicts;
@@ -17,9 +18,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use coppice_coordinator::Node;
-use coppice_market::{BootId, LeaseTime, ProofFinding};
-use coppice_proof::Digest;
-use coppice_protocol::log::{Attestation, Finding, Record, Sealed};
+use coppice_market::{BootId, Delivery};
+use coppice_proof::{Digest, ProofId};
+use coppice_protocol::log::{Record, Subject};
 use coppice_protocol::{Key, NetworkId, SignedRequest};
 use parking_lot::Mutex;
 
@@ -58,23 +59,24 @@ impl Seat {
     }
 
     async fn propose(&self, record: Record) {
-        self.node.commit(&record).await.unwrap();
-    }
-
-    /// Its word, good for ever, that each request's proof has this finding and came far too late.
-    fn attestation(&self, findings: &[(SignedRequest, ProofFinding)]) -> Attestation {
-        let subject = |(request, finding): &(SignedRequest, ProofFinding)| {
-            (Finding::Proof(*finding).subject(Digest::of(&request.payload)), LeaseTime(u64::MAX))
-        };
-        Attestation {
-            coordinator: self.key.address(),
-            boot: self.boot,
-            expires_at: LeaseTime(u64::MAX),
-            subjects: findings.iter().map(subject).collect(),
+        // A record that is garbage has no outcome, but must have been logged.
+        if let Err(error) = self.node.commit(&record).await {
+            assert!(error.to_string().contains("damaged"), "{error}");
         }
     }
 
-    fn seal(&self, attestation: Attestation) -> Sealed<Attestation> {
-        Sealed::new(&self.key, self.network(), attestation)
+    /// The vote that the proof of an open lease is good if it is bad, and bad if it is good.
+    async fn false_vote(&self, key: &Key, request: &SignedRequest) -> Option<Subject> {
+        let delivery = request.open::<Delivery>(self.network()).ok()?;
+        let Delivery { lease, proof, .. } = delivery.request;
+        let open = self.node.reads.prover(delivery.account).await.ok()?.assignments;
+        let task = open.iter().find(|it| it.lease == lease)?.task.digest();
+        let is_bad = proof.size < 100;
+        Some(match is_bad {
+            true => {
+                Subject::Valid { lease, proof, task, id: ProofId(Digest::ZERO), seal: "".into() }
+            }
+            false => Subject::forged(key, self.network(), self.boot, request.clone(), task),
+        })
     }
 }

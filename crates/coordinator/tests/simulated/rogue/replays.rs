@@ -1,41 +1,39 @@
-//! Proposes again every request that it has seen, and every record that reached it in the log.
+//! Proposes again every request that it has seen, and segments that reached it in the log: whole,
+//! and record by record in its own stream.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_protocol::log::Record;
+use coppice_protocol::log::{Record, Segment};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
 use super::{Rogue, Seat, trial};
-use crate::network::Tamper;
+use crate::network::{Tamper, records_of, segments_in};
 
-/// How many different records it keeps, so that its own replays do not feed it.
+/// How many different segments it keeps, so that its own replays do not feed it.
 const HOARD: usize = 40;
 
 struct Replays {
     seat: Arc<Seat>,
-    hoard: Mutex<Vec<(Vec<u8>, Record)>>,
+    hoard: Mutex<Vec<Segment>>,
 }
 
 impl Tamper for Replays {
-    /// It picks out whatever reads as a vetted request, and a few of its peers' readings.
+    /// It picks out the segments that hold a vote, and a few with its peers' readings.
     fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
         let mut hoard = self.hoard.lock();
-        let starts = (1..message.len().min(256)).filter(|start| message[start - 1] == 1);
-        for record in starts.filter_map(|start| postcard::from_bytes(&message[start..]).ok()) {
-            let is_wanted = match &record {
-                Record::Vetted { findings, .. } => !findings.is_empty(),
-                Record::Reading(sealed) => {
-                    hoard.len() < HOARD / 8 && sealed.clone().open(self.seat.network()).is_some()
-                }
+        for segment in segments_in(&message, self.seat.network()) {
+            let is_wanted = records_of(&segment).any(|record| match record {
+                Record::Vote(_) => true,
+                Record::Reading(_) => hoard.len() < HOARD / 8,
                 _ => false,
-            };
-            let encoded = postcard::to_stdvec(&record).unwrap();
-            if is_wanted && hoard.len() < HOARD && hoard.iter().all(|(seen, _)| *seen != encoded) {
-                hoard.push((encoded, record));
+            });
+            let is_new = hoard.iter().all(|seen| seen.encoded != segment.encoded);
+            if is_wanted && is_new && hoard.len() < HOARD {
+                hoard.push(segment);
             }
         }
         drop(hoard);
@@ -50,14 +48,16 @@ impl Rogue for Replays {
     }
 
     async fn meddle(&self) {
-        let hoard: Vec<_> = self.hoard.lock().iter().map(|(_, record)| record.clone()).collect();
-        let requests = self.seat.overheard();
-        let records = hoard.into_iter().chain(requests.into_iter().map(Record::Request));
+        let hoard = self.hoard.lock().clone();
+        let replays = hoard.iter().map(|segment| self.seat.node.propose(segment.encoded.clone()));
+        join_all(replays).await.into_iter().for_each(Result::unwrap);
+        let requests = self.seat.overheard().into_iter().map(Record::Request);
+        let records = hoard.iter().flat_map(records_of).chain(requests);
         join_all(records.map(|record| self.seat.propose(record))).await;
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
 
-    /// So that vetted records pass through it, whether it leads or follows.
+    /// So that votes pass through it, whether it leads or follows.
     fn takes_proofs(&self) -> bool {
         false
     }

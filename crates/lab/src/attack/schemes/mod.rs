@@ -13,6 +13,7 @@ mod free_riding;
 mod hoarding;
 mod huge_leaves;
 mod idle_room;
+mod in_the_margin;
 mod last_instant;
 mod laundering;
 mod loafing;
@@ -71,6 +72,8 @@ pub enum Attack {
     FakeProgress,
     /// Valid proofs just before expiry.
     LastInstant,
+    /// Valid proofs just inside the margin after expiry.
+    InTheMargin,
     /// One owner withholding every copy of a race.
     EveryCopy,
     /// Stalling under one name to rescue under another.
@@ -154,6 +157,7 @@ impl Attack {
             Self::LateReports => &false_reports::NearRoot::LateReports,
             Self::HalfTheStake => &false_reports::HalfTheStake,
             Self::FakeProgress => &fake_progress::FakeProgress,
+            Self::InTheMargin => &in_the_margin::InTheMargin,
             Self::LastInstant => &last_instant::LastInstant,
             Self::EveryCopy => &every_copy::EveryCopy,
             Self::SelfRescue => &self_rescue::SelfRescue,

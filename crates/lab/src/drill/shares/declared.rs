@@ -36,11 +36,13 @@ pub(super) fn observations(faults: &[Fault], coordinators: usize) -> Vec<Observa
 
 fn fault(line: &str, Run { scenario, timeline, .. }: &Run) -> Result<Fault> {
     let (start, end, kind, nodes) = match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [start, end, kind @ "cut_provers"] => (start, end, kind, Vec::new()),
+        [start, end, kind @ "cut_provers"] | [start, end, kind, "worker"] => {
+            (start, end, kind, Vec::new())
+        }
         [start, end, kind, nodes] => {
             (start, end, kind, nodes.split(',').map(str::parse).collect::<Result<_, _>>()?)
         }
-        _ => bail!("write START END KIND NODES"),
+        _ => bail!("write START END KIND NODES, where NODES is a list of numbers or `worker`"),
     };
     ensure!(nodes.iter().all(|&node| node < scenario.coordinators), "there is no such node");
     let moment = |seconds: &str| {

@@ -45,7 +45,7 @@ impl Plan {
         let mut genesis = stage.genesis("drill", rules);
         genesis.balances.extend(Probe::funds(stage.cast.seed));
         genesis.balances.extend(Meetings::funds(stage.cast.seed, shares, genesis.rules.order_fee));
-        found_at(directory, genesis, sites).await?;
+        found_at(directory, genesis, sites, stage.scenario.workers).await?;
 
         let &Stage { pace, hashes_per_second, .. } = stage;
         let terms = Terms { shares, pace, hashes_per_second, scenario: stage.scenario.clone() };

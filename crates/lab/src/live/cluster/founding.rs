@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use anyhow::Result;
 use coppice_coordinator::Config;
+use coppice_protocol::tls::Certificate;
 use coppice_protocol::{GenesisFile, Key, Member, keystore};
 
 use super::{DEFAULT_PORT, GENESIS, Node, PASSWORD, home};
@@ -52,11 +53,13 @@ impl FromStr for Site {
     }
 }
 
-/// Fills `directory` with a founded node for each of `sites`, and their genesis file.
+/// Fills `directory` with a founded node for each of `sites`, and their genesis file. Each node
+/// gets credentials for so many `workers`.
 pub(crate) async fn found_at(
     directory: &Path,
     mut genesis: GenesisFile,
     sites: &[Site],
+    workers: usize,
 ) -> Result<()> {
     let nodes: Vec<_> = sites.iter().map(|site| (site, Key::random())).collect();
     genesis.coordinators = nodes.iter().map(|(site, key)| site.member(key)).collect();
@@ -67,6 +70,10 @@ pub(crate) async fn found_at(
     for (number, (site, key)) in nodes.iter().enumerate() {
         let (home, config) = (home(directory, number), site.config());
         keystore::save(&home.join(&config.key), key, PASSWORD)?;
+        for worker in 0..workers {
+            let certificate = Certificate::for_worker(key, format!("worker-{worker}").parse()?);
+            fs::write(Node::credential(&home, worker), certificate.to_secret_pem())?;
+        }
         Node::new(home.clone(), config).save_config()?;
         coppice_coordinator::found(&Config::load(&home.join(Node::CONFIG))?, key).await?;
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! genesis.toml
-//! node-0/   node.toml, key.json, node.log, data/
+//! node-0/   node.toml, key.json, node.log, data/, and for each worker worker-W.pem and worker-W/
 //! node-1/   ...
 //! ```
 
@@ -10,6 +10,7 @@ mod disk;
 mod founding;
 mod node;
 mod ports;
+mod server;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -27,10 +28,12 @@ pub use founding::Site;
 pub(crate) use founding::found_at;
 pub(crate) use node::Node;
 pub use ports::PortBlock;
+pub(crate) use server::Server;
 
 use crate::live::Backends;
 use crate::live::network::Mesh;
 use crate::live::process;
+use crate::scenario::cut::Party;
 
 /// Where a coordinator serves its clients, unless it is told otherwise.
 pub(crate) const DEFAULT_PORT: u16 = 7400;
@@ -62,6 +65,17 @@ impl Cluster {
         size: usize,
         first_port: Option<u16>,
     ) -> Result<Self> {
+        Self::found_with_workers(directory, genesis, size, 0, first_port).await
+    }
+
+    /// The same, with so many `workers` for each coordinator.
+    pub(crate) async fn found_with_workers(
+        directory: &Path,
+        genesis: GenesisFile,
+        size: usize,
+        workers: usize,
+        first_port: Option<u16>,
+    ) -> Result<Self> {
         let (first_port, block) = match first_port {
             Some(port) => (port, None),
             None => PortBlock::reserve(2 * size).map(|block| (block.first(), Some(block)))?,
@@ -74,8 +88,12 @@ impl Cluster {
             peer_port: port(size + number),
         };
         let directory = std::path::absolute(directory)?;
-        found_at(&directory, genesis, &(0..size).map(site).collect::<Vec<_>>()).await?;
-        Ok(Self { _ports: block, ..Self::open(&directory)? })
+        found_at(&directory, genesis, &(0..size).map(site).collect::<Vec<_>>(), workers).await?;
+        let mut cluster = Self { _ports: block, ..Self::open(&directory)? };
+        if workers > 0 {
+            cluster.nodes.iter_mut().try_for_each(|node| node.add_workers(workers))?;
+        }
+        Ok(cluster)
     }
 
     /// Opens the cluster that was founded in `directory`, with its data and its ports.
@@ -101,10 +119,13 @@ impl Cluster {
     /// Starts every node as a subcommand of `program`, and waits until all are ready.
     pub(crate) async fn start(&self, program: &Path) -> Result<()> {
         process::raise_open_file_limit()?;
-        try_join_all(self.nodes.iter().map(|node| node.start(program))).await?;
+        try_join_all(self.servers().map(|server| server.start(program))).await?;
         let deadline = Instant::now() + START_TIMEOUT;
-        while !self.statuses().await.iter().all(|status| status.as_ref().is_some_and(|it| it.ready))
-        {
+        // The built-in worker is listed too.
+        let is_ready = |(node, status): (&Node, Option<NodeStatus>)| {
+            status.is_some_and(|it| it.ready && it.workers.len() > node.workers.len())
+        };
+        while !self.nodes.iter().zip(self.statuses().await).all(is_ready) {
             self.check().await?;
             ensure!(Instant::now() < deadline, "the coordinators never became ready");
             sleep(STATUS_INTERVAL).await;
@@ -112,9 +133,9 @@ impl Cluster {
         Ok(())
     }
 
-    /// Fails if a coordinator has ended by itself.
+    /// Fails if a coordinator or a worker has ended by itself.
     pub(crate) async fn check(&self) -> Result<()> {
-        try_join_all(self.nodes.iter().map(Node::check)).await.map(drop)
+        try_join_all(self.servers().map(Server::check)).await.map(drop)
     }
 
     /// The network's founding document.
@@ -140,18 +161,31 @@ impl Cluster {
         &self.nodes
     }
 
+    pub(crate) fn servers(&self) -> impl Iterator<Item = &Server> {
+        self.nodes.iter().flat_map(Node::servers)
+    }
+
+    /// Where clients reach each worker, node by node.
+    pub(crate) fn worker_addresses(&self) -> Vec<String> {
+        self.nodes.iter().flat_map(|node| &node.workers).map(|(it, _)| it.to_string()).collect()
+    }
+
     /// Where each node listens for its peers.
     pub(crate) fn peer_addresses(&self) -> Vec<SocketAddr> {
         self.nodes.iter().map(|node| node.config.peer_listen).collect()
     }
 
-    /// Makes the nodes dial each other through `mesh` once they start.
+    /// Makes the nodes dial each other, and the workers their nodes, through `mesh` once they start.
     pub(crate) fn route_through(&mut self, mesh: &Mesh) -> Result<()> {
         for (from, node) in self.nodes.iter_mut().enumerate() {
             let others = self.genesis.coordinators.iter().enumerate().filter(|(to, _)| *to != from);
             node.config.peers = others
-                .map(|(to, peer)| (peer.address, mesh.address(from, to).to_string()))
+                .map(|(to, peer)| (peer.address, mesh.address(Party::Node(from), to).to_string()))
                 .collect();
+            for (number, (_, worker)) in node.workers.iter_mut().enumerate() {
+                let proxy = mesh.address(Party::Worker(from, number), from);
+                worker.arguments.push(format!("--coordinator={proxy}").into());
+            }
             node.save_config()?;
         }
         Ok(())
@@ -170,10 +204,15 @@ impl Cluster {
         self.genesis.coordinators.iter().position(|member| member.address == leader)
     }
 
+    /// The latest term that any running node knows of.
+    pub(crate) async fn term(&self) -> Option<u64> {
+        self.statuses().await.into_iter().flatten().map(|status| status.term).max()
+    }
+
     /// Each node's resident memory, in MiB.
     pub(crate) async fn memory_mb(&self) -> Result<Vec<u64>> {
         let system = System::new_all();
-        let ids = join_all(self.nodes.iter().map(Node::running)).await;
+        let ids = join_all(self.nodes.iter().map(|node| node.running())).await;
         let memory =
             ids.into_iter().map(|id| Some(system.process(Pid::from_u32(id?))?.memory() >> 20));
         memory.collect::<Option<_>>().context("a coordinator is not running")
@@ -189,9 +228,9 @@ impl Cluster {
 
     /// Kills the nodes and deletes their data, leaving their logs.
     pub(crate) async fn discard_data(&self) -> Result<()> {
-        for node in &self.nodes {
-            node.kill().await;
-            node.replace_disk(None).await.context("cannot delete a node's data")?;
+        for server in self.servers() {
+            server.kill().await;
+            server.replace_disk(None).await.context("cannot delete a node's data")?;
         }
         Ok(())
     }

@@ -1,47 +1,79 @@
-//! One coordinator's process, and all that can be done to it.
-//!
-//! Faults may overlap, so each is counted: a node killed twice starts again only after both faults
-//! have ended, and one that starts during a pause is frozen at once.
+//! One coordinator of a local cluster, with its workers.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::Result;
 use coppice_backend::Programs;
 use coppice_coordinator::Config;
-use nix::sys::signal::Signal;
-use tokio::sync::Mutex;
-use tokio::task::spawn_blocking;
+use parking_lot::Mutex;
 
-use super::{PASSWORD, disk};
-use crate::live::process::{self, Process};
+use super::{GENESIS, PortBlock, Server};
 
-/// Long enough for every thread to have seen a stop signal and finished its system call.
-const FREEZING_TIME: Duration = Duration::from_millis(5);
-
-/// A coordinator of a local cluster.
+/// A coordinator. It dereferences to its own process.
 #[derive(Debug)]
 pub(crate) struct Node {
-    directory: PathBuf,
+    server: Server,
     pub(super) config: Config,
-    state: Mutex<State>,
+    /// Each with the address at which it listens.
+    pub(super) workers: Vec<(SocketAddr, Server)>,
+    worker_ports: Option<PortBlock>,
+    clock_offset_ms: Mutex<i64>,
 }
 
-#[derive(Debug, Default)]
-struct State {
-    process: Option<Process>,
-    kills: u32,
-    pauses: u32,
-    clock_offset_ms: i64,
+impl Deref for Node {
+    type Target = Server;
+
+    fn deref(&self) -> &Server {
+        &self.server
+    }
 }
 
 impl Node {
     pub(super) const CONFIG: &str = "node.toml";
 
     pub(super) fn new(directory: PathBuf, config: Config) -> Self {
-        Self { directory, config, state: Mutex::default() }
+        let arguments = vec!["node".into(), "--config".into(), directory.join(Self::CONFIG).into()];
+        let server = Server::new(directory, config.data_dir.clone(), arguments);
+        Self { server, config, workers: Vec::new(), worker_ports: None, clock_offset_ms: 0.into() }
+    }
+
+    /// The credential of a worker of the node in `home`.
+    pub(super) fn credential(home: &Path, worker: usize) -> PathBuf {
+        home.join(format!("worker-{worker}.pem"))
+    }
+
+    /// Sets up the first `count` workers that founding has made credentials for.
+    pub(super) fn add_workers(&mut self, count: usize) -> Result<()> {
+        let first_port = self.worker_ports.insert(PortBlock::reserve(count)?).first();
+        for number in 0..count {
+            let directory = self.directory.join(format!("worker-{number}"));
+            fs::create_dir_all(&directory)?;
+            let listen = SocketAddr::from((Ipv4Addr::LOCALHOST, first_port + number as u16));
+            let data_dir = directory.join("data");
+            let mut arguments = vec!["worker".into(), format!("--listen={listen}").into()];
+            for (flag, path) in [
+                ("--genesis", self.directory.with_file_name(GENESIS)),
+                ("--credential", Self::credential(&self.directory, number)),
+                ("--data-dir", data_dir.clone()),
+            ] {
+                arguments.extend([flag.into(), path.into()]);
+            }
+            self.workers.push((listen, Server::new(directory, data_dir, arguments)));
+        }
+        Ok(())
+    }
+
+    /// Its workers' processes.
+    pub(crate) fn workers(&self) -> impl Iterator<Item = &Server> {
+        self.workers.iter().map(|(_, worker)| worker)
+    }
+
+    /// Its own process, and its workers'.
+    pub(crate) fn servers(&self) -> impl Iterator<Item = &Server> {
+        [&self.server].into_iter().chain(self.workers())
     }
 
     /// Paths are written as they were before loading, so that the directory can be moved.
@@ -59,6 +91,11 @@ impl Node {
         let path = self.directory.join(Self::CONFIG);
         let written: Config = toml::from_str(&fs::read_to_string(&path)?)?;
         self.config.backends = backends.clone();
+        for (_, worker) in &mut self.workers {
+            let flags =
+                backends.iter().map(|(name, program)| format!("--backend={name}={program}"));
+            worker.arguments.extend(flags.map(Into::into));
+        }
         Ok(fs::write(path, Config { backends, ..written }.to_toml())?)
     }
 
@@ -67,128 +104,14 @@ impl Node {
         self.config.listen
     }
 
-    pub(crate) fn data_dir(&self) -> &Path {
-        &self.config.data_dir
-    }
-
-    fn log(&self) -> PathBuf {
-        self.directory.join("node.log")
-    }
-
-    pub(super) async fn start(&self, program: &Path) -> Result<()> {
-        self.spawn(program, &mut *self.state.lock().await).await
-    }
-
-    async fn spawn(&self, program: &Path, state: &mut State) -> Result<()> {
-        let mut command = process::command(program, &self.log())?;
-        command.arg("node").arg("--config").arg(self.directory.join(Self::CONFIG));
-        command.env("COPPICE_PASSWORD", PASSWORD);
-        let process = Process::spawn(command).await.context("cannot start a coordinator")?;
-        let process = state.process.insert(process);
-        if state.pauses > 0 {
-            process.signal(Signal::SIGSTOP);
-        }
-        Ok(())
-    }
-
-    /// Fails if the process has ended by itself.
-    pub(crate) async fn check(&self) -> Result<()> {
-        match self.state.lock().await.process.as_mut().and_then(Process::exit_status) {
-            Some(status) => {
-                let log = std::fs::read_to_string(self.log()).unwrap_or_default();
-                let last_words = log.lines().last().unwrap_or_default();
-                bail!("a coordinator ended ({status}); {} ends: {last_words}", self.log().display())
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// The id of its process, unless that is dead or frozen.
-    pub(crate) async fn running(&self) -> Option<u32> {
-        let state = self.state.lock().await;
-        state.process.as_ref().filter(|_| state.pauses == 0).map(Process::id)
-    }
-
-    pub(crate) async fn kill(&self) {
-        let mut state = self.state.lock().await;
-        state.kills += 1;
-        state.process = None;
-    }
-
-    /// Undoes one [`Self::kill`].
-    pub(crate) async fn revive(&self, program: &Path) -> Result<()> {
-        let mut state = self.state.lock().await;
-        state.kills -= 1;
-        if state.kills == 0 { self.spawn(program, &mut state).await } else { Ok(()) }
-    }
-
-    pub(crate) async fn pause(&self) {
-        let mut state = self.state.lock().await;
-        state.pauses += 1;
-        state.signal(Signal::SIGSTOP);
-    }
-
-    /// Undoes one [`Self::pause`].
-    pub(crate) async fn resume(&self) {
-        let mut state = self.state.lock().await;
-        state.pauses -= 1;
-        if state.pauses == 0 {
-            state.signal(Signal::SIGCONT);
-        }
-    }
-
     /// Moves its wall clock, on top of any earlier move.
-    pub(crate) async fn skew(&self, milliseconds: i64) -> Result<()> {
-        let mut state = self.state.lock().await;
-        state.clock_offset_ms += milliseconds;
+    pub(crate) fn skew(&self, milliseconds: i64) -> Result<()> {
+        let mut offset = self.clock_offset_ms.lock();
+        *offset += milliseconds;
         let file = self.config.clock_offset_file.as_ref().expect("founding names the file");
         // The node may read at any moment, and must not find half a number.
         let draft = file.with_extension("draft");
-        fs::write(&draft, state.clock_offset_ms.to_string())?;
+        fs::write(&draft, offset.to_string())?;
         Ok(fs::rename(draft, file)?)
-    }
-
-    /// Copies its disk as it is now, under `name`.
-    pub(crate) async fn back_up(&self, name: &str) -> Result<()> {
-        let mirror = |since| {
-            let (disk, copy) = (self.config.data_dir.clone(), self.directory.join(name));
-            spawn_blocking(move || disk::mirror(&disk, &copy, since))
-        };
-        let first_pass = SystemTime::now();
-        mirror(SystemTime::UNIX_EPOCH).await??;
-
-        let frozen = Instant::now();
-        self.pause().await;
-        tokio::time::sleep(FREEZING_TIME).await;
-        let copied = mirror(first_pass).await;
-        self.resume().await;
-        tracing::debug!(frozen = ?frozen.elapsed(), in_all = ?first_pass.elapsed(), "copied a disk");
-        Ok(copied??)
-    }
-
-    /// Gives a killed node the disk that was copied under `name`, or else an empty one.
-    pub(crate) async fn replace_disk(&self, name: Option<&str>) -> Result<()> {
-        let _not_started_meanwhile = self.state.lock().await;
-        let disk = self.config.data_dir.clone();
-        let copy = name.map(|name| self.directory.join(name));
-        let replace = move || {
-            disk::remove(&disk)?;
-            copy.map_or_else(|| fs::create_dir(&disk), |copy| fs::rename(copy, &disk))
-        };
-        Ok(spawn_blocking(replace).await??)
-    }
-
-    /// Deletes the copy that was made under `name`, if it is still there.
-    pub(crate) async fn discard_backup(&self, name: &str) -> Result<()> {
-        let copy = self.directory.join(name);
-        Ok(spawn_blocking(move || disk::remove(&copy)).await??)
-    }
-}
-
-impl State {
-    fn signal(&mut self, signal: Signal) {
-        if let Some(process) = &mut self.process {
-            process.signal(signal);
-        }
     }
 }

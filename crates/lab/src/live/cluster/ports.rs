@@ -24,7 +24,7 @@ impl PortBlock {
     /// Reserves `count` consecutive ports.
     pub fn reserve(count: usize) -> io::Result<Self> {
         let count = u16::try_from(count).ok().filter(|count| *count < BLOCK);
-        let count = count.ok_or_else(|| io::Error::other("too many coordinators"))?;
+        let count = count.ok_or_else(|| io::Error::other("too many coordinators or workers"))?;
         PORTS
             .step_by(BLOCK.into())
             .find_map(|lock| {

@@ -27,6 +27,8 @@ pub(super) struct Actor {
     machine: u16,
     speed: f64,
     burn: bool,
+    /// What one check takes.
+    check: Duration,
     expects_poison: bool,
     character: Mutex<Character>,
     honest: HonestWorker,
@@ -46,6 +48,7 @@ impl Actor {
         recorder: Recorder,
     ) -> Self {
         let stand_in = StandIn::new(troupe.stand_in);
+        let stand_in = if troupe.burn { stand_in } else { stand_in.without_check_hashes() };
         let systems = match troupe.backends.start(prover.group.system, Purpose::Prove) {
             Some(backend) => Systems::default().with(backend),
             None => Systems::default().with(stand_in),
@@ -57,6 +60,7 @@ impl Actor {
             machine: prover.place(),
             speed: prover.speed,
             burn: troupe.burn,
+            check: troupe.costs.check,
             expects_poison: troupe.has_poison,
             character: Character::new(prover, &troupe.costs).into(),
             honest: if recorder.clock.is_simulated() { honest.inline() } else { honest },
@@ -83,7 +87,10 @@ impl Actor {
             Conduct::Forge(forgery) => self.forge(job, forgery).await?,
             _ => self.honest.prove(job).await?,
         };
-        self.keep_busy_until(start + plan.silent_after.unwrap_or(plan.proving)).await;
+        // It checks its own proof, and a merge's two children.
+        let checks = if job.assignment().lease.job.position.is_leaf() { 1 } else { 3 };
+        let proving = plan.proving.max(self.check * checks);
+        self.keep_busy_until(start + plan.silent_after.unwrap_or(proving)).await;
         Ok(proof)
     }
 
@@ -142,7 +149,7 @@ impl Worker for Actor {
             expires_in: expires.saturating_sub(start),
             due_in: times.map_or(Duration::ZERO, |it| clock.0.length(it.due_at - it.now)),
             is_poisoned: self.expects_poison
-                && matches!(&inputs, JobInputs::Leaf(it) if is_poisoned(it)),
+                && matches!(&inputs, JobInputs::Leaf { transactions, .. } if is_poisoned(transactions)),
         });
         if let Some(delay) = plan.gives_back_after {
             let _effort = Effort { actor: self, lease: assignment.lease, plan, start };

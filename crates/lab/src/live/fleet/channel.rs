@@ -29,7 +29,7 @@ pub(super) enum Cue {
     Enlist(Box<Troupe>),
     /// Comes second.
     Begin(Timeline),
-    /// For each of the host's provers, whether it reaches each coordinator.
+    /// For each of the host's provers, whether it reaches each endpoint.
     Reach(Vec<Vec<bool>>),
     /// Comes last.
     Stop,
@@ -47,6 +47,7 @@ pub(super) struct Troupe {
     pub(super) conditions: Option<Conditions>,
     pub(super) network: NetworkId,
     pub(super) urls: Vec<String>,
+    pub(super) endpoints: Vec<String>,
     pub(super) rules: Rules,
     pub(super) stand_in: StandInConfig,
     pub(super) backends: Backends,
@@ -63,6 +64,7 @@ impl Troupe {
             conditions: stage.network(),
             network: genesis.id(),
             urls: genesis.urls(),
+            endpoints: stage.endpoints(genesis),
             rules: genesis.rules.clone(),
             stand_in: genesis.stand_in,
             backends: stage.backends.clone(),

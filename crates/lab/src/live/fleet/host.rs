@@ -38,12 +38,13 @@ async fn serve() -> Result<()> {
     let (troupe, recorder) = (Arc::new(*troupe), Recorder::new(Clock::of(timeline)));
     let (mut lives, mut uplinks) = (JoinSet::new(), Vec::new());
     for prover in &troupe.provers {
-        let uplink = |conditions| Uplink::new(&troupe.urls, conditions, prover.draws("uplink"));
+        let uplink =
+            |conditions| Uplink::new(&troupe.endpoints, conditions, prover.draws("uplink"));
         let uplink = troupe.conditions.map(uplink);
         uplinks.extend(uplink.clone());
         let (prover, troupe, recorder) = (prover.clone(), Arc::clone(&troupe), recorder.clone());
         let dialer = uplink.clone().map_or(Arc::new(Tcp) as Arc<dyn Dial>, |it| Arc::new(it));
-        lives.spawn(Life { prover, troupe, dialer, uplink, recorder }.live());
+        lives.spawn(Life { prover, troupe, dialer, uplink, one_copy: false, recorder }.live());
     }
 
     let mut ticks = tokio::time::interval(REPORT_INTERVAL);

@@ -27,6 +27,8 @@ pub(super) struct Life {
     pub(super) dialer: Arc<dyn Dial>,
     /// What the dialer goes through, if that can fall silent.
     pub(super) uplink: Option<Uplink>,
+    /// See [`coppice_client::Builder::one_copy`].
+    pub(super) one_copy: bool,
     pub(super) recorder: Recorder,
 }
 
@@ -36,10 +38,11 @@ pub fn life_of(
     stage: &Stage,
     genesis: &GenesisFile,
     dialer: Arc<dyn Dial>,
+    one_copy: bool,
     recorder: Recorder,
 ) -> impl Future<Output = Result<()>> + use<> {
     let troupe = Arc::new(Troupe::empty(stage, genesis));
-    Life { prover: prover.clone(), troupe, dialer, uplink: None, recorder }.live()
+    Life { prover: prover.clone(), troupe, dialer, uplink: None, one_copy, recorder }.live()
 }
 
 impl Life {
@@ -117,7 +120,7 @@ impl Life {
     fn signer(&self) -> Result<Signer> {
         let client = Client::builder(&self.troupe.urls).network(self.troupe.network);
         let client = client.patience(Duration::MAX).seed(self.prover.number.into());
-        let client = client.dialer(self.dialer.clone()).build()?;
+        let client = client.one_copy(self.one_copy).dialer(self.dialer.clone()).build()?;
         let key = prover_key(self.troupe.seed, self.prover.owner);
         Ok(Signer::new(client, key).on_machine(self.prover.machine()))
     }

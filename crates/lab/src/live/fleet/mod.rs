@@ -38,7 +38,7 @@ const SPARE_FILES: u64 = 2_000;
 #[derive(Debug)]
 pub(crate) struct Fleet {
     hosts: Vec<Host>,
-    coordinators: usize,
+    endpoints: usize,
     log: PathBuf,
     unheard: Vec<Receiver<Vec<Observation>>>,
     listeners: Mutex<JoinSet<Result<()>>>,
@@ -103,8 +103,8 @@ impl Fleet {
         for observations in &mut unheard {
             observations.next().await?.ok_or_else(|| ended(&log))?;
         }
-        let coordinators = genesis.coordinators.len();
-        Ok(Self { hosts, coordinators, log, unheard, listeners: Mutex::default() })
+        let endpoints = template.endpoints.len();
+        Ok(Self { hosts, endpoints, log, unheard, listeners: Mutex::default() })
     }
 
     /// Sets the provers going on the recorder's clock. They run until they are stopped.
@@ -130,9 +130,9 @@ impl Fleet {
         self.hosts.iter().map(|host| host.process.id())
     }
 
-    /// Opens the link from a prover to a coordinator if it `reaches` it, and cuts it if not.
+    /// Opens the link from a prover to an endpoint if it `reaches` it, and cuts it if not.
     pub(crate) async fn reach(&self, reaches: impl Fn(usize, usize) -> bool) -> Result<()> {
-        let row = |prover| (0..self.coordinators).map(|node| reaches(prover, node)).collect();
+        let row = |prover| (0..self.endpoints).map(|to| reaches(prover, to)).collect();
         self.cue(|host| Cue::Reach(host.provers.iter().copied().map(row).collect())).await
     }
 

@@ -1,4 +1,4 @@
-//! One client's links to every coordinator.
+//! One client's links to every coordinator and worker.
 
 use std::io;
 use std::sync::Arc;
@@ -20,15 +20,17 @@ const LONGEST_SILENCE: Duration = Duration::from_mins(5);
 #[derive(Clone, Debug)]
 pub(crate) struct Uplink {
     links: Arc<[(String, Link)]>,
+    /// To the workers of a cluster that the drill does not run itself.
+    other: Link,
     silences: watch::Sender<()>,
 }
 
 impl Uplink {
-    /// Links to the coordinators at `urls`, which are in the order of their numbers.
+    /// Links to the servers at `urls`, which are in the order of [`crate::live::Stage::endpoints`].
     pub(crate) fn new(urls: &[String], conditions: Conditions, mut draws: Draws) -> Self {
         let mut link = || Link::new(conditions, Draws::from_rng(&mut draws));
         let links = urls.iter().map(|url| (url.clone(), link())).collect();
-        Self { links, silences: watch::Sender::new(()) }
+        Self { links, other: link(), silences: watch::Sender::new(()) }
     }
 
     /// Makes `client` dial through `uplink`, if there is one.
@@ -39,7 +41,7 @@ impl Uplink {
         }
     }
 
-    /// Opens the links to the coordinators that the client `reaches`, and cuts the others.
+    /// Opens the links to the servers that the client `reaches`, and cuts the others.
     pub(crate) fn reach(&self, reaches: impl Fn(usize) -> bool) {
         for (node, (_, link)) in self.links.iter().enumerate() {
             link.set_open(reaches(node));
@@ -56,7 +58,7 @@ impl Uplink {
 impl Dial for Uplink {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
         let known = self.links.iter().find(|(url, _)| url.ends_with(address));
-        let link = known.ok_or(io::ErrorKind::HostUnreachable)?.1.clone();
+        let link = known.map_or(&self.other, |(_, link)| link).clone();
         let silences = self.silences.clone();
         let mut silenced = silences.subscribe();
         link.handshake().await;

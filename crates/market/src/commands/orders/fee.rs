@@ -28,7 +28,7 @@ pub(super) fn cost(
         | Instruction::Authorize(_) => {
             // Provers need their free orders to finish the open batches, and no money buys more.
             let is_free = is_a_way_out(instruction, account) || has_a_free_order(account, tally);
-            if is_free { (Amount::ZERO, Space::Short) } else { (rules.order_fee, Space::Ample) }
+            if is_free { (Amount::ZERO, Space::Scarce) } else { (rules.order_fee, Space::Ample) }
         }
     }
 }

@@ -23,7 +23,7 @@ struct Movement {
 impl Market {
     /// What applying this order would do.
     pub fn preview_order(&self, signed: &Signed<Order>) -> Result<Preview<()>, Refusal> {
-        self.check_order(signed).map(|_| Preview::Vet(()))
+        self.check_order(signed).map(|_| Preview::Check(()))
     }
 
     /// The order's fee, and what else it moves.
@@ -81,6 +81,15 @@ impl Market {
 
     pub(crate) fn order(&mut self, signed: Signed<Order>) -> Result<Receipt, Refusal> {
         let (fee, movement) = self.check_order(&signed)?;
+        if matches!(signed.request.instruction, Instruction::Register(_)) {
+            self.check_voters(&[])?;
+        }
+        self.execute(signed, fee, movement);
+        Ok(Receipt::Applied)
+    }
+
+    /// Carries out an order that has passed its check.
+    fn execute(&mut self, signed: Signed<Order>, fee: Amount, movement: Option<Movement>) {
         if let Some(Movement { from, to, amount, reason }) = movement {
             self.pay(from, to, amount, reason);
         }
@@ -89,23 +98,21 @@ impl Market {
         self.accounts.use_nonce(account);
         self.follow_up(account, instruction);
         self.events.push(Event::Order(OrderRecord { account, nonce, digest }));
-        Ok(Receipt::Applied)
     }
 
     /// What an order does besides moving money.
     fn follow_up(&mut self, account: Address, instruction: Instruction) {
         match instruction {
-            Instruction::Faucet | Instruction::Transfer { .. } | Instruction::Withdraw(_) => {}
+            Instruction::Faucet
+            | Instruction::Transfer { .. }
+            | Instruction::Withdraw(_)
+            | Instruction::Register(_) => {}
             Instruction::Stake(_) => self.stake_changed(account),
             Instruction::Unbond(_) => {
                 self.accounts.start_unbonding(account, self.rules.unbonding_delay, &self.clock);
                 self.stake_changed(account);
             }
             Instruction::Authorize(hot_key) => self.accounts.authorize(account, hot_key),
-            Instruction::Register(registration) => {
-                self.scheduler.add_rollup(registration.name, register::terms(&registration));
-                self.rollups.register(registration, account);
-            }
         }
     }
 }

@@ -33,6 +33,7 @@ const READS: &[(&str, &str, Form)] = &[
     ("/v1/cluster", "GetCluster", Object),
     ("/v1/market", "GetMarket", Object),
     ("/v1/membership", "GetMembership", Object),
+    ("/v1/directory", "GetDirectory", Object),
     ("/v1/accounts/{address}", "GetAccount", Object),
     ("/v1/provers", "ListProvers", Object),
     ("/v1/provers/{address}", "GetProver", Object),
@@ -46,6 +47,7 @@ const READS: &[(&str, &str, Form)] = &[
     ("/v1/rollups/{name}", "GetRollup", Object),
     ("/v1/rollups/{rollup}/events", "WatchRollup", Events(Cursor { items: "events", id: "cursor", from: "cursor" })),
     ("/v1/rollups/{rollup}/quote", "GetQuote", Object),
+    ("/v1/rollups/{name}/program", "GetProgram", Object),
     ("/v1/at-risk", "ListBatchesAtRisk", Object),
     ("/v1/batches/{rollup}", "ListBatches", Object),
     ("/v1/batches/{rollup}/{sequence}", "GetBatch", Object),
@@ -107,7 +109,7 @@ mod tests {
 
     #[test]
     fn every_method_that_only_reads_has_a_path_and_the_documents_give_it() {
-        let writes = ["Send", "SubmitBatch", "Work", "Deliver"];
+        let writes = ["Send", "SubmitBatch", "UploadProgram", "Work", "Deliver"];
         for method in json::service().methods() {
             let has_path = READS.iter().any(|(_, name, _)| *name == method.name());
             assert_ne!(has_path, writes.contains(&method.name()), "{}", method.name());

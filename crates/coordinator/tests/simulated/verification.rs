@@ -1,0 +1,260 @@
+//! A majority checks and stores every batch and proof, and nothing else gets near a disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_coordinator::machine::Lane;
+use coppice_market::{Blob, Claim, LeaseOutcome, Receipt, RefusalCode, Rules, Span};
+use coppice_proof::{Address, BatchId, Sequence};
+use coppice_protocol::{ApiError, ErrorCode, Key, ProofUpload};
+use coppice_testbed::eventually;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::network::{Manner, Tamper};
+use crate::stage::{PROOF_BYTES, Stage, batch_of, first_batch, proof_for};
+
+pub(crate) fn has_won(answer: &Result<Receipt, ApiError>) -> bool {
+    matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. })))
+}
+
+#[tokio::test(start_paused = true)]
+async fn proofs_travel_to_a_bare_majority_and_never_through_the_log() {
+    let stage = Stage::new(5, 5, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    stage.network.traffic();
+
+    let deliveries =
+        leases.iter().map(|held| stage.deliver(1, &prover, held.lease, proof_for(held)));
+    assert!(join_all(deliveries).await.iter().all(has_won));
+
+    let traffic = stage.network.traffic();
+    let ((calls, copied), (_, logged)) = (traffic[&Lane::Proofs], traffic[&Lane::Log]);
+    let stored = stage.stored().iter().sum::<usize>() / PROOF_BYTES as usize;
+    assert!(stored == 3 * 32 && calls < stored, "{stored} stored, {traffic:?}");
+    assert!(copied > 2 * 32 * PROOF_BYTES as usize && logged < copied / 10, "{traffic:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_minority_delays_proofs_until_it_is_noticed_and_then_not_at_all() {
+    let stage = Stage::new(5, 3, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    [1, 2].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
+
+    for (leases, limit_ms) in [(&leases[..4], 700), (&leases[4..], 50)] {
+        let sent = Instant::now();
+        let deliveries =
+            leases.iter().map(|held| stage.deliver(0, &prover, held.lease, proof_for(held)));
+        assert!(join_all(deliveries).await.iter().all(has_won));
+        assert!(sent.elapsed() < Duration::from_millis(limit_ms), "it took {:?}", sent.elapsed());
+    }
+    let stored = stage.stored();
+    assert!([0, 3, 4].iter().all(|node| stored[*node] > 8 * PROOF_BYTES as usize));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minority_cannot_have_a_proof_acknowledged() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let deliver = || stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0]));
+
+    [1, 2, 3].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
+    assert!(deliver().await.unwrap_err().retryable);
+    stage.behave(3, Manner::Sound);
+    assert!(has_won(&deliver().await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_that_is_quick_with_worthless_verdicts_is_outvoted() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    stage.behave(1, Manner::QuickAndFalse);
+    assert!(has_won(&stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_coordinator_is_waited_for_when_there_is_no_majority_without_it() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    stage.behave(1, Manner::QuickAndFalse);
+    stage.behave(2, Manner::Slow);
+    assert!(has_won(&stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_came_in_time_costs_no_bond_though_its_gateway_failed() {
+    let stage = Stage::new(5, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let deliver = |node| stage.deliver(node, &prover, leases[0].lease, proof_for(&leases[0]));
+    sleep(Duration::from(leases[0].time_allowed) - Duration::from_secs(1)).await;
+
+    // Two nodes get the bytes before expiry, and a third only says so.
+    [3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
+    stage.behave(2, Manner::QuickAndFalse);
+    assert!(timeout(Duration::from_secs(5), deliver(0)).await.is_err());
+
+    [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
+    sleep(Duration::from_secs(3)).await;
+    assert!(has_won(&deliver(1).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_was_only_named_before_expiry_is_late() {
+    let stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("withholder").await;
+    let proof = proof_for(&leases[0]);
+    let request = stage.sign(&prover, Claim::from(&leases[0]).deliver(Blob::of(&proof)));
+    for node in &stage.nodes {
+        let promise = ProofUpload { request: request.clone(), proof: Bytes::new() };
+        assert!(node.writes.deliver(promise).await.unwrap_err().is(ErrorCode::DigestMismatch));
+    }
+
+    let margin = stage.nodes[0].genesis().rules.slash_delay;
+    sleep((leases[0].time_allowed + margin + Span::seconds(2)).into()).await;
+    assert!(stage.nodes[0].reads.slash(leases[0].lease).await.is_ok());
+    assert!(!has_won(&stage.nodes[0].writes.deliver(ProofUpload { request, proof }).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgery_is_slashed_once_and_every_node_has_the_evidence() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("forger").await;
+    let (lease, forgery) = (leases[0].lease, Bytes::from("trust me"));
+
+    let first = stage.deliver(0, &prover, lease, forgery.clone()).await;
+    assert!(matches!(first, Ok(Receipt::Delivered(LeaseOutcome::Forged { .. }))));
+    assert_eq!(stage.deliver(2, &prover, lease, forgery.clone()).await, first);
+    for node in &stage.nodes {
+        assert_eq!(node.reads.slash(lease).await.unwrap().proof, Some(forgery.clone()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_strangers_bytes_reach_no_peer_and_no_disk() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (_, leases) = stage.lease_leaves("prover").await;
+    sleep(Duration::from_secs(1)).await;
+    let (stranger, before) = (Key::from_seed(b"stranger"), stage.stored());
+    stage.network.traffic();
+
+    let theft = stage.deliver(0, &stranger, leases[0].lease, proof_for(&leases[0])).await;
+    assert!(theft.unwrap_err().is(RefusalCode::NotYourLease));
+    let intrusion = stage.submit(&stranger, "junk".into()).await;
+    assert!(intrusion.unwrap_err().is(RefusalCode::NotYourRollup));
+    assert_eq!(stage.stored(), before);
+    assert!(!stage.network.traffic().contains_key(&Lane::Proofs));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_account_cannot_pile_up_bytes_that_never_commit() {
+    const MEBIBYTE: u64 = 1 << 20;
+    let stage = Stage::new(3, 0, |rules| {
+        (rules.max_batch_bytes, rules.max_proof_bytes, rules.max_slots) = (MEBIBYTE, MEBIBYTE, 1);
+        rules.reading_interval = Span::seconds(1);
+    })
+    .await;
+    let junk = async |fill: u8| {
+        let data = batch_of(MEBIBYTE, fill);
+        stage.strand(&[0], first_batch(), &stage.operator, &data).await.code
+    };
+    for fill in 1..=4 {
+        assert_eq!(junk(fill).await, ErrorCode::Unavailable);
+    }
+    assert_eq!(junk(5).await, ErrorCode::Busy);
+
+    let lifetime = stage.nodes[0].genesis().rules.verdict_lifetime;
+    sleep((lifetime - Span::seconds(1)).into()).await;
+    assert!(stage.stored()[0] as u64 > 4 * MEBIBYTE);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(stage.stored(), [0; 3]);
+    assert_eq!(junk(5).await, ErrorCode::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bytes_outlive_their_batch_only_for_a_verdict_that_could_still_count() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    // Long enough that each node knows why it holds what it does.
+    sleep(Duration::from_secs(5)).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let junk = batch_of(4 * u64::from(PROOF_BYTES), 7);
+    assert!(has_won(&stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await));
+    let next = BatchId { sequence: Sequence(1), ..first_batch() };
+    let refusal = stage.strand(&[0], next, &stage.operator, &junk).await;
+    assert_eq!(refusal.code, ErrorCode::Unavailable);
+
+    sleep(Duration::from_secs(20)).await;
+    let only_the_junk = junk.len()..junk.len() + PROOF_BYTES as usize / 4;
+    let stored = stage.stored();
+    assert!(only_the_junk.contains(&stored[0]), "{stored:?}");
+    assert!(stored[1..].iter().all(|bytes| *bytes < only_the_junk.len()), "{stored:?}");
+}
+
+/// Loses every record that names this coordinator, if it names one.
+struct Censor(Mutex<Option<Address>>);
+
+impl Tamper for Censor {
+    fn message(&self, lane: Lane, message: Bytes) -> Option<Bytes> {
+        let is_named =
+            |it: Address| message.windows(it.as_bytes().len()).any(|w| w == it.as_bytes());
+        (lane != Lane::Log || !self.0.lock().is_some_and(is_named)).then_some(message)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_node_keeps_what_it_vouched_for_until_the_log_has_voided_its_verdicts() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let junk = batch_of(4 * u64::from(PROOF_BYTES), 7);
+    let victim = stage.follower();
+    stage.strand(&[victim], first_batch(), &stage.operator, &junk).await;
+    sleep(Duration::from_secs(1)).await;
+
+    // It catches up with the log, but the log hears nothing of its new boot.
+    let censor = Arc::new(Censor(Mutex::new(Some(stage.nodes[victim].address()))));
+    // Both others lose its segments, or one would relay them and depose the leader.
+    (0..3).filter(|node| *node != victim).for_each(|node| stage.tamper(node, censor.clone()));
+    stage.cut_power(&[victim]).await;
+    sleep(Duration::from(Rules::default().verdict_lifetime) / 2).await;
+    assert!(stage.stored()[victim] >= junk.len());
+
+    *censor.0.lock() = None;
+    eventually("the bytes to go", async || (stage.stored()[victim] < junk.len()).then_some(()))
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slash_waits_for_a_proof_that_a_minority_received_and_its_holders_see_it_through() {
+    let stage = Stage::new(5, 1, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let rules = &stage.nodes[0].genesis().rules;
+    let deliver =
+        |leaf: usize| stage.deliver(0, &prover, leases[leaf].lease, proof_for(&leases[leaf]));
+
+    // Two nodes have both proofs in time, but can pass them to nobody. The prover then vanishes.
+    [3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Frozen));
+    stage.behave(2, Manner::QuickAndFalse);
+    assert!(timeout(Duration::from_secs(5), join_all([0, 1].map(deliver))).await.is_err());
+    sleep((leases[0].time_allowed + rules.slash_delay - Span::seconds(2)).into()).await;
+
+    [3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
+    sleep(Duration::from_secs(5)).await;
+    let tally = stage.nodes[0].reads.prover(prover.address()).await.unwrap().tally;
+    assert_eq!((tally.won, tally.expired), (2, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resent_proof_travels_again_only_to_those_who_lack_it() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let deliver = |node| stage.deliver(node, &prover, leases[0].lease, proof_for(&leases[0]));
+    [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::MissesProofs));
+    assert!(deliver(0).await.is_err());
+    [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
+    stage.network.traffic();
+
+    assert!(has_won(&deliver(1).await));
+
+    let (_, sent) = stage.network.traffic()[&Lane::Proofs];
+    assert!(sent < PROOF_BYTES as usize, "nodes 0 and 1 have it already, and the rest fetch it");
+}

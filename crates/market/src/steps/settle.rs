@@ -1,0 +1,122 @@
+//! The ways in which a lease ends. Each removes it, which is why it is paid or slashed only once.
+
+use coppice_proof::{Address, JobId, ProofId, Task};
+use coppice_scheduler::LeaseEvent;
+
+use crate::batch::Kept;
+use crate::lease::{Lease, Phase};
+use crate::{
+    AcceptedProof, Amount, Attested, Blob, Event, Evidence, LeaseId, LeaseOutcome, LeaseRecord,
+    Market, Pot, Reason, Slash, Term,
+};
+
+impl Market {
+    /// Pays the job's one reward, pins its proof, and lets the other provers go.
+    pub(crate) fn win(
+        &mut self,
+        id: LeaseId,
+        proof_id: ProofId,
+        blob: Blob,
+        kept: Kept,
+    ) -> LeaseOutcome {
+        let JobId { batch: batch_id, position } = id.job;
+        let &mut Lease { prover, reward, .. } = self.rollups.lease_mut(id);
+        let batch = self.rollups.batch_mut(batch_id);
+        let entropy = proof_id.0.as_bytes().first_chunk().expect("a digest has eight bytes");
+        self.scheduler.add_entropy(batch.profile.system, u64::from_le_bytes(*entropy));
+        batch.accept(position, AcceptedProof { prover, id: proof_id, blob }, kept);
+
+        self.pay(Pot::Escrow(batch_id), Pot::Balance(prover), reward, Reason::Reward(id));
+        self.end_lease(id, LeaseOutcome::Won { reward }, Some(blob));
+        let now = self.clock.lease_time();
+        self.release(id.job, |loser| !loser.is_overdue(now));
+        self.confirm_waiting_slashes(id.job);
+        self.panels.job_proved(id.job);
+        self.rollups.batch_mut(batch_id).record.failing.take_if(|it| it.position == position);
+        LeaseOutcome::Won { reward }
+    }
+
+    /// Ends the job's unclaimed offers, and those of its held leases that `may_go`.
+    pub(crate) fn release(&mut self, job: JobId, may_go: impl Fn(&Lease) -> bool) {
+        let leases = self.rollups.contest_mut(job).leases.iter();
+        let released = leases.filter_map(|lease| Some((lease.attempt, lease.release(&may_go)?)));
+        for (attempt, outcome) in released.collect::<Vec<_>>() {
+            self.end_lease(LeaseId { job, attempt }, outcome, None);
+        }
+    }
+
+    pub(crate) fn settle_expiry(&mut self, id: LeaseId, term: Term) {
+        // A lease that expires after its batch was abandoned has held nothing up.
+        let abandoned_at = self.rollups.batch(id.job.batch).abandoned_at;
+        let was_abandoned = abandoned_at.is_some_and(|at| at < term.expires_at);
+        if was_abandoned || self.has_missed_inputs(id.job) {
+            let outcome = match self.rollups.lease_mut(id).phase {
+                Phase::GivenBack { .. } => LeaseOutcome::GivenBack,
+                _ if was_abandoned => LeaseOutcome::Cancelled,
+                _ => LeaseOutcome::Excused,
+            };
+            return self.end_lease(id, outcome, None);
+        }
+        let settled_at = self.clock.lease_time();
+        let lease = self.rollups.lease_mut(id);
+        let (prover, bond) = (lease.prover, lease.bond);
+        let evidence = Evidence::Expiry { claim: lease.claim.clone(), term, settled_at };
+        self.slash(id, prover, bond, evidence);
+        self.end_lease(id, LeaseOutcome::Expired { slashed: bond }, None);
+    }
+
+    pub(crate) fn punish_forgery(
+        &mut self,
+        id: LeaseId,
+        task: Task,
+        proof: Blob,
+        attested: Attested,
+    ) -> LeaseOutcome {
+        let lease = self.rollups.lease_mut(id);
+        let (prover, bond) = (lease.prover, lease.bond);
+        // The bonds of its other leases are spoken for.
+        let within_reach =
+            bond + self.free_stake(prover) + self.ledger.amount(Pot::Unbonding(prover));
+        let slashed = self.rules.forgery_slash(bond).min(within_reach);
+        self.slash(
+            id,
+            prover,
+            slashed,
+            Evidence::Forgery { delivery: attested.delivery.clone(), task: Box::new(task), proof },
+        );
+        self.events.push(Event::Attested(Box::new(attested)));
+        self.end_lease(id, LeaseOutcome::Forged { slashed }, Some(proof));
+        LeaseOutcome::Forged { slashed }
+    }
+
+    /// Burns stake, so that nobody gains by causing a slash.
+    fn slash(&mut self, lease: LeaseId, prover: Address, amount: Amount, evidence: Evidence) {
+        let from_stake = amount.min(self.rollups.lease_mut(lease).bond + self.free_stake(prover));
+        self.pay(Pot::Stake(prover), Pot::Burnt, from_stake, Reason::Slash(lease));
+        self.pay(Pot::Unbonding(prover), Pot::Burnt, amount - from_stake, Reason::Slash(lease));
+        let time = self.clock.high_water();
+        self.events.push(Event::Slashed(Box::new(Slash { lease, prover, amount, time, evidence })));
+    }
+
+    /// Frees what the lease held and forgets it. The caller calls `job_changed` afterwards.
+    pub(crate) fn end_lease(&mut self, id: LeaseId, outcome: LeaseOutcome, proof: Option<Blob>) {
+        let ended_at = self.clock.lease_time();
+        let lease = self.rollups.remove_lease(id);
+        let record = LeaseRecord {
+            lease: id,
+            prover: lease.prover,
+            machine: lease.machine_name,
+            offered_at: lease.offered_at,
+            term: lease.phase.term(),
+            ended_at,
+            outcome,
+            proof,
+        };
+        let batch = self.rollups.batch(id.job.batch);
+        let (system, ending) = (batch.profile.system, lease.ending(outcome, batch, ended_at));
+        self.scheduler.lease_changed(id, LeaseEvent::Ended(ending));
+        self.backpressure.note_end(batch, id.job.position, &lease, proof.is_some(), ended_at);
+        self.update_prover(lease.prover, |it, _| it.end_lease(id, &lease, system, outcome));
+        self.events.push(Event::Ended(Box::new(record)));
+    }
+}
