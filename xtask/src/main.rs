@@ -4,6 +4,7 @@ mod check;
 mod fuzz;
 mod layout;
 mod mutants;
+mod outside;
 mod plonky2;
 mod tidy;
 
@@ -25,7 +26,11 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test, some simula
        cargo xtask fuzz --seconds N [TARGET...]
                            coverage-guided fuzzing, of each target in turn (needs g++)
        cargo xtask mutants [NAME...]
-                           plants each bug in mutants/, and shows what catches it";
+                           plants each bug in mutants/, and shows what catches it
+       cargo xtask outside [--seeds 1,2] [--seconds N]
+                           real nodes under faults, judged by what clients see (needs root)
+       cargo xtask outside cases [WORD...]
+                           the scripts in testing/outside/cases, which each stage one bug";
 
 fn main() -> Result<()> {
     let root = root();
@@ -39,6 +44,8 @@ fn main() -> Result<()> {
         ["simulate", ref options @ ..] => simulate(root, &options.join(" ")),
         ["fuzz", "--seconds", seconds, ref targets @ ..] => fuzz::fuzz(root, seconds, targets),
         ["mutants", ref names @ ..] => mutants::hunt(root, names),
+        ["outside", "cases", ref arguments @ ..] => outside::cases(root, arguments),
+        ["outside", ref arguments @ ..] => outside::check(root, arguments),
         _ => bail!("{USAGE}"),
     }
 }
