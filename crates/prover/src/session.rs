@@ -38,8 +38,6 @@ pub(crate) struct Session<'a> {
     prudence: Option<Prudence>,
     upkeep: &'a Upkeep,
     work: WorkStream,
-    /// Whether the work stream has been refused since the last welcome.
-    was_refused: bool,
     /// Offers that came while their backend was testing itself. It may pass before they lapse.
     postponed: Vec<Assignment>,
     book: Book,
@@ -69,7 +67,6 @@ impl<'a> Session<'a> {
             observer,
             prudence,
             upkeep,
-            was_refused: false,
             postponed: Vec::new(),
             book: Book::new(slots),
             promises: Promises::default(),
@@ -105,12 +102,7 @@ impl<'a> Session<'a> {
                 notice = self.work.next() => match notice {
                     Ok(notice) => self.hear(notice),
                     Err(error @ Error::Unreachable { .. }) => tracing::warn!(%error, "still trying"),
-                    // Stopping would forfeit every bond, so it takes two coordinators to say so.
-                    Err(refusal) if self.was_refused => return Err(refusal),
-                    Err(_) => {
-                        self.was_refused = true;
-                        self.change_gateway();
-                    }
+                    Err(refusal) => return Err(refusal),
                 },
             }
             self.act();
@@ -175,10 +167,11 @@ impl<'a> Session<'a> {
     fn welcome(&mut self, Welcome { now, prover, .. }: Welcome) {
         let tally = prover.as_ref().map(|prover| prover.tally);
         let slashed = |tally: Option<Tally>| tally.map(|tally| tally.slashed);
-        if !self.upkeep.is_announced(prover.as_ref()) || slashed(tally) != slashed(self.tally) {
+        let is_announced = self.upkeep.is_announced(prover.as_ref(), &self.worker.systems());
+        if !is_announced || slashed(tally) != slashed(self.tally) {
             self.upkeep.review();
         }
-        (self.tally, self.was_refused) = (tally, false);
+        self.tally = tally;
         if let Some(prudence) = &mut self.prudence {
             prudence.welcomed(slashed(tally).unwrap_or_default());
             prover.iter().for_each(|it| prudence.recount(&it.waiting_bonds, &it.assignments));

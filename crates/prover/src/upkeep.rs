@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use coppice_client::{Error, Signer};
 use coppice_market::{Amount, Instruction, ProverView, RefusalCode, Standing};
+use coppice_proof::SystemName;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -54,12 +55,12 @@ impl Upkeep {
         self.income.notify_one();
     }
 
-    /// Whether the market sees the prover as it should.
-    pub(crate) fn is_announced(&self, prover: Option<&ProverView>) -> bool {
+    /// Whether the market sees the prover as it should, with these `systems`.
+    pub(crate) fn is_announced(&self, prover: Option<&ProverView>, systems: &[SystemName]) -> bool {
         prover.is_some_and(|prover| {
             prover.instance == self.signer.instance()
                 && prover.slots == self.config.slots
-                && prover.systems == self.worker.systems()
+                && prover.systems == systems
                 && prover.standing != Standing::Paused
         })
     }
@@ -90,8 +91,9 @@ impl Upkeep {
                     continue;
                 }
             }
+            // One reading is both announced and watched, so no change can fall between the two.
             systems = self.worker.systems();
-            match until_answered(|| self.mend()).await {
+            match until_answered(|| self.mend(&systems)).await {
                 Ok(Some(shortfall)) => short = shortfall > Amount::ZERO,
                 // One coordinator's word must not stop a prover.
                 Ok(None) => {
@@ -129,7 +131,7 @@ impl Upkeep {
     }
 
     /// Returns how much stake is still missing, or nothing if the name is said to be taken.
-    async fn mend(&self) -> Result<Option<Amount>, Error> {
+    async fn mend(&self, systems: &[SystemName]) -> Result<Option<Amount>, Error> {
         let topped_up = self.top_up().await;
         let prover = self.view().await?;
         if prover.as_ref().is_some_and(|view| self.is_superseded(view)) {
@@ -145,9 +147,9 @@ impl Upkeep {
         if prover.as_ref().is_some_and(|prover| prover.standing == Standing::ShortOfStake) {
             tracing::info!("no offers will come until there is more free stake");
         }
-        if !self.is_announced(prover.as_ref()) {
-            let (slots, systems) = (self.config.slots, self.worker.systems());
-            self.signer.announce(slots, systems.clone()).await?;
+        if !self.is_announced(prover.as_ref(), systems) {
+            let slots = self.config.slots;
+            self.signer.announce(slots, systems.to_vec()).await?;
             tracing::info!(slots, ?systems, "announced");
         }
         self.had_name.store(true, Relaxed);
