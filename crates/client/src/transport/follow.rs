@@ -1,9 +1,10 @@
 //! One stream, carried on across as many connections as it takes.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coppice_protocol::{ApiError, PULSE};
 use futures::{StreamExt, stream::BoxStream};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tonic::{Status, transport::Channel};
 
@@ -43,12 +44,13 @@ pub(crate) trait Feed: Send + Sync + 'static {
 }
 
 impl Transport {
-    /// The items of `feed`, until the network turns it down.
+    /// The items of `feed`, until a majority of the coordinators turns it down.
     pub(crate) fn follow<F: Feed>(
         self: &Arc<Self>,
         feed: F,
     ) -> BoxStream<'static, Result<F::Item, Error>> {
-        let mut follower = Follower { transport: Arc::clone(self), feed, open: None };
+        let (transport, refusals) = (Arc::clone(self), Refusals::default());
+        let mut follower = Follower { transport, feed, open: None, refusals };
         Box::pin(async_stream::stream! {
             loop {
                 match follower.next_items().await {
@@ -67,6 +69,24 @@ struct Follower<F: Feed> {
     transport: Arc<Transport>,
     feed: F,
     open: Option<(Anchor, Messages<F>)>,
+    refusals: Refusals,
+}
+
+/// The coordinators that have turned a stream down since it last spoke.
+#[derive(Default)]
+struct Refusals(Mutex<BTreeSet<Index>>);
+
+impl Refusals {
+    /// Any one coordinator may lie, so a refusal is no answer until a majority has given one.
+    fn weigh(&self, transport: &Transport, index: Index, error: ApiError) -> ApiError {
+        if error.retryable {
+            return error;
+        }
+        let (mut refusers, state) = (self.0.lock(), transport.state.lock());
+        refusers.insert(index);
+        let count = state.round.iter().filter(|index| refusers.contains(index)).count();
+        ApiError { retryable: count <= state.round.len() / 2, ..error }
+    }
 }
 
 /// An open stream, and what it said last.
@@ -75,17 +95,19 @@ type Heard<F> = (Anchor, Messages<F>, Result<<F as Feed>::Message, ApiError>);
 impl<F: Feed> Follower<F> {
     /// The items of the next message, or none if the stream had to be dropped.
     async fn next_items(&mut self) -> Result<Vec<F::Item>, Error> {
-        let (transport, feed) = (&self.transport, &self.feed);
+        let (transport, feed, refusals) = (&self.transport, &self.feed, &self.refusals);
         let home = transport.home();
         let back_home = transport.preferred() == home;
         let stays = |(anchor, _): &(Anchor, _)| anchor.index == home || !back_home;
         let (anchor, messages, message) = match self.open.take().filter(stays) {
-            Some((anchor, messages)) => transport.listen(feed, anchor, messages).await?,
-            None => transport.open(feed).await?,
+            Some((anchor, messages)) => transport.listen(feed, refusals, anchor, messages).await?,
+            None => transport.open(feed, refusals).await?,
         };
 
-        match message.and_then(|message| self.feed.read(message)) {
+        let items = message.and_then(|message| self.feed.read(message));
+        match items.map_err(|error| refusals.weigh(transport, anchor.index, error)) {
             Ok(items) => {
+                refusals.0.lock().clear();
                 self.open = Some((anchor, messages));
                 Ok(items)
             }
@@ -104,10 +126,15 @@ impl<F: Feed> Follower<F> {
 
 impl Transport {
     /// A stream counts as open once it has spoken, so a mute coordinator is passed over.
-    async fn open<F: Feed>(self: &Arc<Self>, feed: &F) -> Result<Heard<F>, Error> {
+    async fn open<F: Feed>(
+        self: &Arc<Self>,
+        feed: &F,
+        refusals: &Refusals,
+    ) -> Result<Heard<F>, Error> {
         let open = |index, stub, _| async move {
-            let mut messages = feed.open(index, stub).await?;
-            let first = receive(&mut messages).await?;
+            let weigh = |error| refusals.weigh(self, index, error);
+            let mut messages = feed.open(index, stub).await.map_err(|it| weigh(it.into()))?;
+            let first = receive(&mut messages).await.map_err(weigh)?;
             Ok((messages, first))
         };
         let (index, (messages, first)) = self.hedge_with(feed.haste(), 0, open).await?;
@@ -119,6 +146,7 @@ impl Transport {
     async fn listen<F: Feed>(
         self: &Arc<Self>,
         feed: &F,
+        refusals: &Refusals,
         anchor: Anchor,
         mut messages: Messages<F>,
     ) -> Result<Heard<F>, Error> {
@@ -137,7 +165,7 @@ impl Transport {
         self.leave(index);
         let elsewhere = async {
             sleep(self.jitter(RECONNECT_PAUSE)).await;
-            self.open(feed).await
+            self.open(feed, refusals).await
         };
         let message = tokio::select! {
             biased;

@@ -8,6 +8,7 @@ use tonic::Status;
 use super::*;
 
 /// Counts upwards. Each connection gives two numbers and then meets the next of its `endings`.
+/// When those run out, every coordinator refuses it.
 struct Counter {
     next: u64,
     endings: Mutex<VecDeque<Messages<Self>>>,
@@ -18,7 +19,7 @@ impl Feed for Counter {
     type Item = u64;
 
     async fn open(&self, _: Index, _: Stub) -> Result<Messages<Self>, Status> {
-        let ending = self.endings.lock().pop_front().unwrap();
+        let ending = self.endings.lock().pop_front().ok_or(ApiError::from(Refusal::OwnerOnly))?;
         Ok(stream::iter([Ok(self.next), Ok(self.next + 1)]).chain(ending).boxed())
     }
 
@@ -41,8 +42,36 @@ async fn a_stream_outlives_failure_silence_and_closing_but_not_a_refusal() {
 
     let seen: Vec<u64> = numbers.by_ref().take(8).try_collect().await.unwrap();
     assert_eq!(seen, [0, 1, 2, 3, 4, 5, 6, 7]);
-    assert!(numbers.next().await.unwrap().is_err());
+    assert!(numbers.next().await.unwrap().is_err_and(|it| it.is(Refusal::OwnerOnly.code())));
     assert!(numbers.next().await.is_none());
+}
+
+/// The first coordinator refuses it every time, and the others are away for a minute.
+struct Spurned(Instant);
+
+impl Feed for Spurned {
+    type Message = Index;
+    type Item = Index;
+
+    async fn open(&self, index: Index, _: Stub) -> Result<Messages<Self>, Status> {
+        match index {
+            0 => Err(ApiError::from(Refusal::OwnerOnly).into()),
+            _ if self.0.elapsed().as_secs() < 60 => Err(ApiError::unavailable("away").into()),
+            _ => Ok(stream::iter([Ok(index)]).boxed()),
+        }
+    }
+
+    fn read(&mut self, index: Index) -> Result<Vec<Index>, ApiError> {
+        Ok(vec![index])
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_coordinator_cannot_end_a_stream_however_often_it_refuses() {
+    let mut speakers = transport(0).follow(Spurned(Instant::now()));
+    while let Err(error) = speakers.next().await.unwrap() {
+        assert!(matches!(error, crate::Error::Unreachable { .. }), "{error}");
+    }
 }
 
 /// Every connection speaks at once, and then after each `gap`. It takes `opening` to make one.
