@@ -55,3 +55,12 @@ fn install_if_missing(subcommand: &str, component: &str) -> Result<()> {
     run(Command::new("rustup").args(["component", "add", component]))
         .with_context(|| format!("{component} is missing: install it, and run this again"))
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_toolchain_is_pinned_to_the_rust_that_the_workspace_names() {
+        let pin = std::fs::read_to_string(crate::root().join("rust-toolchain.toml")).unwrap();
+        assert!(pin.contains(concat!("channel = \"", env!("CARGO_PKG_RUST_VERSION"), ".")));
+    }
+}
