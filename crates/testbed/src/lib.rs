@@ -5,6 +5,7 @@ mod cluster;
 mod flood;
 mod links;
 mod memory_disk;
+mod process;
 mod python;
 mod thief;
 
@@ -16,6 +17,7 @@ pub use self::cluster::{Builder, Cluster, FUNDS};
 pub use self::flood::{Attack, Flood, JUNK};
 pub use self::links::{Links, Way};
 pub use self::memory_disk::{MemoryDisk, Platter};
+pub use self::process::{run_within, wait_within};
 pub use self::python::python;
 pub use self::thief::{THIEF_TERM, Thief};
 

@@ -3,8 +3,14 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use coppice_proof::Digest;
+
+use crate::run_within;
+
+/// Ample for a few packages on a slow line.
+const INSTALLING: Duration = Duration::from_mins(15);
 
 /// The interpreter of a virtual environment that holds `requirements`. The first test to ask makes
 /// it in Cargo's target directory, which needs the network.
@@ -36,7 +42,7 @@ pub fn python(requirements: &Path) -> Option<PathBuf> {
 }
 
 fn run(command: &mut Command) {
-    let output = command.output().expect("Python starts");
+    let output = run_within(INSTALLING, command);
     let complaint = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{command:?} failed:\n{complaint}");
 }

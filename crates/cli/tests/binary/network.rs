@@ -52,6 +52,7 @@ impl Network {
             network.founder.run(&format!("coppice genesis found {}", flags(number)));
             network.nodes.push(network.start_node(number));
         }
+        network.founder.run("coppice status --wait");
         network
     }
 

@@ -9,6 +9,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use coppice_testbed::run_within;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
@@ -16,6 +17,9 @@ use tempfile::{NamedTempFile, TempDir};
 
 /// Only a hang takes this long, however loaded the machine is.
 const PATIENCE: Duration = Duration::from_mins(3);
+
+/// Longer than a command's own `--timeout`, so that it can say why it gave up.
+const LONGEST_COMMAND: Duration = Duration::from_mins(10);
 
 pub(crate) const FAILED: i32 = 1;
 pub(crate) const BAD_INPUT: i32 = 2;
@@ -73,8 +77,9 @@ impl User {
         command
     }
 
+    #[track_caller]
     pub(crate) fn attempt(&self, line: &str) -> Output {
-        self.shell(line).output().unwrap()
+        run_within(LONGEST_COMMAND, &mut self.shell(line))
     }
 
     /// Runs a line that must succeed, and returns what it printed.
@@ -161,6 +166,9 @@ impl Terminal {
 
 impl Drop for Terminal {
     fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("--- the log of process {}:\n{}", self.id(), self.log());
+        }
         let _ = self.child.kill();
         let _ = self.child.wait();
     }

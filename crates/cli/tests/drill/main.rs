@@ -12,10 +12,14 @@ use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use coppice_testbed::{run_within, wait_within};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+
+/// Only a hang takes this long, however loaded the machine is.
+const LONGEST_DRILL: Duration = Duration::from_mins(20);
 
 /// A running `coppice drill`, with its run directory inside one that the test owns.
 struct Drill {
@@ -39,8 +43,8 @@ impl Drill {
     }
 
     /// The exit code, the report, and how many run directories were kept.
-    fn finish(self) -> (Option<i32>, Value, usize) {
-        let output = self.process.wait_with_output().expect("the drill ends");
+    fn finish(mut self) -> (Option<i32>, Value, usize) {
+        let output = wait_within(LONGEST_DRILL, "the drill", &mut self.process);
         eprintln!("{}", String::from_utf8_lossy(&output.stderr));
         let report = serde_json::from_slice(&output.stdout).unwrap_or_default();
         let kept = fs::read_dir(&self.directory).expect("the test's directory is there").count();
@@ -135,10 +139,10 @@ fn every_kind_of_fault_costs_time_but_no_right_answer() {
 fn provers_without_work_are_reported_as_the_simulator_reports_them() {
     let (code, drilled, _) = Drill::start("absent.toml", "").finish();
     assert_eq!(code, Some(0));
-    let simulated = Command::new(env!("CARGO_BIN_EXE_coppice"))
-        .args(["sim", "--json", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/drill/absent.toml")])
-        .output();
-    let simulated: Value = serde_json::from_slice(&simulated.unwrap().stdout).unwrap();
+    let mut sim = Command::new(env!("CARGO_BIN_EXE_coppice"));
+    sim.args(["sim", "--json", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/drill/absent.toml")]);
+    let simulated = run_within(LONGEST_DRILL, &mut sim);
+    let simulated: Value = serde_json::from_slice(&simulated.stdout).unwrap();
 
     for (group, never_paid) in [("poor", 2), ("penniless", 2), ("too late", 0)] {
         assert_eq!(drilled["provers"][group]["provers_never_paid"], never_paid, "{group}");

@@ -8,7 +8,10 @@ use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
 use coppice_lab::live::cluster::PortBlock;
+use coppice_testbed::{run_within, wait_within};
 use serde_json::{Value, json};
+
+use crate::LONGEST_DRILL;
 
 /// A running `coppice`, which is killed if it is dropped.
 struct Running(Child);
@@ -39,7 +42,7 @@ fn two_shares_outlast_a_blackout_and_are_judged_together() {
         Running(command(directory, &line).stdout(Stdio::null()).stderr(stderr).spawn().unwrap())
     };
     let run = |line: &str| {
-        let output = command(directory, line).output().unwrap();
+        let output = run_within(LONGEST_DRILL, &mut command(directory, line));
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         (output.status.code().unwrap(), text)
     };
@@ -69,7 +72,9 @@ fn two_shares_outlast_a_blackout_and_are_judged_together() {
     sleep(Duration::from_secs(1));
     fs::write(directory.join("faults"), format!("{killed} {} kill 0,1,2", unix_seconds())).unwrap();
     let _nodes = [0, 1, 2].map(node);
-    assert!(shares.iter_mut().all(|share| share.0.wait().unwrap().success()));
+    for share in &mut shares {
+        assert!(wait_within(LONGEST_DRILL, "a share", &mut share.0).status.success());
+    }
 
     let (code, report) = check("1.history 0.history --faults faults");
     assert_eq!((code, &report["violations"]), (0, &json!([])));

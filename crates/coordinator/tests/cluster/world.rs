@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use coppice_client::{Client, Operator, Signer};
 use coppice_market::{Amount, LeaseId, Pot, Reason, Registration, Span};
@@ -11,9 +12,13 @@ use coppice_protocol::LedgerQuery;
 use coppice_prover::{Config, Daemon, HonestWorker};
 use coppice_testbed::Cluster;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 const START: State = State(Digest::ZERO);
+
+/// A batch's whole window. Only a hang takes this long.
+const LONGEST_BATCH: Duration = Duration::from_mins(10);
 
 pub(crate) struct World {
     operator: Operator,
@@ -74,7 +79,7 @@ impl World {
     /// Submits a batch and waits until it is final.
     pub(crate) async fn prove(&mut self) -> BatchId {
         let batch = self.submit().await;
-        self.operator.wait_final(batch.sequence).await.unwrap();
+        timeout(LONGEST_BATCH, self.operator.wait_final(batch.sequence)).await.unwrap().unwrap();
         batch
     }
 
@@ -101,7 +106,7 @@ impl World {
         let mut state = START;
         for (sequence, transactions) in (0..).map(Sequence).zip(&self.batches) {
             let batch = BatchId::new(*rollup, sequence);
-            node.wait_final(batch).await.unwrap();
+            timeout(LONGEST_BATCH, node.wait_final(batch)).await.unwrap().unwrap();
             let proof = node.final_proof(batch).await.unwrap();
             state = system.check_final(profile, batch, state, transactions, &proof).unwrap();
         }
