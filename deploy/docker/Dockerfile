@@ -10,7 +10,7 @@ RUN apt-get update \
     && apt-get install --yes --no-install-recommends ca-certificates curl \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --create-home --home-dir /var/lib/coppice coppice \
-    && install --directory --owner coppice /cards
+    && install --directory --owner coppice /cards /var/lib/coppice/data
 COPY --from=build /source/target/release/coppice /usr/local/bin/
 USER coppice
 WORKDIR /var/lib/coppice

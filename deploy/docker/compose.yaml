@@ -4,6 +4,8 @@
 #
 # The explorer is at http://localhost:7400 and Prometheus at http://localhost:9090. For a shell in
 # which `coppice` reaches the network: docker compose exec prover sh /scripts/join sh
+#
+# `docker compose down` keeps the keys and the data. To start a new network, add `--volumes`.
 
 name: coppice
 
@@ -12,12 +14,6 @@ x-coppice: &coppice
   pull_policy: never
   environment:
     COPPICE_PASSWORD: play-money
-  volumes:
-    - /var/lib/coppice
-    - cards:/cards
-    # A container's own /dev/shm is emptied when it restarts, and the watermark must outlast that.
-    - /dev/shm:/dev/shm
-    - ./scripts:/scripts:ro
   restart: on-failure
 
 x-coordinator: &coordinator
@@ -35,12 +31,32 @@ services:
     pull_policy: build
     command: [north]
     ports: ["127.0.0.1:7400:7400"]
+    volumes:
+      # The key and the trust anchor must outlive the data, so each has a volume of its own.
+      - north-home:/var/lib/coppice
+      - north-data:/var/lib/coppice/data
+      - &cards cards:/cards
+      - &scripts ./scripts:/scripts:ro
+      # A container's own /dev/shm is emptied when it restarts, and the watermark must outlast that.
+      - &watermarks /dev/shm:/dev/shm
   east:
     <<: *coordinator
     command: [east]
+    volumes:
+      - east-home:/var/lib/coppice
+      - east-data:/var/lib/coppice/data
+      - *cards
+      - *scripts
+      - *watermarks
   south:
     <<: *coordinator
     command: [south]
+    volumes:
+      - south-home:/var/lib/coppice
+      - south-data:/var/lib/coppice/data
+      - *cards
+      - *scripts
+      - *watermarks
 
   prover:
     <<: *coppice
@@ -48,6 +64,10 @@ services:
     depends_on:
       north: { condition: service_healthy }
     stop_grace_period: 2m
+    volumes:
+      - prover-home:/var/lib/coppice
+      - *cards
+      - *scripts
 
   prometheus:
     image: prom/prometheus
@@ -56,3 +76,10 @@ services:
 
 volumes:
   cards:
+  north-home:
+  north-data:
+  east-home:
+  east-data:
+  south-home:
+  south-data:
+  prover-home:

@@ -6,6 +6,7 @@ mod ceremony;
 mod coordinator;
 #[cfg(target_os = "linux")]
 mod dev;
+mod docker;
 mod farm;
 mod guides;
 mod monitoring;
