@@ -51,7 +51,7 @@ async def main(name: str):
         if not lines:
             return await final.aclose()
         batch = BatchId(rollup=name, sequence=sequence)
-        transactions = [line.removesuffix(b"\n") for line in lines]
+        transactions = stand_in.sealed([line.removesuffix(b"\n") for line in lines])
         await submit(wallet, batch, encode_transactions(transactions))
         await anext(final)
         proof = (await wallet.network.call(lambda stub: stub.GetFinalProof(batch))).bytes

@@ -66,6 +66,12 @@ class Puzzle:
         return self.check_seal(proof[:SEAL_BYTES])
 
 
+def sealed(transactions: list[bytes]) -> list[bytes]:
+    """A user's transaction must not come first if it reads as a declaration, which sets the fee."""
+    is_stray = transactions and transactions[0].startswith(b"coppice stand-in leaf work\0")
+    return [b"", *transactions] if is_stray else transactions
+
+
 def check_final(genesis, profile, batch, start, transactions: list[bytes], proof: bytes) -> bytes:
     """Checks that `proof` covers `transactions` run from `start`, and gives the new state."""
     seals = io.BytesIO(proof)

@@ -28,6 +28,8 @@ pub enum InvalidTransactions {
 pub struct Transactions {
     encoded: Bytes,
     count: u32,
+    /// Whether the first is the operator's own, from [`Transactions::with_leaf_work`].
+    pub(crate) has_own_declaration: bool,
 }
 
 impl Transactions {
@@ -54,7 +56,7 @@ impl Transactions {
         if count == 0 {
             return Err(InvalidTransactions::Empty);
         }
-        Ok(Self { encoded, count })
+        Ok(Self { encoded, count, has_own_declaration: false })
     }
 
     /// The canonical encoding.

@@ -22,8 +22,9 @@ impl LeafWorkOptions {
         transactions: Transactions,
     ) -> Outcome<Transactions> {
         let (given, leaves) = (self.work_per_leaf.len(), usize::from(profile.depth.leaves()));
+        let too_large = |error| Failure::bad_input("too_large", error);
         let trouble = if given == 0 {
-            return Ok(transactions);
+            return transactions.sealed_for(profile.system).map_err(too_large);
         } else if profile.system.as_str() != StandIn::NAME {
             format!("{} finds each leaf's work itself; leave out --work-per-leaf", profile.system)
         } else if given != leaves {
@@ -32,9 +33,7 @@ impl LeafWorkOptions {
             )
         } else {
             let work: Vec<_> = self.work_per_leaf.iter().map(|time| Work(time.0)).collect();
-            return transactions
-                .with_leaf_work(&work)
-                .map_err(|it| Failure::bad_input("too_large", it));
+            return transactions.with_leaf_work(&work).map_err(too_large);
         };
         Err(Failure::bad_input("bad_leaf_work", trouble))
     }

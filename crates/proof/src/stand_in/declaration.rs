@@ -5,7 +5,7 @@
 //! Stack sequencer starts each block with one. The work is then a function of the batch's bytes:
 //! the operator's signature covers it, and whoever has the transactions can check the final proof.
 
-use crate::{CheckError, Depth, InvalidTransactions, Transactions, Work};
+use crate::{CheckError, Depth, InvalidTransactions, StandIn, SystemName, Transactions, Work};
 
 /// What a declaration starts with. A postcard list of each leaf's work in milliseconds follows.
 const PREFIX: &[u8] = b"coppice stand-in leaf work\0";
@@ -16,7 +16,27 @@ impl Transactions {
     pub fn with_leaf_work(&self, leaves: &[Work]) -> Result<Self, InvalidTransactions> {
         let declaration = postcard::to_extend(leaves, PREFIX.to_vec());
         let declaration = declaration.expect("a list of integers has an encoding");
-        Self::new([&declaration[..]].into_iter().chain(self.iter()))
+        let mut batch = self.after(&declaration)?;
+        batch.has_own_declaration = true;
+        Ok(batch)
+    }
+
+    /// Whether the first transaction reads as a declaration, though the operator made none.
+    pub fn has_stray_declaration(&self) -> bool {
+        !self.has_own_declaration && self.iter().next().is_some_and(|it| it.starts_with(PREFIX))
+    }
+
+    /// The batch that these transactions make for `system`, as it is submitted and checked.
+    ///
+    /// A declaration sets the fee, and a rollup's user can send any bytes. So a stray one is put
+    /// second, behind an empty transaction, where it declares nothing.
+    pub fn sealed_for(&self, system: SystemName) -> Result<Self, InvalidTransactions> {
+        let is_stray = system.as_str() == StandIn::NAME && self.has_stray_declaration();
+        if is_stray { self.after(&[]) } else { Ok(self.clone()) }
+    }
+
+    fn after(&self, first: &[u8]) -> Result<Self, InvalidTransactions> {
+        Self::new([first].into_iter().chain(self.iter()))
     }
 }
 
