@@ -1,8 +1,9 @@
 //! The user's files, with failures that name them.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::Path;
+use std::{fs, io};
+
+use coppice_protocol::durable::{self, Readers};
 
 use crate::failure::{Failure, Outcome};
 
@@ -15,17 +16,16 @@ pub(crate) fn read_text(path: &Path) -> Outcome<String> {
 }
 
 pub(crate) fn write(path: &Path, contents: impl AsRef<[u8]>) -> Outcome {
-    fs::write(path, contents).map_err(|error| unwritable(path, &error))
+    durable::replace(path, contents.as_ref()).map_err(|error| unwritable(path, &error))
 }
 
 /// Writes a file that must not be there yet.
 pub(crate) fn create(path: &Path, text: &str) -> Outcome {
-    let written = File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes()));
-    written.map_err(|error| unwritable(path, &error))
+    durable::create(path, text.as_bytes(), Readers::Usual).map_err(|error| unwritable(path, &error))
 }
 
 pub(crate) fn create_folder(path: &Path) -> Outcome {
-    fs::create_dir_all(path).map_err(|error| unwritable(path, &error))
+    durable::create_folder(path).map_err(|error| unwritable(path, &error))
 }
 
 pub(crate) fn unreadable(path: &Path, error: &io::Error) -> Failure {

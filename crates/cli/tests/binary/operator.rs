@@ -201,3 +201,31 @@ fn a_dry_run_quotes_a_batch_and_a_submission_warns_of_a_window_that_is_too_short
     eventually("an estimate", || operator.json(dry_run)["estimate"].is_u64());
     assert!(operator.run(&format!("{dry_run} 2>&1")).contains("expected to miss its window"));
 }
+
+#[test]
+fn a_user_s_transaction_that_looks_like_a_declaration_does_not_set_the_fee() {
+    let network = Network::start(1);
+    let (_prover, operator) = (network.prover(), network.newcomer());
+    operator.run("coppice rollup register demo --depth 0");
+    operator.write("usual.txt", "a payment\nanother\n");
+    // One leaf, of 16,383 ms.
+    operator.write("crafted.txt", b"coppice stand-in leaf work\0\x01\xff\x7f\nanother\n");
+
+    let usual = operator.json("coppice batch submit --wait usual.txt");
+    let crafted = operator.json("coppice batch submit --wait crafted.txt");
+    assert_eq!(crafted["admission"]["fee"], usual["admission"]["fee"]);
+    operator.run(crafted["verify"].as_str().unwrap());
+}
+
+#[test]
+fn a_proof_s_file_is_replaced_whole_or_not_at_all() {
+    let network = Network::start(1);
+    let (_prover, operator) = (network.prover(), network.newcomer());
+    operator.run("coppice rollup register demo --depth 0; seq 9 > batch.txt");
+    operator.run("coppice batch submit --wait batch.txt && cp demo-0.proof good.proof");
+
+    // As on a full disk, the file can be opened, but the write fails.
+    let cramped = "trap '' XFSZ; ulimit -f 0; coppice batch proof demo/0";
+    operator.fails(cramped, BAD_INPUT, "cannot_write");
+    operator.run("cmp demo-0.proof good.proof");
+}

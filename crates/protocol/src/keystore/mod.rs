@@ -3,18 +3,17 @@
 mod vault;
 
 use std::{
-    fs::{self, File},
-    io,
+    fs, io,
     path::{Path, PathBuf},
 };
 
 use coppice_proof::Address;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tempfile::NamedTempFile;
 
 use self::vault::{Unreasonable, Vault};
 use crate::Key;
+use crate::durable::{self, Readers};
 
 /// Why a keystore could not be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -41,12 +40,9 @@ pub fn save(path: &Path, key: &Key, password: &str) -> Result<(), KeystoreError>
     })
 }
 
-/// Writes beside `path` and renames, so that a crash never leaves half a key under its name.
 fn write_new(path: &Path, key: &Key, password: &str) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    fs::create_dir_all(directory)?;
-    let draft = NamedTempFile::new_in(directory)?;
+    durable::create_folder(path.parent().ok_or(io::ErrorKind::IsADirectory)?)?;
     // Geth's optional address field lets wallets be listed without their passwords.
     let document = json!({
         "version": 3,
@@ -54,11 +50,7 @@ fn write_new(path: &Path, key: &Key, password: &str) -> io::Result<()> {
         "address": hex::encode(key.address().as_bytes()),
         "crypto": Vault::lock(key.secret(), password),
     });
-    fs::write(&draft, document.to_string())?;
-
-    draft.as_file().sync_all()?;
-    draft.persist_noclobber(&path)?;
-    File::open(directory)?.sync_all()
+    durable::create(&path, document.to_string().as_bytes(), Readers::Owner)
 }
 
 /// Decrypts the key in a keystore, whether Coppice, geth, Foundry, ethers or eth-account wrote it.
