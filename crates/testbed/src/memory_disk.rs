@@ -37,6 +37,8 @@ pub struct Platter {
     pub segment_syncs: usize,
     /// How much has been read from segments.
     pub bytes_read: u64,
+    /// How often the table has been read.
+    pub table_reads: u64,
 }
 
 #[derive(Clone, Default)]
@@ -67,6 +69,7 @@ impl MemoryDisk {
 
     fn read_rows<T>(&self, read: impl FnOnce(&BTreeMap<Vec<u8>, Bytes>) -> T) -> io::Result<T> {
         self.with(|disk| {
+            disk.table_reads += 1;
             fail_if(disk.has_rotten_table, io::ErrorKind::InvalidData).map(|()| read(&disk.rows))
         })
     }

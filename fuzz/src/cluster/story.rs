@@ -155,7 +155,7 @@ impl Story {
         let slash = answer(async || node.reads.slash(forged).await).await;
         let query = WatchQuery { rollup: batch().rollup, cursor: 0 };
         let mut events = answer(async || node.reads.watch_rollup(query).await).await;
-        self.note::<proto::RollupEvents>(events.next_page(async || ()).await.unwrap_or_default());
+        self.note::<proto::RollupEvents>(events.next_page(async || ()).await.unwrap_or_default().0);
         let ledger = answer(async || node.reads.ledger(LedgerQuery::default()).await).await;
         self.note::<proto::LedgerPage>(ledger);
         self.note::<proto::Account>(

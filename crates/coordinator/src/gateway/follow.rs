@@ -18,14 +18,16 @@ use crate::replica::Replica;
 const REST: Duration = Duration::from_millis(2);
 /// Many readers rest longer, so that all of them together look only 5,000 times a second.
 const REST_PER_READER: Duration = Duration::from_micros(200);
+/// A page of so few items takes no more memory than its call does, and so needs no turn.
+const FEW: usize = 16;
 
 /// A reader's place in some part of history.
 pub trait Cursor: Send + Sync + 'static {
     /// What it reads at a time.
     type Page: Send;
 
-    /// Takes the next page, if that needs no look at history.
-    fn at_hand(&mut self, reads: &Reads) -> Option<Self::Page>;
+    /// Takes the next page, if that needs no look at history and has at `most` so many items.
+    fn at_hand(&mut self, reads: &Reads, most: usize) -> Option<Self::Page>;
 
     /// Reads on, and moves past what was read.
     fn advance(
@@ -40,13 +42,10 @@ pub trait Cursor: Send + Sync + 'static {
 impl Cursor for WatchQuery {
     type Page = Vec<RollupEvent>;
 
-    fn at_hand(&mut self, reads: &Reads) -> Option<Vec<RollupEvent>> {
-        reads
-            .replica
-            .recent_events
-            .lock()
-            .page(*self)
-            .inspect(|news| self.cursor += news.len() as u64)
+    fn at_hand(&mut self, reads: &Reads, most: usize) -> Option<Vec<RollupEvent>> {
+        let recent = reads.replica.recent_events.lock();
+        (recent.count_from(*self).min(MAX_PAGE as u64) <= most as u64).then_some(())?;
+        recent.page(*self).inspect(|news| self.cursor += news.len() as u64)
     }
 
     async fn advance(&mut self, reads: &Reads) -> Result<Vec<RollupEvent>, ApiError> {
@@ -63,7 +62,7 @@ impl Cursor for WatchQuery {
 impl Cursor for LedgerQuery {
     type Page = LedgerPage;
 
-    fn at_hand(&mut self, reads: &Reads) -> Option<LedgerPage> {
+    fn at_hand(&mut self, reads: &Reads, _: usize) -> Option<LedgerPage> {
         let end = *reads.replica.next_serial.borrow();
         (self.from >= end).then(|| LedgerPage { entries: Vec::new(), next: self.from })
     }
@@ -121,11 +120,11 @@ impl Reads {
 impl<C: Cursor> Follower<C> {
     /// The next page with something in it, or an empty one in time for the stream's pulse.
     ///
-    /// Each look at history waits for a `turn`, and keeps what that gives until it is done.
+    /// A page that may be long waits for a `turn`, and comes with what that gave.
     pub async fn next_page<Turn: Future>(
         &mut self,
         turn: impl Fn() -> Turn,
-    ) -> Result<C::Page, ApiError> {
+    ) -> Result<(C::Page, Option<Turn::Output>), ApiError> {
         let Follower { reads, cursor, news, patience } = self;
         let deadline = Instant::now() + std::mem::replace(patience, PULSE / 2);
         reads
@@ -133,19 +132,23 @@ impl<C: Cursor> Follower<C> {
             .serve(async {
                 loop {
                     news.mark_unchanged();
-                    let page = match cursor.at_hand(reads) {
-                        Some(page) => page,
+                    let (page, turn) = match cursor.at_hand(reads, FEW) {
+                        Some(page) => (page, None),
                         None => {
-                            let _turn = turn().await;
-                            cursor.advance(reads).await?
+                            let turn = Some(turn().await);
+                            match cursor.at_hand(reads, MAX_PAGE) {
+                                Some(page) => (page, turn),
+                                None => (cursor.advance(reads).await?, turn),
+                            }
                         }
                     };
                     if C::count(&page) > 0 {
-                        return Ok(page);
+                        return Ok((page, turn));
                     }
+                    drop(turn);
                     reads.insist_on_fresh_news()?;
                     if Instant::now() >= deadline {
-                        return Ok(page);
+                        return Ok((page, None));
                     }
                     let Replica { next_serial, rollup_news, .. } = &*reads.replica;
                     let readers = next_serial.receiver_count() + rollup_news.receiver_count();

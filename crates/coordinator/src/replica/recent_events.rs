@@ -39,6 +39,11 @@ impl RecentEvents {
         }
     }
 
+    /// How many events a reader has yet to hear of.
+    pub(crate) fn count_from(&self, WatchQuery { rollup, cursor }: WatchQuery) -> u64 {
+        self.ends.get(&rollup).map_or(0, |end| end.saturating_sub(cursor))
+    }
+
     /// The page that starts at a reader's cursor, unless only history goes back that far.
     pub(crate) fn page(
         &self,

@@ -14,6 +14,7 @@ mod silence;
 mod space;
 mod stage;
 mod standby;
+mod unread_answers;
 mod vetting;
 
 use std::time::Duration;

@@ -20,7 +20,7 @@ use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 use super::outflow::Outflow;
 use super::{health, reflection};
 use crate::server::door::{CALL, CALL_MEMORY, Class};
-use crate::server::service::Service;
+use crate::server::service::{Outbox, Service};
 
 /// The most that a heartbeat needs to name a lease.
 const LEASE_BYTES: usize = 64;
@@ -29,21 +29,22 @@ const REQUEST_KEY: u64 = 0x0a;
 
 /// The call is charged before anything is awaited, so resetting it saves the caller nothing.
 pub(super) fn answer(
-    service: Arc<Service>,
+    service: &Service,
     web: &Router,
     request: Request<Incoming>,
 ) -> impl Future<Output = Result<Response<Outflow>, Infallible>> + use<> {
     let web = (!is_grpc(&request)).then(|| web.clone());
-    let visitor = service.visitor.clone();
-    let (debt, hold) = (visitor.charge(CALL), visitor.hold(CALL_MEMORY));
+    let outbox = if web.is_some() { Outbox::for_json() } else { Outbox::for_grpc() };
+    let service = Arc::new(Service { outbox, ..service.clone() });
+    let (debt, hold) = (service.visitor.charge(CALL), service.visitor.hold(CALL_MEMORY));
     async move {
         debt.await;
         let refuse = |error| Status::from(error).into_http();
         let response = match web {
-            Some(web) => Box::pin(browse(web, service, request)).await,
-            None => route(service, request).await.unwrap_or_else(refuse),
+            Some(web) => Box::pin(browse(web, service.clone(), request)).await,
+            None => route(service.clone(), request).await.unwrap_or_else(refuse),
         };
-        Ok(response.map(|body| Outflow::new(body, visitor, hold)))
+        Ok(response.map(|body| Outflow::new(body, service, hold)))
     }
 }
 

@@ -52,7 +52,7 @@ pub(super) async fn serve(
 ) -> Infallible {
     let web = web::router().merge(probes);
     door::keep(door::arrivals(listener), limits, |visitor, socket| {
-        attend(Service { node: node.clone(), visitor }, web.clone(), tls.clone(), socket)
+        attend(Service::new(node.clone(), visitor), web.clone(), tls.clone(), socket)
     })
     .await
 }
@@ -61,14 +61,15 @@ pub(super) async fn serve(
 pub async fn serve_connections(
     node: Arc<Node>,
     connections: impl Stream<Item = impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
+    limits: Limits,
 ) -> Infallible {
     let arrivals = connections.map(|connection| (connection, Ipv4Addr::LOCALHOST.into()));
     let web = web::router();
     let attend = |visitor: Arc<Visitor>, connection| {
         let connection = Metered::new(connection, visitor.clone());
-        converse(http(), connection, Service { node: node.clone(), visitor }, web.clone())
+        converse(http(), connection, Service::new(node.clone(), visitor), web.clone())
     };
-    door::keep(arrivals, Limits::default(), attend).await
+    door::keep(arrivals, limits, attend).await
 }
 
 /// Anybody may read in cleartext, as probes and browsers do. But gRPC carries what a prover stakes
@@ -112,7 +113,6 @@ async fn converse(
     service: Service,
     web: Router,
 ) -> Option<()> {
-    let service = Arc::new(service);
-    let calls = service_fn(move |request| call::answer(service.clone(), &web, request));
+    let calls = service_fn(move |request| call::answer(&service, &web, request));
     http.serve_connection(TokioIo::new(stream), calls).await.ok()
 }

@@ -8,27 +8,44 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame};
 use tonic::Status;
 
-use crate::server::door::{Debt, Hold, Visitor};
+use crate::server::door::{CALL_MEMORY, Debt, Hold, Share};
+use crate::server::service::Service;
 
 /// What a message costs apart from its bytes.
 const MESSAGE_COST: u64 = 1 << 10;
 
 pub(super) struct Outflow {
     body: tonic::body::Body,
-    visitor: Arc<Visitor>,
+    service: Arc<Service>,
     debt: Option<Debt>,
-    _call: Hold,
+    call: Hold,
+    /// The size of the last message, and what counts it. The encoder keeps that memory too.
+    last: Option<(u64, Arc<Account>)>,
 }
 
+/// An answer that had to wait for room keeps its share. A short one is only counted.
+type Account = (Option<Share>, Hold);
+
 impl Outflow {
-    pub(super) fn new(body: tonic::body::Body, visitor: Arc<Visitor>, call: Hold) -> Outflow {
-        Outflow { body, visitor, debt: None, _call: call }
+    pub(super) fn new(body: tonic::body::Body, service: Arc<Service>, call: Hold) -> Outflow {
+        Outflow { body, service, debt: None, call, last: None }
     }
 
     fn account_for(&mut self, bytes: Bytes) -> Bytes {
-        let size = bytes.len() as u64;
-        self.debt = Some(self.visitor.charge(MESSAGE_COST + size));
-        Bytes::from_owner(Unsent { bytes, _hold: self.visitor.hold(size) })
+        let (Service { visitor, outbox, .. }, size) = (&*self.service, bytes.len() as u64);
+        self.debt = Some(visitor.charge(MESSAGE_COST + size));
+        let share = outbox.take(size);
+        let hold = visitor.hold(if share.is_some() { 0 } else { size });
+        let account = Arc::new((share, hold));
+        self.last = Some((size, account.clone()));
+        Bytes::from_owner(Unsent { bytes, _account: account })
+    }
+
+    /// A stream that goes on keeps a buffer as long as its longest message.
+    fn count_buffer(&mut self) {
+        if let Some((size, _)) = self.last.take() {
+            self.call.grow((CALL_MEMORY + size).saturating_sub(self.call.bytes()));
+        }
     }
 }
 
@@ -36,7 +53,7 @@ impl Outflow {
 /// being dropped shows that it has gone.
 struct Unsent {
     bytes: Bytes,
-    _hold: Hold,
+    _account: Arc<Account>,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -58,6 +75,9 @@ impl Body for Outflow {
             self.debt = None;
         }
         let frame = Pin::new(&mut self.body).poll_frame(context);
+        if frame.is_pending() {
+            self.count_buffer();
+        }
         frame.map_ok(|frame| frame.map_data(|bytes| self.account_for(bytes)))
     }
 

@@ -140,6 +140,19 @@ impl Lobby {
         self.sources.retain(|_, source| source.matters(now));
     }
 
+    /// Dismisses those who leave their answers lying, until a class's room has no `shortage`.
+    pub(super) fn clear_room(&mut self, class: Class, shortage: u64) {
+        if shortage > 0 {
+            let now = Instant::now();
+            let overdue = |(&number, seat): (&Number, &Seat)| {
+                Some((seat.visitor.overdue_answers(class, now)?, number))
+            };
+            let overdue = Vec::from_iter(self.seats.iter().filter_map(overdue));
+            let total: u64 = overdue.iter().map(|(bytes, _)| bytes).sum();
+            self.shed(overdue, total.saturating_sub(shortage));
+        }
+    }
+
     fn shed(&mut self, mut burdens: Vec<(u64, Number)>, limit: u64) {
         let mut total: u64 = burdens.iter().map(|(bytes, _)| bytes).sum();
         if total > limit {

@@ -26,6 +26,11 @@ impl<Socket: Unpin> Metered<Socket> {
         Metered { socket, visitor, debt: None }
     }
 
+    fn sent(&self, count: usize) -> usize {
+        self.visitor.note_sent(count as u64);
+        count
+    }
+
     fn socket(self: Pin<&mut Self>) -> Pin<&mut Socket> {
         Pin::new(&mut self.get_mut().socket)
     }
@@ -52,19 +57,20 @@ impl<Socket: AsyncRead + Unpin> AsyncRead for Metered<Socket> {
 
 impl<Socket: AsyncWrite + Unpin> AsyncWrite for Metered<Socket> {
     fn poll_write(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.socket().poll_write(context, bytes)
+        self.as_mut().socket().poll_write(context, bytes).map_ok(|count| self.sent(count))
     }
 
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.socket().poll_write_vectored(context, slices)
+        let written = self.as_mut().socket().poll_write_vectored(context, slices);
+        written.map_ok(|count| self.sent(count))
     }
 
     fn is_write_vectored(&self) -> bool {

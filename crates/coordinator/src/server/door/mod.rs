@@ -11,6 +11,7 @@
 //! | connections | a newcomer displaces the oldest stranger of the most crowded source | `lobby` |
 //! | handshakes | so many a second for each source, and for the port | [`Visitor::may_shake_hands`] |
 //! | CPU, bandwidth | all is charged to the connection, which is not read while it is in debt | `charges` |
+//! | memory for answers | it is taken before the read, and whoever asks for least goes first | `room` |
 //! | memory | when a class holds too much, those who hold most are dismissed | `lobby` |
 //!
 //! A flood is thus made to wait, not refused: a refusal costs as much as a cheap answer, and invites
@@ -20,6 +21,7 @@ mod bucket;
 mod charges;
 mod lobby;
 mod metered;
+mod room;
 mod visitor;
 
 use std::convert::Infallible;
@@ -40,7 +42,9 @@ use self::charges::Purses;
 pub(super) use self::charges::{CALL, CALL_MEMORY, Class};
 use self::lobby::Lobby;
 pub(super) use self::metered::Metered;
-pub(super) use self::visitor::{Debt, Hold, Visitor};
+use self::room::Room;
+pub(super) use self::room::Share;
+pub(super) use self::visitor::{Debt, Hold, Turn, Visitor};
 use crate::Limits;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
@@ -55,7 +59,9 @@ const MAX_LONG_READS_BY_STRANGERS: usize = 32;
 struct Door {
     lobby: Mutex<Lobby>,
     commons: Allowance,
-    long_reads: Semaphore,
+    long_reads: Arc<Semaphore>,
+    /// One for each class.
+    rooms: [Room; 2],
 }
 
 impl Door {
@@ -63,8 +69,17 @@ impl Door {
         Arc::new(Door {
             lobby: Mutex::new(Lobby::new(limits)),
             commons: Allowance::of_port(),
-            long_reads: Semaphore::new(MAX_LONG_READS_BY_STRANGERS),
+            long_reads: Semaphore::new(MAX_LONG_READS_BY_STRANGERS).into(),
+            rooms: [limits.stranger_memory, limits.regular_memory].map(Room::within),
         })
+    }
+
+    fn sweep(&self) {
+        let mut lobby = self.lobby.lock();
+        lobby.sweep();
+        for class in [Class::Stranger, Class::Regular] {
+            lobby.clear_room(class, self.rooms[class as usize].shortage());
+        }
     }
 }
 
@@ -102,7 +117,7 @@ pub(super) async fn keep<Socket, Visit: Future<Output = Option<()>> + Send + 'st
         let has_files = visits.len() <= limits.connections;
         tokio::select! {
                     biased;
-                    _ = sweeps.tick() => door.lobby.lock().sweep(),
+                    _ = sweeps.tick() => door.sweep(),
                     Some(_) = visits.join_next() => {}
                     Some((socket, from)) = arrivals.next(), if has_files => {
                 let visitor = door.lobby.lock().enter(&door, source(from));

@@ -8,12 +8,13 @@ use std::time::Duration;
 use coppice_market::FarmSize;
 use coppice_proof::Address;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::charges::Tab;
 use super::lobby::Number;
+use super::room::{Backlog, Room, Share};
 use super::{Allowance, Class, Door};
 
 /// How long a connection may take over its handshakes and the start of its first call.
@@ -30,7 +31,8 @@ pub(in crate::server) struct Visitor {
     pub(super) dismissal: CancellationToken,
     tab: Mutex<Tab>,
     footprint: Mutex<Footprint>,
-    long_reads: Semaphore,
+    pub(super) backlog: Mutex<Backlog>,
+    long_reads: Arc<Semaphore>,
 }
 
 struct Footprint {
@@ -50,7 +52,8 @@ impl Visitor {
             dismissal: CancellationToken::new(),
             tab: Mutex::new(Tab::new()),
             footprint: Mutex::new(Footprint { held: 0, heard: 0, idle_at }),
-            long_reads: Semaphore::new(MAX_LONG_READS),
+            backlog: Mutex::new(Backlog::new()),
+            long_reads: Semaphore::new(MAX_LONG_READS).into(),
         }
     }
 
@@ -113,30 +116,53 @@ impl Visitor {
         self.footprint.lock().heard += bytes;
     }
 
+    pub(super) fn note_sent(&self, bytes: u64) {
+        self.backlog.lock().note_sent(bytes);
+    }
+
+    pub(super) fn room(&self, class: Class) -> &Room {
+        &self.door.rooms[class as usize]
+    }
+
+    pub(super) fn overdue_answers(&self, class: Class, now: Instant) -> Option<u64> {
+        self.backlog.lock().overdue(class, now)
+    }
+
     /// The most memory that it may be using, unless it has been idle for too long.
     pub(super) fn burden(&self, now: Instant) -> Option<u64> {
         let Footprint { held, heard, idle_at } = *self.footprint.lock();
+        let held = held + self.backlog.lock().made();
         let buffered = if self.class() == Class::Stranger { heard } else { 0 };
         (held > 0 || now < idle_at).then_some(held + buffered)
     }
 
-    /// Does a `read` whose answer may be long. It can only be charged afterwards, so few run at once.
-    pub(in crate::server) async fn long_read<T>(
-        self: &Arc<Self>,
-        read: impl Future<Output = T>,
-    ) -> T {
-        let _turn = self.turn_to_read().await;
-        read.await
-    }
-
-    /// Waits until it may do a long read, and gives what it must keep meanwhile.
-    pub(in crate::server) async fn turn_to_read(self: &Arc<Self>) -> impl Send {
+    /// Waits until it may do a read whose answer takes so many `bytes`. Such a read can only be
+    /// charged afterwards, so few run at once.
+    pub(in crate::server) async fn turn_to_read(self: &Arc<Self>, bytes: u64) -> Turn {
         let is_stranger = self.class() == Class::Stranger;
         let weight = if is_stranger { STRANGER_READ_WEIGHT } else { 1 };
-        let own_turn = self.long_reads.acquire_many(weight).await;
+        let own = self.long_reads.clone().acquire_many_owned(weight).await.ok();
         self.charge(0).await;
-        let turn = if is_stranger { Some(self.door.long_reads.acquire().await) } else { None };
-        (own_turn, turn)
+        let share = Share::take(self, bytes).await;
+        let common = match is_stranger {
+            true => self.door.long_reads.clone().acquire_owned().await.ok(),
+            false => None,
+        };
+        Turn { share, _permits: [own, common] }
+    }
+}
+
+/// The right to do one long read.
+pub(in crate::server) struct Turn {
+    share: Share,
+    _permits: [Option<OwnedSemaphorePermit>; 2],
+}
+
+impl Turn {
+    /// Lets the next read begin, and keeps the room for an answer of so many `bytes`.
+    pub(in crate::server) fn end(mut self, bytes: u64) -> Share {
+        self.share.fill(bytes);
+        self.share
     }
 }
 
@@ -171,6 +197,10 @@ impl Hold {
     pub(in crate::server) fn grow(&mut self, bytes: u64) {
         self.bytes += bytes;
         self.visitor.footprint.lock().held += bytes;
+    }
+
+    pub(in crate::server) fn bytes(&self) -> u64 {
+        self.bytes
     }
 }
 

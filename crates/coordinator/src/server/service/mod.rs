@@ -10,20 +10,26 @@ use coppice_market::Receipt;
 use coppice_proof::Address;
 use coppice_protocol::{ApiError, SignedRequest};
 
+pub(super) use self::read_costs::Outbox;
 use super::door::{CALL, Class, Visitor};
 use crate::Node;
 
 /// What an order or an announcement costs on top of its call, for the work of every coordinator.
 const LOG_COST: u64 = 4 * CALL;
 
-/// The service, as one connection has it.
+/// The service, as one call on one connection has it.
 #[derive(Clone)]
 pub(super) struct Service {
     pub(super) node: Arc<Node>,
     pub(super) visitor: Arc<Visitor>,
+    pub(super) outbox: Arc<Outbox>,
 }
 
 impl Service {
+    pub(super) fn new(node: Arc<Node>, visitor: Arc<Visitor>) -> Service {
+        Service { node, visitor, outbox: Outbox::for_grpc() }
+    }
+
     /// Makes a stranger a regular, if the market is waiting for its `request`.
     fn recognize(&self, request: &SignedRequest) {
         if self.visitor.class() == Class::Stranger

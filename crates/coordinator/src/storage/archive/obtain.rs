@@ -66,6 +66,14 @@ impl Storage {
         self.copy(keepsake, Blob { digest: word.into_inner(), size }).await.ok_or(failure).map(Some)
     }
 
+    /// The length of a batch's final proof, if the batch is final. The proof is not read.
+    pub(crate) async fn size_of_final_proof(
+        &self,
+        batch: BatchId,
+    ) -> Result<Option<u64>, Unavailable> {
+        Ok(self.finality(batch).await?.map(|(proved, _)| self.final_proof_bytes(&proved)))
+    }
+
     /// The length of a batch's final proof, which sets the timeout for a peer to send it.
     fn final_proof_bytes(&self, ProvedBatch { profile, proofs, .. }: &ProvedBatch) -> u64 {
         let system = self.settings.systems.get(profile.system);

@@ -35,7 +35,9 @@ impl Storage {
         }
         // Only a whole blob can be checked against its digest.
         let (bytes, _) = self.fetch(blob).await?;
-        Ok(bytes.slice(clamp(&range, bytes.len())))
+        let part = &bytes[clamp(&range, bytes.len())];
+        // A slice would keep the whole blob in memory, though its reader answers only for the part.
+        Ok(if part.len() < bytes.len() { Bytes::copy_from_slice(part) } else { bytes })
     }
 
     /// The same, if that takes neither the disk nor a peer.

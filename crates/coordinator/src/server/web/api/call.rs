@@ -57,7 +57,6 @@ impl Call {
         if size <= LONG_ANSWER {
             return Ok(spell());
         }
-        let _waiting = visitor.hold(size);
         visitor.charge(2 * size).await;
         // It is charged for again as it is sent.
         visitor.credit(2 * size);
