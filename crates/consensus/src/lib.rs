@@ -43,7 +43,7 @@ pub use config::Config;
 pub use disk::{Disk, SimulatedDisk, SimulatedMemory, WatermarkPlace, sweep_watermarks};
 pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
-pub use member::{Member, Members, NodeId};
+pub use member::{Eras, Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
 pub use propose::MAX_COMMAND_BYTES;
 pub use replica::Replica;

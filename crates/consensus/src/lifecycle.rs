@@ -10,6 +10,7 @@ use openraft::{Instant as _, RaftMetrics};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::gate::fence::PartialSurvey;
+use crate::member::Seat;
 use crate::node::Node;
 use crate::raft::{self, Machine, Raft, Types};
 use crate::{Fatal, Members, gate};
@@ -80,7 +81,7 @@ fn publish(node: &Node, figures: &RaftMetrics<Types>) -> Result<(), Fatal> {
     let membership = figures.membership_config.membership();
     let (voters, learners): (Members, Members) = membership
         .nodes()
-        .map(|(id, contact)| (*id, contact.clone()))
+        .map(|(id, seat)| (*id, Seat::read(seat).contact.to_owned()))
         .partition(|(id, _)| membership.voter_ids().any(|voter| voter == *id));
     let is_settled = membership.get_joint_config().len() == 1
         && *figures.membership_config.log_id() <= figures.last_applied;

@@ -1,6 +1,6 @@
 //! Who is in the cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use derive_more::{Display, From};
 use serde::{Deserialize, Serialize};
@@ -33,3 +33,36 @@ impl Member {
 /// Names one run of a node's process. It is random, since a counter could roll back with the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Boot(pub(crate) u64);
+
+/// The completed changes of members, as the application knows them apart from this node's disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Eras {
+    /// The members after the last of them.
+    pub present: Members,
+    /// The members before each.
+    pub earlier: Vec<BTreeSet<NodeId>>,
+    /// Those whom a committed membership has dropped, and who never come back.
+    pub removed: BTreeSet<NodeId>,
+}
+
+/// What the log says of one member. Raft carries it as text, which it does not read.
+#[derive(Clone, Copy)]
+pub(crate) struct Seat<'a> {
+    pub(crate) contact: &'a str,
+    /// It is a newcomer that is not yet next to vote. No leader makes it a voter before it has
+    /// committed a membership without this mark.
+    pub(crate) is_learning: bool,
+}
+
+impl<'a> Seat<'a> {
+    const LEARNING: &'static str = "learning ";
+
+    pub(crate) fn read(text: &'a str) -> Self {
+        let learner = text.strip_prefix(Self::LEARNING);
+        Self { contact: learner.unwrap_or(text), is_learning: learner.is_some() }
+    }
+
+    pub(crate) fn write(self) -> String {
+        [if self.is_learning { Self::LEARNING } else { "" }, self.contact].concat()
+    }
+}

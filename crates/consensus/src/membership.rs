@@ -7,6 +7,7 @@ use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::timeout;
 
+use crate::member::Seat;
 use crate::node::Node;
 use crate::peers::leader;
 use crate::raft::Raft;
@@ -33,9 +34,9 @@ fn heir(raft: &Raft, id: NodeId) -> Option<NodeId> {
     others.max_by_key(|voter| (matched.get(voter).copied(), heard.get(voter).copied()))
 }
 
-/// Newcomers catch up as learners, the voters change by joint consensus, and those who leave are
-/// learners again before they are dropped. The boot gate relies on that last stage: a node stays
-/// on the roster for as long as it may still be leading.
+/// Newcomers catch up as learners and are then named as next to vote. The voters change by joint
+/// consensus, and those who leave are learners again before they are dropped. The boot gate relies
+/// on these stages: it waits for a node from before it may campaign, until it cannot be leading.
 ///
 /// Every stage is safe to repeat, so the next leader can finish what this one began.
 pub(crate) async fn change(
@@ -49,7 +50,8 @@ pub(crate) async fn change(
     let newcomers: BTreeSet<NodeId> = &wanted - &present;
 
     let everyone: Members = voters.into_iter().chain(learners).collect();
-    let admitted = commit(raft, ChangeMembers::SetNodes(everyone.clone())).await?;
+    let mut learning = learning(raft, &everyone);
+    let admitted = commit(raft, seat(&everyone, &learning)).await?;
     let patience = raft.wait(Some(CATCH_UP_PATIENCE));
     let caught_up = patience.metrics(
         |figures| {
@@ -62,11 +64,14 @@ pub(crate) async fn change(
         "newcomers catch up",
     );
     if caught_up.await.is_err() {
-        // A cold start waits for learners too, so one that never came must not linger.
         commit(raft, ChangeMembers::RemoveNodes(newcomers)).await?;
         return Err(Unavailable::TimedOut);
     }
 
+    if !learning.is_disjoint(&wanted) {
+        learning = &learning - &wanted;
+        commit(raft, seat(&everyone, &learning)).await?;
+    }
     commit(raft, ChangeMembers::ReplaceAllVoters(wanted.clone())).await?;
     if !wanted.contains(&node.config.id) {
         hand_over(node).await?;
@@ -76,7 +81,21 @@ pub(crate) async fn change(
     commit(raft, ChangeMembers::RemoveNodes(leavers)).await?;
     // A disk does not say what is committed, but a membership on it shows that the one before is.
     // So after this repeat, any one disk can tell a cold start not to wait for those who left.
-    commit(raft, ChangeMembers::SetNodes(everyone)).await.map(drop)
+    commit(raft, seat(&everyone, &learning)).await.map(drop)
+}
+
+/// Those of `members` that have never been next to vote.
+fn learning(raft: &Raft, members: &Members) -> BTreeSet<NodeId> {
+    let stored = raft.metrics().borrow_watched().membership_config.clone();
+    let seat_of = |id| stored.membership().get_node(id).map(|seat| Seat::read(seat));
+    members.keys().filter(|id| seat_of(id).is_none_or(|seat| seat.is_learning)).copied().collect()
+}
+
+fn seat(members: &Members, learning: &BTreeSet<NodeId>) -> ChangeMembers<NodeId, String> {
+    let seats = members
+        .iter()
+        .map(|(id, contact)| (*id, Seat { contact, is_learning: learning.contains(id) }.write()));
+    ChangeMembers::SetNodes(seats.collect())
 }
 
 async fn commit(

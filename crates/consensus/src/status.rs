@@ -59,7 +59,9 @@ impl fmt::Display for Gate {
             Self::WaitingFor(nodes) => write!(f, "waiting for a leader, or for {}", list(nodes)),
             // Every newcomer is here for a while, and must not be tempted to found a second cluster.
             Self::TooManyEmpty(nodes) => {
-                let advice = "only a brand-new network is founded";
+                let advice = "only a brand-new network is founded. If most members have lost their \
+                              data for good, start every member with --trust-disk, which gives up \
+                              whatever the remaining disks lack";
                 write!(f, "waiting for more members with data (empty: {}); {advice}", list(nodes))
             }
             Self::CatchingUp(index) => write!(f, "catching up to entry {index}"),

@@ -3,8 +3,8 @@
 use futures::future::join_all;
 use openraft::raft::VoteRequest;
 
-use super::survey::{Floor, Report, Round, steady};
-use super::{PROBE_PATIENCE, partial};
+use super::survey::{Floor, Report, Round, newest_roster, steady};
+use super::{PROBE_PATIENCE, partial, round_of};
 use crate::disk::Change;
 use crate::node::Node;
 use crate::peers::wire::{Answer, Refusal, Request};
@@ -12,7 +12,7 @@ use crate::raft::{LeaderId, LogId, Vote};
 use crate::{Member, Members};
 
 /// The answers from before the fence. Each new fence interrupts any election, so one is used again
-/// for as long as enough of those nodes still answer.
+/// for as long as enough of those nodes still answer, and no other shows a newer roster.
 #[derive(Default)]
 pub(crate) struct PartialSurvey {
     before: Round,
@@ -27,10 +27,7 @@ impl PartialSurvey {
         contacts: &Members,
     ) -> Option<Floor> {
         let old_disks = node.config.old_disks?;
-        if !partial::is_enough(&steady(&self.before, latest), old_disks) {
-            self.before = Some(steady(earlier, latest))
-                .filter(|present| partial::is_enough(present, old_disks))?;
-        }
+        self.renew(earlier, latest, old_disks)?;
         let fence = partial::fence_above(&self.before);
         let present = contacts.iter().filter(|(id, _)| latest.contains_key(id));
         let answers = present.map(async |(&id, contact)| {
@@ -41,10 +38,20 @@ impl PartialSurvey {
             };
             report.ok().map(|report| (id, report))
         });
-        let after = join_all(answers).await.into_iter().flatten().collect();
+        let after = round_of(node, join_all(answers).await);
         let floor = partial::conclude(&self.before, &after, old_disks)?;
         tracing::info!(node = %node.config.id, old_disks, "going on without the absent members");
         Some(floor)
+    }
+
+    /// Returns nothing if too few answer.
+    fn renew(&mut self, earlier: &Round, latest: &Round, old_disks: u8) -> Option<()> {
+        let (kept, newest) = (steady(&self.before, latest), |of| Some(newest_roster(of)?.entry));
+        if !partial::is_enough(&kept, old_disks) || newest(&kept) != newest(latest) {
+            self.before = Some(steady(earlier, latest))
+                .filter(|present| partial::is_enough(present, old_disks))?;
+        }
+        Some(())
     }
 }
 
@@ -66,4 +73,44 @@ pub(crate) async fn answer(node: &Node, fence: LeaderId) -> Answer<Report> {
     let vote = node.saved_vote();
     node.log.write_and_sync([]).await.or(Err(Refusal::Stopped))?;
     Ok(Report { vote, ..node.report().await? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+    use crate::gate::Roster;
+    use crate::member::Boot;
+
+    /// The answers of those of five voters who each hold a roster from this index.
+    fn round(rosters: &[u64], vote: LeaderId) -> Round {
+        let members: Members = (0..5).map(|id| (NodeId(id), String::new())).collect();
+        let report = |index| {
+            let entry = LogId::new(LeaderId { term: 1, node_id: NodeId(0) }, index);
+            let voters = vec![members.keys().copied().collect()];
+            let (members, former) = (members.clone(), members.clone());
+            Report {
+                boot: Boot(0),
+                vote: Some(vote),
+                last: Some(entry),
+                roster: Some(Roster { entry, voters, members, former, excused: [].into() }),
+                is_roster_synced: true,
+                leading: false,
+                has_lost_data: false,
+            }
+        };
+        (0..).map(NodeId).zip(rosters.iter().copied().map(report)).collect()
+    }
+
+    #[test]
+    fn a_survey_begins_again_when_a_latecomer_shows_a_newer_roster() {
+        let (mut survey, vote) =
+            (PartialSurvey::default(), LeaderId { term: 1, node_id: NodeId(0) });
+        let (four, five) = (round(&[7; 4], vote), round(&[7, 7, 7, 7, 9], vote));
+        for (earlier, latest) in [(&four, &four), (&four, &five), (&five, &five)] {
+            survey.renew(earlier, latest, 1).unwrap();
+        }
+        let after = round(&[7, 7, 7, 7, 9], partial::fence_above(&survey.before));
+        assert!(partial::conclude(&survey.before, &after, 1).is_some());
+    }
 }

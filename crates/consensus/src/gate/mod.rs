@@ -18,10 +18,12 @@
 //! This is safe while the nodes that have lost data and not yet passed the gate are a minority,
 //! and no more than [`Config::old_disks`](crate::Config::old_disks) if that is set.
 
+mod barrier;
 pub(crate) mod fence;
 #[cfg(test)]
 mod model;
 pub(crate) mod partial;
+mod roster;
 mod survey;
 mod watermark;
 
@@ -31,13 +33,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
+use self::barrier::Barriers;
 use self::fence::PartialSurvey;
-pub(crate) use self::survey::{Floor, Report, Roster};
+pub(crate) use self::roster::Roster;
+pub(crate) use self::survey::{Floor, Report};
 use self::survey::{Round, conclude};
 pub(crate) use self::watermark::{Freshness, Mark, Watermark};
 use crate::disk::Change;
 use crate::node::Node;
-use crate::peers::leader;
 use crate::peers::wire::Request;
 use crate::raft::{LogId, Raft, Vote};
 use crate::{Fatal, Gate, LogIndex, Member, Members, NodeId};
@@ -67,6 +70,7 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
         );
     }
     let mut earlier = Round::from([(config.id, node.found_on_disk.clone())]);
+    let mut barriers = Barriers::default();
     loop {
         if let Some(awaited) = unconfirmed(node) {
             node.set_gate(Gate::WaitingFor(awaited));
@@ -79,7 +83,7 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
             Ok(floor) => return floor,
             Err(waiting) => waiting,
         };
-        if let Some(floor) = barrier(node, &latest, &contacts).await {
+        if let Some(floor) = barriers.attempt(node, &latest, &contacts).await {
             return floor;
         }
         if let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await {
@@ -179,14 +183,18 @@ async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
         };
         report.ok().map(|report| (id, report))
     });
-    (join_all(probes).await.into_iter().flatten().collect(), contacts)
+    (round_of(node, join_all(probes).await), contacts)
 }
 
-/// Has the latest leader in the round, if there is one, commit a fresh entry.
-async fn barrier(node: &Node, round: &Round, contacts: &Members) -> Option<Floor> {
-    let leaders = round.iter().filter(|(_, report)| report.leading);
-    let (&id, _) = leaders.max_by_key(|(_, report)| report.vote)?;
-    let leader = Member::new(id, contacts.get(&id)?);
-    let committed = node.peers.ask(&leader, &Request::Barrier, leader::PATIENCE / 2).await;
-    committed.ok().map(Floor::at_barrier)
+/// Reads the rosters in these answers together with what the transport knows of the members.
+fn round_of(node: &Node, answers: Vec<Option<(NodeId, Report)>>) -> Round {
+    let mut round: Round = answers.into_iter().flatten().collect();
+    let eras = node.peers.0.eras();
+    for roster in round.values_mut().filter_map(|report| report.roster.as_mut()) {
+        roster.excuse_removed(&eras);
+        if !node.config.trust_disk {
+            roster.widen_to(&eras);
+        }
+    }
+    round
 }

@@ -14,9 +14,10 @@ use std::io;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
+use super::Roster;
 use crate::member::Boot;
 use crate::raft::{LeaderId, Log, LogId, SnapshotMeta, StoredMembership};
-use crate::{Gate, Members, NodeId};
+use crate::{Gate, NodeId};
 
 /// What a node must respect in place of the promises that it may have forgotten.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,47 +93,6 @@ impl Report {
     }
 }
 
-/// A membership, and the entry that made it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Roster {
-    pub(super) entry: LogId,
-    /// One set of voters, or two in the middle of a change.
-    pub(super) voters: Vec<BTreeSet<NodeId>>,
-    /// Voters and learners.
-    pub(super) members: Members,
-    /// The members before it, unless it is known to be committed.
-    pub(super) former: Members,
-}
-
-impl Roster {
-    pub(crate) fn of(stored: &StoredMembership, committed: &StoredMembership) -> Option<Self> {
-        let members = |of: &StoredMembership| {
-            of.nodes().map(|(id, contact)| (*id, contact.clone())).collect()
-        };
-        Some(Self {
-            entry: (*stored.log_id())?,
-            voters: stored.membership().get_joint_config().clone(),
-            members: members(stored),
-            former: members(committed),
-        })
-    }
-
-    /// The voters, and the learners.
-    pub(crate) fn split(&self) -> (Members, Members) {
-        self.members.clone().into_iter().partition(|(id, _)| self.is_voter(*id))
-    }
-
-    fn is_voter(&self, id: NodeId) -> bool {
-        self.voters.iter().any(|voters| voters.contains(&id))
-    }
-
-    fn has_majority(&self, round: &Round, counts: impl Fn(&Report) -> bool) -> bool {
-        self.voters.iter().all(|voters| {
-            2 * voters.iter().filter(|id| round.get(id).is_some_and(&counts)).count() > voters.len()
-        })
-    }
-}
-
 /// The answers to one round of probes, this node's own among them.
 pub(super) type Round = BTreeMap<NodeId, Report>;
 
@@ -149,7 +109,6 @@ pub(super) fn steady(earlier: &Round, latest: &Round) -> Round {
 
 /// The floor, if two consecutive rounds establish one; otherwise what stands in the way.
 pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Result<Floor, Gate> {
-    let rosters = || latest.values().filter_map(|report| report.roster.as_ref());
     let empty = || {
         let empty = latest.iter().filter(|(_, report)| report.roster.is_none());
         Gate::TooManyEmpty(empty.map(|(id, _)| *id).collect())
@@ -159,15 +118,14 @@ pub(super) fn conclude(earlier: &Round, latest: &Round, trust_disk: bool) -> Res
 
     // Until a majority has synced the newest membership, a node that it drops could be elected. One
     // that an earlier, committed membership dropped could not, whoever has yet to hear of that.
-    let drops_nobody = newest.former.keys().all(|id| newest.members.contains_key(id));
+    let drops_nobody = newest.needed(&newest.former).all(|id| newest.members.contains_key(&id));
     let holds_newest = |report: &Report| {
         report.is_roster_synced
             && report.roster.as_ref().is_some_and(|held| held.entry == newest.entry)
     };
     let established = drops_nobody || newest.has_majority(latest, holds_newest);
-    let earlier_members = rosters().map(|roster| &roster.members).chain([&newest.former]);
-    let in_force = earlier_members.filter(|_| !established).chain([&newest.members]);
-    let members = in_force.flat_map(|members| members.keys().copied());
+    let former = newest.needed(&newest.former).filter(|_| !established);
+    let members = newest.needed(&newest.members).chain(former);
     let awaited: BTreeSet<NodeId> = members.filter(|id| !steady.contains_key(id)).collect();
 
     let enough = awaited.is_empty() || (trust_disk && newest.has_majority(&steady, |_| true));

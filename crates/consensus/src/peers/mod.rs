@@ -13,7 +13,7 @@ use std::io;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Member, NodeId};
+use crate::{Eras, Member, NodeId};
 
 /// No request or response is larger than this.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -45,5 +45,11 @@ pub trait Transport: Send + Sync + 'static {
     /// only where the gate, too, settles for a majority that includes it.
     fn unconfirmed(&self, _counts_itself: bool) -> Option<BTreeSet<NodeId>> {
         None
+    }
+
+    /// The changes of members that the transport knows to be complete. The boot gate does not go
+    /// by a disk from before the last of them, and does not wait for those whom they removed.
+    fn eras(&self) -> Eras {
+        Eras::default()
     }
 }

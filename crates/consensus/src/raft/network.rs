@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 use super::{Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::fork::Lineage;
 use crate::gate::Report;
+use crate::member::Seat;
 use crate::peers::wire::{Appended, Peers, Request};
 use crate::raft::ballot::{SeenVotes, Truce};
 use crate::{Member, NodeId};
@@ -45,8 +46,8 @@ pub(super) struct Network {
 impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
-    async fn new_client(&mut self, id: NodeId, contact: &String) -> Link {
-        Link { to: Member::new(id, contact), network: self.clone() }
+    async fn new_client(&mut self, id: NodeId, seat: &String) -> Link {
+        Link { to: Member::new(id, Seat::read(seat).contact), network: self.clone() }
     }
 }
 

@@ -90,6 +90,19 @@ fn one_wipe_after_another_loses_nothing_even_with_a_node_down() {
 }
 
 #[test]
+fn a_rebooted_node_rejoins_beside_a_dead_member_and_a_very_slow_one() {
+    simulate(async {
+        let mut cluster = Cluster::started(5).await;
+        let [dead, slow, rebooted, _] = cluster.followers().await[..] else { unreachable!() };
+        cluster.kill(dead);
+        cluster.disk(slow).set_sync_time(3 * SECOND);
+        cluster.kill(rebooted);
+        cluster.start(rebooted).await;
+        cluster.settle().await;
+    });
+}
+
+#[test]
 fn an_idle_leader_notices_that_a_follower_has_lost_its_log() {
     simulate(async {
         let mut cluster = Cluster::started(3).await;
@@ -178,6 +191,7 @@ fn a_majority_of_empty_disks_is_left_to_the_operator() {
         }
         sleep(5 * SECOND).await;
         assert_eq!(cluster.status(1).gate, Gate::TooManyEmpty(nodes([2, 3])));
+        assert!(cluster.status(1).gate.to_string().contains("every member with --trust-disk"));
 
         cluster.config.trust_disk = true;
         for id in 1..=3 {

@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep};
 use super::{GLANCE, Steward};
 use crate::peers::{self, node_id};
 
-/// A cold start waits for every learner, so a newcomer that is silent for this long stops being one
-/// until it is heard again.
+/// A newcomer that is silent for this long stops being a learner until it is heard again. A cold
+/// start would wait for it, if it has ever been next to vote.
 const NEWCOMER_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Steward {

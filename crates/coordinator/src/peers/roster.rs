@@ -7,13 +7,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use coppice_consensus::{Members, NodeId, Status};
+use coppice_consensus::{Eras, Members, NodeId, Status};
 use coppice_market::{Member, Membership};
 use coppice_proof::Address;
 use coppice_protocol::Anchor;
 use tokio::sync::watch;
 
-use super::{Peers, contacts};
+use super::{Peers, contacts, node_id};
 
 /// A member's contact, as consensus carries it: `address@host:port`. It holds the address because a
 /// node must know a member's certificate before its market has heard of that member.
@@ -32,6 +32,8 @@ pub(super) struct Roster {
     /// The serial of the anchor from which `anchored` and `removed` come.
     serial: u64,
     anchored: Members,
+    /// The members of that anchor's earlier eras.
+    earlier: Vec<BTreeSet<NodeId>>,
     logged: Members,
     expected: Members,
     /// All of the above, but for those removed. It is read for every message.
@@ -44,6 +46,11 @@ pub(super) struct Roster {
 impl Roster {
     pub(super) fn admitted(&self) -> impl Iterator<Item = (NodeId, Address)> {
         self.admitted.iter().copied()
+    }
+
+    pub(super) fn eras(&self) -> Eras {
+        let removed = self.removed.iter().copied().map(node_id).collect();
+        Eras { present: self.anchored.clone(), earlier: self.earlier.clone(), removed }
     }
 
     /// Those on their way in and those who have left may only ask where they stand.
@@ -92,6 +99,7 @@ impl Peers {
             if anchor.present().serial >= roster.serial {
                 roster.serial = anchor.present().serial;
                 roster.anchored = contacts(&anchor.present().members);
+                roster.earlier = earlier_members(anchor);
                 roster.removed = anchor.removed();
             }
         });
@@ -101,6 +109,12 @@ impl Peers {
     pub(crate) fn expect(&self, members: &[Member]) {
         self.roster.write().update(|roster| roster.expected = contacts(members));
     }
+}
+
+fn earlier_members(anchor: &Anchor) -> Vec<BTreeSet<NodeId>> {
+    let eras = anchor.membership().eras;
+    let earlier = eras.iter().rev().skip(1);
+    earlier.map(|era| contacts(&era.agreement.proposal.members).into_keys().collect()).collect()
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ mod divergence;
 mod guises;
 mod membership;
 mod network;
+mod old_disks;
 mod overload;
 mod removed_keys;
 mod rogue;

@@ -8,6 +8,7 @@
 //! simulated clusters in `tests/`. Each search stops early unless `WHOLE_MODEL=1` is set; to
 //! finish them all takes minutes and some gigabytes.
 
+mod newcomers;
 mod partial;
 mod raft;
 mod recovery;
@@ -28,6 +29,8 @@ enum Design {
     NoGate,
     NoVoteFloor,
     OneRound,
+    /// A survey waits for no learner, whether or not it is next to vote.
+    NoMarkOnNewcomer,
     /// These three are weaker watermarks. The last is a machine that is restored with its memory.
     WatermarkWithoutVote,
     WatermarkWhileRecovering,
@@ -57,6 +60,8 @@ enum Shape {
     Fixed(usize),
     /// Three voters, of which node 0 is replaced by node 3.
     Replacing,
+    /// Three voters, which node 3 joins.
+    Adding,
     /// Fixed, with partial surveys. The `absent` nodes answer none of those, but may be running.
     Partial {
         size: usize,

@@ -18,16 +18,25 @@ const MOST_NODES: usize = 5;
 
 /// The stages of replacing node 0 by node 3: both sets of voters, then all members.
 const REPLACEMENT: [Membership; 4] = [
-    Membership { voters: [0b0111, 0b0111], members: 0b1111 },
-    Membership { voters: [0b0111, 0b1110], members: 0b1111 },
-    Membership { voters: [0b1110, 0b1110], members: 0b1111 },
-    Membership { voters: [0b1110, 0b1110], members: 0b1110 },
+    Membership { voters: [0b0111, 0b0111], members: 0b1111, learning: 0 },
+    Membership { voters: [0b0111, 0b1110], members: 0b1111, learning: 0 },
+    Membership { voters: [0b1110, 0b1110], members: 0b1111, learning: 0 },
+    Membership { voters: [0b1110, 0b1110], members: 0b1110, learning: 0 },
+];
+
+/// The stages of adding node 3. At the second it is next to vote.
+const ADDITION: [Membership; 4] = [
+    Membership { voters: [0b0111, 0b0111], members: 0b1111, learning: 0b1000 },
+    Membership { voters: [0b0111, 0b0111], members: 0b1111, learning: 0 },
+    Membership { voters: [0b0111, 0b1111], members: 0b1111, learning: 0 },
+    Membership { voters: [0b1111, 0b1111], members: 0b1111, learning: 0 },
 ];
 
 #[derive(Clone, Copy)]
 pub(super) struct Membership {
     pub(super) voters: [Nodes; 2],
     pub(super) members: Nodes,
+    pub(super) learning: Nodes,
 }
 
 impl Membership {
@@ -44,9 +53,17 @@ impl Shape {
     pub(super) fn membership(self, stage: u8) -> Membership {
         match self {
             Self::Fixed(size) | Self::Partial { size, .. } => {
-                Membership { voters: [(1 << size) - 1; 2], members: (1 << size) - 1 }
+                Membership { voters: [(1 << size) - 1; 2], members: (1 << size) - 1, learning: 0 }
             }
-            Self::Replacing => REPLACEMENT[usize::from(stage)],
+            Self::Replacing | Self::Adding => self.stages()[usize::from(stage)],
+        }
+    }
+
+    fn stages(self) -> &'static [Membership] {
+        match self {
+            Self::Fixed(_) | Self::Partial { .. } => &[],
+            Self::Replacing => &REPLACEMENT,
+            Self::Adding => &ADDITION,
         }
     }
 }
@@ -234,8 +251,7 @@ impl World {
         let node = &mut self.nodes[id];
         let Role::Leader { committed, .. } = node.role else { return None };
         let next = node.stage() + 1;
-        let membership =
-            REPLACEMENT.get(usize::from(next)).filter(|_| self.shape == Shape::Replacing)?;
+        let membership = self.shape.stages().get(usize::from(next))?;
         (committed >= node.stage_start().1 && membership.members & 1 << id != 0).then_some(())?;
         node.append(next);
         Some(())

@@ -3,7 +3,8 @@
 use super::raft::{Ballot, End, Node, Nodes, Role, World};
 use super::{Design, Shape};
 use crate::NodeId;
-use crate::gate::survey::{Floor, Report, Roster, Round, conclude};
+use crate::gate::Roster;
+use crate::gate::survey::{Floor, Report, Round, conclude};
 use crate::member::Boot;
 use crate::raft::{LeaderId, LogId};
 
@@ -210,7 +211,8 @@ impl World {
         };
         let asked = others[answers.len() % others.len()];
         // A survey ends only if all who must answer do, so only one who need not may stay silent.
-        (answered || (self.shape == Shape::Replacing && asked == 0)).then_some(())?;
+        (answered || matches!((self.shape, asked), (Shape::Replacing, 0) | (Shape::Adding, 3)))
+            .then_some(())?;
         let rounds = if design == Design::OneRound { 1 } else { 2 };
         let last_round = answers.len() / others.len() + 1 == rounds;
         let answer = self.nodes[asked].answer();
@@ -229,7 +231,13 @@ impl World {
             all.filter_map(|(id, answer)| Some((NodeId(id as u64), answer?.report(self.shape))))
                 .collect()
         };
-        let (earlier, latest) = (round(&answers), round(&answers[answers.len() - others.len()..]));
+        let (earlier, mut latest) =
+            (round(&answers), round(&answers[answers.len() - others.len()..]));
+        if design == Design::NoMarkOnNewcomer {
+            for roster in latest.values_mut().filter_map(|report| report.roster.as_mut()) {
+                roster.excused = roster.split().1.into_keys().collect();
+            }
+        }
         let floor = conclude(&earlier, &latest, false).ok()?;
         self.nodes[by].adopt(floor, design);
         Some(())
@@ -278,6 +286,7 @@ impl Answer {
                 former: members(shape.membership(self.stage.0.saturating_sub(1)).members),
                 voters: membership.voters.map(|voters| ids(voters).collect()).into(),
                 members: members(membership.members),
+                excused: ids(membership.learning).collect(),
             }),
             is_roster_synced: !self.is_stage_unsynced,
             leading: self.leading,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_consensus::{Lane, MAX_MESSAGE_BYTES, Member, NodeId, Replica, Transport};
+use coppice_consensus::{Eras, Lane, MAX_MESSAGE_BYTES, Member, NodeId, Replica, Transport};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -17,13 +17,21 @@ pub(crate) struct Network {
     pub(crate) listening: BTreeMap<NodeId, (Weak<Replica<usize>>, CancellationToken)>,
     pub(crate) cut: BTreeSet<(NodeId, NodeId)>,
     pub(crate) round_trip: Duration,
+    /// What every node knows of the members, apart from its disk.
+    pub(crate) eras: Eras,
     pub(crate) chance: ChaCha8Rng,
 }
 
 impl Network {
     pub(crate) fn new(seed: u64, round_trip: Duration) -> Self {
         let chance = ChaCha8Rng::seed_from_u64(seed);
-        Self { listening: BTreeMap::new(), cut: BTreeSet::new(), round_trip, chance }
+        Self {
+            listening: BTreeMap::new(),
+            cut: BTreeSet::new(),
+            round_trip,
+            eras: Eras::default(),
+            chance,
+        }
     }
 }
 
@@ -73,5 +81,9 @@ impl Transport for Socket {
             return response;
         }
         std::future::pending().await
+    }
+
+    fn eras(&self) -> Eras {
+        self.network.lock().eras.clone()
     }
 }
