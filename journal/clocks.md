@@ -15,7 +15,7 @@ A reading carries the wall clock and the monotonic clock, and neither feeds the 
 
 - **The time** (`market/clock/wall.rs`) advances with a majority's recent readings, by at most 500 ms for each.
   A longer step, or any step back, needs a majority that was off at one place in the log. That takes three
-  rounds of readings, about 300 ms. Meanwhile a gateway holds back a batch whose seal agrees with its own clock.
+  rounds of readings, about 300 ms. Meanwhile [verdicts and reads wait](bug-late-after-a-pause.md).
 - **The lease clock** follows a majority's monotonic clocks. Verdicts, unbonding, retention, checkups and
   readiness moved onto it. An outage now lengthens them, which is the safe direction for the first three.
 - **A step back voids all consents.** Clients date them by the time, so an expired one would count again.

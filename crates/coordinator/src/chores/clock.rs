@@ -9,12 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::Haste;
-use coppice_market::{MAX_CLOCK_SKEW, MonotonicClock, Reading, Space, Span, Timestamp, Workload};
+use coppice_market::{MonotonicClock, Reading, Space, Span, Timestamp, Workload};
 use coppice_protocol::log::Record;
 use tokio::time::{self, Instant, MissedTickBehavior};
 
 use crate::log::{Identity, Log};
-use crate::machine::WallClock;
 use crate::replica::{Replica, space};
 use crate::storage::Storage;
 use crate::strain::Strain;
@@ -25,9 +24,6 @@ use crate::vetting::Checkers;
 const LEAST_PATIENCE: Duration = Duration::from_millis(2_500);
 const MOST_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// After an outage the market's time takes three rounds of readings to step. A node waits up to this
-/// long for that before it serves again, so that no overdue batch is final without its late mark.
-const STEP_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Tells a log that has stopped from one that is slow, by how long readings have lately taken.
 ///
@@ -57,7 +53,6 @@ pub(crate) struct Timekeeper {
     pub(crate) storage: Arc<Storage>,
     pub(crate) checkers: Arc<Checkers>,
     pub(crate) strain: Arc<Strain>,
-    pub(crate) wall_clock: Arc<dyn WallClock>,
     pub(crate) reading_interval: Span,
 }
 
@@ -65,7 +60,7 @@ impl Timekeeper {
     /// Commits readings for ever.
     pub(crate) async fn run(self) {
         let (mut clock, mut patience) = (MonotonicClock::default(), Patience::default());
-        let (booted, mut back_since) = (Instant::now(), None);
+        let booted = Instant::now();
         let mut ticks = time::interval(self.reading_interval.into());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -74,24 +69,16 @@ impl Timekeeper {
             let mut committed = pin!(self.commit_reading(&mut clock, booted));
             if time::timeout(patience.limit(), &mut committed).await.is_err() {
                 self.replica.set_in_service(false);
-                back_since = None;
                 committed.await;
             }
             patience.learn(started.elapsed());
             self.replica.activity.note_commit(started.elapsed());
             self.strain.note_commit(started.elapsed());
-            let waited = back_since.get_or_insert_with(Instant::now).elapsed();
-            if self.market_has_time(waited) {
+            let has_time = self.replica.market().now() > Timestamp::default();
+            if has_time {
                 self.replica.set_in_service(true);
             }
         }
-    }
-
-    fn market_has_time(&self, waited: Duration) -> bool {
-        let market = self.replica.market();
-        let own = market.coordinator(self.replica.own).unwrap_or_default().time;
-        market.now() > Timestamp::default()
-            && (own - market.now() <= MAX_CLOCK_SKEW || waited >= STEP_PATIENCE)
     }
 
     async fn commit_reading(&self, clock: &mut MonotonicClock, booted: Instant) {
@@ -127,7 +114,7 @@ impl Timekeeper {
             coordinator,
             boot: self.identity.boot,
             serial,
-            time: self.wall_clock.now(),
+            time: self.replica.wall_time(),
             market_time: market.now(),
             monotonic: clock.read(booted.elapsed().into(), &market),
             workload,

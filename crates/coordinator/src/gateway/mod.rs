@@ -9,7 +9,6 @@ mod follow;
 mod lists;
 mod reads;
 mod roll_call;
-mod seal_time;
 mod tree;
 mod vetting_limit;
 mod work;

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use coppice_market::Receipt;
-use tokio::time::sleep;
+use coppice_market::{Amount, Assignment, Instruction, Order, Receipt, Span, Submission};
+use coppice_protocol::Key;
+use futures::stream;
+use tokio::time::{Instant, advance, sleep};
 
+use crate::network::Manner;
 use crate::stage::{Stage, first_batch, proof_for, transactions};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -55,7 +58,7 @@ async fn a_batch_sealed_the_moment_that_the_clocks_are_corrected_gets_its_whole_
 async fn wrong_clocks_neither_shorten_nor_lengthen_retention() {
     for skew_ms in [DAY_MS, -DAY_MS] {
         let mut stage = Stage::new(3, 1, |_| {}).await;
-        stage.retention = 20 * SECOND;
+        stage.retention = 100 * SECOND;
         stage.cut_power(&[0, 1, 2]).await;
         sleep(5 * SECOND).await;
         let (prover, leaves) = stage.lease_leaves("prover").await;
@@ -68,9 +71,101 @@ async fn wrong_clocks_neither_shorten_nor_lengthen_retention() {
         let kept = stage.stored();
 
         stage.clocks.iter().for_each(|clock| clock.set_skew(skew_ms));
-        sleep(12 * SECOND).await;
+        sleep(90 * SECOND).await;
         assert_eq!(stage.stored(), kept);
-        sleep(15 * SECOND).await;
+        sleep(60 * SECOND).await;
         assert!(stage.stored().iter().zip(kept).all(|(now, before)| *now < before));
     }
+}
+
+/// A stage on which kestrel's only job is leased, and whose nodes then sleep through its deadline.
+/// The nodes in `skews` have had wrong clocks for some time.
+async fn paused_past_the_deadline(skews: &[i64]) -> (Stage, Key, Assignment) {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    let (prover, mut leases) = stage.lease_leaves("prover").await;
+    let skew = |node: usize| skews.get(node).copied().unwrap_or(0);
+    stage.clocks.iter().enumerate().for_each(|(node, clock)| clock.set_skew(skew(node)));
+    sleep(4 * SECOND).await;
+    stage.clocks.iter().enumerate().for_each(|(node, clock)| clock.set_skew(skew(node) + DAY_MS));
+    (stage, prover, leases.remove(0))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_proved_as_a_long_pause_ends_is_late() {
+    // A clock that is a day slow agrees with the stale time.
+    for skews in [[0, 0], [-DAY_MS, -DAY_MS], [DAY_MS, -DAY_MS]] {
+        let (stage, prover, lease) = paused_past_the_deadline(&skews).await;
+        stage.deliver(0, &prover, lease.lease, proof_for(&lease)).await.unwrap();
+
+        let record = stage.nodes[4].reads.batch(first_batch()).await.unwrap().record;
+        assert!(record.late && record.finality.unwrap().at > record.admission.deadline);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overdue_batch_is_not_shown_as_on_time_as_a_long_pause_ends() {
+    let (stage, ..) = paused_past_the_deadline(&[]).await;
+    assert!(stage.nodes[0].reads.batch(first_batch()).await.unwrap().record.late);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_was_sealed_during_a_pause_gets_its_whole_window() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    stage.clocks.iter().for_each(|clock| clock.set_skew(20_000));
+    let (data, sealed_at) =
+        (transactions().bytes().clone(), stage.clocks[0].true_time() + Span(9_000));
+    let submission = Submission { sealed_at, ..stage.submission(first_batch(), &data) };
+    let request = stage.sign(&stage.operator, submission);
+    stage.nodes[0].writes.submit_batch(request, stream::iter([Ok(data)])).await.unwrap();
+
+    assert_eq!(
+        stage.nodes[0].reads.batch(first_batch()).await.unwrap().record.sealed_at,
+        sealed_at
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bare_majority_with_a_wrong_clock_soon_serves_without_delay() {
+    for skew_ms in [DAY_MS, -DAY_MS, 1_200] {
+        let stage = Stage::new(3, 0, |_| {}).await;
+        stage.behave(2, Manner::CutOff);
+        stage.clocks[0].set_skew(skew_ms);
+        sleep(6 * SECOND).await;
+
+        let began = Instant::now();
+        stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+        stage.nodes[0].reads.batch(first_batch()).await.unwrap();
+        assert!(began.elapsed() < SECOND / 10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stake_that_is_unbonded_as_a_pause_ends_waits_its_whole_delay() {
+    for pause in [SECOND * 6 / 10, 2 * SECOND] {
+        let stage = Stage::new(5, 0, |rules| rules.unbonding_delay = Span::seconds(5)).await;
+        let prover = stage.hire("prover", 1).await;
+        let order = async |nonce, instruction| {
+            stage.nodes[0].writes.send(stage.sign(&prover, Order { nonce, instruction })).await
+        };
+        advance(pause).await;
+
+        let began = Instant::now();
+        order(2, Instruction::Unbond(Amount(1))).await.unwrap();
+        while order(3, Instruction::Withdraw(Amount(1))).await.is_err() {
+            sleep(SECOND / 50).await;
+        }
+        assert!(began.elapsed() >= 5 * SECOND, "it left after {:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_gives_no_inputs() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (_, leases) = stage.lease_leaves("prover").await;
+    let (node, job) = (stage.follower(), leases[0].lease.job);
+    stage.nodes[node].reads.inputs(job).await.unwrap();
+
+    stage.behave(node, Manner::CutOff);
+
+    assert!(stage.nodes[node].reads.inputs(job).await.is_err());
 }

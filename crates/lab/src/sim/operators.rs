@@ -23,7 +23,9 @@ use crate::scenario::RollupGroup;
 
 /// A transaction's mean size, with its length in front.
 const TRANSACTION_BYTES: u64 = 154;
-/// How long a gateway waits for the market's time to step, and how often it looks.
+/// The least step of the market's time for which a batch is held back.
+const LEAST_STEP: coppice_market::Span = coppice_market::Span::seconds(5);
+/// How long a batch waits for that step, and how often it looks.
 const STEP_PATIENCE: Duration = Duration::from_secs(3);
 const STEP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -232,9 +234,11 @@ impl World<'_> {
 
     pub(super) fn commit_submission(&mut self, line: Line) {
         let (pending, submission) = self.rollups[line.client.number()].pending();
-        // A gateway holds a batch back while the time is about to step.
+        // Coordinators hold a batch back while the time is about to step.
         let gateway_time = self.wall_clock(line.gateway, self.now);
-        let expects_step = self.market.expects_step(submission.sealed_at, gateway_time);
+        let (now, sealed_at) = (self.market.now(), submission.sealed_at);
+        let expects_step = gateway_time.distance(now) > LEAST_STEP
+            && sealed_at.distance(gateway_time) < sealed_at.distance(now);
         let rollup = &mut self.rollups[line.client.number()];
         if expects_step && self.now < *rollup.held_since.get_or_insert(self.now) + STEP_PATIENCE {
             return self.after(STEP_POLL_INTERVAL, Happening::Submission(line));

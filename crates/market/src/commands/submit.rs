@@ -19,12 +19,6 @@ pub(crate) fn seal_time(sealed_at: Timestamp, now: Timestamp) -> Timestamp {
 }
 
 impl Market {
-    /// Whether an operator's clock and a gateway's both say that the market's time is wrong.
-    pub fn expects_step(&self, sealed_at: Timestamp, gateway_time: Timestamp) -> bool {
-        gateway_time.distance(self.now()) > MAX_SEAL_LEAD
-            && sealed_at.distance(gateway_time) < sealed_at.distance(self.now())
-    }
-
     /// What this batch's bytes must be vetted against. Only they say what work the batch is. Until
     /// then the balance must cover the work that the rollup registered, which for a backend is none.
     pub fn preview_submission(
