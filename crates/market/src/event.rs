@@ -92,7 +92,7 @@ pub enum BatchChange {
     Final,
     /// Its operator gave it up. It will never be final, and its number is free again.
     Abandoned,
-    /// A panel of provers drawn by stake could not prove one of its jobs. It goes on proving.
+    /// A panel of provers drawn at random could not prove one of its jobs. It goes on proving.
     Failing,
 }
 

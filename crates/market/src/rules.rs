@@ -142,6 +142,18 @@ impl Rules {
         self.lease_allowance.scaled(1, if self.policy == Policy::Race { 1 } else { 10 })
     }
 
+    /// For how long a prover that has gone out of service can still be drawn for a panel. It
+    /// outlasts a partition or a restart, and provers that have gone for good stop counting.
+    pub fn longest_absence(&self) -> Span {
+        self.time_for(Work(600_000))
+    }
+
+    /// How long a panel waits for silent members, on a job of a rollup with this `window`. It leaves
+    /// the operator half of the window in which to hear of the verdict.
+    pub fn panel_patience(&self, window: Span) -> Span {
+        window.scaled(1, 2).clamp(self.longest_absence().scaled(1, 10), self.longest_absence())
+    }
+
     /// How long the reference prover takes over `work`.
     pub fn time_for(&self, work: Work) -> Span {
         Span(work.0).scaled(1, self.speedup.into())

@@ -20,7 +20,8 @@ impl Market {
         let (time, lease) = (self.clock.now(), self.clock.lease_time());
         self.scheduler.tick(Now { time, lease, queue_delay: self.backpressure.queue_delay() });
         self.ring_alarms();
-        for (id, failing) in self.panels.advance(&reading, &self.rollups, &self.provers) {
+        let Market { panels, rollups, provers, rules, .. } = self;
+        for (id, failing) in panels.advance(&reading, lease, rollups, provers, rules) {
             self.rollups.batch_mut(id).record.failing = Some(failing);
             self.tell_readers(id, BatchChange::Failing);
         }

@@ -14,6 +14,7 @@ mod ledger;
 mod membership;
 mod money;
 mod names;
+mod panels;
 mod params;
 mod quotes;
 mod reputation;

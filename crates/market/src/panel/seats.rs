@@ -1,0 +1,228 @@
+//! Who sits on one panel, and when it has heard enough.
+//!
+//! Each member ends up as one that has *reported* the job, or as *silent*: it stalled, or was away,
+//! or was too busy. Silence is no answer. A silent member may be a staller that wants to hide an
+//! unprovable job, so the panel does not wait for it. It may be an honest prover that is cut off,
+//! so it has to be outvoted. No prover is drawn twice. The job is failing once:
+//!
+//! - 16 members drawn by stake have reported it. Holders of 64% of the stake that answers bring
+//!   that about less than once in 1,000.
+//! - 16 members drawn by head have, and two more for each silent member. Half of the provers bring
+//!   that about less than once in 2,000, whatever their stake, and even if all others are away.
+//!   This is the gambler's ruin: the chance is `r^16`, where `2 r = 1 + r^3`.
+//! - Those that reported hold more stake than the silent, or the panel's patience has run out.
+//!   So cheap names do not outvote an absent farm at once, and a rich staller has no veto.
+//!
+//! If nobody is left to draw, the first two are replaced by a plain majority of heads.
+
+use std::collections::BTreeMap;
+
+use coppice_proof::{Address, Position, SystemName};
+use serde::{Deserialize, Serialize};
+
+use super::lottery::{Lottery, Weight};
+use crate::batch::Contest;
+use crate::provers::Provers;
+use crate::{Amount, FailureCause, LeaseTime, Policy, Span};
+
+/// The reports that are needed from members drawn by stake, and from members drawn by head.
+const SEATS: usize = 16;
+/// How many more reports by head each silent member calls for.
+const REPORTS_FOR_SILENCE: usize = 2;
+/// The most members that a panel waits for at once.
+const MOST_AWAITED: usize = 32;
+/// A member has one part in this many of the panel's patience to find a free slot.
+const TURN_DIVISOR: u64 = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Panel {
+    pub position: Position,
+    pub system: SystemName,
+    pub seats: Vec<Seat>,
+    /// Every report since it was opened. A prover that has made one need not be asked again.
+    pub reports: BTreeMap<Address, FailureCause>,
+    /// Its entry among the alarms.
+    pub alarm: LeaseTime,
+    /// When its first member was drawn.
+    began_at: Option<LeaseTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Seat {
+    number: u32,
+    pub prover: Address,
+    stake: Amount,
+    drawn_by: Weight,
+    pub turn: Turn,
+    /// From this time on it is silent, unless it has reported.
+    awaited_until: LeaseTime,
+}
+
+/// How far the asking of a member has come. A silent member is still asked once, if it can be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Turn {
+    /// It waits for one of its machines to have a free slot.
+    NeedsSlot,
+    /// It had one, but the job had as many leases as it may.
+    NeedsRoom,
+    /// It has had an offer of the job.
+    Asked,
+}
+
+pub(super) enum Finding {
+    Failing(FailureCause),
+    /// Most provers are silent. The next report starts a new panel.
+    Undecided,
+    /// The panel goes on, and needs another look at this time.
+    NotBefore(LeaseTime),
+}
+
+/// Some of a panel's members.
+#[derive(Clone, Copy, Default)]
+struct Count {
+    by_stake: usize,
+    by_head: usize,
+    stake: Amount,
+}
+
+impl Count {
+    fn heads(self) -> usize {
+        self.by_stake + self.by_head
+    }
+
+    fn add(&mut self, seat: &Seat) {
+        self.stake = Amount(self.stake.0.saturating_add(seat.stake.0));
+        match seat.drawn_by {
+            Weight::Stake => self.by_stake += 1,
+            Weight::Head => self.by_head += 1,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Roll {
+    reported: Count,
+    silent: Count,
+    awaited: Count,
+}
+
+impl Roll {
+    /// How to draw the next member, unless there are enough if all that are awaited report.
+    fn vacancy(&self) -> Option<Weight> {
+        let Roll { reported, silent, awaited } = self;
+        let by_stake = SEATS.saturating_sub(reported.by_stake + awaited.by_stake);
+        let by_head = (SEATS + REPORTS_FOR_SILENCE * silent.heads())
+            .saturating_sub(reported.by_head + awaited.by_head);
+        let weight = if by_stake >= by_head { Weight::Stake } else { Weight::Head };
+        (by_stake + by_head > 0).then_some(weight)
+    }
+
+    /// Each answer, and each silence, lets one more member be awaited.
+    fn may_await_more(&self) -> bool {
+        self.awaited.heads() < MOST_AWAITED.min(1 + self.reported.heads() + self.silent.heads())
+    }
+}
+
+impl Panel {
+    pub(super) fn new(position: Position, system: SystemName) -> Panel {
+        let (seats, reports, alarm, began_at) = Default::default();
+        Panel { position, system, seats, reports, alarm, began_at }
+    }
+
+    /// Works out how long each member is awaited. One that was asked is, until its lease is due.
+    pub(super) fn call_the_roll(
+        &mut self,
+        contest: &Contest,
+        now: LeaseTime,
+        patience: Span,
+        policy: Policy,
+    ) {
+        let is_full = contest.active().count() >= policy.most_live_leases();
+        for seat in &mut self.seats {
+            let own = contest.active().filter(|lease| lease.prover == seat.prover);
+            let due_at = own.map(|lease| lease.due_at).min();
+            if seat.turn != Turn::Asked && due_at.is_some() {
+                seat.ask();
+            }
+            if seat.turn == Turn::Asked {
+                // A later lease of the same prover must not buy it more time.
+                seat.awaited_until = seat.awaited_until.min(due_at.unwrap_or_default());
+            } else if seat.turn == Turn::NeedsRoom && is_full {
+                seat.awaited_until = now + turn(patience);
+            }
+        }
+    }
+
+    /// Draws the members that are wanted now, and says where the panel stands.
+    pub(super) fn deliberate(
+        &mut self,
+        lottery: &mut Lottery,
+        provers: &Provers,
+        now: LeaseTime,
+        patience: Span,
+    ) -> Finding {
+        let patient_until = *self.began_at.get_or_insert(now) + patience;
+        let mut roll = Roll::default();
+        self.seats.iter().for_each(|seat| self.count(seat, now, &mut roll));
+        while let Some(drawn_by) = roll.vacancy().filter(|_| roll.may_await_more())
+            && let Some(number) =
+                lottery.draw(self.system, drawn_by, self.seats.iter().map(|seat| seat.number))
+        {
+            let seat = Seat {
+                number,
+                prover: provers.address(number).expect("only provers are in the lottery"),
+                stake: lottery.stake(self.system, number),
+                drawn_by,
+                turn: Turn::NeedsSlot,
+                awaited_until: now + turn(patience),
+            };
+            self.count(&seat, now, &mut roll);
+            self.seats.push(seat);
+        }
+
+        let unanswered = self.seats.iter().filter(|seat| !self.reports.contains_key(&seat.prover));
+        if let Some(at) = unanswered.map(|seat| seat.awaited_until).filter(|&at| now < at).min() {
+            return Finding::NotBefore(at);
+        }
+        // Nobody is awaited, so a vacancy means that nobody is left to draw.
+        let has_heads = roll.vacancy().is_none() || roll.reported.heads() > roll.silent.heads();
+        let has_stake = roll.reported.stake > roll.silent.stake;
+        match self.most_common_cause() {
+            Some(cause) if has_heads && (has_stake || now >= patient_until) => {
+                Finding::Failing(cause)
+            }
+            _ if now < patient_until => Finding::NotBefore(patient_until),
+            _ => Finding::Undecided,
+        }
+    }
+
+    fn count(&self, seat: &Seat, now: LeaseTime, roll: &mut Roll) {
+        match self.reports.contains_key(&seat.prover) {
+            true => roll.reported.add(seat),
+            false if now < seat.awaited_until => roll.awaited.add(seat),
+            false => roll.silent.add(seat),
+        }
+    }
+
+    fn most_common_cause(&self) -> Option<FailureCause> {
+        let mut tally: Vec<(FailureCause, usize)> = Vec::new();
+        for &cause in self.seats.iter().filter_map(|seat| self.reports.get(&seat.prover)) {
+            match tally.iter_mut().find(|it| it.0 == cause) {
+                Some((_, count)) => *count += 1,
+                None => tally.push((cause, 1)),
+            }
+        }
+        tally.into_iter().max_by_key(|&(_, count)| count).map(|(cause, _)| cause)
+    }
+}
+
+impl Seat {
+    /// It has the job, or is about to. The next roll call finds when its lease is due.
+    pub(super) fn ask(&mut self) {
+        (self.turn, self.awaited_until) = (Turn::Asked, LeaseTime(u64::MAX));
+    }
+}
+
+fn turn(patience: Span) -> Span {
+    patience.scaled(1, TURN_DIVISOR).max(Span(1))
+}

@@ -1,0 +1,13 @@
+# Free announcements stalled every replica
+
+**How it showed.** A farm with 1,024 machine names and one busy slot sat on 2,400 panels. While it announced its names
+again and again, transfers waited for half a minute.
+
+**Cause.** Each change to a prover woke all of its seats, and each seat tried all of its machines.
+
+**Fix.** A change costs one search for an idle machine. If there is one, a seat leaves the queue whenever it is looked
+at: it is asked, or it waits for room on its job, and only a change to that job brings it back.
+
+**Cost.** None.
+
+**Test.** `an_announcement_costs_no_more_for_the_panels_that_wait_for_its_prover`.
