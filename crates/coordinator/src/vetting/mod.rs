@@ -1,7 +1,7 @@
 //! How a batch or a proof earns its place in the log, without its bytes ever going there.
 //!
-//! 1. The gateway that has the bytes puts them in a *group* with whatever else is in its
-//!    [`queues`], and sends the group straight to every coordinator ([`gather`], [`courier`]).
+//! 1. The gateway that has the bytes, and [`room`] for them, puts them in a *group* with whatever else is
+//!    in its [`queues`], and sends the group straight to every coordinator ([`gather`], [`courier`]).
 //! 2. Each one catches up to where the gateway was, and asks its own market whether the request
 //!    could succeed. Only then does it charge the account for a holding, check the bytes and sync
 //!    them to disk. One signature covers all its verdicts on the group ([`examine`]). A batch must
@@ -26,6 +26,7 @@ mod duty_rota;
 mod examine;
 mod gather;
 mod queues;
+mod room;
 mod tally;
 mod vote;
 
@@ -38,6 +39,7 @@ pub(crate) use self::checkers::Checkers;
 pub(crate) use self::examine::Examiner;
 pub(crate) use self::gather::{Gatherer, Ruling};
 pub(crate) use self::queues::Queues;
+pub(crate) use self::room::{Rooms, Turn};
 use crate::replica::Opinion;
 use crate::storage::Content;
 

@@ -11,11 +11,11 @@ use coppice_market::Preview;
 use coppice_proof::SystemName;
 use coppice_protocol::ApiError;
 use coppice_protocol::log::{MAX_GROUP, Request};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::gather::Waiting;
-use super::{Case, Gatherer, Ruling};
+use super::{Case, Examiner, Gatherer, Ruling, Turn};
 use crate::machine::Lane;
 use crate::replica::Replica;
 
@@ -29,6 +29,7 @@ const COMMIT_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Queues {
     replica: Arc<Replica>,
+    examiner: Arc<Examiner>,
     built_in: Pair,
     backends: BTreeMap<SystemName, Pair>,
 }
@@ -53,6 +54,7 @@ impl Queues {
         };
         Queues {
             replica: gatherer.replica.clone(),
+            examiner: gatherer.examiner.clone(),
             built_in: pair(),
             backends: backends.map(|system| (system, pair())).collect(),
         }
@@ -64,12 +66,15 @@ impl Queues {
         &self,
         case: Arc<Case>,
         spare: usize,
-        room: Arc<OwnedSemaphorePermit>,
+        turn: Arc<Turn>,
     ) -> Result<Ruling, ApiError> {
+        if let Some(reason) = self.examiner.find_fault(&case).await {
+            return Ok(Ruling::Unprovable(reason));
+        }
         let Pair { batches, proofs } = self.pair_for(&case.request).await;
         let queue = if matches!(case.request, Request::Submit(_)) { batches } else { proofs };
         let (ruling, ruled) = oneshot::channel();
-        let waiting = Waiting { case, spare, ruling, _room: room };
+        let waiting = Waiting { case, spare, ruling, _turn: turn };
         queue.try_send(waiting).map_err(|_| ApiError::busy("too much is waiting to be vetted"))?;
         ruled.await.unwrap_or(Ok(Ruling::NoMajority))
     }

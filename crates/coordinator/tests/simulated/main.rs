@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod clocks;
+mod crowding;
 mod divergence;
 mod guises;
 mod membership;
