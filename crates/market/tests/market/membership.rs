@@ -148,3 +148,23 @@ fn the_removed_stay_removed_and_their_old_verdicts_stay_good() {
     assert!(membership.was_majority(then, &founders) && !membership.was_majority(later, &founders));
     assert!(!membership.was_majority(then, &NEWCOMERS.into()));
 }
+
+#[test]
+fn a_consent_counts_only_in_the_era_in_which_it_was_given() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let (stayers, leaver) = (&COORDINATORS[..3], COORDINATORS[4]);
+    world.agree(stayers);
+    let next = world.propose(&[stayers, &NEWCOMERS].concat());
+    let early = world.sign_consent(stayers[0], &next);
+    world.consent(leaver, &next).unwrap();
+    world.apply(early.clone()).unwrap();
+    world.wait(Span(250));
+    world.get_ready(&stayers[..2]);
+    world.get_ready(&stayers[..2]);
+
+    assert_eq!(world.market.membership().pledges, []);
+    assert_eq!(refused(world.apply(early)), RefusalCode::StaleConsent);
+    stayers[..2].iter().for_each(|&it| _ = world.consent(it, &next).unwrap());
+    let change = world.market.membership().transition.as_ref().unwrap();
+    assert_eq!(change.agreement.consents.len(), 2);
+}
