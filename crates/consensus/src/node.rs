@@ -10,6 +10,7 @@ use crate::error::Alarm;
 use crate::fork::{Forks, Lineage};
 use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
+use crate::peers::terms::Terms;
 use crate::peers::wire::{Answer, Peers, Refusal};
 use crate::raft::ballot::Truce;
 use crate::raft::transfer::Incoming;
@@ -19,6 +20,7 @@ use crate::{Config, Gate, LogIndex, SnapshotCheck, Status};
 pub(crate) struct Node {
     pub(crate) config: Config,
     pub(crate) peers: Peers,
+    pub(crate) terms: Arc<Terms>,
     pub(crate) log: Log,
     pub(crate) snapshots: Snapshots,
     pub(crate) alarm: Alarm,

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{BoxFuture, ready};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use tokio::time::timeout;
 
 use super::survey::{Floor, Round};
@@ -32,10 +32,14 @@ impl Barriers {
         round: &Round,
         contacts: &Members,
     ) -> Option<Floor> {
-        let leaders = round.iter().filter(|(_, report)| report.leading);
+        let leaders = round.iter().filter(|(id, it)| it.leading && node.terms.is_voter(**id));
         let (&id, _) = leaders.max_by_key(|(_, report)| report.vote)?;
         let (leader, peers) = (Member::new(id, contacts.get(&id)?), node.peers.clone());
-        self.0.push(async move { peers.ask(&leader, &Request::Barrier, PATIENCE).await }.boxed());
+        let terms = node.terms.clone();
+        self.0.push(Box::pin(async move {
+            let entry: LogId = peers.ask(&leader, &Request::Barrier, PATIENCE).await?;
+            terms.check(id, entry.leader_id).map(|()| entry)
+        }));
         let mut committed = self.0.by_ref().filter_map(|answer| ready(answer.ok()));
         timeout(TURN, committed.next()).await.ok()?.map(Floor::at_barrier)
     }

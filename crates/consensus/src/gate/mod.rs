@@ -189,6 +189,11 @@ async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
 /// Reads the rosters in these answers together with what the transport knows of the members.
 fn round_of(node: &Node, answers: Vec<Option<(NodeId, Report)>>) -> Round {
     let mut round: Round = answers.into_iter().flatten().collect();
+    // A report that names a term beyond the horizon is no answer.
+    round.retain(|id, report| {
+        let latest = report.vote.max(report.last.map(|last| last.leader_id));
+        latest.is_none_or(|vote| node.terms.check_horizon(*id, vote).is_ok())
+    });
     let eras = node.peers.0.eras();
     for roster in round.values_mut().filter_map(|report| report.roster.as_mut()) {
         roster.excuse_removed(&eras);

@@ -1,10 +1,11 @@
 //! How replicas reach each other.
 //!
 //! A request is encoded by `wire`, carried by the application's [`Transport`] and answered by
-//! `serve`. `leader` repeats one until whoever leads has answered it.
+//! `serve`. `leader` repeats one until whoever leads has answered it. `terms` says whose terms count.
 
 pub(crate) mod leader;
 pub(crate) mod serve;
+pub(crate) mod terms;
 pub(crate) mod wire;
 
 use std::collections::BTreeSet;
@@ -51,5 +52,12 @@ pub trait Transport: Send + Sync + 'static {
     /// by a disk from before the last of them, and does not wait for those whom they removed.
     fn eras(&self) -> Eras {
         Eras::default()
+    }
+
+    /// Whether `peer` is known to be a voter, whatever this node's log says. A log that is behind
+    /// may not name the leader, and only the leader can bring it up to date. A transport that knows
+    /// nothing of the members has to trust every peer.
+    fn is_voter(&self, _peer: NodeId) -> bool {
+        true
     }
 }

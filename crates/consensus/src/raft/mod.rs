@@ -54,6 +54,7 @@ pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> 
         settings(&node.config).validate().map_err(|error| Fatal::Raft(error.to_string()))?;
     let network = network::Network {
         peers: node.peers.clone(),
+        terms: node.terms.clone(),
         truce: node.truce.clone(),
         seen_votes: Arc::default(),
         lineage: node.lineage.clone(),

@@ -21,7 +21,8 @@ use super::{Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::fork::Lineage;
 use crate::gate::Report;
 use crate::member::Seat;
-use crate::peers::wire::{Appended, Peers, Request};
+use crate::peers::terms::Terms;
+use crate::peers::wire::{Answer, Appended, Peers, Request};
 use crate::raft::ballot::{SeenVotes, Truce};
 use crate::{Member, NodeId};
 
@@ -33,9 +34,15 @@ const CONTROL_PATIENCE: Duration = Duration::from_secs(1);
 
 type Sent<T> = Result<T, RPCError<Types>>;
 
+/// To Raft, every refusal is a peer that cannot be reached for now.
+fn sent<T>(answer: Answer<T>) -> Sent<T> {
+    answer.map_err(|refusal| Unreachable::new(&refusal).into())
+}
+
 #[derive(Clone)]
 pub(super) struct Network {
     pub(super) peers: Peers,
+    pub(super) terms: Arc<Terms>,
     pub(super) truce: Truce,
     pub(super) seen_votes: Arc<Mutex<SeenVotes>>,
     pub(super) lineage: Arc<Mutex<Lineage>>,
@@ -58,8 +65,12 @@ pub(super) struct Link {
 
 impl Link {
     async fn ask<T: DeserializeOwned>(&self, request: Request, patience: Duration) -> Sent<T> {
-        let answer = self.network.peers.ask(&self.to, &request, patience).await;
-        answer.map_err(|refusal| Unreachable::new(&refusal).into())
+        sent(self.network.peers.ask(&self.to, &request, patience).await)
+    }
+
+    async fn canvass(&self, request: Request) -> Sent<VoteResponse<Types>> {
+        let response: VoteResponse<Types> = self.ask(request, CONTROL_PATIENCE).await?;
+        sent(self.network.terms.check(self.to.id, response.vote.leader_id)).map(|()| response)
     }
 
     /// A leader that can send but not hear must fall silent, or nobody would replace it. So once an
@@ -86,7 +97,10 @@ impl Link {
         let answer = self.ask(Request::Append { append, pipelined }, patience).await;
         Ok(match answer.inspect_err(|_| _ = self.network.silent.lock().insert(self.to.id))? {
             Appended::Through(last) => Ok(last),
-            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+            Appended::HigherVote(vote) => {
+                sent(self.network.terms.check_deposal(self.to.id, vote.leader_id))?;
+                Err(AppendError::HigherVote(vote))
+            }
             Appended::Conflict { at, hint } => {
                 Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
             }
@@ -133,7 +147,7 @@ impl RaftNetworkV2<Types> for Link {
     ) -> Sent<VoteResponse<Types>> {
         let applied = self.network.lineage.lock().clone();
         let seen = self.network.seen_votes.lock().before(ballot.vote.leader_id, self.to.id);
-        self.ask(Request::Vote { ballot, seen, applied }, CONTROL_PATIENCE).await
+        self.canvass(Request::Vote { ballot, seen, applied }).await
     }
 
     async fn pre_vote(
@@ -142,10 +156,9 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
         let applied = self.network.lineage.lock().clone();
-        let response: VoteResponse<Types> =
-            self.ask(Request::PreVote(ballot, applied), CONTROL_PATIENCE).await?;
+        let response = self.canvass(Request::PreVote(ballot, applied)).await?;
         self.network.seen_votes.lock().note(self.to.id, response.vote.leader_id);
-        self.network.truce.check().map_err(|refusal| Unreachable::new(&refusal))?;
+        sent(self.network.truce.check())?;
         Ok(response)
     }
 
@@ -167,6 +180,12 @@ impl RaftNetworkV2<Types> for Link {
         let send = async {
             let saved = snapshot.read(&meta).await.map_err(|error| Unreachable::new(&error))?;
             let installed = transfer::send(&self.network.peers, &self.to, vote, saved).await;
+            let installed = installed.and_then(|response| {
+                if response.vote.leader_id > vote.leader_id {
+                    self.network.terms.check_deposal(self.to.id, response.vote.leader_id)?;
+                }
+                Ok(response)
+            });
             Ok(installed.map_err(|refusal| Unreachable::new(&refusal))?)
         };
         tokio::select! {

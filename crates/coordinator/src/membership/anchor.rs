@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Member, Membership};
+use coppice_market::{Member, Membership, Quorum};
 use coppice_proof::Address;
 use coppice_protocol::{Anchor, codec};
 use futures::future::join_all;
@@ -101,7 +101,7 @@ impl Steward {
                 () = self.replica.until_in_service_is(true) => {}
                 () = ask => {}
             }
-            self.peers.expect(&[]);
+            self.peers.expect(&[], BTreeSet::new());
             self.peers.set_confirmation(Confirmation::ByOthers);
         }
     }
@@ -113,9 +113,10 @@ impl Steward {
         let confirmed = eras.iter().rfind(|era| !matches!(tally(era), Confirmation::Lacks(_)));
         let era = confirmed.unwrap_or(&eras[0]);
         self.peers.trust(era);
-        let agreed = standings.values().flatten().map(|standing| &standing.latest);
-        let agreed = agreed.filter(|latest| era.advanced_to(latest).is_some());
-        self.peers.expect(&agreed.flat_map(Membership::enrolled).cloned().collect::<Vec<_>>());
+        let agreed = standings.iter().filter_map(|(peer, it)| Some((*peer, &it.as_ref()?.latest)));
+        let agreed: BTreeMap<_, _> = agreed.filter(|it| era.advanced_to(it.1).is_some()).collect();
+        let enrolled: Vec<_> = agreed.values().flat_map(|it| it.enrolled()).cloned().collect();
+        self.peers.expect(&enrolled, voters(era, &agreed));
         let confirmation = tally(confirmed.or(eras.last()).unwrap_or(era));
         let is_confirmed = confirmation == Confirmation::ByOthers;
         self.peers.set_confirmation(confirmation);
@@ -145,6 +146,21 @@ impl Steward {
         let asks = others.map(async |peer| (peer, self.ask_standing_of(peer).await));
         standings.extend(join_all(asks).await);
     }
+}
+
+/// Who has a vote by the markets of the others. Consents do not show how far a change has come, so
+/// that takes the word of a member of `era`, or of a majority of those who were proposed.
+fn voters(era: &Anchor, markets: &BTreeMap<Address, &Membership>) -> BTreeSet<Address> {
+    let says = |witness, voter: &Address| {
+        markets.get(&witness).is_some_and(|market| market.quorum().members().contains(voter))
+    };
+    let witnessed = markets.iter().flat_map(|(&peer, market)| {
+        let proposed = Quorum::of([market.latest().addresses()]);
+        market.quorum().members().into_iter().filter(move |voter| {
+            era.present().includes(peer) || proposed.is_met(|witness| says(witness, voter))
+        })
+    });
+    witnessed.collect()
 }
 
 fn tally(era: &Anchor, own: Address, standings: &Standings) -> Confirmation {

@@ -3,6 +3,8 @@
 //! That is the members of its trust anchor, those in its own log, and the newcomers of whom it has
 //! heard while it is behind. A key that the anchor shows as removed is never among them, whatever
 //! an old log says.
+//!
+//! Fewer may lead it, or stand for election: a newcomer that is still learning has no say.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,6 +43,10 @@ pub(super) struct Roster {
     pub(super) removed: BTreeSet<Address>,
     /// Those whom the market has named, and who are not members at present.
     bystanders: BTreeSet<Address>,
+    /// Those whose word counts in the market.
+    counted: BTreeSet<Address>,
+    /// The same in the markets of the others, while this node is behind.
+    counted_elsewhere: BTreeSet<Address>,
 }
 
 impl Roster {
@@ -58,7 +64,15 @@ impl Roster {
         self.bystanders.contains(&address) || self.removed.contains(&address)
     }
 
+    /// Whether a checked chain of consents has given a member its vote.
+    pub(super) fn is_voter(&self, id: NodeId) -> bool {
+        let counts = |it| self.counted.contains(&it) || self.counted_elsewhere.contains(&it);
+        let member = self.admitted().find(|member| member.0 == id);
+        member.is_some_and(|(_, address)| self.anchored.contains_key(&id) || counts(address))
+    }
+
     pub(super) fn note(&mut self, membership: &Membership) {
+        self.counted = membership.quorum().members();
         let named = membership.agreements().flat_map(|agreed| agreed.proposal.addresses());
         self.bystanders = named.filter(|it| !membership.present().includes(*it)).collect();
     }
@@ -105,9 +119,11 @@ impl Peers {
         });
     }
 
-    /// Admits `members`, in place of any who were expected before.
-    pub(crate) fn expect(&self, members: &[Member]) {
-        self.roster.write().update(|roster| roster.expected = contacts(members));
+    /// Admits `members`, and lets `voters` lead, in place of any who were expected before.
+    pub(crate) fn expect(&self, members: &[Member], voters: BTreeSet<Address>) {
+        self.roster.write().update(|roster| {
+            (roster.expected, roster.counted_elsewhere) = (contacts(members), voters);
+        });
     }
 }
 

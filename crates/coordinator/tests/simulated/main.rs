@@ -16,6 +16,7 @@ mod silence;
 mod space;
 mod stage;
 mod standby;
+mod terms;
 mod unread_answers;
 mod vetting;
 

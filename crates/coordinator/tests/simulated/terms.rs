@@ -1,0 +1,122 @@
+//! Keys that have no vote, or should have none, try to move the members' terms.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_coordinator::machine::Lane;
+use coppice_market::Member;
+use coppice_protocol::codec;
+use coppice_testbed::eventually;
+use tokio::time::sleep;
+
+use crate::network::{Manner, Tamper, body};
+use crate::stage::{Stage, key};
+
+const SECOND: Duration = Duration::from_secs(1);
+const LEARNER: usize = 3;
+/// The kinds of request in consensus.
+const PROBE: u8 = 0;
+const APPEND: u8 = 4;
+
+fn number(node: usize) -> u64 {
+    Member::number(key(node).address())
+}
+
+impl Stage {
+    /// Sends the heartbeat of a leader in `term`: no entries, and no commit point.
+    async fn send_heartbeat(&self, from: usize, to: usize, term: u64) {
+        let network = self.nodes[0].genesis().id();
+        let request = ([1, 0, 1, APPEND], term, number(from), true, [0_u8; 4]);
+        let message = codec::encode_after(network.0.as_bytes(), &request);
+        self.nodes[to].answer_peer(key(from).address(), message).await.unwrap();
+    }
+
+    /// Three members, and a newcomer that learns for ever, since a second one never comes.
+    async fn with_a_learner() -> Stage {
+        let mut stage = Stage::new(3, 0, |_| {}).await;
+        stage.start(LEARNER).await;
+        stage.agree_by(&[0, 1], &[0, 1, 2, LEARNER, 4]).await;
+        stage.until_these_serve(&[LEARNER]).await;
+        stage
+    }
+
+    pub(crate) async fn until_these_serve(&self, nodes: &[usize]) {
+        for &node in nodes {
+            eventually("it to serve", async || self.nodes[node].reads.market().await.ok()).await;
+        }
+    }
+
+    fn terms(&self) -> Vec<u64> {
+        self.nodes[..3].iter().map(|node| node.status().term).collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_learner_s_heartbeat_moves_no_term() {
+    let stage = Stage::with_a_learner().await;
+    let before = stage.terms();
+    for term in [before[0] + 1, u64::MAX] {
+        for member in 0..3 {
+            stage.send_heartbeat(LEARNER, member, term).await;
+        }
+        sleep(5 * SECOND).await;
+        assert_eq!(stage.terms(), before);
+    }
+}
+
+/// Says of every append, and to every probe, that it has voted in the last term.
+struct LastVote;
+
+impl Tamper for LastVote {
+    fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {
+        const HIGHER_VOTE: u8 = 2;
+        let vote = (u64::MAX, number(LEARNER));
+        match (message[33], body(message)) {
+            (0, [_, APPEND, ..]) => codec::encode(&([1, 0, HIGHER_VOTE], vote, false)),
+            (0, [_, PROBE]) => {
+                type Start = ([u8; 2], u64, Option<(u64, u64)>);
+                let ((head, boot, _), rest) = postcard::take_from_bytes::<Start>(&answer).unwrap();
+                [&codec::encode(&(head, boot, Some(vote))), rest].concat().into()
+            }
+            _ => answer,
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_learner_s_answers_give_nobody_the_last_term() {
+    let mut stage = Stage::with_a_learner().await;
+    let before = stage.terms();
+    stage.tamper(LEARNER, Arc::new(LastVote));
+    sleep(3 * SECOND).await;
+    assert_eq!(stage.terms(), before);
+
+    stage.cut_power(&[0, 1, 2]).await;
+    sleep(5 * SECOND).await;
+    stage.network.tampers.lock().clear();
+    stage.until_these_serve(&[0, 1, 2]).await;
+    assert!(stage.terms().iter().all(|term| *term < 100), "{:?}", stage.terms());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_key_cannot_take_a_node_that_missed_its_removal_out_of_the_others_reach() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    stage.behave(0, Manner::CutOff);
+    stage.until_these_serve(&[1]).await;
+    stage.agree_by(&[1, 2, 3], &[0, 1, 2, 3]).await;
+    stage.nodes[4].failed().await;
+    stage.nodes[4].stop().await;
+    for _ in 0..100 {
+        stage.send_heartbeat(4, 0, u64::MAX).await;
+        stage.send_heartbeat(4, 0, stage.terms()[0] + 50_000).await;
+        sleep(SECOND / 10).await;
+    }
+    let (before, misled) = (stage.terms()[1], stage.terms()[0]);
+    assert!((500_000..1_000_000).contains(&misled), "it is at term {misled}");
+
+    stage.behave(0, Manner::Sound);
+    sleep(5 * SECOND).await;
+    assert_eq!(stage.terms()[1], before, "the others hold no election on the way");
+    stage.until_these_serve(&[0, 1, 2, 3]).await;
+}
