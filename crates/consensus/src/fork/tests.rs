@@ -11,6 +11,7 @@ use openraft::EntryPayload;
 
 use super::*;
 use crate::peers::wire::Request;
+use crate::propose::Bundle;
 use crate::raft::transfer::Piece;
 use crate::raft::{Entry, LeaderId, SnapshotMeta};
 use crate::*;
@@ -189,6 +190,36 @@ async fn what_no_log_could_hold_is_refused_before_it_reaches_the_disk() {
         assert!(matches!(send(&node, requests).await, Some(Refusal::Malformed)));
         assert_unharmed(&node).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_that_could_not_be_sent_on_or_read_back_is_refused_by_leader_and_follower() {
+    let bundle = |commands: Vec<Bytes>| {
+        let (origin, boot, number) = (LIAR.node_id, 1, 1);
+        Bundle { id: wire::decode(&wire::encode(&(origin, boot, number))).unwrap(), commands }
+    };
+    let carrying = |payload| {
+        let mut requests = append(id(OWN, END), &[id(LIAR, END + 1)], None);
+        let [Request::Append { append, .. }] = &mut requests[..] else { unreachable!() };
+        append.entries[0].payload = payload;
+        requests
+    };
+    let long = |megabytes: usize| vec![Bytes::from(vec![0xff; megabytes << 20])];
+    let long_name = Members::from([(LIAR.node_id, "x".repeat(3 << 20))]);
+    let mut heavy = vec![carrying(EntryPayload::Membership(long_name.into()))];
+    for commands in [long(5), long(3), vec![Bytes::new(); 1 << 20]] {
+        heavy.push(vec![Request::Propose(bundle(commands.clone()))]);
+        heavy.push(carrying(EntryPayload::Normal(bundle(commands))));
+    }
+    for requests in heavy {
+        let node = node().await;
+        assert!(matches!(send(&node, requests).await, Some(Refusal::Malformed)));
+        assert_unharmed(&node).await;
+    }
+
+    let all_but_full = Bytes::from(vec![0; crate::bundler::FULL_WEIGHT - 65]);
+    let heaviest = bundle(vec![all_but_full, vec![0; MAX_COMMAND_BYTES].into()]);
+    assert!(send(&node().await, carrying(EntryPayload::Normal(heaviest))).await.is_none());
 }
 
 #[tokio::test(start_paused = true)]

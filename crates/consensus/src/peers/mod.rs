@@ -16,7 +16,7 @@ use bytes::Bytes;
 
 use crate::{Eras, Member, NodeId};
 
-/// No request or response is larger than this.
+/// No request or response is larger than this. One that is, is refused unread.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
 /// Traffic in one lane should not queue behind traffic in another.

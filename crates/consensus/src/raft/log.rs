@@ -18,6 +18,7 @@ use crate::{LogIndex, Lookout};
 
 /// An append is closed by the entry that takes it to this weight.
 const FULL_APPEND_WEIGHT: usize = 1 << 20;
+const _: () = assert!(FULL_APPEND_WEIGHT + super::MAX_ENTRY_WEIGHT < crate::MAX_MESSAGE_BYTES);
 
 #[derive(Clone)]
 pub(crate) struct Log {

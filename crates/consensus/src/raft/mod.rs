@@ -20,7 +20,8 @@ pub(crate) use self::log::Log;
 pub(crate) use self::machine::Machine;
 pub(crate) use self::snapshots::{SnapshotData, Snapshots};
 use crate::node::Node;
-use crate::propose::Bundle;
+use crate::peers::wire;
+use crate::propose::{Bundle, MAX_BUNDLE_WEIGHT};
 use crate::{Config, Fatal, NodeId};
 
 /// Tokio, with election timeouts drawn from a seed.
@@ -39,13 +40,19 @@ pub(crate) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 
-/// Roughly what an entry costs to store, send and replay, in bytes.
+/// More than an entry's ids and lengths take.
+const ENTRY_OVERHEAD: usize = 128;
+/// No heavier entry gets into any log, since it could be neither sent on nor read back.
+pub(crate) const MAX_ENTRY_WEIGHT: usize = ENTRY_OVERHEAD + MAX_BUNDLE_WEIGHT;
+
+/// What an entry costs to store, send and replay, in bytes. Its encoding is no longer.
 pub(crate) fn weigh(entry: &Entry) -> usize {
-    const ENTRY_OVERHEAD: usize = 128;
-    match &entry.payload {
-        openraft::EntryPayload::Normal(bundle) => ENTRY_OVERHEAD + bundle.weight(),
-        _ => ENTRY_OVERHEAD,
-    }
+    ENTRY_OVERHEAD
+        + match &entry.payload {
+            openraft::EntryPayload::Normal(bundle) => bundle.weight(),
+            openraft::EntryPayload::Membership(members) => wire::encode(members).len(),
+            openraft::EntryPayload::Blank => 0,
+        }
 }
 
 /// Starts Raft as a follower that will not campaign until the boot gate lets it.
