@@ -53,4 +53,5 @@ Their tests are in `crates/coordinator/tests/storage`, except for the second, wh
   of a database's 13 files. Two of the 312 flips, both in a manifest, made rows vanish without an error:
   lsm-tree 3.1.10 writes that file's checksum and never reads it. We now check it before opening. In a
   second run, the only flips that lost rows silently were in the journal, which fjall cuts short there.
-  That is harmless, because the coverage is cut short with it.
+  We called that harmless, because the coverage is cut short with it. That is true only of the newest
+  journal: see [what went wrong](bug-history-with-a-hole.md).

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use coppice_consensus::WatermarkPlace;
-use coppice_proof::Address;
+use coppice_proof::{Address, Digest};
 use coppice_protocol::NetworkId;
 use coppice_protocol::tls::Certificate;
 
@@ -25,7 +25,8 @@ pub(super) async fn open_log(
     let place = WatermarkPlace { directory, owner: owner.clone(), is_enabled: config.watermark };
     let layout = format!("layout {LAYOUT}");
     let note = claim(data_dir, &format!("{owner}\n{layout}")).map_err(NodeError::DataDirectory)?;
-    match note.split_once('\n').unwrap_or((&note, "an unnumbered layout")) {
+    let mut lines = note.lines();
+    match (lines.next().unwrap_or_default(), lines.next().unwrap_or("an unnumbered layout")) {
         (_, found) if found != layout => Err(NodeError::ForeignLayout(found.into())),
         (found, _) if found != owner => Err(NodeError::ForeignData(found.into())),
         _ => Ok(coppice_consensus::Disk::open_with_watermark(&data_dir.join("log"), place).await?),
@@ -43,19 +44,26 @@ pub(super) fn publish(data_dir: &Path, certificate: &Certificate) -> Result<(), 
     fs::write(data_dir.join("certificate.pem"), certificate.pem()).map_err(NodeError::DataDirectory)
 }
 
-/// Reads the directory's note, which says `ours` from now on if there was none.
+/// Reads the directory's note, which says `ours` from now on if there was none, or if it was ours
+/// before it was damaged. Then either its text or its checksum is still right.
 ///
 /// Under an edited genesis file, the old log would replay into a different market.
 fn claim(data_dir: &Path, ours: &str) -> io::Result<String> {
     let note = data_dir.join("owner");
-    match fs::read(&note) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        found => return Ok(String::from_utf8_lossy(&found?).trim().to_owned()),
+    let (text, checksum) = (format!("{ours}\n"), format!("{}\n", Digest::of(ours.as_bytes())));
+    let sound = format!("{text}checksum {checksum}");
+    let found = match fs::read(&note) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+        found => String::from_utf8_lossy(&found?).into_owned(),
+    };
+    let is_blank = found.bytes().all(|byte| byte == 0);
+    if found == sound || !(is_blank || found.starts_with(&text) || found.ends_with(&checksum)) {
+        return Ok(found.trim().to_owned());
     }
     fs::create_dir_all(data_dir)?;
     let draft = note.with_extension("new");
     let mut file = fs::File::create(&draft)?;
-    writeln!(file, "{ours}")?;
+    file.write_all(sound.as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, note)?;
     Ok(ours.to_owned())
@@ -63,8 +71,6 @@ fn claim(data_dir: &Path, ours: &str) -> io::Result<String> {
 
 #[cfg(test)]
 mod tests {
-    use coppice_proof::Digest;
-
     use super::*;
 
     #[tokio::test]
@@ -83,6 +89,51 @@ mod tests {
             fs::write(&note, &theirs).unwrap();
             assert!(open().await.err().unwrap().to_string().contains(name));
             assert_eq!(fs::read_to_string(&note).unwrap(), theirs);
+        }
+    }
+
+    /// Opens `folder` as the coordinator with this `number`.
+    async fn open_as(folder: &Path, number: u8) -> Result<(), NodeError> {
+        let unused = "127.0.0.1:0".parse().unwrap();
+        let config = Config::new(folder.into(), "".into(), "".into(), unused, unused);
+        open_log(&config, NetworkId(Digest::ZERO), Address::from([number; 20])).await.map(drop)
+    }
+
+    #[tokio::test]
+    async fn a_damaged_note_is_written_again_by_its_owner_and_by_nobody_else() {
+        let folder = tempfile::tempdir().unwrap();
+        open_as(folder.path(), 1).await.unwrap();
+        let note = folder.path().join("owner");
+        let sound = fs::read(&note).unwrap();
+        for place in 0..sound.len() {
+            let mut damaged = sound.clone();
+            damaged[place] ^= 1 << (place % 8);
+            fs::write(&note, &damaged).unwrap();
+            assert!(open_as(folder.path(), 2).await.is_err());
+            assert_eq!(fs::read(&note).unwrap(), damaged);
+            open_as(folder.path(), 1).await.unwrap();
+            assert_eq!(fs::read(&note).unwrap(), sound);
+        }
+        fs::write(&note, "").unwrap();
+        open_as(folder.path(), 1).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_sound_note_of_another_layout_is_not_taken_for_a_damaged_one() {
+        let owner = format!(
+            "coordinator {} of network {}",
+            Address::from([1; 20]),
+            NetworkId(Digest::ZERO)
+        );
+        for layout in [LAYOUT - 1, LAYOUT + 1, LAYOUT * 10] {
+            let folder = tempfile::tempdir().unwrap();
+            claim(folder.path(), &format!("{owner}\nlayout {layout}")).unwrap();
+            let theirs = fs::read(folder.path().join("owner")).unwrap();
+
+            let refusal = open_as(folder.path(), 1).await.unwrap_err().to_string();
+            assert!(refusal.contains(&format!("has layout {layout}, and")), "{refusal}");
+            assert_eq!(fs::read(folder.path().join("owner")).unwrap(), theirs);
+            assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
         }
     }
 }

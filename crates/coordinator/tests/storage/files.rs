@@ -26,7 +26,7 @@ async fn start_in(world: &mut World, directory: &Path) {
     world.start_on(0, disk.into_inner().expect("it opened")).await;
 }
 
-fn files_in(directory: &Path) -> Vec<PathBuf> {
+pub(crate) fn files_in(directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(directory).expect("it exists");
     let paths = entries.map(|entry| entry.expect("it can be listed").path());
     paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()

@@ -6,6 +6,7 @@ mod archive;
 mod blobs;
 mod files;
 mod history;
+mod journals;
 mod repair;
 mod story;
 mod world;
