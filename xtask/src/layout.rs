@@ -16,12 +16,13 @@ use syn::{Attribute, Ident, Item, PathSegment, Visibility};
 const FILE: &str = "crates/coordinator/src/layout.rs";
 const CRATES: [&str; 6] = ["coordinator", "consensus", "protocol", "market", "scheduler", "proof"];
 /// What is encoded whole, by crate and name. Every other stored type is a part of one of these.
-const ROOTS: [(&str, &str); 7] = [
+const ROOTS: [(&str, &str); 8] = [
     ("market", "Market"),
     ("consensus", "Bundle"),
     ("consensus", "Lineage"),
     ("protocol", "Record"),
-    ("coordinator", "Chapter"),
+    ("coordinator", "Page"),
+    ("coordinator", "Pointer"),
     ("coordinator", "Coverage"),
     ("coordinator", "Key"),
 ];

@@ -47,7 +47,7 @@ impl Reads {
         let mut slashes = Vec::new();
         for entry in entries {
             let Reason::Slash(lease) = entry.reason else { return Err(missing_from_history()) };
-            slashes.push(self.storage.slash(lease).await?.ok_or_else(missing_from_history)?.slash);
+            slashes.push(self.storage.bare_slash(lease).await?.ok_or_else(missing_from_history)?);
         }
         Ok(SlashPage { slashes, next })
     }

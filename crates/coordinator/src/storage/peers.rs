@@ -45,17 +45,17 @@ pub(super) enum Request {
     Keepsake(Keepsake),
     /// For each keepsake, its digest if the peer holds it.
     Holdings(Vec<Keepsake>),
-    /// The hits of a search, if the peer covers this range of chapters.
+    /// The hits of a search, if the peer covers this range of pages.
     Search(Search, Range<u64>),
-    /// An excerpt from these chapters.
-    Chapters(Range<u64>),
+    /// An excerpt from these pages.
+    Pages(Range<u64>),
     /// The digest of that excerpt.
-    ChaptersDigest(Range<u64>),
+    PagesDigest(Range<u64>),
     /// One keepsake's digest.
     KeepsakeDigest(Keepsake),
-    /// Nothing, if the peer has all the chapters before this one, and their keepsakes, intact.
+    /// Nothing, if the peer has all the pages before this one, and their keepsakes, intact.
     WholeBefore(u64),
-    /// Nothing, if the peer has these chapters and has synced them.
+    /// Nothing, if the peer has these pages and has synced them.
     Synced(Range<u64>),
 }
 
@@ -79,11 +79,9 @@ impl Storage {
                 hits.retain(|number, _| range.contains(number));
                 encode(&Some(hits))
             }
-            Request::Chapters(range) => {
-                encode(&self.history.view().await.ok()?.excerpt(&range).await)
-            }
+            Request::Pages(range) => encode(&self.history.view().await.ok()?.excerpt(&range).await),
             Request::Synced(range) => encode(&self.has_synced(&range).await.ok()?.then_some(())),
-            Request::ChaptersDigest(range) => {
+            Request::PagesDigest(range) => {
                 let excerpt = self.history.view().await.ok()?.excerpt(&range).await;
                 encode(&excerpt.map(|excerpt| excerpt.digest()))
             }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use coppice_coordinator::machine::disk::{Change, Table};
 use coppice_coordinator::storage::Unavailable;
 use coppice_market::{Entry, Event, OrderRecord};
 use coppice_proof::Digest;
@@ -146,4 +147,29 @@ async fn a_full_disk_keeps_a_snapshot_from_counting() {
     commit_payments(&mut world, 0..2);
     assert!(world.node(0).flush().await.is_err());
     assert!(world.failure(0).await.starts_with("could not write the history"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_number_that_is_skipped_fails_the_read_and_is_repaired() {
+    let mut world = World::of(3).await;
+    let rows = async |world: &World| {
+        world.node(0).flush().await.unwrap();
+        let rows = world.disks[0].scan(vec![]..vec![0xff], usize::MAX).await.unwrap();
+        Vec::from_iter(rows.into_iter().map(|(key, _)| key))
+    };
+    commit_payments(&mut world, 0..20);
+    let before = rows(&world).await;
+    commit_payments(&mut world, 20..24);
+    let lost = rows(&world).await.into_iter().filter(|key| !before.contains(key));
+    commit_payments(&mut world, 24..50);
+    world.until_whole(0).await;
+    world.disks[0].write(lost.map(Change::Delete).collect()).await.unwrap();
+
+    for from in [0, 20] {
+        assert_eq!(world.node(0).ledger(from, None, 100).await, Err(Unavailable::History));
+    }
+    assert!(world.node(0).health().is_damaged);
+    world.until_whole(0).await;
+    world.set_conduct(&[1, 2], Conduct::Unreachable);
+    check_ledger(&world, 0, 50).await;
 }

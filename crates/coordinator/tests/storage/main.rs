@@ -7,6 +7,7 @@ mod blobs;
 mod files;
 mod history;
 mod journals;
+mod pages;
 mod repair;
 mod story;
 mod world;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::storage::keepsake::Keepsake;
 
 /// What a reader can ask about. The first three are series, numbered by serial or cursor, and so are
-/// those that say so. Each of the others is in one chapter, at position 0.
+/// those that say so. Each of the others is in one page, at position 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::storage) enum Topic {
     Ledger,
@@ -19,16 +19,27 @@ pub(in crate::storage) enum Topic {
     Order(Address, u64),
     Lease(LeaseId),
     Slash(LeaseId),
-    /// A final batch's accepted proofs, and then the event that made it final.
+    /// The event that made a batch final.
     Finality(RollupName, Sequence),
     /// The first ledger entry of each slash, of every prover or of one. A series, by serial.
     Slashes(Option<Address>),
-    /// The events of the batches that were abandoned at the end of this epoch.
+    /// What the abandon that ended this epoch did.
     EndOfEpoch(RollupName, Epoch),
-    /// The same events, for the batches that had this number. A series, by the batch's epoch.
+    /// The events that abandoned the batches with this number. A series, by the batch's epoch.
     Abandoned(RollupName, Sequence),
     /// An abandoned batch, as it stood when its last lease had ended.
     Unfinished(BatchId),
+    /// A final batch's accepted proofs.
+    Proofs(BatchId),
+    /// The verdicts that are filed under this lease.
+    Verdicts(LeaseId),
+}
+
+impl Topic {
+    /// Whether its positions count up from 0, with none left out.
+    pub(super) fn is_dense(self) -> bool {
+        matches!(self, Topic::Ledger | Topic::Rollup(_))
+    }
 }
 
 /// A row's key. The order of these variants, and of [`Topic`]'s, is part of the format.
@@ -36,9 +47,9 @@ pub(in crate::storage) enum Topic {
 pub(in crate::storage) enum Key {
     /// The format's version, and the [`super::Coverage`].
     Coverage,
-    /// The records of the chapter with this number.
-    Chapter(#[serde(with = "postcard::fixint::be")] u64),
-    /// The number of the chapter whose last record on a topic has this position.
+    /// The records of the page with this number.
+    Page(#[serde(with = "postcard::fixint::be")] u64),
+    /// A pointer to the page whose last record on a topic has this position.
     Pointer(Topic, #[serde(with = "postcard::fixint::be")] u64),
     /// Nothing. The row is there until this node and a majority are known to hold the keepsake.
     Pending(Keepsake),

@@ -1,7 +1,8 @@
 //! What the market has settled and forgotten, kept for good.
 //!
 //! History is a series of *chapters*, one for each log entry, and so the same on every replica.
-//! A chapter is stored once. Small pointer rows lead to it from each topic that it mentions.
+//! A chapter is stored once, in numbered *pages*. Small pointer rows lead to a page from each topic
+//! that it mentions.
 //!
 //! The apply path only queues chapters. A read first waits for the queue, so whatever has been
 //! applied can be read. Chapters need no sync until a snapshot is about to replace the log, because
@@ -9,15 +10,17 @@
 //!
 //! A node that installs a snapshot never sees the chapters before it. Its [`Coverage`] records the
 //! gap, in the same writes as the rows. A [`Search`] that a gap could affect asks the peers about
-//! that gap, and fails if none can tell, while repair copies the chapters across.
+//! that gap, and fails if none can tell, while repair copies the pages across.
 
 mod chapter;
 mod copies;
 mod coverage;
 mod keys;
+mod page;
 mod queries;
 mod recall;
 mod recent;
+mod record;
 mod search;
 mod writer;
 
@@ -35,17 +38,18 @@ use coppice_protocol::codec::decode;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 
-pub use self::chapter::{Chapter, SlashRecord};
+use self::page::{Page, first_page};
 pub(crate) use self::recall::missing_from_history;
 use self::writer::{Step, Writer};
-pub(super) use self::{chapter::blobs_of, coverage::Coverage, keys::Key, search::Search};
+pub use self::{chapter::Chapter, queries::SlashRecord};
+pub(super) use self::{coverage::Coverage, keys::Key, record::blobs_of, search::Search};
 use super::Stopped;
 use crate::machine::disk::{Change, Table, is_damage};
 
 /// The apply path waits for the writer once it may be this many chapters ahead.
 const UNCONFIRMED_CHAPTERS: usize = 1024;
 const EXCERPT_BYTES: usize = 1 << 20;
-const CHAPTERS_PER_SCAN: usize = 64;
+const PAGES_PER_SCAN: usize = 16;
 
 /// This node's own history.
 pub(super) struct History {
@@ -65,11 +69,11 @@ pub(super) struct View<'a> {
     _steady: RwLockReadGuard<'a, ()>,
 }
 
-/// Every chapter in a range that is not empty.
+/// Every page in a range that is not empty.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Excerpt {
     pub(super) range: Range<u64>,
-    chapters: Vec<(u64, Chapter)>,
+    pages: Vec<(u64, Page)>,
 }
 
 impl Excerpt {
@@ -87,13 +91,13 @@ impl History {
         (Self { table, steps, unconfirmed, replacement, is_damaged }, writer)
     }
 
-    pub(super) fn append(&self, number: u64, chapter: Chapter) {
+    pub(super) fn append(&self, index: u64, chapter: Chapter) {
         self.unconfirmed.fetch_add(1, Relaxed);
-        self.queue(Step::Append(number, chapter));
+        self.queue(Step::Append(index, chapter));
     }
 
     pub(super) fn skip(&self, end: u64) {
-        self.queue(Step::Skip(end));
+        self.queue(Step::Skip(first_page(end)));
     }
 
     pub(super) async fn room(&self) -> Result<(), Stopped> {
@@ -109,7 +113,7 @@ impl History {
     }
 
     pub(super) async fn fill(&self, excerpt: Excerpt) -> Result<(), Stopped> {
-        self.perform(Step::Fill(excerpt.range, excerpt.chapters)).await
+        self.perform(Step::Fill(excerpt.range, excerpt.pages)).await
     }
 
     /// Gives up every row, which makes all of history a gap.
@@ -118,7 +122,15 @@ impl History {
         self.perform(Step::StartAfresh).await
     }
 
-    /// Whether part of the table has failed its checksum.
+    /// Notes that the table lacks a record which its coverage claims.
+    fn note_hole(&self, search: Search) {
+        note_damage(
+            &self.is_damaged,
+            &io::Error::other(format!("a number is skipped in {search:?}")),
+        );
+    }
+
+    /// Whether part of the table has failed its checksum, or is missing.
     pub(super) fn is_damaged(&self) -> bool {
         self.is_damaged.load(Relaxed)
     }
@@ -161,7 +173,7 @@ impl View<'_> {
         read(&*self.history.table).await.inspect_err(note_failure).ok()
     }
 
-    /// Changes rows that are no part of a chapter.
+    /// Changes rows that are no part of a page.
     pub(super) async fn change(&self, changes: Vec<Change>) -> Result<(), Stopped> {
         self.history.perform(Step::Change(changes)).await
     }
@@ -169,16 +181,16 @@ impl View<'_> {
     /// The start of as much of `wanted` as is here.
     pub(super) async fn excerpt(&self, wanted: &Range<u64>) -> Option<Excerpt> {
         let mut range = self.coverage.first_run_in(wanted)?;
-        let (mut chapters, mut bytes, mut next) = (Vec::new(), 0, range.start);
+        let (mut pages, mut bytes, mut next) = (Vec::new(), 0, range.start);
         while next < range.end {
-            let keys = Key::Chapter(next).encode()..Key::Chapter(range.end).encode();
-            let rows = self.read(|table| table.scan(keys, CHAPTERS_PER_SCAN)).await?;
+            let keys = Key::Page(next).encode()..Key::Page(range.end).encode();
+            let rows = self.read(|table| table.scan(keys, PAGES_PER_SCAN)).await?;
             if rows.is_empty() {
                 break;
             }
             for (key, value) in rows {
-                let Key::Chapter(number) = decode(&key)? else { return None };
-                chapters.push((number, decode(&value)?));
+                let Key::Page(number) = decode(&key)? else { return None };
+                pages.push((number, decode(&value)?));
                 (bytes, next) = (bytes + value.len(), number + 1);
                 if bytes >= EXCERPT_BYTES {
                     range.end = next;
@@ -186,7 +198,7 @@ impl View<'_> {
                 }
             }
         }
-        Some(Excerpt { range, chapters })
+        Some(Excerpt { range, pages })
     }
 }
 

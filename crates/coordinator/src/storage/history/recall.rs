@@ -26,9 +26,11 @@ impl Storage {
                 Some(record.answer(&signed.request))
             }
             Request::Abandon(signed) => {
-                let batches =
-                    self.end_of_epoch(signed.request.rollup, signed.request.epoch).await?;
-                (!batches.is_empty()).then(|| signed.request.answer(&batches))
+                // The first batch shows whether this is the request that ended the epoch.
+                let end = self.end_of_epoch(signed.request.rollup, signed.request.epoch).await?;
+                end.map(|end| {
+                    signed.request.answer(&[end.first]).and(Ok(Receipt::Abandoned(end.receipt)))
+                })
             }
             Request::Claim(signed) => Some(lease(signed.request.lease).await?.answer_claim(signed)),
             Request::GiveBack(signed) => {

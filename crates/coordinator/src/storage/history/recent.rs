@@ -8,6 +8,7 @@ use coppice_proof::Address;
 use coppice_protocol::codec::decode;
 
 use super::keys::{Key, Topic};
+use super::page::Pointer;
 use crate::storage::{Storage, Unavailable};
 
 /// How far a page may turn out to be from its suggested start. Only a gap puts it further.
@@ -60,13 +61,15 @@ impl Storage {
     ) -> Result<u64, Unavailable> {
         let view = self.history.view().await?;
         let key = |position| Key::Pointer(topic, position).encode();
-        let mut position = before;
-        for _ in 0..steps {
+        // The record at a pointer's own position counts at once, and its others from the next step.
+        let (mut position, mut passed, mut beside) = (before, 0, 0);
+        while passed < steps {
             let row = view.read(|table| table.last(key(0)..key(position))).await.flatten();
-            let Some(Key::Pointer(_, earlier)) = row.and_then(|(key, _)| decode(&key)) else {
+            let row = row.and_then(|(key, to)| decode(&key).zip(decode::<Pointer>(&to)));
+            let Some((Key::Pointer(_, earlier), Pointer { records, .. })) = row else {
                 return Ok(0);
             };
-            position = earlier;
+            (position, passed, beside) = (earlier, passed + beside + 1, records.saturating_sub(1));
         }
         Ok(position)
     }

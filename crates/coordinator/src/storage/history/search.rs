@@ -1,4 +1,4 @@
-//! Finding the next few chapters on a topic, without ever skipping one that lies in a gap.
+//! Finding the next few pages on a topic, without ever skipping one that lies in a gap.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -7,28 +7,29 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Chapter, View,
-    chapter::Record,
+    View,
     keys::{Key, Topic},
+    page::{Page, Pointer},
+    record::Record,
 };
 use crate::storage::{Storage, Unavailable, peers::Request};
 
-const MOST_CHAPTERS: usize = 32;
+const MOST_PAGES: usize = 32;
 
-/// Asks for the first few chapters that have records on `topic` at position `from` or later.
+/// Asks for the first few pages that have records on `topic` at position `from` or later.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(in crate::storage) struct Search {
     pub(super) topic: Topic,
     pub(super) from: u64,
-    pub(super) chapters: usize,
+    pub(super) pages: usize,
 }
 
-/// The matching records of each chapter that was found, by the chapter's number.
-pub(in crate::storage) type Hits = BTreeMap<u64, Chapter>;
+/// The matching records of each page that was found, by the page's number.
+pub(in crate::storage) type Hits = BTreeMap<u64, Page>;
 
 impl Search {
     fn limit(self) -> usize {
-        self.chapters.min(MOST_CHAPTERS)
+        self.pages.min(MOST_PAGES)
     }
 
     fn key(self, position: u64) -> Vec<u8> {
@@ -37,6 +38,14 @@ impl Search {
 
     fn matches(self, record: &Record) -> bool {
         record.topics().any(|(topic, position)| topic == self.topic && position >= self.from)
+    }
+
+    /// Whether the numbers of the matching `records` show that one is missing.
+    fn skips_any(self, records: &[Record]) -> bool {
+        let topics = records.iter().flat_map(Record::topics);
+        let positions = topics.filter(|(topic, _)| *topic == self.topic).map(|(_, at)| at);
+        self.topic.is_dense()
+            && positions.zip(self.from..=u64::MAX).any(|(found, due)| found != due)
     }
 }
 
@@ -48,7 +57,7 @@ impl Storage {
             Some(found) => found,
             None => (Hits::new(), view.coverage.emptied().gaps),
         };
-        let next = view.coverage.next;
+        let (next, is_own) = (view.coverage.next, gaps.is_empty());
         drop(view);
         for gap in gaps {
             let found = self.peers.corroborate::<Hits>(&Request::Search(search, gap)).await;
@@ -56,7 +65,14 @@ impl Storage {
         }
         // Beyond the view, a peer or this node itself may have a gap that was not asked about.
         let hits = hits.into_iter().take_while(|(number, _)| *number < next).take(search.limit());
-        Ok(hits.flat_map(|(_, chapter)| chapter.records).collect())
+        let records = Vec::from_iter(hits.flat_map(|(_, page)| page.records));
+        if search.skips_any(&records) {
+            if is_own {
+                self.history.note_hole(search);
+            }
+            return Err(Unavailable::History);
+        }
+        Ok(records)
     }
 }
 
@@ -65,14 +81,15 @@ impl View<'_> {
     pub(in crate::storage) async fn search(&self, search: Search) -> Option<Hits> {
         let keys = search.key(search.from)..search.key(u64::MAX);
         let pointers = self.read(|table| table.scan(keys, search.limit())).await?;
-        let numbers: Vec<u64> = pointers.iter().map(|(_, to)| decode(to)).collect::<Option<_>>()?;
-        let keys = numbers.iter().map(|number| Key::Chapter(*number).encode());
+        let numbers = pointers.iter().map(|(_, to)| Some(decode::<Pointer>(to)?.page));
+        let numbers: Vec<u64> = numbers.collect::<Option<_>>()?;
+        let keys = numbers.iter().map(|number| Key::Page(*number).encode());
         let rows = self.read(|table| try_join_all(keys.map(|key| table.get(key)))).await?;
         let mut hits = Hits::new();
         for (number, row) in numbers.into_iter().zip(rows) {
-            let mut chapter: Chapter = decode(&row?)?;
-            chapter.records.retain(|record| search.matches(record));
-            hits.insert(number, chapter);
+            let mut page: Page = decode(&row?)?;
+            page.records.retain(|record| search.matches(record));
+            hits.insert(number, page);
         }
         Some(hits)
     }
@@ -82,11 +99,11 @@ impl View<'_> {
         if self.coverage.gaps.is_empty() {
             return Some((self.search(search).await?, Vec::new()));
         }
-        // Positions grow with chapter numbers, so a pointer at or before `from` bounds the doubt.
+        // Positions grow with page numbers, so a pointer at or before `from` bounds the doubt.
         // It is read first: one that repair added later could belong among the hits.
         let keys = search.key(0)..search.key(search.from.saturating_add(1));
         let start = match self.read(|table| table.last(keys)).await? {
-            Some((_, pointer)) => decode(&pointer)?,
+            Some((_, pointer)) => decode::<Pointer>(&pointer)?.page,
             None => 0,
         };
         let hits = self.search(search).await?;

@@ -62,11 +62,10 @@ impl Storage {
     }
 
     async fn fetch_excerpt(&self, gap: &Range<u64>) -> Option<Excerpt> {
-        let excerpt: Excerpt = self.peers.ask_any(&Request::Chapters(gap.clone())).await?;
+        let excerpt: Excerpt = self.peers.ask_any(&Request::Pages(gap.clone())).await?;
         let Range { start, end } = excerpt.range;
         (gap.start <= start && start < end && end <= gap.end).then_some(())?;
-        let vouched =
-            self.peers.corroborate::<Digest>(&Request::ChaptersDigest(start..end)).await?;
+        let vouched = self.peers.corroborate::<Digest>(&Request::PagesDigest(start..end)).await?;
         (vouched.into_inner() == excerpt.digest()).then_some(excerpt)
     }
 

@@ -1,0 +1,96 @@
+//! The things that history holds, and the topics under which each is found.
+
+use bytes::Bytes;
+use coppice_market::{
+    AbandonReceipt, BatchRecord, BatchView, Blob, Entry, Evidence, LeaseId, LeaseRecord,
+    OrderRecord, Pot, ProvedBatch, Reason, RollupEvent, Slash,
+};
+use coppice_proof::{BatchId, Epoch};
+use serde::{Deserialize, Serialize};
+
+use super::keys::Topic;
+use crate::storage::keepsake::Keepsake;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Record {
+    Entry(Entry),
+    Order(OrderRecord),
+    Rollup(Box<RollupEvent>),
+    Proved(Box<ProvedBatch>),
+    Lease(LeaseRecord),
+    /// A forgery says under which lease its verdicts are filed.
+    Slash {
+        slash: Box<Slash>,
+        verdicts: Option<LeaseId>,
+    },
+    Unfinished(Box<BatchView>),
+    /// The verdicts on all the forgeries in one command, filed under the first one's lease.
+    Verdicts(LeaseId, Bytes),
+    EndOfEpoch(Box<EndOfEpoch>),
+}
+
+/// What one abandon did, so that answering it again reads none of its other batches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct EndOfEpoch {
+    pub(super) epoch: Epoch,
+    /// The first batch that was abandoned, as it stood then.
+    pub(super) first: BatchRecord,
+    pub(super) receipt: AbandonReceipt,
+}
+
+impl Record {
+    /// The topics under which it is found, with its position in each.
+    pub(super) fn topics(&self) -> impl Iterator<Item = (Topic, u64)> + use<> {
+        let alone = |topic| [Some((topic, 0)), None, None, None];
+        let topics = match self {
+            Record::Entry(entry) => {
+                let [from, to] =
+                    [entry.from, entry.to].map(|pot| pot.account().map(Topic::Account));
+                let [slashes, own_slashes] = match (entry.from, entry.reason) {
+                    (Pot::Stake(prover), Reason::Slash(_)) => {
+                        [None, Some(prover)].map(|whose| Some(Topic::Slashes(whose)))
+                    }
+                    _ => [None; 2],
+                };
+                // A slash is burnt, so it goes to no account.
+                [Some(Topic::Ledger), from, to.or(slashes), own_slashes]
+                    .map(|topic| Some((topic?, entry.serial)))
+            }
+            Record::Rollup(event) => {
+                let BatchId { rollup, sequence, epoch } = event.batch.admission.batch;
+                let abandonment = event.batch.abandonment;
+                [
+                    Some((Topic::Rollup(rollup), event.cursor)),
+                    event.batch.finality.map(|_| (Topic::Finality(rollup, sequence), 0)),
+                    abandonment.map(|_| (Topic::Abandoned(rollup, sequence), epoch.0.into())),
+                    None,
+                ]
+            }
+            Record::Order(order) => alone(Topic::Order(order.account, order.nonce)),
+            Record::Proved(proved) => alone(Topic::Proofs(proved.batch)),
+            Record::Unfinished(view) => alone(Topic::Unfinished(view.record.admission.batch)),
+            Record::Lease(record) => alone(Topic::Lease(record.lease)),
+            Record::Slash { slash, .. } => alone(Topic::Slash(slash.lease)),
+            Record::Verdicts(lease, _) => alone(Topic::Verdicts(*lease)),
+            Record::EndOfEpoch(end) => alone(Topic::EndOfEpoch(end.receipt.next.rollup, end.epoch)),
+        };
+        topics.into_iter().flatten()
+    }
+
+    /// What must now be kept for good, with the blobs from which it is made.
+    pub(super) fn keepsake(&self) -> Option<(Keepsake, Vec<Blob>)> {
+        match self {
+            Record::Proved(proved) => Some((Keepsake::FinalProof(proved.batch), blobs_of(proved))),
+            Record::Slash { slash, .. } => match slash.evidence {
+                Evidence::Forgery { proof, .. } => Some((Keepsake::Forgery(proof), vec![proof])),
+                Evidence::Expiry { .. } => None,
+            },
+            _ => None,
+        }
+    }
+}
+
+/// A final batch's accepted proofs and its data.
+pub(in crate::storage) fn blobs_of(proved: &ProvedBatch) -> Vec<Blob> {
+    proved.proofs.iter().map(|proof| proof.blob).chain([proved.data]).collect()
+}
