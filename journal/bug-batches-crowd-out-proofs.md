@@ -6,8 +6,8 @@ turned away as `busy`, and an honest daemon lost eight bonds.
 **Cause.** Batches and proofs shared a gateway's one room for uploads. An account is charged once for a request, but each copy
 took room. And each kept it until a majority had had all its bytes, since a gateway sent a batch round before it looked at it.
 
-**Fix.** `vetting/room.rs` has a room for batches and another for proofs. Copies of a request share one place, and a batch's
-copies go round one at a time. No account takes more than it leaves free. A gateway checks a batch of 256 KiB or more before it
+**Fix.** `vetting/room.rs` has a room for batches and another for proofs. Copies of a request share one place, and go round one at a
+time, except a proof's while its room is nearly empty. No account takes more than it leaves free. A gateway checks a batch of 256 KiB or more before it
 sends it round. For a backend it checks only the encoding, since one backend's word must not refuse a batch. The bytes are now hashed
 before they get room, so junk that is sent to a full gateway no longer counts as a proof's arrival.
 

@@ -16,9 +16,9 @@ use super::Case;
 
 /// The bytes of batches that a gateway holds, and the same again of proofs.
 const ROOM_BYTES: u64 = 512 << 20;
-/// How many copies of a request go round at once. A proof's resend need not wait for a stuck original.
-const BATCH_COPIES: usize = 1;
-const PROOF_COPIES: usize = 2;
+/// A proof's resend need not wait for an original that may be stuck, while the room is less full
+/// than this. Each copy that goes round is encoded anew, and so takes memory of its own.
+const SPARE_BELOW_BYTES: u64 = ROOM_BYTES / 4;
 
 #[derive(Default)]
 pub(crate) struct Rooms {
@@ -43,16 +43,17 @@ pub(crate) struct Place {
 
 /// One copy's right to go round. It outlives a client that gives up.
 pub(crate) struct Turn {
-    _place: Arc<Place>,
-    _permit: OwnedSemaphorePermit,
+    place: Arc<Place>,
+    /// Without it, the copy has taken spare room.
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Rooms {
     /// Room is given to bytes that have come. Promises of bytes could take all of it for nothing.
     pub(crate) fn enter(&self, case: Case) -> Result<Arc<Place>, ApiError> {
-        let (shared, copies) = match case.request {
-            Request::Submit(_) => (&self.batches, BATCH_COPIES),
-            _ => (&self.proofs, PROOF_COPIES),
+        let shared = match case.request {
+            Request::Submit(_) => &self.batches,
+            _ => &self.proofs,
         };
         let (mut room, request) = (shared.lock(), case.request.digest());
         if let Some(place) = room.places.get(&request).and_then(Weak::upgrade) {
@@ -61,7 +62,7 @@ impl Rooms {
         if !room.take(case.request.account(), case.content.blob().size) {
             return Err(ApiError::busy("this coordinator has too many uploads in hand"));
         }
-        let turns = Arc::new(Semaphore::new(copies));
+        let turns = Arc::new(Semaphore::new(1));
         let place = Arc::new(Place { case: Arc::new(case), turns, room: shared.clone() });
         room.places.insert(request, Arc::downgrade(&place));
         Ok(place)
@@ -89,9 +90,28 @@ impl Room {
 impl Place {
     /// Waits until this copy may go round, and says whether others were ahead of it.
     pub(crate) async fn turn(self: Arc<Self>) -> (Arc<Turn>, bool) {
-        let has_waited = self.turns.available_permits() == 0;
+        let permit = self.turns.clone().try_acquire_owned().ok();
+        if permit.is_some() || self.take_spare_room() {
+            return (Arc::new(Turn { place: self, permit }), false);
+        }
         let permit = self.turns.clone().acquire_owned().await.expect("nothing closes it");
-        (Arc::new(Turn { _place: self, _permit: permit }), has_waited)
+        (Arc::new(Turn { place: self, permit: Some(permit) }), true)
+    }
+
+    fn take_spare_room(&self) -> bool {
+        let (mut room, Case { request, content, .. }) = (self.room.lock(), &*self.case);
+        matches!(request, Request::Deliver(_))
+            && room.taken < SPARE_BELOW_BYTES
+            && room.take(request.account(), content.blob().size)
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if self.permit.is_none() {
+            let Case { request, content, .. } = &*self.place.case;
+            self.place.room.lock().give_back(request.account(), content.blob().size);
+        }
     }
 }
 
