@@ -35,7 +35,9 @@ class Prover:
         self.slowdown = 1
 
     async def run(self):
-        updates = self.network.follow(lambda stub: stub.Work(self.reports()), lambda: self.slowdown)
+        updates = self.network.follow(
+            lambda stub: stub.Work(self.reports(stub)), lambda: self.slowdown
+        )
         async for update in updates:
             for notice in update.notices:
                 match notice.WhichOneof("kind"):
@@ -51,8 +53,13 @@ class Prover:
                     case "ended" if not notice.ended.outcome.HasField("won"):
                         self.drop(name(notice.ended.lease))
 
-    async def reports(self):
-        yield WorkReport(hello=self.wallet.sign(hello=Hello(serial=time.time_ns() // 1_000_000)))
+    async def reports(self, stub):
+        try:
+            coordinator = (await stub.GetNodeStatus(Empty())).coordinator
+        except grpc.RpcError:  # The stream fails too, and is opened elsewhere.
+            return
+        hello = Hello(serial=time.time_ns() // 1_000_000, coordinator=coordinator)
+        yield WorkReport(hello=self.wallet.sign(hello=hello))
         interval = self.wallet.genesis["rules"]["heartbeat_interval"] / 1000
         while True:
             await asyncio.sleep(interval * self.slowdown)

@@ -1,6 +1,7 @@
 """An account that signs, as docs/api/signing.md describes."""
 
 import os
+import secrets
 import tomllib
 from pathlib import Path
 
@@ -51,7 +52,9 @@ class Wallet:
 
     async def order(self, **instruction):
         nonce = (await self.account()).next_nonce
-        await self.send(order=Order(nonce=nonce, instruction=Instruction(**instruction)))
+        # Without the id, an equal order from another process would be taken for this one.
+        order = Order(nonce=nonce, id=secrets.randbits(64), instruction=Instruction(**instruction))
+        await self.send(order=order)
 
     async def fund(self):
         try:

@@ -156,6 +156,7 @@ async fn follow_the_ledger(client: &Client) -> Result<Infallible> {
 fn connect(plot: &Plot, network: &Network, home: usize) -> Client {
     let client = Client::builder(plot.genesis.coordinators.iter().map(|member| &member.rpc_url));
     let client = client.network(plot.genesis.id()).patience(Duration::MAX).seed(home as u64);
+    let client = client.order_id_seed(home as u64);
     let client = client.dialer(dialer(network, home)).build().expect("the URLs are well formed");
     tokio::spawn(client.clone().follow_membership());
     client

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use coppice_client::{Client, Signer};
 use coppice_lab::cast::Seed;
 use coppice_lab::live::Recorder;
-use coppice_market::{Amount, Instruction, RefusalCode, Registration, Rules};
+use coppice_market::{Amount, Blob, Instruction, RefusalCode, Registration, Rules, Submission};
 use coppice_proof::{Address, BatchId, Sequence, Transactions};
 use coppice_protocol::Key;
 use tokio::time::sleep;
@@ -34,7 +34,11 @@ pub(super) async fn submit_unpaid(plot: &Plot, client: &Client, recorder: &Recor
     for fill in (0..=u8::MAX).take_while(|_| recorder.clock.now() < CHAOS) {
         let transactions = Transactions::new([vec![fill; BATCH_BYTES]])?;
         let batch = BatchId::new(rollup, Sequence(0));
-        let answer = signer.submit(batch, &transactions, TIMELINE.epoch).await;
+        // The signer's own call would look first, and send nothing.
+        let (data, sealed_at) = (Blob::of(transactions.bytes()), TIMELINE.epoch);
+        let submission = Submission { batch, data, sealed_at, rewind: None, depth: None };
+        let answer =
+            client.submit(&signer.sign(submission).await?, transactions.bytes().clone()).await;
         let is_refused = answer.as_ref().is_err_and(|it| it.is(RefusalCode::InsufficientFunds));
         ensure!(is_refused, "an unpaid batch got {answer:?}");
         sleep(INTERVAL).await;

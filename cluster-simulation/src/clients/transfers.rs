@@ -37,7 +37,8 @@ async fn pay(payer: u64, plot: &Plot, nodes: &[Client], recorder: &Recorder) -> 
     let mut draws = plot.seed.draws("payments", payer);
     for nonce in (0..).take_while(|_| recorder.clock.now() < CHAOS) {
         let [writer, reader] = [(); 2].map(|()| &nodes[draws.random_range(0..nodes.len())]);
-        let order = Order { nonce, instruction: Instruction::Transfer { to, amount: Amount(1) } };
+        let order =
+            Order { nonce, id: None, instruction: Instruction::Transfer { to, amount: Amount(1) } };
         let request = SignedRequest::new(&key, network, account, order);
         let receipt = until_there_is_space(|| writer.send(&request))
             .await

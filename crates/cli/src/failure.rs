@@ -24,7 +24,7 @@ pub(crate) enum Exit {
     Refused = 3,
     /// The batch became final after its deadline.
     Late = 4,
-    /// No answer came, so the request may or may not have taken effect.
+    /// No final answer came, so the request may or may not have taken effect.
     Unreachable = 5,
     /// The batch was abandoned by its operator.
     Abandoned = 6,
@@ -58,7 +58,7 @@ impl Failure {
         Self::bad_input("bad_backend", message)
     }
 
-    /// Adds what the user must know if the network went silent in the middle of a command.
+    /// Adds what the user must know if a command got no final answer.
     pub(crate) fn if_unanswered(self, advice: &str) -> Self {
         if matches!(self.exit, Exit::Unreachable) { self.advising(advice) } else { self }
     }
@@ -84,7 +84,7 @@ impl From<coppice_client::Error> for Failure {
         use coppice_client::Error;
         let exit = match error {
             Error::Api(_) => Exit::Refused,
-            Error::Unreachable { .. } => Exit::Unreachable,
+            Error::Unreachable { .. } | Error::Unsettled(_) => Exit::Unreachable,
             Error::BadUrl(..) | Error::BadBackend { .. } => Exit::BadInput,
             Error::BadProof { .. } => Exit::Failed,
         };

@@ -38,7 +38,7 @@ Exit status:
   2  a bad argument, file or password
   3  refused by the network; nothing changed
   4  the batch is final, but was late
-  5  the network gave no answer; a request may still take effect
+  5  no final answer; a request may still take effect, so repeat it as the message says
   6  the batch was abandoned by its operator";
 
 /// An open proving network for rollups: staked provers, leased jobs, one proof for each batch.

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::ops::ControlFlow;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -33,7 +34,12 @@ impl Output {
 
     /// Prints one result: `data` for a script, or `text` for a person.
     pub(crate) fn print(self, data: &impl Serialize, text: impl Display) {
-        write_line(self.render(data, text).trim_end());
+        _ = self.print_item(data, text);
+    }
+
+    /// Prints one result of a stream that has no end, and says to stop once nobody reads it.
+    pub(crate) fn print_item(self, data: &impl Serialize, text: impl Display) -> ControlFlow<()> {
+        write_line(self.render(data, text).trim_end())
     }
 
     /// Tells of progress, on stderr.
@@ -76,11 +82,12 @@ impl Output {
     }
 }
 
-/// Unlike `println!`, ends quietly when the reader has left, as in `coppice ledger list | head`.
-fn write_line(line: &str) {
+/// Says whether the reader is still there. One that has left, as in `coppice audit | head -1`, is
+/// no failure, and no success either: the command goes on to its own exit status.
+fn write_line(line: &str) -> ControlFlow<()> {
     match writeln!(io::stdout(), "{line}") {
-        Ok(()) => {}
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+        Ok(()) => ControlFlow::Continue(()),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => ControlFlow::Break(()),
         Err(error) => {
             eprintln!("error[cannot_write]: cannot write the result: {error}");
             std::process::exit(Exit::Failed as i32);

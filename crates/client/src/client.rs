@@ -3,11 +3,14 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus, RpcUrl};
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::SmallRng};
 use tokio::sync::OnceCell;
 
 use crate::{
     Dial, Error, Roots,
-    transport::{Connector, Transport, call, parse_url},
+    majority::Electorate,
+    transport::{Connector, Transport, insist, parse_url},
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
@@ -17,6 +20,9 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
     known: Arc<Known>,
+    /// Those whose majority it last believed.
+    pub(crate) electorate: Arc<Mutex<Option<Electorate>>>,
+    pub(crate) order_ids: Arc<Mutex<SmallRng>>,
 }
 
 /// What never changes about a network, and so is fetched at most once.
@@ -39,6 +45,7 @@ impl Client {
             connector: Connector::default(),
             patience: DEFAULT_PATIENCE,
             seed: None,
+            order_id_seed: None,
         }
     }
 
@@ -56,7 +63,7 @@ impl Client {
     /// The network that requests are signed for.
     pub async fn network(&self) -> Result<NetworkId, Error> {
         let ask = || async {
-            let status: NodeStatus = call!(self, get_node_status, ()).await?;
+            let status: NodeStatus = insist!(self, get_node_status, ()).await?;
             Ok(status.network)
         };
         self.known.id.get_or_try_init(ask).await.copied()
@@ -65,13 +72,17 @@ impl Client {
     /// The network's genesis file, checked against its id.
     pub async fn genesis(&self) -> Result<Arc<GenesisFile>, Error> {
         let fetch = || async {
-            let genesis: GenesisFile = call!(self, get_network, ()).await?;
-            let actual = genesis.id();
-            let meant = *self.known.id.get_or_init(|| async { actual }).await;
-            if actual != meant {
-                return Err(ApiError::wrong_network(meant, actual).into());
+            let mut others = self.transport.round_size() - 1;
+            loop {
+                let genesis: GenesisFile = insist!(self, get_network, ()).await?;
+                let actual = genesis.id();
+                let meant = *self.known.id.get_or_init(|| async { actual }).await;
+                if actual == meant {
+                    return Ok(Arc::new(genesis));
+                }
+                others = others.checked_sub(1).ok_or(ApiError::wrong_network(meant, actual))?;
+                self.move_on();
             }
-            Ok(Arc::new(genesis))
         };
         self.known.genesis.get_or_try_init(fetch).await.cloned()
     }
@@ -91,6 +102,7 @@ pub struct Builder {
     connector: Connector,
     patience: Duration,
     seed: Option<u64>,
+    order_id_seed: Option<u64>,
 }
 
 impl Builder {
@@ -115,10 +127,16 @@ impl Builder {
         Self { patience, ..self }
     }
 
-    /// Fixes the client's random choices. Its home is the coordinator at `seed` modulo their
-    /// number, so consecutive seeds spread a fleet exactly evenly.
+    /// Fixes the client's choices of coordinator and of delay. Its home is the one at `seed` modulo
+    /// their number, so consecutive seeds spread a fleet exactly evenly.
     pub fn seed(self, seed: u64) -> Self {
         Self { seed: Some(seed), ..self }
+    }
+
+    /// Fixes the ids of its orders too, so that a simulation can be replayed. Use it for nothing
+    /// else: equal orders from two clients with one such seed would count as one.
+    pub fn order_id_seed(self, seed: u64) -> Self {
+        Self { order_id_seed: Some(seed), ..self }
     }
 
     /// Checks the URLs. It connects to nothing, and needs no runtime.
@@ -128,7 +146,10 @@ impl Builder {
             return Err(Error::BadUrl(String::new(), coppice_protocol::InvalidUrl::Form));
         }
         let seed = self.seed.unwrap_or_else(rand::random);
+        let order_ids = SmallRng::seed_from_u64(self.order_id_seed.unwrap_or_else(rand::random));
         Ok(Client {
+            electorate: Arc::default(),
+            order_ids: Arc::new(Mutex::new(order_ids)),
             transport: Arc::new(Transport::new(urls, self.connector, self.patience, seed)),
             known: Arc::new(Known {
                 id: OnceCell::new_with(self.network),

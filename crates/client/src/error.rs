@@ -12,9 +12,13 @@ pub enum Error {
     /// The network answered, and turned the request down.
     #[error(transparent)]
     Api(#[from] ApiError),
+    /// The request was refused for a reason that can pass, and it has been signed. So a copy that
+    /// is still on its way may yet take effect.
+    #[error(transparent)]
+    Unsettled(ApiError),
     /// The client's patience ran out. A write may or may not have taken effect.
     #[error(
-        "no coordinator answered in {waited:.0?}; check the URLs, and that a majority is running \
+        "the network gave no answer in {waited:.0?}; check the URLs, and that a majority is running \
          ({last_failure})"
     )]
     Unreachable {
@@ -54,13 +58,14 @@ impl Error {
 
     /// Whether the network answered with `code`: an [`ErrorCode`] or a refusal's.
     pub fn is(&self, code: impl Into<ErrorCode>) -> bool {
-        matches!(self, Self::Api(error) if error.is(code))
+        let code = code.into();
+        matches!(self, Self::Api(error) | Self::Unsettled(error) if error.is(code))
     }
 
     /// A name for the kind of error that never changes.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Api(error) => error.code.as_str(),
+            Self::Api(error) | Self::Unsettled(error) => error.code.as_str(),
             Self::Unreachable { .. } => "unreachable",
             Self::BadUrl(..) => "bad_url",
             Self::BadProof { .. } => "bad_proof",
@@ -70,6 +75,6 @@ impl Error {
 
     /// How long until the same request is likely to succeed, if the network said.
     pub fn retry_after(&self) -> Option<Span> {
-        if let Self::Api(error) = self { error.retry_after } else { None }
+        if let Self::Api(error) | Self::Unsettled(error) = self { error.retry_after } else { None }
     }
 }

@@ -6,8 +6,16 @@
 //!
 //! Callers need no retry logic. Every request is safe to send twice, so the client sends the same
 //! signed bytes to one coordinator after another until it has an answer, and streams resume from
-//! their cursors with no gap and no repeat. An error is either the network's own answer or
-//! [`Error::Unreachable`].
+//! their cursors with no gap and no repeat.
+//!
+//! An order, a batch, an abandon or a consent ends in one of three ways. No one coordinator decides
+//! which.
+//!
+//! | result | meaning |
+//! |---|---|
+//! | `Ok` | A majority of the members says that this very request has applied |
+//! | [`Error::Api`] | A majority refused it, and no copy of it can ever apply |
+//! | [`Error::Unreachable`], [`Error::Unsettled`] | It may have applied, or may yet. Make the same call again, on the same signer or a clone, and it applies once |
 //!
 //! ```no_run
 //! # use coppice_client::{Client, Operator, Signer};
@@ -31,10 +39,13 @@ mod client;
 mod errands;
 mod error;
 mod lists;
+mod majority;
 mod membership;
 mod operator;
+mod orders;
 mod quote;
 mod read;
+mod settle;
 mod signer;
 mod transport;
 mod watch;
@@ -43,6 +54,7 @@ mod write;
 
 pub use client::{Builder, Client};
 pub use error::Error;
+pub use majority::AgreedRollup;
 pub use operator::{BatchOptions, Operator, VerifiedProof};
 pub use signer::Signer;
 pub use transport::{Connection, Dial, Roots, Tcp};

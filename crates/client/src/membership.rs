@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use coppice_market::{Consent, Membership, Proposal};
-use coppice_protocol::{ApiError, RpcUrl};
+use coppice_market::{Consent, Membership, Proposal, RefusalCode};
+use coppice_protocol::{ApiError, GenesisFile, MarketStatus, Wire};
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, Error, Signer, transport::call};
+use crate::{
+    Client, Error, Signer,
+    transport::{Stub, decode, no_answer, urls_of},
+};
 
 /// The longest and the shortest that a client goes between two looks at the membership.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
@@ -26,15 +29,9 @@ impl Client {
     /// Learns the present coordinators from any that answers, and forgets those who have left.
     pub async fn discover(&self) -> Result<(), Error> {
         let membership = self.local_membership().await?;
-        let urls = |proposal: &Proposal| -> Vec<_> {
-            // The market knows less of URLs than we do.
-            let dialable =
-                proposal.members.iter().filter(|it| it.rpc_url.parse::<RpcUrl>().is_ok());
-            dialable.map(RpcUrl::of).collect()
-        };
         let ever: Vec<_> =
-            membership.eras.iter().flat_map(|it| urls(&it.agreement.proposal)).collect();
-        self.transport.revise(membership.present().serial, &urls(membership.present()), &ever);
+            membership.eras.iter().flat_map(|it| urls_of(&it.agreement.proposal)).collect();
+        self.transport.revise(membership.present().serial, &urls_of(membership.present()), &ever);
         Ok(())
     }
 
@@ -51,21 +48,45 @@ impl Client {
 
     async fn ask_membership(&self, local: bool) -> Result<Membership, Error> {
         let genesis = self.genesis().await?;
-        let membership = call!(self, get_membership, local).await?;
-        genesis.check_membership(&membership).map_err(|flaw| {
-            self.move_on();
-            ApiError::unavailable(flaw)
-        })?;
-        Ok(membership)
+        let genesis = &*genesis;
+        let ask = |_, stub, _| checked_membership(stub, genesis, local);
+        self.transport.hedge_with(self.transport.haste(), 0, ask).await.map(|(_, it)| it)
     }
+}
+
+/// One coordinator's membership. One that lacks its signatures is as good as none.
+pub(crate) async fn checked_membership(
+    mut stub: Stub,
+    genesis: &GenesisFile,
+    local: bool,
+) -> Result<Membership, ApiError> {
+    let answer = stub.get_membership(tonic::Request::new(local.to_wire())).await;
+    let membership = decode(answer.map_err(no_answer)?.into_inner())?;
+    genesis.check_membership(&membership).map_err(ApiError::unavailable)?;
+    Ok(membership)
 }
 
 impl Signer {
     /// Consents, as a coordinator, to a proposal from [`Membership::propose`]. The change begins
     /// when a majority has consented to the same one.
     pub async fn consent(&self, proposal: Proposal) -> Result<(), Error> {
-        let market = self.client().market().await?;
-        let consent = Consent { proposal, signed_at: market.time, lease_time: market.lease_time };
-        self.client().send(&self.sign(consent).await?).await.map(drop)
+        let mut others = self.client().transport.round_size() - 1;
+        loop {
+            let MarketStatus { time: signed_at, lease_time, .. } = self.client().market().await?;
+            let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
+            let stale = match self.settle(consent.into(), None).await {
+                Err(error) if error.is(RefusalCode::StaleConsent) => error,
+                answer => return answer.map(drop),
+            };
+            // The same consent, with a later date, may have come first.
+            let pledges = self.client().agreed_membership().await?.pledges;
+            let mut own = pledges.iter().filter(|it| it.coordinator == self.account());
+            if own.any(|it| it.consent.proposal == proposal) {
+                return Ok(());
+            }
+            // Or the date was false.
+            others = others.checked_sub(1).ok_or(stale)?;
+            self.client().move_on();
+        }
     }
 }

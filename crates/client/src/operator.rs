@@ -4,14 +4,15 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abandon, AbandonReceipt, Admission, BatchRecord, Instruction, Quote, QuoteQuery, RefusalCode,
-    Registration, Rewind, RollupView, Span, Timestamp,
+    Abandon, AbandonReceipt, Admission, BatchRecord, Instruction, Quote, QuoteQuery, Refusal,
+    RefusalCode, Registration, Rewind, Span, Timestamp,
 };
 use coppice_proof::{
     BatchId, BatchQuery, Depth, Epoch, RollupName, Sequence, State, Systems, Transactions,
 };
+use coppice_protocol::ApiError;
 
-use crate::{Error, Signer};
+use crate::{AgreedRollup, Error, Signer};
 
 /// The operator of one rollup.
 #[derive(Clone, Debug)]
@@ -45,28 +46,35 @@ impl Operator {
     /// Registers a rollup, or carries on with it if this account already did so on these terms.
     pub async fn register(signer: Signer, registration: Registration) -> Result<Self, Error> {
         let name = registration.name;
-        match signer.client().rollup(name).await {
-            Ok(rollup)
-                if rollup.operator == signer.account() && rollup.registration == registration =>
-            {
-                Ok(Self::of(signer, rollup))
+        let rollup = match signer.client().agreed_rollup(name).await {
+            Err(error) if error.is(RefusalCode::UnknownRollup) => {
+                match signer.order(Instruction::Register(registration.clone())).await {
+                    Ok(()) => {
+                        let next = BatchId::new(name, Sequence(0));
+                        return Ok(Self { signer, registration, next });
+                    }
+                    // Another process of this account may have been quicker.
+                    Err(taken) if taken.is(RefusalCode::RollupExists) => {
+                        match signer.client().agreed_rollup(name).await {
+                            Err(error) if error.is(RefusalCode::UnknownRollup) => Err(taken),
+                            found => found,
+                        }?
+                    }
+                    Err(error) => return Err(error),
+                }
             }
-            Err(error) if !error.is(RefusalCode::UnknownRollup) => Err(error),
-            _ => {
-                signer.order(Instruction::Register(registration.clone())).await?;
-                Ok(Self { signer, registration, next: BatchId::new(name, Sequence(0)) })
-            }
+            found => found?,
+        };
+        if rollup.operator != signer.account() || rollup.registration != registration {
+            return Err(ApiError::from(Refusal::RollupExists(name)).into());
         }
+        Ok(Self { signer, registration, next: rollup.next })
     }
 
-    /// Carries on with a registered rollup, taking the network's word for its terms.
+    /// Carries on with a registered rollup, taking a majority's word for its terms.
     pub async fn open(signer: Signer, name: RollupName) -> Result<Self, Error> {
-        let rollup = signer.client().rollup(name).await?;
-        Ok(Self::of(signer, rollup))
-    }
-
-    fn of(signer: Signer, rollup: RollupView) -> Self {
-        Self { signer, next: rollup.next_batch(), registration: rollup.registration }
+        let AgreedRollup { registration, next, .. } = signer.client().agreed_rollup(name).await?;
+        Ok(Self { signer, registration, next })
     }
 
     /// The rollup's terms.

@@ -1,4 +1,6 @@
 //! Reads. Each reflects every write that was acknowledged before it began.
+//!
+//! Each is one coordinator's word. Those in `majority` are not.
 
 use bytes::Bytes;
 use coppice_market::{AccountView, BatchView, LeaseId, ProverReport, ProverView, RollupView};
@@ -10,7 +12,7 @@ use coppice_protocol::{
 
 use crate::{
     Client, Error,
-    transport::{Haste, Stub, call, decode},
+    transport::{Haste, Stub, call, decode, insist},
 };
 
 /// How much a proof or a job's inputs are expected to weigh, before they have arrived.
@@ -24,12 +26,12 @@ impl Client {
 
     /// The market's clocks, spare capacity and money supply.
     pub async fn market(&self) -> Result<MarketStatus, Error> {
-        call!(self, get_market, ()).await
+        insist!(self, get_market, ()).await
     }
 
     /// An account's money and next nonce.
     pub async fn account(&self, address: Address) -> Result<AccountView, Error> {
-        call!(self, get_account, address).await
+        insist!(self, get_account, address).await
     }
 
     /// A prover, if it has ever announced itself.
@@ -81,7 +83,7 @@ impl Client {
         let mut rollups = Vec::<RollupView>::new();
         loop {
             let after = rollups.last().map(|rollup| rollup.registration.name);
-            let page: Vec<RollupView> = call!(self, list_rollups, after).await?;
+            let page: Vec<RollupView> = insist!(self, list_rollups, after).await?;
             if page.is_empty() {
                 return Ok(rollups);
             }

@@ -5,19 +5,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppice_market::{
     Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, FailureCause, GiveBack,
-    Instruction, LeaseOutcome, LeaseTime, Order, Receipt, Refusal, RefusalCode, Rewind, Submission,
-    Timestamp,
+    LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
 };
 use coppice_proof::{Address, BatchId, MachineName, SystemName, Transactions};
 use coppice_protocol::{
     Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, MachineQuery, Malformed, NetworkId,
     ProofUpload, SignedRequest,
 };
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
 
-use crate::{BatchOptions, Client, Error, WorkStream, errands::Shortcut};
+use crate::{BatchOptions, Client, Error, WorkStream, errands::Shortcut, settle::Doubts};
 
-/// How often a number is read afresh because another process with the same key took it first.
+/// How often a serial is read afresh because another process with the same key took it first.
 const MAX_CLASHES: usize = 16;
 
 /// A client and a key, which sign and send for one account. Clones take turns at its nonces.
@@ -25,11 +24,14 @@ const MAX_CLASHES: usize = 16;
 pub struct Signer {
     client: Client,
     account: Address,
-    key: Key,
+    pub(crate) key: Key,
     machine: Option<MachineName>,
     instance: u64,
-    /// The last order, if its fate is unknown. Holding the lock is the turn to give an order.
-    in_doubt: Arc<Mutex<Option<Order>>>,
+    /// Holding this is the turn to give an order.
+    pub(crate) turn: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) doubts: Arc<Mutex<Doubts>>,
+    /// Whether another process may have signed its requests already.
+    pub(crate) is_repeating: bool,
     /// The work stream on which it makes its calls when it can.
     shortcut: Option<Arc<Shortcut>>,
 }
@@ -42,8 +44,14 @@ impl Signer {
 
     /// Acts for `account` with the hot key that it authorized, which can do all but give orders.
     pub fn with_hot_key(client: Client, account: Address, key: Key) -> Self {
-        let in_doubt = Arc::default();
-        Self { client, account, key, machine: None, instance: 0, in_doubt, shortcut: None }
+        let (machine, instance, turn, doubts, is_repeating, shortcut) = Default::default();
+        Self { client, account, key, machine, instance, turn, doubts, is_repeating, shortcut }
+    }
+
+    /// Takes it that an earlier process may have signed the same requests, as after a crash. So a
+    /// refusal that can pass is always [`Error::Unsettled`].
+    pub fn repeating(self) -> Self {
+        Self { is_repeating: true, ..self }
     }
 
     /// Announces itself and gets work as one of the account's machines, which each have a name.
@@ -89,44 +97,6 @@ impl Signer {
 
     pub(crate) fn sign_for(&self, network: NetworkId, action: impl Into<Action>) -> SignedRequest {
         SignedRequest::new(&self.key, network, self.account, action)
-    }
-
-    /// Gives an order under the account's next nonce.
-    ///
-    /// If a call is cancelled or ends in [`Error::Unreachable`], repeating it next on this signer
-    /// sends the same order again, which still applies only once.
-    pub async fn order(&self, instruction: Instruction) -> Result<(), Error> {
-        let mut in_doubt = self.in_doubt.lock().await;
-        let mut clashes = 0;
-        loop {
-            let nonce = match &*in_doubt {
-                Some(order) if order.instruction == instruction => order.nonce,
-                _ => self.client.account(self.account).await?.next_nonce,
-            };
-            let order = in_doubt.insert(Order { nonce, instruction: instruction.clone() });
-            let mut answer = self.send(order.clone()).await;
-            // A gateway that applied the order and denied it would get it signed and paid again.
-            if answer.as_ref().is_err_and(|error| error.is(RefusalCode::NonceConflict)) {
-                self.client.move_on();
-                answer = self.send(order.clone()).await;
-            }
-            if !matches!(answer, Err(Error::Unreachable { .. })) {
-                *in_doubt = None;
-            }
-            match answer {
-                Err(error) if error.is(RefusalCode::NonceConflict) && clashes < MAX_CLASHES => {
-                    clashes += 1;
-                }
-                answer => return answer.map(drop),
-            }
-        }
-    }
-
-    /// Gives an order only if it is the account's next, so an order that was decided from one read
-    /// of the account is refused with a nonce conflict if another process has acted since.
-    pub async fn order_at(&self, nonce: u64, instruction: Instruction) -> Result<(), Error> {
-        let _turn = self.in_doubt.lock().await;
-        self.send(Order { nonce, instruction }).await.map(drop)
     }
 
     /// Says how many jobs this machine can hold, and of which systems. It also lifts a pause.
@@ -233,8 +203,7 @@ impl Signer {
     ) -> Result<Admission, Error> {
         let data = transactions.bytes();
         let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind, depth };
-        let request = self.sign(submission).await?;
-        match self.client.submit(&request, data.clone()).await? {
+        match self.settle(submission.into(), Some(data)).await? {
             Receipt::Admitted(admission) => Ok(admission),
             other => Err(unexpected(other)),
         }
@@ -242,17 +211,7 @@ impl Signer {
 
     /// Gives up a rollup's open batches from a number on. Repeating it gives the same receipt.
     pub async fn abandon(&self, abandon: Abandon) -> Result<AbandonReceipt, Error> {
-        // A signature does not expire. A request that is refused for naming a batch that does not
-        // exist yet could be replayed once the batch does, so no such request is signed.
-        let rollup = self.client.rollup(abandon.rollup).await?;
-        if abandon.epoch > rollup.epoch {
-            return Err(ApiError::from(Refusal::WrongEpoch(abandon.rollup)).into());
-        }
-        if abandon.epoch == rollup.epoch && abandon.from >= rollup.next_sequence {
-            let refusal = Refusal::NothingToAbandon { next: rollup.next_sequence };
-            return Err(ApiError::from(refusal).into());
-        }
-        match self.send(abandon).await? {
+        match self.settle(abandon.into(), None).await? {
             Receipt::Abandoned(receipt) => Ok(receipt),
             other => Err(unexpected(other)),
         }

@@ -119,7 +119,9 @@ impl Feed for Line {
         // Each coordinator gets a hello of its own, which outranks those that others have seen.
         let Span(serial) = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().into();
         let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
-        let hello = self.signer.sign_for(self.network, Hello { serial, machine, instance });
+        let coordinator = Some(self.signer.client().transport.address_of(index).await?);
+        let hello = Hello { serial, machine, instance, coordinator };
+        let hello = self.signer.sign_for(self.network, hello);
         let reports = stream::iter([WorkReport::Hello(hello)]).chain(later);
         let reports = reports.map(Wire::<proto::WorkReport>::to_wire).take_until(abandoned);
         let updates = stub.work(reports).await?.into_inner().inspect(move |_| _ = &reading);

@@ -1,10 +1,12 @@
-//! Sending requests that are already signed. [`crate::Signer`] is the easier way to write.
+//! Sending requests that are already signed. [`crate::Signer`] is the safer way to write.
+//!
+//! Each answer here is one coordinator's word, and a refused request may yet apply.
 
 use std::iter;
 
 use bytes::Bytes;
 use coppice_market::Receipt;
-use coppice_protocol::{BatchPiece, ProofUpload, SignedRequest, Wire};
+use coppice_protocol::{ApiError, BatchPiece, ProofUpload, SignedRequest, Wire};
 use futures::stream;
 
 use crate::{
@@ -29,15 +31,23 @@ impl Client {
 
     /// Sends a signed submission, with the data that it names.
     pub async fn submit(&self, request: &SignedRequest, data: Bytes) -> Result<Receipt, Error> {
-        let upload = |_, mut stub: Stub, progress: Progress| {
-            let pieces = pieces(request.clone(), data.clone()).map(move |piece| {
-                progress.note();
-                piece.to_wire()
-            });
-            async move { decode(stub.submit_batch(stream::iter(pieces)).await?.into_inner()) }
-        };
-        self.transport.hedge(data.len(), upload).await.map(|(_, receipt)| receipt)
+        let attempt = |_, stub, progress| upload(stub, request.clone(), data.clone(), progress);
+        self.transport.hedge(data.len(), attempt).await.map(|(_, receipt)| receipt)
     }
+}
+
+/// Sends a submission and its data to one coordinator.
+pub(crate) async fn upload(
+    mut stub: Stub,
+    request: SignedRequest,
+    data: Bytes,
+    progress: Progress,
+) -> Result<Receipt, ApiError> {
+    let pieces = pieces(request, data).map(move |piece| {
+        progress.note();
+        piece.to_wire()
+    });
+    decode(stub.submit_batch(stream::iter(pieces)).await?.into_inner())
 }
 
 fn pieces(request: SignedRequest, mut data: Bytes) -> impl Iterator<Item = BatchPiece> {

@@ -197,7 +197,7 @@ impl World {
 
     fn order(&mut self, account: Address, instruction: Instruction) {
         let nonce = self.market.account(account).next_nonce;
-        self.apply(Command::Order(signed(account, Order { nonce, instruction })));
+        self.apply(Command::Order(signed(account, Order { nonce, id: None, instruction })));
     }
 
     fn vetted<T, Finding>(

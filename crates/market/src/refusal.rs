@@ -20,6 +20,8 @@ pub enum Refusal {
     NonceGap { expected: u64 },
     #[error("nonce {nonce} was used by a different order; sign this one with the next nonce")]
     NonceConflict { nonce: u64 },
+    #[error("order {nonce} has this id, and did apply, on other terms; repeat it as it was")]
+    OrderAltered { nonce: u64 },
     #[error("a later announcement has been applied; use a serial above {latest}")]
     StaleAnnouncement { latest: u64 },
     #[error("the prover has {limit} machines at work; stop one, or use another account")]

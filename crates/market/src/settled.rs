@@ -20,17 +20,20 @@ pub struct OrderRecord {
     pub account: Address,
     /// Its number.
     pub nonce: u64,
-    /// Its payload's digest.
+    /// Its [id](Order::id).
+    pub id: Option<u64>,
+    /// Its payload's [digest](Signed::digest).
     pub digest: Digest,
 }
 
 impl OrderRecord {
     /// The answer to another order with this account and nonce.
     pub fn answer(&self, order: &Signed<Order>) -> Result<Receipt, Refusal> {
-        if order.digest == self.digest {
-            Ok(Receipt::Applied)
-        } else {
-            Err(Refusal::NonceConflict { nonce: self.nonce })
+        let has_the_same_id = order.request.id.map(|id| Some(id) == self.id);
+        match (has_the_same_id, order.digest == self.digest) {
+            (Some(true) | None, true) => Ok(Receipt::Applied),
+            (Some(true), false) => Err(Refusal::OrderAltered { nonce: self.nonce }),
+            (Some(false), _) | (None, false) => Err(Refusal::NonceConflict { nonce: self.nonce }),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_market::{Assignment, LeaseId, LeaseRecord, LeaseTime, ProverView, Receipt, Span};
-use coppice_proof::{JobId, MachineName, Proof};
+use coppice_proof::{Address, JobId, MachineName, Proof};
 
 use crate::{ApiError, ProofUpload, SignedRequest};
 
@@ -13,8 +13,8 @@ pub const MAX_SLOWDOWN: u32 = 8;
 
 /// Opens the work stream of one machine of the request's account.
 ///
-/// It never expires, so that a wrong clock locks nobody out. Whoever replays it sees offers, which
-/// are public, and can send heartbeats, which move no expiry.
+/// It never expires, so that a wrong clock locks nobody out. Instead it names the coordinator that
+/// it is for, which therefore cannot use it at another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Hello {
     /// Greater for each new stream. When a machine has too many, that with the lowest gives way.
@@ -24,6 +24,15 @@ pub struct Hello {
     /// As in the machine's announcements. Unless it is zero, the stream ends when another process
     /// takes the name.
     pub instance: u64,
+    /// The only coordinator that takes it. If it names none, any does.
+    pub coordinator: Option<Address>,
+}
+
+impl Hello {
+    /// Whether `coordinator` takes it.
+    pub fn is_for(&self, coordinator: Address) -> bool {
+        self.coordinator.is_none_or(|meant| meant == coordinator)
+    }
 }
 
 /// The leases that a prover is working on.

@@ -10,7 +10,7 @@ use prost::Message;
 use tonic::Status;
 
 const NETWORK: NetworkId = NetworkId(Digest::ZERO);
-const ORDER: Order = Order { nonce: 7, instruction: Instruction::Stake(Amount(500)) };
+const ORDER: Order = Order { nonce: 7, id: None, instruction: Instruction::Stake(Amount(500)) };
 
 fn order_by(key: &Key) -> SignedRequest {
     SignedRequest::new(key, NETWORK, key.address(), ORDER)

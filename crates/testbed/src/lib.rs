@@ -1,5 +1,5 @@
 //! What other crates' tests share: a [`Cluster`] in their own process, [`Links`] and a
-//! [`MemoryDisk`] that they can break, a [`Flood`] to set on the open ports, and a [`Thief`].
+//! [`MemoryDisk`] that they can break, [`Proxies`] that lie, a [`Flood`] to set on the open ports, and a [`Thief`].
 
 mod cluster;
 mod flood;
@@ -7,6 +7,7 @@ mod links;
 mod memory_disk;
 mod power_cut;
 mod process;
+mod proxies;
 mod python;
 mod thief;
 
@@ -20,6 +21,7 @@ pub use self::links::{Links, Way};
 pub use self::memory_disk::{MemoryDisk, Platter};
 pub use self::power_cut::tear;
 pub use self::process::{run_within, wait_within};
+pub use self::proxies::{Call, Proxies, Reply};
 pub use self::python::python;
 pub use self::thief::{THIEF_TERM, Thief};
 

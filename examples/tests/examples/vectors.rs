@@ -174,9 +174,9 @@ fn vectors() -> Result<Value> {
     };
     let sealed_at = Timestamp(1_800_000_000_000);
     let cause = FailureCause::OutOfMemory;
-    let actions: [Action; 5] = [
-        Order { nonce: 0, instruction: Instruction::Faucet }.into(),
-        Order { nonce: 1, instruction: Instruction::Stake(Amount(u64::MAX)) }.into(),
+    let actions: [Action; 6] = [
+        Order { nonce: 0, id: None, instruction: Instruction::Faucet }.into(),
+        Order { nonce: 1, id: None, instruction: Instruction::Stake(Amount(u64::MAX)) }.into(),
         Submission {
             batch: id,
             data: Blob::of(data.bytes()),
@@ -187,6 +187,7 @@ fn vectors() -> Result<Value> {
         .into(),
         Claim::from(&offer).into(),
         GiveBack { lease: offer.lease, terms: Some(offer.terms()), cause }.into(),
+        Order { nonce: 2, id: Some(0x0123_4567_89ab_cdef), instruction: Instruction::Faucet }.into(),
     ];
     let assignment = shown("Assignment", &encode::<proto::Assignment>(&offer));
     Ok(json!({

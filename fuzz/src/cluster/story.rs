@@ -109,8 +109,8 @@ impl Story {
     }
 
     async fn open_account(&mut self, node: &Node, key: &Key, instruction: Instruction) {
-        self.send(node, key, Order { nonce: 0, instruction: Instruction::Faucet }).await;
-        self.send(node, key, Order { nonce: 1, instruction }).await;
+        self.send(node, key, Order { nonce: 0, id: None, instruction: Instruction::Faucet }).await;
+        self.send(node, key, Order { nonce: 1, id: None, instruction }).await;
     }
 
     async fn hire(&mut self, node: &Node, name: &str) -> Key {

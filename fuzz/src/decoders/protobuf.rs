@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 use coppice_market::*;
-use coppice_proof::{Address, BatchId, Digest, JobId, RollupName};
+use coppice_proof::{BatchId, Digest, JobId, RollupName};
 use coppice_protocol::*;
 use prost::Message;
 use prost_reflect::DynamicMessage;
@@ -28,7 +28,7 @@ const READERS: &[fn(&[u8])] = &[
     read_as::<proto::MarketStatus, MarketStatus>,
     read_as::<proto::SignedRequest, SignedRequest>,
     read_as::<proto::Receipt, Receipt>,
-    read_as::<proto::AccountQuery, Address>,
+    read_as::<proto::AccountQuery, AccountQuery>,
     read_as::<proto::Account, AccountView>,
     read_as::<proto::LedgerQuery, LedgerQuery>,
     read_as::<proto::LedgerPage, LedgerPage>,

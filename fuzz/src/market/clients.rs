@@ -69,7 +69,10 @@ impl Clients {
     }
 
     pub(super) fn order(&self, account: Address, instruction: Instruction) -> Signed<Order> {
-        signed(account, Order { nonce: self.market().account(account).next_nonce, instruction })
+        signed(
+            account,
+            Order { nonce: self.market().account(account).next_nonce, id: None, instruction },
+        )
     }
 
     pub(super) fn announcement(&self, prover: Address, slots: u32) -> Announcement {

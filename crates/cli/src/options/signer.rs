@@ -1,9 +1,10 @@
 //! Who signs a request, and for which account.
 
 use coppice_client::Signer;
-use coppice_market::{Instruction, Order};
+use coppice_market::{Instruction, Order, RefusalCode};
 use coppice_proof::Address;
 use coppice_protocol::Key;
+use serde_json::json;
 
 use super::{KeystoreOptions, NetworkOptions};
 use crate::account::Account;
@@ -44,24 +45,36 @@ pub(crate) struct OrderOptions {
     /// The order's number. Giving it makes the command safe to repeat [default: the next]
     #[arg(long, value_name = "N", help_heading = "Network")]
     nonce: Option<u64>,
+    /// The id of the order to repeat, as the message after exit status 5 gives it. Without it,
+    /// --nonce repeats any equal order under that number
+    #[arg(long, value_name = "N", requires = "nonce", help_heading = "Network")]
+    order_id: Option<u64>,
 }
 
 impl OrderOptions {
     /// Gives one order for the account of `signer`.
     pub(crate) async fn give(&self, signer: &Signer, instruction: Instruction) -> Outcome {
-        let client = signer.client();
-        let (nonce, answer) = match self.nonce {
-            Some(nonce) => {
-                let request = signer.sign(Order { nonce, instruction }).await?;
-                (nonce, client.send(&request).await.map(drop))
-            }
-            None => {
-                let next = client.account(signer.account()).await?.next_nonce;
-                (next, signer.order(instruction).await)
-            }
+        let repeat = self.nonce.map(|nonce| Order {
+            nonce,
+            id: self.order_id,
+            instruction: instruction.clone(),
+        });
+        let answer = match &repeat {
+            Some(order) => signer.repeat_order(order.clone()).await,
+            None => signer.order(instruction.clone()).await,
         };
-        let advice = format!("The order may yet apply. To repeat it safely, add --nonce {nonce}.");
-        answer.map_err(|error| Failure::from(error).if_unanswered(&advice))
+        answer.map_err(|error| {
+            let advice = match repeat.or_else(|| signer.order_in_doubt(&instruction)) {
+                Some(Order { nonce, id, .. }) => {
+                    let id = id.map(|id| format!(" --order-id {id}")).unwrap_or_default();
+                    format!(
+                        "The order may yet apply. To repeat it safely, add --nonce {nonce}{id}."
+                    )
+                }
+                None => "No order is on its way, so it is safe to run the command again.".into(),
+            };
+            Failure::from(error).if_unanswered(&advice)
+        })
     }
 
     /// Gives one order, then prints what it did and the account as that left it.
@@ -73,9 +86,37 @@ impl OrderOptions {
         output: Output,
     ) -> Outcome {
         self.give(signer, instruction).await?;
-        let account = Account::read(signer.client(), signer.account()).await;
-        let account = account.map_err(|failure| failure.if_unanswered("The order did apply."))?;
-        output.print(&account, format!("{done}\n{account}"));
+        report(signer, done, output).await;
         Ok(())
+    }
+
+    /// The same for an order whose amount was worked out from the account. If the order has applied,
+    /// a repeat works out another amount, and is known by its id.
+    pub(crate) async fn conclude_for_any_amount(
+        &self,
+        signer: &Signer,
+        instruction: Instruction,
+        done: &str,
+        output: Output,
+    ) -> Outcome {
+        let done = match self.give(signer, instruction).await {
+            Err(failure) if failure.code == <&str>::from(RefusalCode::OrderAltered) => {
+                "The order had applied already."
+            }
+            answer => answer.map(|()| done)?,
+        };
+        report(signer, done, output).await;
+        Ok(())
+    }
+}
+
+/// The order has applied, so the command has succeeded, whether or not the account can be read.
+async fn report(signer: &Signer, done: &str, output: Output) {
+    match Account::read(signer.client(), signer.account()).await {
+        Ok(account) => output.print(&account, format!("{done}\n{account}")),
+        Err(Failure { message, .. }) => {
+            tracing::warn!("the order did apply, but the account cannot be shown: {message}");
+            output.print(&json!({ "address": signer.account() }), done);
+        }
     }
 }

@@ -19,12 +19,16 @@ use crate::Error;
 pub(crate) struct Progress(Arc<Mutex<Instant>>);
 
 impl Progress {
+    pub(super) fn since(start: Instant) -> Self {
+        Self(Arc::new(Mutex::new(start)))
+    }
+
     /// Says that bytes have just left.
     pub(crate) fn note(&self) {
         *self.0.lock() = Instant::now();
     }
 
-    fn last(&self) -> Instant {
+    pub(super) fn last(&self) -> Instant {
         *self.0.lock()
     }
 }
@@ -46,7 +50,7 @@ impl Transport {
             async move { decode(reply.await?.into_inner()) }
         };
         // What a bond depends on either moves bytes or goes by the work stream's shortcut.
-        let haste = if size == 0 { self.state.lock().latency.haste() } else { Haste::Usual };
+        let haste = if size == 0 { self.haste() } else { Haste::Usual };
         self.hedge_with(haste, size, attempt).await.map(|(_, answer)| answer)
     }
 
@@ -128,7 +132,7 @@ impl<'a> Hedge<'a> {
             transport,
             size,
             started,
-            progress: Progress(Arc::new(Mutex::new(started))),
+            progress: Progress::since(started),
             first,
             latest: first,
             launched: started,

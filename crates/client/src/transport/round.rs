@@ -71,6 +71,16 @@ impl Transport {
         state.hang_up();
     }
 
+    /// Puts those of `members` that the round lacks at its end, so that it keeps its home.
+    pub(super) fn enlist(&self, members: &[RpcUrl]) {
+        let state = &mut *self.state.lock();
+        for url in members {
+            if !state.reaches(url) {
+                state.add(state.round.len(), url);
+            }
+        }
+    }
+
     /// Takes the coordinators at `members` into the round, and those at `gone` out of it. Each
     /// newcomer gets a random place, so it becomes the home of its share of all clients.
     pub(crate) fn revise(&self, serial: u64, members: &[RpcUrl], gone: &[RpcUrl]) {
@@ -80,11 +90,9 @@ impl Transport {
         }
         state.serial = Some(serial);
         for url in members {
-            if !state.round.iter().any(|index| state.urls[*index].reaches(url)) {
+            if !state.reaches(url) {
                 let place = state.random.random_range(0..=state.round.len());
-                state.round.insert(place, state.urls.len());
-                state.urls.push(url.clone());
-                state.channels.push(None);
+                state.add(place, url);
             }
         }
         if !members.is_empty() {
@@ -102,6 +110,16 @@ impl Transport {
 }
 
 impl State {
+    fn reaches(&self, url: &RpcUrl) -> bool {
+        self.round.iter().any(|index| self.urls[*index].reaches(url))
+    }
+
+    fn add(&mut self, place: usize, url: &RpcUrl) {
+        self.round.insert(place, self.urls.len());
+        self.urls.push(url.clone());
+        self.channels.push(None);
+    }
+
     fn next_look_home(&mut self) -> Instant {
         Instant::now() + self.jitter(HOMESICKNESS)
     }

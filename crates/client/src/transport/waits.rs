@@ -35,7 +35,7 @@ pub(crate) enum Haste {
 }
 
 impl Haste {
-    pub(super) fn leisure(self) -> Duration {
+    pub(crate) fn leisure(self) -> Duration {
         if let Haste::Leisurely(leisure) = self { leisure } else { Duration::ZERO }
     }
 }

@@ -20,9 +20,10 @@ impl Writes {
             Action::Order(_) | Action::Announce(_) | Action::Consent(_) | Action::Abandon(_) => {
                 false
             }
-            Action::Hello(_) => {
+            Action::Hello(hello) => {
                 let money = market.account(account);
-                market.may_work(account, signed.signer).is_ok()
+                hello.is_for(self.coordinator)
+                    && market.may_work(account, signed.signer).is_ok()
                     && (money.stake >= market.rules().working_stake() || money.bonded > Amount(0))
             }
             Action::Claim(_) | Action::GiveBack(_) | Action::Submit(_) | Action::Deliver(_) => {

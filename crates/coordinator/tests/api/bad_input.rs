@@ -28,7 +28,7 @@ async fn a_wrong_signature_or_network() -> Result<()> {
     scene.refuses(NotAuthorized, impostor.order(theft.clone())).await;
     scene.refuses(NotAuthorized, impostor.work().next()).await;
 
-    let order = impostor.sign(Order { nonce: 2, instruction: theft }).await?;
+    let order = impostor.sign(Order { nonce: 2, id: None, instruction: theft }).await?;
     let forged = SignedRequest { signer: owner.account(), ..order };
     scene.refuses(ErrorCode::BadSignature, client.send(&forged)).await;
 
@@ -70,7 +70,8 @@ async fn a_gap_or_different_content_under_a_used_number() -> Result<()> {
     let mut scene = Scene::start().await?;
     let (client, owner, other) = (scene.client.clone(), scene.owner.clone(), transactions("other"));
 
-    let order = |nonce| owner.sign(Order { nonce, instruction: Instruction::Stake(Amount(1)) });
+    let order =
+        |nonce| owner.sign(Order { nonce, id: None, instruction: Instruction::Stake(Amount(1)) });
     scene.refuses(NonceGap, client.send(&order(3).await?)).await;
     scene.refuses(NonceConflict, client.send(&order(0).await?)).await;
     scene.refuses(SequenceGap, owner.submit(batch(1), &other, NOW)).await;

@@ -52,6 +52,17 @@ async fn replays_of_earlier_hellos_displace_only_each_other() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_hello_opens_a_stream_only_at_the_coordinator_that_it_names() -> Result<()> {
+    let scene = Scene::start().await?;
+    for (node, is_let_in) in [(0, true), (1, false)] {
+        let coordinator = Some(scene.cluster.key(node).address());
+        let hello = scene.prover.sign(Hello { coordinator, ..hello(1) }).await?;
+        assert_eq!(Line::greet(&scene, hello).await.is_ok(), is_let_in);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_prover_whose_clock_was_set_back_is_let_in() -> Result<()> {
     let mut scene = Scene::start().await?;
     let (earlier, mut replays) = (scene.prover.sign(hello(u64::MAX)).await?, Vec::new());

@@ -66,7 +66,7 @@ async fn every_kind_of_request_applies_once() -> Result<()> {
     let mut transcript = Transcript::default();
 
     let instruction = Instruction::Transfer { to: prover.account(), amount: Amount(7) };
-    let transfer = owner.sign(Order { nonce: 2, instruction }).await?;
+    let transfer = owner.sign(Order { nonce: 2, id: None, instruction }).await?;
     transcript.add(&scene, Request::Plain(transfer)).await?;
 
     let announcement = Announcement {

@@ -39,7 +39,7 @@ async fn funded(scene: &Scene) -> Result<(Key, Signer)> {
 }
 
 fn payment(to: Address) -> Order {
-    Order { nonce: 1, instruction: Instruction::Transfer { to, amount: Amount(5) } }
+    Order { nonce: 1, id: None, instruction: Instruction::Transfer { to, amount: Amount(5) } }
 }
 
 #[tokio::test]

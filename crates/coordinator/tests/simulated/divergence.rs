@@ -61,7 +61,8 @@ async fn mishear(action: impl Into<Action>) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_misses_a_payment_stops() {
-    let why = mishear(Order { nonce: 2, instruction: Instruction::Unbond(Amount(1)) }).await;
+    let why =
+        mishear(Order { nonce: 2, id: None, instruction: Instruction::Unbond(Amount(1)) }).await;
     assert!(why.contains("the events up to log entry"), "{why}");
 }
 
@@ -79,7 +80,11 @@ async fn catch_up_by_snapshot(damaged: Address) -> (Stage, usize) {
     let (victim, leader) = (stage.follower(), &stage.nodes[stage.leader()]);
     stage.tamper(victim, Arc::new(Deaf));
     let instruction = Instruction::Authorize(Some(HOT_KEY));
-    leader.writes.send(stage.sign(&stage.operator, Order { nonce: 2, instruction })).await.unwrap();
+    leader
+        .writes
+        .send(stage.sign(&stage.operator, Order { nonce: 2, id: None, instruction }))
+        .await
+        .unwrap();
     sleep(Duration::from_secs(600)).await;
     stage.tamper(victim, Arc::new(Rot(Lane::Bulk, damaged.as_bytes().to_vec().into())));
     (stage, victim)

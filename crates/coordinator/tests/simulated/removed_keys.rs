@@ -47,7 +47,7 @@ async fn attack(members: &[usize], disk: Disk, victim: Victim) {
     let removed: Vec<_> = (0..5).filter(|founder| !members.contains(founder)).collect();
     stage.change_members(members, &removed).await;
     let payee = Key::from_seed(b"payee");
-    let order = stage.sign(&payee, Order { nonce: 0, instruction: Instruction::Faucet });
+    let order = stage.sign(&payee, Order { nonce: 0, id: None, instruction: Instruction::Faucet });
     eventually("a payment", async || stage.nodes[1].writes.send(order.clone()).await.ok()).await;
 
     let others = &members[1..];

@@ -70,7 +70,7 @@ impl Operator {
 
 async fn order(stage: &Stage, key: &Key, instruction: Instruction) -> Result<Receipt, ApiError> {
     let nonce = stage.nodes[0].reads.account(key.address()).await?.next_nonce;
-    stage.nodes[0].writes.send(stage.sign(key, Order { nonce, instruction })).await
+    stage.nodes[0].writes.send(stage.sign(key, Order { nonce, id: None, instruction })).await
 }
 
 async fn transfer(stage: &Stage) -> Result<Receipt, ApiError> {

@@ -260,8 +260,8 @@ impl Stage {
     }
 
     pub(crate) async fn open_account(&self, key: &Key, instruction: Instruction) {
-        self.send(key, Order { nonce: 0, instruction: Instruction::Faucet }).await;
-        self.send(key, Order { nonce: 1, instruction }).await;
+        self.send(key, Order { nonce: 0, id: None, instruction: Instruction::Faucet }).await;
+        self.send(key, Order { nonce: 1, id: None, instruction }).await;
     }
 
     pub(crate) async fn hire(&self, name: &str, slots: u32) -> Key {

@@ -57,7 +57,7 @@ async fn world_with_two_gaps() -> World {
 async fn what_is_applied_can_be_read_at_once() {
     let mut world = World::of(1).await;
     commit_payments(&mut world, 0..200);
-    let order = OrderRecord { account: address(1), nonce: 7, digest: Digest::ZERO };
+    let order = OrderRecord { account: address(1), nonce: 7, id: None, digest: Digest::ZERO };
     world.commit(vec![Event::Order(order)]);
 
     assert_eq!(world.node(0).order(address(1), 7).await, Ok(Some(order)));

@@ -74,7 +74,8 @@ impl Probe {
 }
 
 async fn pay(from: &Signer, nonce: u64, to: Address) -> Result<()> {
-    let order = Order { nonce, instruction: Instruction::Transfer { to, amount: Amount(1) } };
+    let order =
+        Order { nonce, id: None, instruction: Instruction::Transfer { to, amount: Amount(1) } };
     from.client().send(&from.sign(order).await?).await?;
     Ok(())
 }

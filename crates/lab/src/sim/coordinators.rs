@@ -67,7 +67,7 @@ impl World<'_> {
     /// Commits an account's next order now, and returns its nonce if it was accepted.
     pub(super) fn order(&mut self, account: Address, instruction: Instruction) -> Option<u64> {
         let nonce = self.market.account(account).next_nonce;
-        let order = signed(account, nonce, Order { nonce, instruction });
+        let order = signed(account, nonce, Order { nonce, id: None, instruction });
         self.apply(Command::Order(order)).ok().map(|_| nonce)
     }
 

@@ -8,8 +8,9 @@ use crate::world::*;
 #[test]
 fn an_order_applies_once() {
     let mut world = World::new(Policy::Timeout, 0);
-    let pay =
-        |nonce, amount| signed(ADA, Order { nonce, instruction: Transfer { to: BEN, amount } });
+    let pay = |nonce, amount| {
+        signed(ADA, Order { nonce, id: None, instruction: Transfer { to: BEN, amount } })
+    };
 
     world.apply(Command::Order(pay(0, Amount(5)))).unwrap();
     assert_eq!(world.apply(Command::Order(pay(0, Amount(5)))), Err(Refusal::Forgotten));
@@ -83,7 +84,7 @@ fn a_hot_key_can_work_and_cannot_touch_money() {
 
     let claim = Signed { signer: STRANGER, ..signed(ADA, Claim::from(world.offer_to(ADA).lease)) };
     world.apply(Command::Claim(claim.clone())).unwrap();
-    let order = signed(ADA, Order { nonce: 2, instruction: Withdraw(STAKE) });
+    let order = signed(ADA, Order { nonce: 2, id: None, instruction: Withdraw(STAKE) });
     let theft = Command::Order(Signed { signer: STRANGER, ..order });
     assert_eq!(world.apply(theft), Err(Refusal::OwnerOnly));
 

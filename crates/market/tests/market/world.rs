@@ -149,7 +149,7 @@ impl World {
 
     pub(crate) fn order(&mut self, account: Address, instruction: Instruction) -> Answer {
         let nonce = self.market.account(account).next_nonce;
-        self.apply(Command::Order(signed(account, Order { nonce, instruction })))
+        self.apply(Command::Order(signed(account, Order { nonce, id: None, instruction })))
     }
 
     pub(crate) fn announce(&mut self, prover: Address, slots: u32) -> Answer {

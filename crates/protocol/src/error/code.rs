@@ -89,9 +89,9 @@ impl ErrorCode {
             Self::NotFound | Self::Pruned | Self::Refused(UnknownRollup | UnknownLease) => {
                 Code::NotFound
             }
-            Self::Refused(NonceConflict | RollupExists | BatchConflict | DeliveryConflict) => {
-                Code::AlreadyExists
-            }
+            Self::Refused(
+                NonceConflict | OrderAltered | RollupExists | BatchConflict | DeliveryConflict,
+            ) => Code::AlreadyExists,
             Self::NotFinal | Self::Abandoned | Self::Refused(_) => Code::FailedPrecondition,
             Self::Unknown => Code::Unknown,
         }

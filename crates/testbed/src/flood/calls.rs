@@ -36,7 +36,7 @@ fn announcement(serial: u64) -> Announcement {
 }
 
 fn first_order() -> Order {
-    Order { nonce: 0, instruction: Instruction::Faucet }
+    Order { nonce: 0, id: None, instruction: Instruction::Faucet }
 }
 
 /// Calls `method` for ever, with the `message` for each blow's number.
@@ -156,7 +156,7 @@ pub(super) async fn submit_unpaid(plot: &Plot, victim: &Member) -> Result<()> {
         backlog_limit: 1,
         thrifty: false,
     });
-    for order in [first_order(), Order { nonce: 1, instruction }] {
+    for order in [first_order(), Order { nonce: 1, id: None, instruction }] {
         let request: proto::SignedRequest = sign(plot, &pauper, order).to_wire();
         drop(line.call("Send", frame(&request)).await?);
     }

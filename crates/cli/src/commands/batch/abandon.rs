@@ -31,12 +31,13 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { batch, epoch, signing }: Arguments, output: Output) -> Outcome {
     let signer = signing.signer()?;
-    let present_epoch = signer.client().rollup(batch.rollup).await?.epoch;
+    let signer = if epoch.is_some() { signer.repeating() } else { signer };
+    let present_epoch = signer.client().agreed_rollup(batch.rollup).await?.next.epoch;
     let epoch = epoch.unwrap_or(present_epoch);
     // The request names only the number, which another batch may have taken.
     if batch.epoch.is_some() && epoch == present_epoch {
-        let record = signer.client().batch(batch).await?.record;
-        if record.abandonment.is_some() {
+        let record = signer.client().agreed_batch(batch).await?;
+        if record.abandonment.is_some_and(|it| it.next_epoch <= epoch) {
             let error = ApiError::abandoned(record.admission.batch);
             return Err(coppice_client::Error::from(error).into());
         }

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
-use coppice_client::Client;
+use coppice_client::{Client, Error};
 use coppice_market::{BatchRecord, BatchView, Failing, LevelProgress, Rewind};
 use coppice_proof::BatchQuery;
 use coppice_protocol::ApiError;
@@ -17,6 +17,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A log gets a line this often at most, where a terminal is redrawn at every poll.
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The longest for which one coordinator can hide a batch's end.
+const AGREEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 const BAR_WIDTH: usize = 32;
 
@@ -34,10 +37,21 @@ pub(super) async fn follow(
         ProgressBar::no_length().with_style(style)
     });
     let (mut last_line, mut next_line_at) = (String::new(), Instant::now());
+    let mut next_agreement_at = Instant::now();
     loop {
-        let view = client.batch(batch).await?;
-        // Stay with this batch, even if another takes its number.
-        batch = view.record.admission.batch.into();
+        // One coordinator's word will do for a while, but not for the start or the end.
+        let is_due = Instant::now() >= next_agreement_at;
+        let view = match client.batch(batch).await {
+            Ok(view) if view.record.is_open() && !is_due => view,
+            Err(error @ Error::Unreachable { .. }) => return Err(error.into()),
+            _ => {
+                let view = client.agreed_progress(batch).await?;
+                // Stay with this batch, even if another takes its number.
+                batch = view.record.admission.batch.into();
+                next_agreement_at = Instant::now() + AGREEMENT_INTERVAL;
+                view
+            }
+        };
         let is_over = !view.record.is_open();
         if let Some(screen) = &screen {
             screen.set_message(format!("{}{}", tree(&view.levels), outlook(&view)));

@@ -31,7 +31,7 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { batch, out, network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
-    let admission = client.batch(batch).await?.record.admission;
+    let admission = client.agreed_batch(batch).await?.admission;
     let batch = admission.batch;
     let (path, proof) = download(&client, batch, out).await?;
     let terms = Terms::ask(&client, batch).await?;
@@ -58,7 +58,7 @@ pub(super) async fn download(
     batch: BatchId,
     out: Option<PathBuf>,
 ) -> Outcome<(PathBuf, bytes::Bytes)> {
-    let proof = client.final_proof(batch).await?;
+    let proof = client.agreed_final_proof(batch).await?;
     let path = out.unwrap_or_else(|| format!("{}-{}.proof", batch.rollup, batch.sequence).into());
     files::write(&path, &proof)?;
     Ok((path, proof))

@@ -24,7 +24,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { batch, network }: Arguments, output: Output) -> Outcome {
-    let view = network.client()?.batch(batch).await?;
+    let view = network.client()?.agreed_progress(batch).await?;
     let BatchRecord { admission, data, transaction_count, sealed_at, finality, .. } = view.record;
     let refunded = |refund| format!("{}, of which {refund} was refunded", admission.fee);
     let fee = match (finality, view.record.abandonment) {

@@ -100,11 +100,13 @@ struct Proved {
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let transactions = arguments.format.read(&arguments.file)?;
     let signer = arguments.signing.signer()?;
+    let is_repeat = arguments.sequence.is_some();
+    let signer = if is_repeat { signer.repeating() } else { signer };
     let rollup = match arguments.rollup {
         Some(rollup) => rollup,
         None => only_rollup(&signer).await?,
     };
-    let registered = signer.client().rollup(rollup).await?.registration.profile;
+    let registered = signer.client().agreed_rollup(rollup).await?.registration.profile;
     let profile = registered.with_depth(arguments.depth.unwrap_or(registered.depth));
     let transactions = arguments.leaf_work.declare(&profile, transactions)?;
     if arguments.dry_run {
@@ -127,7 +129,11 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         output.print(&admission, format!("{accepted}\nNext: {watch}"));
         return Ok(());
     }
-    let advice = format!("The batch was accepted, so do not submit it again. Next: {watch}");
+    let advice = format!(
+        "The batch was accepted, so do not submit it again, unless with --sequence {} --epoch {}. \
+         Next: {watch}",
+        batch.sequence, batch.epoch
+    );
     let collected = unless_stopped(async {
         output.note(&admission, accepted);
         collect(arguments, &signer, batch, &transactions, output).await
@@ -150,9 +156,9 @@ fn parse_target(text: &str) -> Result<Target, &'static str> {
 async fn rewind(client: &Client, rollup: RollupName, Target(after): Target) -> Outcome<Rewind> {
     let state = match after {
         Some(sequence) => {
-            client.batch(BatchQuery::latest(rollup, sequence)).await?.record.admission.end
+            client.agreed_batch(BatchQuery::latest(rollup, sequence)).await?.admission.end
         }
-        None => client.rollup(rollup).await?.registration.start,
+        None => client.agreed_rollup(rollup).await?.registration.start,
     };
     Ok(Rewind { after, state })
 }
@@ -173,14 +179,14 @@ async fn submit(
 
     let mut clashes_left = if arguments.sequence.is_some() { 0 } else { MOST_CLASHES };
     loop {
-        let next = signer.client().rollup(rollup).await?.next_batch();
+        let next = signer.client().agreed_rollup(rollup).await?.next;
         let sequence = arguments.sequence.unwrap_or(next.sequence);
         let epoch = match arguments.epoch {
             Some(epoch) => epoch,
             // A repeat names the epoch in which the batch was accepted.
             None if sequence < next.sequence => {
-                let accepted = signer.client().batch(BatchQuery::latest(rollup, sequence)).await?;
-                accepted.record.admission.batch.epoch
+                let accepted = signer.client().agreed_batch(BatchQuery::latest(rollup, sequence));
+                accepted.await?.admission.batch.epoch
             }
             None => next.epoch,
         };
@@ -227,13 +233,12 @@ fn timestamp(time: SystemTime) -> Timestamp {
 }
 
 async fn only_rollup(signer: &Signer) -> Outcome<RollupName> {
-    let mut rollups = signer.client().rollups().await?;
-    rollups.retain(|rollup| rollup.operator == signer.account());
+    let rollups = signer.client().agreed_rollups_of(signer.account()).await?;
     let advice = match rollups.as_slice() {
-        [only] => return Ok(only.registration.name),
+        [only] => return Ok(*only),
         [] => "you operate no rollup; make one with `coppice rollup register NAME`".into(),
         several => {
-            let names: Vec<_> = several.iter().map(|it| it.registration.name.as_str()).collect();
+            let names: Vec<_> = several.iter().map(|it| it.as_str()).collect();
             format!("you operate {}; choose one with --rollup", names.join(" and "))
         }
     };

@@ -42,14 +42,18 @@ impl Standard {
 impl Terms {
     /// The terms on which the network says that it accepted `batch`.
     pub(super) async fn ask(client: &Client, batch: BatchId) -> Outcome<Self> {
-        let admission = client.batch(batch).await?.record.admission;
-        let profile =
-            client.rollup(batch.rollup).await?.registration.profile.with_depth(admission.depth);
+        let admission = client.agreed_batch(batch).await?.admission;
+        let profile = client
+            .agreed_rollup(batch.rollup)
+            .await?
+            .registration
+            .profile
+            .with_depth(admission.depth);
         let standard = Standard::of(&*client.genesis().await?, &profile);
         let previous = match admission.rewind.and(batch.sequence.0.checked_sub(1)) {
             Some(number) => {
                 let before = BatchQuery::latest(batch.rollup, Sequence(number));
-                Some(client.batch(before).await?.record.admission.end)
+                Some(client.agreed_batch(before).await?.admission.end)
             }
             None => None,
         };

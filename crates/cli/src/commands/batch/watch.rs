@@ -71,7 +71,12 @@ async fn watch_rollup(
     let cursor = cursor.unwrap_or(client.rollup(rollup).await?.next_cursor);
     let mut events = client.watch_rollup(rollup, cursor);
     while let Some(event) = events.try_next().await? {
-        output.print(&event, format!("{}  {}", date(event.time), describe(&event)));
+        if output
+            .print_item(&event, format!("{}  {}", date(event.time), describe(&event)))
+            .is_break()
+        {
+            break;
+        }
     }
     Ok(())
 }

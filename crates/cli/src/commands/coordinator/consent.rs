@@ -36,7 +36,7 @@ impl ConsentOptions {
     ) -> Outcome {
         let client = self.network.lasting_client()?;
         let signer = Signer::new(client.clone(), self.keystore.unlock()?);
-        let membership = client.membership().await?;
+        let membership = client.agreed_membership().await?;
         let mut proposal = membership.propose(members_after(&membership, leavers, newcomers)?);
         if membership.propose(membership.latest().members.clone()) == proposal {
             proposal = membership.latest().clone();
@@ -46,7 +46,7 @@ impl ConsentOptions {
         if self.wait {
             completion(&client, &proposal).await?;
         }
-        let membership = client.membership().await?;
+        let membership = client.agreed_membership().await?;
         output.print(&Listing::of(&membership), Listing::of(&membership));
         if membership.latest().serial < proposal.serial && !output.json {
             output.note(&(), "Next: other coordinators run this command, each with its own key.");
@@ -75,7 +75,7 @@ fn members_after(
 async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
     let mut said = Vec::new();
     loop {
-        let membership = client.membership().await?;
+        let membership = client.agreed_membership().await?;
         if membership.eras.iter().any(|era| era.agreement.proposal == *proposal) {
             anchoring(client, proposal).await?;
             return Ok(());

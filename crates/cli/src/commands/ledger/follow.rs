@@ -36,7 +36,9 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     output.note(&json!({ "from": from }), entry::header());
     let mut entries = client.follow_ledger(LedgerQuery { from, account, ..LedgerQuery::default() });
     while let Some(entry) = entries.try_next().await? {
-        output.print(&entry, entry::line(&entry));
+        if output.print_item(&entry, entry::line(&entry)).is_break() {
+            break;
+        }
     }
     Ok(())
 }

@@ -2,8 +2,9 @@
 
 use coppice_market::{Instruction, Registration, Span};
 use coppice_proof::{Digest, RollupName, State};
+use serde_json::json;
 
-use crate::failure::Outcome;
+use crate::failure::{Failure, Outcome};
 use crate::options::{OrderOptions, ProfileOptions, parse_span};
 use crate::output::Output;
 use crate::shell;
@@ -45,7 +46,10 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
     let signer = order.signing.signer()?;
     order.give(&signer, Instruction::Register(registration)).await?;
-    super::show::show(signer.client(), name, output).await?;
+    if let Err(Failure { message, .. }) = super::show::show(signer.client(), name, output).await {
+        tracing::warn!("the order did apply, but the rollup cannot be shown: {message}");
+        output.print(&json!({ "registration": { "name": name } }), format!("Registered {name}."));
+    }
     output.hint(format!("batch submit --rollup {} --wait FILE", shell::quote(name)));
     Ok(())
 }

@@ -22,8 +22,14 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) -> Outcome {
     let signer = order.signing.signer()?;
     let account = signer.client().account(signer.account()).await?;
+    let was_given = amount.is_some();
     // Asking for something, when nothing is free, gets the refusal that explains why.
     let amount = amount.unwrap_or(account.stake.saturating_sub(account.bonded).max(Amount(1)));
     let done = format!("Unbonding {amount}. After the delay, run `coppice stake withdraw`.");
-    order.conclude(&signer, Instruction::Unbond(amount), &done, output).await
+    match was_given {
+        true => order.conclude(&signer, Instruction::Unbond(amount), &done, output).await,
+        false => {
+            order.conclude_for_any_amount(&signer, Instruction::Unbond(amount), &done, output).await
+        }
+    }
 }

@@ -37,8 +37,16 @@ pub(crate) async fn run(Arguments { amount, wait, order }: Arguments, output: Ou
         // The network's clock moves in steps, so a moment more saves asking again.
         tokio::time::sleep((left + Span(500)).into()).await;
     };
+    let was_given = amount.is_some();
     // Asking for something, when nothing has unbonded, gets the refusal that explains why.
     let amount = amount.unwrap_or(account.unbonding.max(Amount(1)));
     let done = format!("Withdrew {amount}.");
-    order.conclude(&signer, Instruction::Withdraw(amount), &done, output).await
+    match was_given {
+        true => order.conclude(&signer, Instruction::Withdraw(amount), &done, output).await,
+        false => {
+            order
+                .conclude_for_any_amount(&signer, Instruction::Withdraw(amount), &done, output)
+                .await
+        }
+    }
 }

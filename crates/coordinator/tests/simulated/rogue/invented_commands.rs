@@ -21,7 +21,12 @@ impl InventedCommands {
         let Seat { node, key, .. } = &*self.0;
         let nonce = node.reads.account(victim).await.unwrap().next_nonce;
         let instruction = Instruction::Transfer { to: key.address(), amount: Amount(1) };
-        let theft = SignedRequest::new(key, self.0.network(), victim, Order { nonce, instruction });
+        let theft = SignedRequest::new(
+            key,
+            self.0.network(),
+            victim,
+            Order { nonce, id: None, instruction },
+        );
         self.0.propose(Record::Request(theft.clone())).await;
         self.0.propose(Record::Request(SignedRequest { signer: victim, ..theft })).await;
     }

@@ -65,7 +65,7 @@ impl<R: Rogue> Court<R> {
         let (began, opening) = (Instant::now(), node.reads.market().await.unwrap());
         let forger = stage.hire("forger", 1).await;
         let payment = Instruction::Transfer { to: forger.address(), amount: Amount(5) };
-        self.send(&stage.operator, Order { nonce: 2, instruction: payment }).await;
+        self.send(&stage.operator, Order { nonce: 2, id: None, instruction: payment }).await;
         stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
 
         let offer = stage.assignments(&forger).await.remove(0);

@@ -53,7 +53,8 @@ impl Meetings {
     pub(super) async fn reach(&self, occasion: Occasion) -> Result<()> {
         for passed in Occasion::iter().filter(|&earlier| earlier <= occasion) {
             let instruction = Instruction::Transfer { to: self.place(passed), amount: Amount(1) };
-            let order = self.signer.sign(Order { nonce: passed as u64, instruction }).await?;
+            let order =
+                self.signer.sign(Order { nonce: passed as u64, id: None, instruction }).await?;
             self.signer.client().send(&order).await?;
         }
         Ok(())

@@ -85,10 +85,10 @@ impl Market {
             self.pay(from, to, amount, reason);
         }
         self.pay(Pot::Balance(signed.account), Pot::Burnt, fee, Reason::OrderFee);
-        let Signed { account, digest, request: Order { nonce, instruction }, .. } = signed;
+        let Signed { account, digest, request: Order { nonce, id, instruction }, .. } = signed;
         self.accounts.use_nonce(account);
         self.follow_up(account, instruction);
-        self.events.push(Event::Order(OrderRecord { account, nonce, digest }));
+        self.events.push(Event::Order(OrderRecord { account, nonce, id, digest }));
         Ok(Receipt::Applied)
     }
 

@@ -1,0 +1,226 @@
+//! Faults that take a story of their own.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use coppice_market::{Amount, Finality, Instruction, Timestamp};
+use coppice_proof::{BatchQuery, Digest, ProofId};
+use coppice_protocol::{Key, proto};
+use coppice_testbed::{Call, FUNDS};
+use parking_lot::Mutex;
+
+use super::{HASTE, NODES, PAYEE, Stage, lose, request_in};
+use crate::user::{ABANDONED, REFUSED, UNREACHABLE};
+
+impl Stage {
+    async fn paid(&self) -> Amount {
+        self.onlooker.account(PAYEE.parse().unwrap()).await.unwrap().balance
+    }
+
+    /// Keeps a copy of every write from now on.
+    fn overhear(&self) -> Arc<Mutex<Vec<Call>>> {
+        let copies = Arc::new(Mutex::new(Vec::new()));
+        let kept = Arc::clone(&copies);
+        self.proxies.follow(move |call| {
+            kept.lock().extend(request_in(&call).map(|_| call.clone()));
+            call.forward()
+        });
+        copies
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_refused_with_nothing_changed_was_never_signed() {
+    let stage = Stage::set(NODES).await;
+    let person = stage.person(Key::random()).await;
+    let fill = "coppice rollup register x --backlog-limit 1 && coppice batch submit batch.txt";
+    person.run(fill).await.succeeded();
+
+    let copies = stage.overhear();
+    for command in [
+        &format!("coppice wallet transfer {PAYEE} {}", FUNDS.0),
+        "coppice stake unbond 5",
+        "coppice stake withdraw 5",
+        "coppice stake deposit 5 --nonce 9",
+        "coppice batch submit batch.txt",
+        "coppice batch submit batch.txt --sequence 9",
+    ] {
+        person.run(command).await.ended_with(REFUSED);
+    }
+    assert_eq!(copies.lock().len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_that_can_pass_is_no_final_answer_once_the_request_is_signed() {
+    let stage = Stage::set(NODES).await;
+    let person = stage.person(Key::random()).await;
+    person.run("coppice rollup register x").await.succeeded();
+
+    // The money leaves just as the batch arrives, and a copy of the batch is delayed.
+    let (signer, copy) = (person.signer.clone(), Arc::new(tokio::sync::OnceCell::new()));
+    let kept = Arc::clone(&copy);
+    stage.proxies.follow(move |call| {
+        let (signer, kept) = (signer.clone(), Arc::clone(&kept));
+        let spend = async move |call| {
+            let balance = signer.client().account(signer.account()).await.unwrap().balance;
+            let nonce = signer.client().account(signer.account()).await.unwrap().next_nonce;
+            if balance > Amount::ZERO {
+                _ = signer.order_at(nonce, Instruction::Stake(balance)).await;
+            }
+            call
+        };
+        async move {
+            if call.method() == "SubmitBatch" {
+                kept.get_or_init(|| spend(call.clone())).await;
+            }
+            call.forward().await
+        }
+    });
+    let submit = "coppice batch submit batch.txt";
+    let first = person.run(submit).await;
+    first.ended_with(UNREACHABLE);
+    person.run(&format!("{submit} {}", first.advice())).await.ended_with(UNREACHABLE);
+
+    person.signer.order(Instruction::Faucet).await.unwrap();
+    copy.get().unwrap().clone().forward().await;
+    person.follow_advice(submit, &first).await;
+    assert_eq!(stage.onlooker.rollup("x".parse().unwrap()).await.unwrap().next_sequence.0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_advice_names_the_nonce_that_was_used_last() {
+    let stage = Stage::set(NODES).await;
+    let person = stage.person(Key::random()).await;
+
+    // Another order takes the first nonce, and the answers under the next are lost.
+    let (first_nonce, network) = (person.nonce().await, stage.cluster.genesis().id());
+    let rival = coppice_market::Order {
+        nonce: first_nonce,
+        id: None,
+        instruction: Instruction::Stake(Amount(1)),
+    };
+    let (rival, onlooker) = (person.signer.sign(rival).await.unwrap(), stage.onlooker.clone());
+    stage.proxies.follow(move |call| {
+        let order = request_in(&call).map(|it| it.open::<coppice_market::Order>(network).unwrap());
+        let (rival, onlooker) = (rival.clone(), onlooker.clone());
+        async move {
+            match order.map(|order| order.request.nonce) {
+                Some(nonce) if nonce == first_nonce => _ = onlooker.send(&rival).await,
+                Some(_) => {
+                    call.clone().forward().await;
+                    return lose(call);
+                }
+                None => {}
+            }
+            call.forward().await
+        }
+    });
+    let pay = format!("coppice wallet transfer {PAYEE} 5");
+    let first = person.run(&format!("{pay} {HASTE}")).await;
+    first.ended_with(UNREACHABLE);
+
+    stage.proxies.mend();
+    if person.run(&format!("{pay} {}", first.advice())).await.status == REFUSED {
+        person.run(&pay).await.succeeded();
+    }
+    assert_eq!(stage.paid().await, Amount(5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nonce_alone_repeats_an_order_that_had_an_id() {
+    let stage = Stage::set(1).await;
+    let person = stage.person(Key::random()).await;
+    let pay = format!("coppice wallet transfer {PAYEE} 5");
+    person.run(&format!("{pay} && {pay} --nonce 1")).await.succeeded();
+    person.run(&format!("{pay} --nonce 1 --order-id 7")).await.ended_with(REFUSED);
+    assert_eq!(stage.paid().await, Amount(5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_has_applied_succeeds_though_nothing_can_be_read_afterwards() {
+    let stage = Stage::set(1).await;
+    let person = stage.person(Key::random()).await;
+    for command in [&format!("coppice wallet transfer {PAYEE} 5"), "coppice rollup register x"] {
+        let has_signed = Arc::new(AtomicBool::new(false));
+        let flag = Arc::clone(&has_signed);
+        stage.proxies.follow(move |call| {
+            let is_write = call.method() == "Send";
+            let is_lost = flag.fetch_or(is_write, SeqCst) && !is_write;
+            async move { if is_lost { lose(call) } else { call.forward().await } }
+        });
+        let nonce = person.nonce().await;
+        let run = person.run(&format!("{command} {HASTE}")).await;
+        // On a slow machine, the order itself may go unanswered.
+        assert!(
+            run.status == 0 || person.nonce().await == nonce || !run.advice().is_empty(),
+            "{run:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_coordinator_cannot_make_a_batch_final() {
+    let stage = Stage::set(NODES).await;
+    let person = stage.person(Key::random()).await;
+    let story = "coppice rollup register x && coppice batch submit batch.txt";
+    person.run(story).await.succeeded();
+    let mut view = stage.onlooker.batch("x/0".parse::<BatchQuery>().unwrap()).await.unwrap();
+    let root = ProofId(Digest::ZERO);
+    view.record.finality = Some(Finality { at: Timestamp(1), refund: Amount::ZERO, root });
+    person.run("coppice batch abandon x/0").await.succeeded();
+
+    stage.proxies.follow(move |call| {
+        let view = view.clone();
+        async move {
+            match (call.node, call.method()) {
+                (0, "GetBatch") => call.answer::<proto::BatchStatus>(view),
+                _ => call.forward().await,
+            }
+        }
+    });
+    person.run("coppice batch watch x/0").await.ended_with(ABANDONED);
+    assert!(person.run("coppice batch status x/0").await.text.contains("ABANDONED"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_coordinator_cannot_get_a_signature_that_abandons_a_future_batch() {
+    let stage = Stage::set(NODES).await;
+    let person = stage.person(Key::random()).await;
+    person.run("coppice rollup register x").await.succeeded();
+    let account = stage.onlooker.account(person.signer.account()).await.unwrap();
+    let mut rollup = stage.onlooker.rollup("x".parse().unwrap()).await.unwrap();
+    rollup.next_sequence.0 = 1;
+
+    let copies = Arc::new(Mutex::new(Vec::new()));
+    let kept = Arc::clone(&copies);
+    stage.proxies.follow(move |call| {
+        kept.lock().extend(request_in(&call).map(|_| call.clone()));
+        let rollup = rollup.clone();
+        async move {
+            match (call.node, call.method()) {
+                (0, "GetRollup") => call.answer::<proto::Rollup>(rollup),
+                (0, "GetAccount") => call.answer::<proto::Account>(account),
+                _ => call.forward().await,
+            }
+        }
+    });
+    person.run("coppice batch abandon x/0").await.ended_with(REFUSED);
+    assert_eq!(copies.lock().len(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failure_keeps_its_status_when_the_reader_has_gone() {
+    let stage = Stage::set(1).await;
+    let person = stage.person(Key::random()).await;
+    person.run("coppice rollup register x").await.succeeded();
+    // The command starts only when the reader has closed its end of the pipe.
+    let unread = |command: &str| {
+        format!(
+            "rm -f gone; mkfifo gone; {{ cat gone; {command}; echo $? > status; }} \
+             | {{ exec <&-; : > gone; }}; exit $(cat status)"
+        )
+    };
+    let refused = unread("coppice batch submit --dry-run --sequence 9 batch.txt");
+    person.run(&refused).await.ended_with(REFUSED);
+    person.run(&unread("coppice ledger follow --from 0")).await.succeeded();
+}

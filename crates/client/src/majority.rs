@@ -1,0 +1,171 @@
+//! Reads that no one coordinator can falsify, since a majority of the members must agree on them.
+//!
+//! Use these for whatever ends a task or leads to a signature. Each costs a call to a majority, and
+//! holds only what changes seldom, so that honest coordinators soon agree.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::{
+    AccountView, BatchRecord, BatchView, Membership, Proposal, Registration, RollupView,
+};
+use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
+use coppice_protocol::{ApiError, GenesisFile, Wire};
+use tokio::time::{Instant, sleep};
+
+use crate::membership::checked_membership;
+use crate::transport::{Electorates, Progress, Stub, decode};
+use crate::{Client, Error};
+
+/// How long the members are taken to stay the same, while a majority of them answers.
+const ELECTORATE_LIFETIME: Duration = Duration::from_secs(60);
+/// How long a poll goes on before it suspects that it has the wrong members, and between two checks.
+const SUSPICION: Duration = Duration::from_secs(2);
+/// How much a final proof is expected to weigh, before it has arrived.
+const PROOF_BYTES: usize = 1 << 20;
+
+/// The members, and when they were last asked for.
+#[derive(Clone)]
+pub(crate) struct Electorate {
+    members: Proposal,
+    learnt_at: Instant,
+}
+
+/// What only its operator can change of a rollup.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AgreedRollup {
+    /// Its terms.
+    pub registration: Registration,
+    /// Who operates it.
+    pub operator: Address,
+    /// The name that its next batch must have.
+    pub next: BatchId,
+}
+
+impl Client {
+    /// The nonce that an account's next order must have.
+    pub async fn agreed_nonce(&self, address: Address) -> Result<u64, Error> {
+        self.agreed(0, |mut stub, _| async move {
+            let answer = stub.get_account(tonic::Request::new(address.to_wire())).await?;
+            Ok(decode::<AccountView, _>(answer.into_inner())?.next_nonce)
+        })
+        .await
+    }
+
+    /// A registered rollup.
+    pub async fn agreed_rollup(&self, name: RollupName) -> Result<AgreedRollup, Error> {
+        self.agreed(0, |mut stub, _| async move {
+            let answer = stub.get_rollup(tonic::Request::new(name.to_wire())).await?;
+            let view: RollupView = decode(answer.into_inner())?;
+            let (next, RollupView { registration, operator, .. }) = (view.next_batch(), view);
+            Ok(AgreedRollup { registration, operator, next })
+        })
+        .await
+    }
+
+    /// The rollups that an account operates, in order of name.
+    pub async fn agreed_rollups_of(&self, operator: Address) -> Result<Vec<RollupName>, Error> {
+        self.agreed(0, |mut stub, _| async move {
+            let (mut names, mut after) = (Vec::new(), None::<RollupName>);
+            loop {
+                let answer = stub.list_rollups(tonic::Request::new(after.to_wire())).await?;
+                let page: Vec<RollupView> = decode(answer.into_inner())?;
+                let Some(last) = page.last() else { return Ok(names) };
+                after = Some(last.registration.name);
+                let own = page.iter().filter(|rollup| rollup.operator == operator);
+                names.extend(own.map(|rollup| rollup.registration.name));
+            }
+        })
+        .await
+    }
+
+    /// An accepted batch.
+    pub async fn agreed_batch(&self, batch: impl Into<BatchQuery>) -> Result<BatchRecord, Error> {
+        Ok(self.agreed_progress(batch).await?.record)
+    }
+
+    /// The same with its progress, which is the word of one coordinator that has the same record.
+    pub async fn agreed_progress(&self, batch: impl Into<BatchQuery>) -> Result<BatchView, Error> {
+        let batch: BatchQuery = batch.into();
+        let ask = |stub, _| async move { batch_view(stub, batch).await.map(ByRecord) };
+        self.agreed(0, ask).await.map(|ByRecord(view)| view)
+    }
+
+    /// A final batch's proof.
+    pub async fn agreed_final_proof(&self, batch: BatchId) -> Result<Bytes, Error> {
+        self.agreed(PROOF_BYTES, |mut stub, _| async move {
+            let query = tonic::Request::new(BatchQuery::from(batch).to_wire());
+            decode(stub.get_final_proof(query).await?.into_inner())
+        })
+        .await
+    }
+
+    /// The coordinators. Signatures show who agreed to a change, but not whether it is complete.
+    pub async fn agreed_membership(&self) -> Result<Membership, Error> {
+        let genesis = &*self.genesis().await?;
+        self.agreed(0, |stub, _| checked_membership(stub, genesis, false)).await
+    }
+
+    /// What a majority answers to `attempt`, which moves at most `size` bytes.
+    pub(crate) async fn agreed<T: PartialEq, Attempt>(
+        &self,
+        size: usize,
+        attempt: impl Fn(Stub, Progress) -> Attempt,
+    ) -> Result<T, Error>
+    where
+        Attempt: Future<Output = Result<T, ApiError>>,
+    {
+        let genesis = self.genesis().await?;
+        let Electorate { members, learnt_at } = self.electorate().await?;
+        let electorates = Electorates::new(vec![members]);
+        let (members, answer) = tokio::select! {
+            biased;
+            result = self.transport.poll(&electorates, size, attempt) => result?,
+            never = self.look_for_members(&genesis, &electorates) => match never {},
+        };
+        *self.electorate.lock() = Some(Electorate { members, learnt_at });
+        Ok(answer?)
+    }
+
+    /// One coordinator's word will do. It cannot make members up, and if it names earlier or later
+    /// ones, the poll can only fail to find their majority.
+    async fn electorate(&self) -> Result<Electorate, Error> {
+        let known = self.electorate.lock().clone();
+        if let Some(fresh) =
+            known.as_ref().filter(|it| it.learnt_at.elapsed() < ELECTORATE_LIFETIME)
+        {
+            return Ok(fresh.clone());
+        }
+        let told = self.local_membership().await?.present().clone();
+        let members = known.map(|it| it.members).filter(|it| it.serial > told.serial);
+        Ok(Electorate { members: members.unwrap_or(told), learnt_at: Instant::now() })
+    }
+
+    /// Keeps adding those whom any coordinator calls the members.
+    async fn look_for_members(&self, genesis: &GenesisFile, known: &Electorates) -> Infallible {
+        loop {
+            sleep(SUSPICION + self.transport.haste().leisure()).await;
+            let ask = |stub| checked_membership(stub, genesis, true);
+            for (_, membership) in self.transport.ask_each(ask).await {
+                let known = &mut *known.lock();
+                let members = membership.ok().map(|it| it.present().clone());
+                known.extend(members.filter(|it| !known.contains(it)));
+            }
+        }
+    }
+}
+
+/// Equal to another if their records are.
+struct ByRecord(BatchView);
+
+impl PartialEq for ByRecord {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.record == other.0.record
+    }
+}
+
+/// One coordinator's view of a batch.
+pub(crate) async fn batch_view(mut stub: Stub, batch: BatchQuery) -> Result<BatchView, ApiError> {
+    decode(stub.get_batch(tonic::Request::new(batch.to_wire())).await?.into_inner())
+}

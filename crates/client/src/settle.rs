@@ -1,0 +1,152 @@
+//! How a request gets an answer that is final, or says that it is not.
+//!
+//! Every order, batch, abandon and consent takes the same three steps.
+//!
+//! 1. *Look.* A majority says whether it would refuse the request, which is not yet signed. So the
+//!    usual refusals leave no signature behind.
+//! 2. *Send.* The signed request goes to one coordinator after another, until one answers.
+//! 3. *Confirm.* That answer is ignored, and a majority is asked for theirs. A repeat gets the first
+//!    answer, and if the first coordinator dropped the request, it applies now.
+//!
+//! A signature cannot be taken back. So from step 2 on the request is *in doubt*, until a majority
+//! says that it has applied, or refuses it for a reason that lasts.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use coppice_market::{Consent, Receipt, RefusalCode, Submission};
+use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
+
+use crate::majority::batch_view;
+use crate::transport::{Progress, Stub, decode};
+use crate::write::upload;
+use crate::{Client, Error, Signer};
+
+/// How many requests a signer keeps in doubt for a caller that may repeat them. The oldest goes first.
+const MOST_DOUBTS: usize = 1_024;
+
+/// The requests that were signed, and have had no final answer.
+#[derive(Debug, Default)]
+pub(crate) struct Doubts(pub(crate) VecDeque<Action>);
+
+impl Doubts {
+    fn has(&self, action: &Action) -> bool {
+        self.0.contains(&undated(action))
+    }
+
+    fn add(&mut self, action: &Action) {
+        self.remove(action);
+        if self.0.len() == MOST_DOUBTS {
+            self.0.pop_front();
+        }
+        self.0.push_back(undated(action));
+    }
+
+    fn remove(&mut self, action: &Action) {
+        let action = undated(action);
+        self.0.retain(|other| *other != action);
+    }
+}
+
+/// A request is the same one under another date.
+fn undated(action: &Action) -> Action {
+    let (date, lease_time) = Default::default();
+    match action.clone() {
+        Action::Submit(submission) => Submission { sealed_at: date, ..submission }.into(),
+        Action::Consent(consent) => Consent { signed_at: date, lease_time, ..consent }.into(),
+        other => other,
+    }
+}
+
+/// Whether a refusal shows that no signed copy can ever apply. Any that is not listed may pass.
+fn is_final(refusal: &ApiError) -> bool {
+    use ErrorCode::{BadSignature, Malformed, Refused, Unprovable, WrongNetwork};
+    use RefusalCode::*;
+    match refusal.code {
+        // The request is wrong in itself.
+        Malformed | WrongNetwork | BadSignature | Unprovable => true,
+        Refused(OutOfRange | EmptyBatch | TooLarge | UnknownSystem | BadMembers | OwnerOnly) => {
+            true
+        }
+        // Its chance has gone for good.
+        Refused(NonceConflict | OrderAltered | BatchConflict | WrongEpoch | AlreadyFinal) => true,
+        Refused(RollupExists | NotYourRollup | NoFaucet | StaleConsent | Retired) => true,
+        // The reason has always held, so no look has ever let the request be signed.
+        Refused(NonceGap | SequenceGap | NothingToAbandon | UnknownRollup | BadRewind) => true,
+        Refused(NotCoordinator) => true,
+        _ => false,
+    }
+}
+
+impl Signer {
+    /// Has `action` applied, if it has not been. A submission comes with its `data`.
+    pub(crate) async fn settle(
+        &self,
+        action: Action,
+        data: Option<&Bytes>,
+    ) -> Result<Receipt, Error> {
+        let steps = async {
+            let draft = Draft::new(self.key.address(), self.account(), action.clone());
+            let query = AccountQuery { address: self.account(), draft: Some(draft) };
+            self.client().agreed(0, |stub, _| look(stub, query.clone())).await?;
+
+            let request = self.sign(action.clone()).await?;
+            self.doubts.lock().add(&action);
+            match (&action, data) {
+                (Action::Submit(submission), Some(data)) => {
+                    self.client().submit_and_confirm(&request, submission, data).await
+                }
+                _ => self.client().send_and_confirm(&request).await,
+            }
+        };
+        let answer = Box::pin(steps).await;
+        let doubts = &mut *self.doubts.lock();
+        match answer {
+            Err(Error::Api(it)) if !is_final(&it) && (self.is_repeating || doubts.has(&action)) => {
+                Err(Error::Unsettled(it))
+            }
+            Ok(_) | Err(Error::Api(_)) => {
+                doubts.remove(&action);
+                answer
+            }
+            Err(_) => answer,
+        }
+    }
+}
+
+async fn look(mut stub: Stub, query: AccountQuery) -> Result<(), ApiError> {
+    stub.get_account(tonic::Request::new(query.to_wire())).await?;
+    Ok(())
+}
+
+impl Client {
+    async fn send_and_confirm(&self, request: &SignedRequest) -> Result<Receipt, Error> {
+        if let Err(error @ Error::Unreachable { .. }) = self.send(request).await {
+            return Err(error);
+        }
+        self.agreed(0, |mut stub, _| async move {
+            decode(stub.send(tonic::Request::new(request.clone().to_wire())).await?.into_inner())
+        })
+        .await
+    }
+
+    /// Only a coordinator that has no such batch is sent the data again.
+    async fn submit_and_confirm(
+        &self,
+        request: &SignedRequest,
+        submission: &Submission,
+        data: &Bytes,
+    ) -> Result<Receipt, Error> {
+        if let Err(error @ Error::Unreachable { .. }) = self.submit(request, data.clone()).await {
+            return Err(error);
+        }
+        let confirm = |stub: Stub, progress: Progress| async move {
+            match batch_view(stub.clone(), submission.batch.into()).await {
+                Ok(view) => Ok(view.record.answer(submission)?),
+                Err(error) if error.retryable => Err(error),
+                Err(_) => upload(stub, request.clone(), data.clone(), progress).await,
+            }
+        };
+        self.agreed(data.len(), confirm).await
+    }
+}

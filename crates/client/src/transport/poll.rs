@@ -1,0 +1,189 @@
+//! One question, asked until a majority of the members gives the same answer.
+//!
+//! A majority includes an honest coordinator, so its answer was true at some moment of the call.
+//! A bare majority is asked first. If one of those is slow, fails or differs, all are asked. While
+//! the answers differ they are asked again, since the truth may have changed between two of them.
+//!
+//! Votes are counted by member, and not by URL. A URL is *proven* to be a member's if it names that
+//! member's key, or its published host and port. Any other is an *alias*, such as a proxy's, and
+//! only its own word says whose it is. A liar must not vote both at an alias and at its published
+//! URL. So a majority is made either of proven URLs alone, or of those that the user gave alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use coppice_market::{Proposal, Quorum};
+use coppice_proof::Address;
+use coppice_protocol::{ApiError, RpcUrl, Security};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{Index, Progress, Stub, Transport, waits};
+use crate::Error;
+
+/// The sets of members that coordinators have called the present one. Each is signed for by the
+/// members before it, so a majority of any of them will do. More may be added during a poll.
+pub(crate) type Electorates = Mutex<Vec<Proposal>>;
+
+/// Where the members are. The market knows less of URLs than we do, so some may be left out.
+pub(crate) fn urls_of(proposal: &Proposal) -> Vec<RpcUrl> {
+    let dialable = proposal.members.iter().filter(|it| it.rpc_url.parse::<RpcUrl>().is_ok());
+    dialable.map(RpcUrl::of).collect()
+}
+
+/// The key that `url` is proven to lead to, if any.
+fn proven(url: &RpcUrl, electorate: &Proposal) -> Option<Address> {
+    if let Security::Holder(address) = url.security {
+        return Some(address);
+    }
+    let is_there = |text: &str| text.parse::<RpcUrl>().is_ok_and(|it| it.place == url.place);
+    electorate.members.iter().find(|it| is_there(&it.rpc_url)).map(|it| it.address)
+}
+
+struct Vote<T> {
+    /// Who the coordinator at an alias says that it is.
+    claim: Option<Address>,
+    answer: Result<T, ApiError>,
+}
+
+impl<T: PartialEq> Vote<T> {
+    /// A refusal's message may hold a figure that changes, so only its code counts.
+    fn agrees_with(&self, other: &Self) -> bool {
+        match (&self.answer, &other.answer) {
+            (Ok(mine), Ok(theirs)) => mine == theirs,
+            (Err(mine), Err(theirs)) => mine.code == theirs.code,
+            _ => false,
+        }
+    }
+}
+
+impl Transport {
+    /// The answer of a majority, which may be a refusal, and whose majority that was. `size` is the
+    /// most bytes that an attempt moves.
+    pub(crate) async fn poll<T: PartialEq, Attempt>(
+        &self,
+        electorates: &Electorates,
+        size: usize,
+        attempt: impl Fn(Stub, Progress) -> Attempt,
+    ) -> Result<(Proposal, Result<T, ApiError>), Error>
+    where
+        Attempt: Future<Output = Result<T, ApiError>>,
+    {
+        let started = Instant::now();
+        let (progress, mut attempts) = (Progress::since(started), FuturesUnordered::new());
+        let (mut asked, mut running, mut votes) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+        let (mut asks_all, mut is_split, mut last_failure) = (false, false, None);
+        loop {
+            let voters = self.voters(&electorates.lock(), asks_all);
+            for voter @ (index, _) in voters {
+                if (votes.contains_key(&index) && !is_split) || !running.insert(index) {
+                    continue;
+                }
+                let rest = (!asked.insert(index)).then(|| waits::pause(started.elapsed()));
+                let limit = waits::attempt_limit(size, started.elapsed());
+                let (attempt, progress) = (&attempt, progress.clone());
+                let attempt = move || attempt(self.stub(index), progress);
+                attempts.push(self.fetch_vote(voter, rest, limit, attempt));
+            }
+            let give_up_at = progress.last().checked_add(self.patience);
+            let slow_at = Instant::now() + self.slow_vote();
+            tokio::select! {
+                biased;
+                Some((index, vote)) = attempts.next() => {
+                    running.remove(&index);
+                    match vote {
+                        Ok(vote) => _ = votes.insert(index, vote),
+                        Err(error) => {
+                            last_failure = Some(format!("{}: {}", self.url(index), error.reason()));
+                            asks_all = true;
+                        }
+                    }
+                }
+                () = sleep_until(give_up_at.map_or(slow_at, |it| it.min(slow_at))) => asks_all = true,
+            }
+            if let Some((electorate, index)) = self.count(&votes, &electorates.lock()) {
+                return Ok((electorate, votes.remove(&index).expect("it has voted").answer));
+            }
+            is_split = votes.values().zip(votes.values().skip(1)).any(|(a, b)| !a.agrees_with(b));
+            asks_all |= is_split || running.is_empty();
+            let since = if last_failure.is_some() || is_split { started } else { progress.last() };
+            if since.elapsed() >= self.patience {
+                let count = || format!("{} answered, and no majority agrees", votes.len());
+                let last_failure = last_failure.unwrap_or_else(count);
+                return Err(Error::Unreachable { waited: started.elapsed(), last_failure });
+            }
+        }
+    }
+
+    /// How long a poll waits for its bare majority.
+    fn slow_vote(&self) -> Duration {
+        let latency = self.state.lock().latency;
+        latency.slow_answer() + latency.haste().leisure()
+    }
+
+    /// Whom to ask, and whether each is an alias: all who may have a vote, or a bare majority.
+    fn voters(&self, electorates: &[Proposal], all: bool) -> Vec<(Index, bool)> {
+        electorates.iter().for_each(|electorate| self.enlist(&urls_of(electorate)));
+        let state = self.state.lock();
+        let voter = |&index: &Index| {
+            let keys = electorates.iter().map(|it| (it, proven(&state.urls[index], it)));
+            let is_alias = index < self.given && keys.clone().any(|(_, key)| key.is_none());
+            let is_member = keys.clone().any(|(it, key)| key.is_some_and(|key| it.includes(key)));
+            (is_alias || is_member).then_some((index, is_alias))
+        };
+        let mut voters: Vec<_> = state.round.iter().filter_map(voter).collect();
+        voters.sort_by_key(|(index, _)| {
+            (!state.last_majority.contains(index), *index >= self.given, *index != state.preferred)
+        });
+        if !all {
+            voters.truncate(electorates[0].members.len() / 2 + 1);
+        }
+        voters
+    }
+
+    async fn fetch_vote<T, Attempt: Future<Output = Result<T, ApiError>>>(
+        &self,
+        (index, is_alias): (Index, bool),
+        rest: Option<Duration>,
+        limit: Duration,
+        attempt: impl FnOnce() -> Attempt,
+    ) -> (Index, Result<Vote<T>, ApiError>) {
+        OptionFuture::from(rest.map(|rest| sleep(self.jitter(rest)))).await;
+        let vote = async {
+            let claim = if is_alias { Some(self.address_of(index).await?) } else { None };
+            match attempt().await {
+                Err(error) if error.retryable => Err(error),
+                answer => Ok(Vote { claim, answer }),
+            }
+        };
+        (index, self.limit(index, limit, vote).await)
+    }
+
+    /// The latest electorate of which a majority agrees, if there is one, and one of that majority.
+    fn count<T: PartialEq>(
+        &self,
+        votes: &BTreeMap<Index, Vote<T>>,
+        electorates: &[Proposal],
+    ) -> Option<(Proposal, Index)> {
+        let state = &mut *self.state.lock();
+        votes.iter().find_map(|(&first, vote)| {
+            let alike = || votes.iter().filter(|(_, other)| other.agrees_with(vote));
+            let is_majority_of = |electorate: &&Proposal| {
+                let proven = |index: &Index| proven(&state.urls[*index], electorate);
+                let by_proof = alike().filter_map(|(index, _)| proven(index));
+                let given = alike().filter(|(index, _)| **index < self.given);
+                let by_claim = given.filter_map(|(index, vote)| proven(index).or(vote.claim));
+                let quorum = Quorum::of([electorate.addresses()]);
+                [by_proof.collect(), by_claim.collect()]
+                    .iter()
+                    .any(|keys: &BTreeSet<_>| quorum.is_met(|member| keys.contains(&member)))
+            };
+            let electorate =
+                electorates.iter().filter(is_majority_of).max_by_key(|it| it.serial)?;
+            state.last_majority = alike().map(|(index, _)| *index).collect();
+            Some((electorate.clone(), first))
+        })
+    }
+}
