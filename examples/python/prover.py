@@ -7,7 +7,9 @@ import asyncio
 import contextlib
 import time
 
+import grpc
 from blake3 import blake3
+from google.protobuf.empty_pb2 import Empty
 
 import stand_in
 from coppice.v1.account_pb2 import AccountQuery

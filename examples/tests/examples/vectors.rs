@@ -187,7 +187,8 @@ fn vectors() -> Result<Value> {
         .into(),
         Claim::from(&offer).into(),
         GiveBack { lease: offer.lease, terms: Some(offer.terms()), cause }.into(),
-        Order { nonce: 2, id: Some(0x0123_4567_89ab_cdef), instruction: Instruction::Faucet }.into(),
+        Order { nonce: 2, id: Some(0x0123_4567_89ab_cdef), instruction: Instruction::Faucet }
+            .into(),
     ];
     let assignment = shown("Assignment", &encode::<proto::Assignment>(&offer));
     Ok(json!({

@@ -145,7 +145,10 @@ async fn stake_that_is_unbonded_as_a_pause_ends_waits_its_whole_delay() {
         let stage = Stage::new(5, 0, |rules| rules.unbonding_delay = Span::seconds(5)).await;
         let prover = stage.hire("prover", 1).await;
         let order = async |nonce, instruction| {
-            stage.nodes[0].writes.send(stage.sign(&prover, Order { nonce, instruction })).await
+            stage.nodes[0]
+                .writes
+                .send(stage.sign(&prover, Order { nonce, id: None, instruction }))
+                .await
         };
         advance(pause).await;
 

@@ -21,7 +21,7 @@ async fn a_disk_from_the_time_of_one_member_does_not_become_a_network_of_its_own
     let all_anchored = async || stage.nodes.iter().all(|it| it.status().anchor == 1).then_some(());
     eventually("every anchor to be renewed", all_anchored).await;
     let payee = Key::from_seed(b"payee");
-    let order = stage.sign(&payee, Order { nonce: 0, instruction: Instruction::Faucet });
+    let order = stage.sign(&payee, Order { nonce: 0, id: None, instruction: Instruction::Faucet });
     eventually("a payment", async || stage.nodes[1].writes.send(order.clone()).await.ok()).await;
 
     // Two others confirm its anchor, but are too few to lead. Then it hears nobody.

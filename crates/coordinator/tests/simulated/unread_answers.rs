@@ -102,7 +102,7 @@ async fn pages_are_made_only_as_far_as_there_is_memory_for_them() {
     let transfer = || Instruction::Transfer { to: Address([9; 20]), amount: Amount(1) };
     stage.open_account(&payer, transfer()).await;
     for nonce in 2..100 {
-        let order = stage.sign(&payer, Order { nonce, instruction: transfer() });
+        let order = stage.sign(&payer, Order { nonce, id: None, instruction: transfer() });
         stage.nodes[0].writes.send(order).await.unwrap();
     }
     let query = LedgerQuery { account: Some(payer.address()), ..LedgerQuery::default() };
