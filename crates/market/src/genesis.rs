@@ -5,7 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use coppice_proof::{Address, SystemName};
 use serde::{Deserialize, Serialize};
 
+use crate::provers::MAX_MACHINES_KEPT;
 use crate::{Amount, Member, Rules, Span};
+
+/// The highest `max_slots`. A prover's slots are summed over its machines in 32 bits.
+pub const MAX_SLOTS: u32 = 1 << 20;
+const _: () = assert!(MAX_SLOTS.checked_mul(MAX_MACHINES_KEPT as u32).is_some());
+/// The longest time that a rule may name. The coordinators and the provers set timers by them.
+const LONGEST_SPAN: Span = Span::seconds(366 * 24 * 60 * 60);
 
 /// Everything that two markets must share in order to stay identical.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +41,9 @@ pub enum GenesisError {
     /// A count of the scheduler is zero, or above this limit.
     #[error("`rules.scheduler.{0}` must be between 1 and {1}")]
     Scheduler(&'static str, u64),
+    /// A rule is so large that what is worked out from it could overflow.
+    #[error("lower `{0}` to at most {1}")]
+    TooLarge(&'static str, u64),
     /// The supply does not fit in an [`Amount`].
     #[error("the opening balances add up to more than {}; lower them", u64::MAX)]
     TooMuchMoney,
@@ -46,6 +56,10 @@ impl Genesis {
         let required = [
             ("coordinators", !self.coordinators.is_empty()),
             ("systems", !self.systems.is_empty()),
+            ("max_slots", rules.max_slots > 0),
+            ("max_backlog_limit", rules.max_backlog_limit > 0),
+            ("max_batch_bytes", rules.max_batch_bytes > 0),
+            ("max_proof_bytes", rules.max_proof_bytes > 0),
             ("speedup", rules.speedup > 0),
             ("reading_interval", rules.reading_interval > Span::ZERO),
             ("heartbeat_interval", rules.heartbeat_interval > Span::ZERO),
@@ -56,6 +70,11 @@ impl Genesis {
         if let Some((name, _)) = required.into_iter().find(|(_, present)| !present) {
             return Err(GenesisError::Missing(name));
         }
+        if let Some((name, _, most)) =
+            limits(rules).into_iter().find(|(_, value, most)| value > most)
+        {
+            return Err(GenesisError::TooLarge(name, most));
+        }
         rules.scheduler.validate().map_err(|(name, most)| GenesisError::Scheduler(name, most))?;
         if rules.largest_leaf_bond() == Amount::ZERO {
             return Err(GenesisError::NothingAtStake);
@@ -63,4 +82,47 @@ impl Genesis {
         let supply = self.balances.values().try_fold(0u64, |sum, amount| sum.checked_add(amount.0));
         supply.map(drop).ok_or(GenesisError::TooMuchMoney)
     }
+}
+
+/// The name, the value and the upper limit of each rule that needs one. Every rule is named here, so
+/// that a new one cannot be forgotten.
+fn limits(rules: &Rules) -> Vec<(&'static str, u64, u64)> {
+    let Rules {
+        max_slots,
+        reading_interval,
+        heartbeat_interval,
+        lease_clock_step,
+        offer_lifetime,
+        lease_allowance,
+        slash_delay,
+        verdict_lifetime,
+        unbonding_delay,
+        // Prices saturate, and no balance covers one that has.
+        price: _,
+        minimum_stake: _,
+        registration_fee: _,
+        order_fee: _,
+        storage_price: _,
+        check_price: _,
+        // These are only compared with, or divided by.
+        max_backlog_limit: _,
+        speedup: _,
+        policy: _,
+        // The genesis file fits these to its messages, and the scheduler checks its own.
+        max_batch_bytes: _,
+        max_proof_bytes: _,
+        scheduler: _,
+    } = *rules;
+    let spans = [
+        ("reading_interval", reading_interval),
+        ("heartbeat_interval", heartbeat_interval),
+        ("lease_clock_step", lease_clock_step),
+        ("offer_lifetime", offer_lifetime),
+        ("lease_allowance", lease_allowance),
+        ("slash_delay", slash_delay),
+        ("verdict_lifetime", verdict_lifetime),
+        ("unbonding_delay", unbonding_delay),
+    ];
+    let spans = spans.into_iter().map(|(name, span)| (name, span.0, LONGEST_SPAN.0));
+    spans.chain([("max_slots", max_slots.into(), MAX_SLOTS.into())]).collect()
 }

@@ -79,7 +79,7 @@ pub use command::*;
 pub use coppice_proof::{InvalidLeaseId, LeaseId, LeaseTime, MonotonicTime, Span, Timestamp};
 pub use coppice_scheduler::{Params, Policy};
 pub use event::*;
-pub use genesis::{Genesis, GenesisError};
+pub use genesis::{Genesis, GenesisError, MAX_SLOTS};
 pub use lease::assignment::*;
 pub use lease::open::{Attempts, OpenLease, OpenPhase};
 pub use ledger::entry::{Entry, Pot, Reason};

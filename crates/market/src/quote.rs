@@ -50,7 +50,7 @@ pub struct Quote {
     pub batch: BatchId,
     /// The majority time of this quote.
     pub time: Timestamp,
-    /// What it would escrow, which is the most that provers can earn.
+    /// What it would escrow: the most that provers can earn, and a backend's deposit for space.
     pub fee: Amount,
     /// What provers earn if no race is won.
     pub least_cost: Amount,
@@ -126,6 +126,8 @@ impl Market {
         let rewards = profile.depth.positions().map(|job| rules.reward(work(job)).0);
         let least_cost = Amount(rewards.fold(0, u64::saturating_add));
         let RecentBatches { escrowed, earned, .. } = rollup.recent;
+        let deposit = rules.deposit(&profile, profile.depth.jobs() as u64);
+        let most_cost = fee.saturating_sub(deposit).max(least_cost);
         let refusal = self
             .check_size_and_backlog(rollup, query.data_bytes)
             .and_then(|()| self.ledger.check_balance_for_both(rollup.operator, fee, handling_fee))
@@ -143,7 +145,7 @@ impl Market {
             time,
             fee,
             least_cost,
-            likely_cost: fee.scaled(earned.0, escrowed.0).clamp(least_cost, fee),
+            likely_cost: most_cost.scaled(earned.0, escrowed.0).clamp(least_cost, most_cost),
             handling_fee,
             estimate: duration.map(|duration| time + duration),
             deadline,

@@ -1,6 +1,6 @@
 //! The constants of one network, and the prices and times that follow from them.
 
-use coppice_proof::{Manifest, Position, Profile, Work};
+use coppice_proof::{Manifest, Position, Profile, StandIn, Work};
 use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Params, Policy, Span};
@@ -85,7 +85,7 @@ impl Default for Rules {
 /// What an operator pays for one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchFees {
-    /// The escrow: every job's reward and premium. Premiums not earned are refunded.
+    /// The escrow: every job's reward and premium, and [`Rules::deposit`]. What is not earned is refunded.
     pub fee: Amount,
     /// What is burnt: see [`Rules::handling_fee`].
     pub handling_fee: Amount,
@@ -97,6 +97,11 @@ const PREMIUM_DIVISOR: u64 = 2;
 const LEAST_BILLED: Work = Work(200);
 /// The fewest bytes that a job is billed as. However short its proof, it leaves records in history.
 const LEAST_BILLED_BYTES: u64 = 1 << 10;
+
+/// Whether the proofs are a backend's, which does not say how long they are.
+pub(crate) fn is_backend(profile: &Profile) -> bool {
+    profile.system.as_str() != StandIn::NAME
+}
 
 impl Rules {
     /// The same rules with every duration divided by `factor`.
@@ -178,7 +183,11 @@ impl Rules {
     ) -> BatchFees {
         let most = |work| self.reward(work).0.saturating_add(self.premium(work).0);
         let escrow = profile.depth.positions().map(work).map(most).fold(0, u64::saturating_add);
-        BatchFees { fee: Amount(escrow), handling_fee: self.handling_fee(profile, data_bytes) }
+        let deposit = self.deposit(profile, profile.depth.jobs() as u64);
+        BatchFees {
+            fee: Amount(escrow).saturating_add(deposit),
+            handling_fee: self.handling_fee(profile, data_bytes),
+        }
     }
 
     /// What a batch of `data_bytes` burns, for what it costs the coordinators to store and check.
@@ -186,9 +195,20 @@ impl Rules {
     pub fn handling_fee(&self, profile: &Profile, data_bytes: u64) -> Amount {
         let (jobs, padding) = (profile.depth.jobs() as u64, profile.padding());
         let proof_bytes = jobs * LEAST_BILLED_BYTES.max(padding.proof_bytes.into());
-        let storage = self.storage_price.scaled(data_bytes.saturating_add(proof_bytes), 1 << 20);
+        let storage = self.price_of_space(data_bytes.saturating_add(proof_bytes));
         let checks = self.check_price.scaled(padding.check_hashes.saturating_mul(jobs), 1_000_000);
         Amount(storage.0.saturating_add(checks.0))
+    }
+
+    /// What a backend's batch keeps in escrow while so many of its `jobs` may yet store a proof. Its
+    /// handling fee counts each proof as short, but the coordinators reserve space for the longest.
+    pub fn deposit(&self, profile: &Profile, jobs: u64) -> Amount {
+        let jobs = if is_backend(profile) { jobs } else { 0 };
+        self.price_of_space(self.max_proof_bytes.saturating_mul(jobs))
+    }
+
+    pub(crate) fn price_of_space(&self, bytes: u64) -> Amount {
+        self.storage_price.scaled(bytes, 1 << 20)
     }
 
     /// The stake below which a prover gets no offers. It is less than the minimum, so that one

@@ -52,7 +52,9 @@ impl Market {
             }
         }
 
-        let reserved = self.rollups.batch(id).most_rewards_owed();
+        let batch = self.rollups.batch(id);
+        let jobs = u64::from(batch.open_leases).min(batch.depth().jobs() as u64);
+        let reserved = batch.most_rewards_owed() + self.rules.deposit(&batch.profile, jobs);
         let refund = self.refund_all_but(id, reserved);
         let record = self.rollups.mark_abandoned(id, refund, reserved, &self.clock);
         self.tell_readers(id, BatchChange::Abandoned);

@@ -1,6 +1,6 @@
 //! A prover says how many jobs one of its machines can hold, and of which proof systems.
 
-use crate::provers::MAX_MACHINES;
+use crate::provers::{MAX_MACHINES, Voice};
 use crate::{Announcement, Event, Market, Pot, Preview, Receipt, Refusal, Signed, Space};
 
 /// How far a serial may leap past the last one, or past the time in milliseconds. Unbounded, a stolen
@@ -22,7 +22,10 @@ impl Market {
                         return Ok(Preview::Answered(Receipt::Applied));
                     }
                     Some((latest, _)) => Some(latest),
-                    None if prover.vacancy().is_some() => prover.replaced_serial(),
+                    None if prover.vacancy().is_some() => {
+                        self.check_farm_is_paid_for(signed.account)?;
+                        prover.replaced_serial()
+                    }
                     None => return Err(Refusal::TooManyMachines { limit: MAX_MACHINES }),
                 }
             }
@@ -59,8 +62,9 @@ impl Market {
         if known.is_some_and(|known| known.instance != *instance) {
             self.events.push(Event::TakenOver { prover, machine: *machine, instance: *instance });
         }
+        let voice = if signed.signer == prover { Voice::Owner } else { Voice::HotKey };
         self.update_prover(signed.account, |prover, scheduler| {
-            Some(prover.announce(signed.request, signed.digest, scheduler))
+            Some(prover.announce(signed.request, signed.digest, voice, scheduler))
         });
         Ok(Receipt::Applied)
     }

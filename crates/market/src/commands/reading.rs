@@ -20,6 +20,7 @@ impl Market {
         let (time, lease) = (self.clock.now(), self.clock.lease_time());
         self.scheduler.tick(Now { time, lease, queue_delay: self.backpressure.queue_delay() });
         self.ring_alarms();
+        self.end_rests();
         let Market { panels, rollups, provers, rules, .. } = self;
         for (id, failing) in panels.advance(&reading, lease, rollups, provers, rules) {
             self.rollups.batch_mut(id).record.failing = Some(failing);

@@ -42,7 +42,8 @@ impl Ledger {
         first: Amount,
         second: Amount,
     ) -> Result<(), Refusal> {
-        let Some(needed) = first.0.checked_add(second.0) else {
+        // The greatest amount stands for a price that has saturated.
+        let Some(needed) = first.0.checked_add(second.0).filter(|sum| *sum < u64::MAX) else {
             let available = self.amount(Pot::Balance(account));
             return Err(Refusal::InsufficientFunds { needed: Amount(u64::MAX), available });
         };

@@ -1,27 +1,31 @@
 //! Provers and their machines: who may be offered a job, and what each holds.
 //!
 //! A prover is an account with stake. It has one machine or many, which share its stake and its hot
-//! key, and each have their own slots. `leases` counts what they hold.
+//! key, and each have their own slots. `leases` counts what they hold, `waste` rations the offers
+//! that they do nothing with, and `names` takes machines away.
 //! `view`, `report` and `outlook` tell readers how they are doing.
 
 mod leases;
+mod names;
 mod outlook;
 mod prover;
 mod report;
 mod view;
+mod waste;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use coppice_proof::Address;
 use coppice_scheduler::{MachineId, Scheduler, Slots};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::names::Voice;
 pub use self::outlook::Outlook;
 pub use self::prover::MAX_MACHINES;
-pub(crate) use self::prover::Prover;
+pub(crate) use self::prover::{MAX_MACHINES_KEPT, Prover};
 pub use self::report::{MachineReport, Performance, ProverPage, ProverReport, ProverSummary};
-use crate::{Amount, Tally};
+use crate::{Amount, LeaseTime, Tally};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Provers {
@@ -30,6 +34,8 @@ pub(crate) struct Provers {
     /// Provers are numbered as they first announce themselves.
     by_number: Vec<Address>,
     totals: Totals,
+    /// When to look again at each prover that rests: see `waste`.
+    rests: BTreeSet<(LeaseTime, Address)>,
 }
 
 /// Sums over the provers that hold a job or could be offered one.
@@ -95,7 +101,8 @@ impl Provers {
             self.by_number.push(address);
             Prover::new(self.by_number.len() as u32 - 1).into()
         }));
-        let gates = |prover: &Prover| (prover.solvent, prover.stuck_leases());
+        let gates =
+            |prover: &Prover| (prover.solvent, prover.stuck_leases(), prover.waste.is_resting);
         let before = gates(prover);
         let machine = change(prover, scheduler);
         prover.solvent = bondable(prover);
@@ -123,5 +130,7 @@ impl Provers {
             totals.count(prover.slots, u64::strict_add);
         }
         assert_eq!(self.totals, totals);
+        let resting = self.by_address.values().filter(|prover| prover.waste.is_resting);
+        assert_eq!(self.rests.len(), resting.count(), "a rest would never end");
     }
 }

@@ -19,7 +19,7 @@ pub enum Outlook {
     ShortOfStake,
     /// It announced no slots, or no proof systems.
     Stopped,
-    /// It let an offer lapse.
+    /// It let an offer lapse, or its prover has wasted too many.
     Paused,
     /// No open batch uses a proof system that it runs.
     NoDemand,
@@ -53,7 +53,11 @@ impl Market {
         match prover.standing(index) {
             Standing::Stopped => stopped("slots"),
             Standing::Paused => {
-                let offer = machine.paused_by.expect("an offer is what pauses a prover");
+                let Some(offer) = machine.paused_by else {
+                    let text = "Its machines have let the same jobs lapse, or given them back, \
+                                too often. They get no offers for a while. Nothing was lost.";
+                    return (Outlook::Paused, text.into());
+                };
                 let text = format!(
                     "It did not claim the offer {offer} in time, so it gets no more until it is \
                      heard from. Nothing was lost. Check that it is running."

@@ -9,7 +9,7 @@ use crate::batch::Batch;
 use crate::clock::Clock;
 use crate::ledger::Ledger;
 use crate::{
-    Abandonment, Amount, BatchChange, BatchRecord, Finality, Pot, ProvedBatch, RollupEvent,
+    Abandonment, Amount, BatchChange, BatchRecord, Finality, Pot, ProvedBatch, RollupEvent, Rules,
     Timestamp,
 };
 
@@ -37,6 +37,7 @@ impl Rollups {
         name: RollupName,
         at: Timestamp,
         ledger: &Ledger,
+        rules: &Rules,
     ) -> Option<ProvedBatch> {
         let rollup = self.by_name.get_mut(&name)?;
         let batch = rollup.batches.get_mut(&rollup.next_final)?;
@@ -46,7 +47,9 @@ impl Rollups {
         rollup.final_state = batch.record.admission.end;
 
         let refund = ledger.amount(Pot::Escrow(batch.id()));
-        rollup.recent.add(batch.depth(), &batch.manifest, batch.record.admission.fee, refund);
+        let deposit = rules.deposit(&batch.profile, batch.depth().jobs() as u64);
+        let for_provers = batch.record.admission.fee - deposit;
+        rollup.recent.add(batch.depth(), &batch.manifest, for_provers, refund - deposit);
         batch.record.finality = Some(Finality { at, refund, root: root.id });
         self.deadlines.remove(&(batch.record.admission.deadline, batch.id()));
         let proof = |position| batch.proof(position).expect("a root stands on every job");

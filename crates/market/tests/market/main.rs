@@ -4,6 +4,7 @@
 
 mod abandoning;
 mod batches;
+mod bounds;
 mod checkers;
 mod clock;
 mod farms;

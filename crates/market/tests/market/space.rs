@@ -47,3 +47,14 @@ fn an_abandoned_batch_counts_against_its_operator_while_a_lease_keeps_its_data()
     world.wait(lease.time_allowed + Span::seconds(60));
     assert_eq!(world.market.space_taken_by(OPERATOR), 0);
 }
+
+#[test]
+fn a_stolen_key_can_be_revoked_however_full_the_disks_are() {
+    let mut world = World::new(Policy::Timeout, 1);
+    world.order(ADA, Authorize(Some(STRANGER))).unwrap();
+    report(&mut world, &COORDINATORS, Space::Full);
+    world.order(ADA, Authorize(None)).unwrap();
+    for instruction in [Authorize(None), Authorize(Some(BEN))] {
+        assert_eq!(world.order(ADA, instruction), Err(Refusal::OUT_OF_SPACE), "but only once");
+    }
+}

@@ -22,6 +22,8 @@ pub(super) fn cost(
         // A faucet's money is worthless, and a registration has a fee of its own.
         Instruction::Faucet | Instruction::Register(_) => (Amount::ZERO, Space::Ample),
         Instruction::Transfer { .. } => (rules.order_fee, Space::Ample),
+        // A thief must never keep its power. This happens once for each key that was named.
+        Instruction::Authorize(None) if account.hot_key.is_some() => (Amount::ZERO, Space::Full),
         Instruction::Stake(_)
         | Instruction::Unbond(_)
         | Instruction::Withdraw(_)
@@ -33,13 +35,12 @@ pub(super) fn cost(
     }
 }
 
-/// An empty balance must never trap stake, or keep a stolen key in power. None of these can be
-/// given twice in a row, since each leaves nothing to undo.
+/// An empty balance must never trap stake. Neither of these can be given twice in a row,
+/// since each leaves nothing to undo.
 fn is_a_way_out(instruction: &Instruction, account: &AccountView) -> bool {
     match *instruction {
         Instruction::Unbond(amount) => amount == account.stake - account.bonded,
         Instruction::Withdraw(amount) => amount == account.unbonding,
-        Instruction::Authorize(None) => account.hot_key.is_some(),
         _ => false,
     }
 }

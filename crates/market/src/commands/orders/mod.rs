@@ -95,13 +95,19 @@ impl Market {
     /// What an order does besides moving money.
     fn follow_up(&mut self, account: Address, instruction: Instruction) {
         match instruction {
-            Instruction::Faucet | Instruction::Transfer { .. } | Instruction::Withdraw(_) => {}
+            Instruction::Faucet | Instruction::Transfer { .. } => {}
+            Instruction::Withdraw(_) => self.forget_unpaid_machines(account),
             Instruction::Stake(_) => self.stake_changed(account),
             Instruction::Unbond(_) => {
                 self.accounts.start_unbonding(account, self.rules.unbonding_delay, &self.clock);
                 self.stake_changed(account);
             }
-            Instruction::Authorize(hot_key) => self.accounts.authorize(account, hot_key),
+            Instruction::Authorize(hot_key) => {
+                if self.account(account).hot_key != hot_key {
+                    self.stop_machines_of_hot_key(account);
+                }
+                self.accounts.authorize(account, hot_key);
+            }
             Instruction::Register(registration) => {
                 self.scheduler.add_rollup(registration.name, register::terms(&registration));
                 self.rollups.register(registration, account);

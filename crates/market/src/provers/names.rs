@@ -1,0 +1,68 @@
+//! When a prover's machines go out of service, or are forgotten, without a word from them.
+
+use coppice_proof::Address;
+use coppice_scheduler::Scheduler;
+use serde::{Deserialize, Serialize};
+
+use super::Prover;
+use crate::{Market, Pot, Refusal};
+
+impl Market {
+    /// Stops the machines that the account's hot key announced, so that a thief keeps no name.
+    pub(crate) fn stop_machines_of_hot_key(&mut self, account: Address) {
+        let Some(prover) = self.provers.find(account) else { return };
+        let theirs = prover.indexes().filter(|&it| prover.machine(it).voice == Voice::HotKey);
+        for index in Vec::from_iter(theirs) {
+            self.update_prover(account, |prover, _| {
+                let machine = prover.machine_mut(index);
+                (machine.slots, machine.voice) = (0, Voice::RevokedKey);
+                Some(index)
+            });
+        }
+    }
+
+    /// Refuses unless the account may have more machines than one. Each takes memory on every replica,
+    /// so it must have stake that is locked, or have lost as much.
+    pub(crate) fn check_farm_is_paid_for(&self, account: Address) -> Result<(), Refusal> {
+        let (needed, stake) = (self.rules.working_stake(), self.ledger.amount(Pot::Stake(account)));
+        let locked = stake + self.ledger.amount(Pot::Unbonding(account));
+        match locked.saturating_add(self.provers.tally(account).slashed) < needed {
+            true => Err(Refusal::InsufficientStake { needed, available: stake }),
+            false => Ok(()),
+        }
+    }
+
+    /// Forgets all but the first machine of a prover that has taken its stake away, once they hold nothing.
+    pub(crate) fn forget_unpaid_machines(&mut self, account: Address) {
+        let is_idle_farm = |prover: &Prover| {
+            prover.machines.len() > 1 && prover.machines[1..].iter().all(|it| it.open_leases == 0)
+        };
+        if self.check_farm_is_paid_for(account).is_err()
+            && self.provers.find(account).is_some_and(is_idle_farm)
+        {
+            self.update_prover(account, Prover::forget_all_but_the_first);
+        }
+    }
+}
+
+/// Which key signed a machine's latest announcement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Voice {
+    Owner,
+    HotKey,
+    RevokedKey,
+}
+
+impl Prover {
+    fn forget_all_but_the_first(&mut self, scheduler: &mut Scheduler) -> Option<u16> {
+        // With too little stake for an offer, and no leases, they count no slots.
+        for index in self.indexes().skip(1) {
+            let (id, machine) = (self.id(index), self.machine(index));
+            machine.known_systems().for_each(|system| scheduler.remove_machine(system, id));
+            self.replaced_serial = self.replaced_serial.max(Some(machine.announced.0));
+        }
+        self.machines.truncate(1);
+        self.machines.shrink_to_fit();
+        None
+    }
+}

@@ -1,0 +1,78 @@
+//! How many offers one prover may waste.
+//!
+//! An offer that lapses or is given back costs its prover nothing, and leaves a record for good. A
+//! batch's handling fee pays for the first attempts at each job. The rest are rationed by stake: a
+//! prover that goes over its ration *rests*, and none of its machines gets an offer meanwhile.
+
+use coppice_proof::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, LeaseId, LeaseOutcome, LeaseTime, Market, Pot, Rules, Span};
+
+/// So many records fill the KiB that each job is billed for.
+const PAID_ATTEMPTS: u32 = 16;
+/// The ration of one minimum stake, for each lifetime of an offer.
+const OFFERS_PER_LIFETIME: u64 = 20;
+/// For how many lifetimes of an offer a ration is saved up.
+const LIFETIMES_SAVED: u64 = 30;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Waste {
+    /// When its ration will have made up for all that it has wasted.
+    even_at: LeaseTime,
+    pub(super) is_resting: bool,
+}
+
+impl Waste {
+    fn add(&mut self, stake: Amount, now: LeaseTime, rules: &Rules) {
+        let stakes = (stake.0 / rules.minimum_stake.0).max(1);
+        let cost = rules.offer_lifetime.scaled(1, stakes.saturating_mul(OFFERS_PER_LIFETIME));
+        // A longer rest would be dodged by moving the stake to a new account.
+        let latest = now + saved(rules) + rules.unbonding_delay;
+        self.even_at = (self.even_at.max(now) + cost.max(Span(1))).min(latest);
+    }
+
+    /// When it may have offers again, unless it may now.
+    fn rest_ends_at(&self, now: LeaseTime, rules: &Rules) -> Option<LeaseTime> {
+        let within_ration_at = self.even_at.before(saved(rules));
+        (now < within_ration_at).then(|| within_ration_at + rules.offer_lifetime)
+    }
+}
+
+fn saved(rules: &Rules) -> Span {
+    rules.offer_lifetime.scaled(LIFETIMES_SAVED, 1)
+}
+
+impl Market {
+    /// Counts a lease that has ended against its prover's ration, if nobody has paid for its record.
+    pub(crate) fn count_waste(&mut self, id: LeaseId, prover: Address, outcome: LeaseOutcome) {
+        let is_free = matches!(outcome, LeaseOutcome::Lapsed | LeaseOutcome::GivenBack);
+        if is_free && id.attempt >= PAID_ATTEMPTS {
+            let mut waste = self.provers.get(prover).waste;
+            waste.add(self.ledger.amount(Pot::Stake(prover)), self.clock.lease_time(), &self.rules);
+            self.set_waste(prover, waste);
+        }
+    }
+
+    pub(crate) fn end_rests(&mut self) {
+        while let Some(&(alarm, prover)) = self.provers.rests.first()
+            && alarm <= self.clock.lease_time()
+        {
+            self.provers.rests.pop_first();
+            self.set_waste(prover, Waste { is_resting: false, ..self.provers.get(prover).waste });
+        }
+    }
+
+    fn set_waste(&mut self, prover: Address, mut waste: Waste) {
+        if !waste.is_resting
+            && let Some(alarm) = waste.rest_ends_at(self.clock.lease_time(), &self.rules)
+        {
+            waste.is_resting = true;
+            self.provers.rests.insert((alarm, prover));
+        }
+        self.update_prover(prover, |it, _| {
+            it.waste = waste;
+            None
+        });
+    }
+}
