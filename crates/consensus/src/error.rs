@@ -48,6 +48,12 @@ pub enum Fatal {
     /// [`Disk::found`](crate::Disk::found) was called on a disk that has been used.
     #[error("this disk already belongs to a cluster; start the node, or found on an empty disk")]
     AlreadyFounded,
+    /// Another process with this node's key has started since this one did.
+    #[error(
+        "this node's key has been started elsewhere; run it on one machine only. If that is this \
+         one, start it again"
+    )]
+    Superseded,
     /// The application's state machine returned an error.
     #[error("the state machine failed: {0}")]
     StateMachine(String),

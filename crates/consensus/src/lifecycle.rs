@@ -19,6 +19,8 @@ use crate::{Fatal, Members, gate};
 const STATUS_PAUSE: Duration = Duration::from_millis(10);
 /// A leader's silence changes nothing in Raft's figures, so they are also read this often.
 const STATUS_REFRESH: Duration = Duration::from_millis(100);
+/// A reboot forgets that an entry is committed only if the node had known it for less than this.
+const COMMIT_POINT_PAUSE: Duration = Duration::from_millis(100);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(10);
 const LIGHT_INTERVALS_KEPT: usize = 3;
 
@@ -38,7 +40,7 @@ pub(crate) async fn run(node: Arc<Node>, machine: Machine) {
 
 async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
     let mut partial = PartialSurvey::default();
-    let floor = gate::learn_floor(node, &mut partial).await;
+    let floor = gate::learn_floor(node, &mut partial).await?;
     let voting = node.voting.lock().await;
     gate::adopt(node, floor).await?;
     let started = raft::start(node, machine).await?;
@@ -49,6 +51,16 @@ async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
         fatal = publish_status(node, raft) => Err(fatal),
         fatal = compact(node, raft) => fatal.map_err(|error| Fatal::Raft(error.to_string())),
         Err(fatal) = gate::catch_up(node, raft, partial) => Err(fatal),
+        fatal = gate::witness::keep_telling(node) => Err(fatal),
+        fatal = save_commit_point(node) => fatal,
+    }
+}
+
+/// The commit point goes to disk with the next entry, and by itself if none comes.
+async fn save_commit_point(node: &Node) -> Result<Infallible, Fatal> {
+    loop {
+        sleep(COMMIT_POINT_PAUSE).await;
+        node.log.sync_commit_point().await?;
     }
 }
 

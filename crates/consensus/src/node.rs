@@ -26,7 +26,7 @@ pub(crate) struct Node {
     pub(crate) alarm: Alarm,
     /// What the disk held at boot, which stays true until Raft starts, but for a fence.
     pub(crate) found_on_disk: Report,
-    pub(crate) freshness: Freshness,
+    pub(crate) freshness: Mutex<Freshness>,
     /// Unset while the boot gate keeps this node silent.
     pub(crate) raft: OnceLock<Raft>,
     /// While catching up, the least log that a candidate needs for this node's vote.
@@ -47,6 +47,10 @@ pub(crate) struct Node {
 impl Node {
     pub(crate) fn boot(&self) -> Boot {
         self.found_on_disk.boot
+    }
+
+    pub(crate) fn freshness(&self) -> Freshness {
+        *self.freshness.lock()
     }
 
     pub(crate) fn is_open(&self) -> bool {
@@ -74,11 +78,14 @@ impl Node {
 
     /// Raft's own view includes entries that it has sent to others but not yet synced.
     pub(crate) async fn report(&self) -> Answer<Report> {
-        let began_old = self.freshness == Freshness::Old || self.found_on_disk.roster.is_none();
+        let began_old = self.freshness() == Freshness::Old || self.found_on_disk.roster.is_none();
         let has_lost_data = began_old && !self.is_open();
+        let incarnations = self.log.incarnations();
         let Some(raft) = self.raft.get() else {
             let vote = self.found_on_disk.vote.max(self.saved_vote());
-            return Ok(Report { vote, has_lost_data, ..self.found_on_disk.clone() });
+            let is_witness = self.freshness() == Freshness::Current;
+            let found = self.found_on_disk.clone();
+            return Ok(Report { vote, has_lost_data, incarnations, is_witness, ..found });
         };
         let (boot, log) = (self.boot(), self.log.clone());
         let report = raft.with_raft_state(move |state| Report {
@@ -92,6 +99,8 @@ impl Node {
             is_roster_synced: log.has_synced(*state.membership_state.effective().log_id()),
             leading: state.server_state.is_leader(),
             has_lost_data,
+            incarnations,
+            is_witness: true,
         });
         report.await.or(Err(Refusal::Stopped))
     }

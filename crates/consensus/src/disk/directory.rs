@@ -1,7 +1,7 @@
 //! A replica's directory:
 //!
 //! ```text
-//! format-1/log/       the vote and the entries, each record with a checksum
+//! format-1/log/       the vote, the entries, the commit point and the members' incarnations, with checksums
 //! format-1/snapshot   the latest snapshot, with a checksum
 //! watermark-id        ties the directory to its watermark: see `watermark_file`
 //! damaged/            the last contents that failed their checks, kept for a post-mortem

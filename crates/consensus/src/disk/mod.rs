@@ -20,7 +20,7 @@ use self::watermark_file::WatermarkFile;
 pub use self::watermark_file::{WatermarkPlace, sweep_watermarks};
 use crate::error::Alarm;
 use crate::fork::Lineage;
-use crate::gate::Mark;
+use crate::gate::{Incarnations, Mark};
 use crate::member::Boot;
 use crate::raft::{Entry, LeaderId, Log, LogId, SnapshotMeta, Vote};
 use crate::{Fatal, Members, NodeId};
@@ -57,7 +57,9 @@ impl Disk {
     /// with the same `founders`; the cluster starts when all of them are running.
     pub async fn found(self, founders: &Members) -> Result<(), Fatal> {
         assert!(!founders.is_empty(), "a cluster needs a voter");
-        if self.snapshot.is_some() || self.log.summary() != Summary::default() {
+        // A start that waited at the gate may have left only the others' incarnations here.
+        let summary = Summary { witnessed: 0, ..self.log.summary() };
+        if self.snapshot.is_some() || summary != Summary::default() {
             return Err(Fatal::AlreadyFounded);
         }
         // No leader has term 0, so every founder can write this same first entry by itself.
@@ -75,6 +77,7 @@ impl Disk {
 /// A log whose changes are visible at once, and durable in order once synced.
 pub(crate) trait LogStore: Send {
     fn summary(&self) -> Summary;
+    fn incarnations(&self) -> Incarnations;
     fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_>;
     fn write(&mut self, change: Change) -> io::Result<()>;
     /// Returns at once, and reports later. Syncs finish in the order in which they began.
@@ -89,6 +92,8 @@ pub(crate) enum Change {
     Append(Entry),
     TruncateAfter(Option<LogId>),
     Purge(LogId),
+    Commit(LogId),
+    Incarnations(Incarnations),
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -97,6 +102,10 @@ pub(crate) struct Summary {
     pub(crate) purged: Option<LogId>,
     /// The last entry, even if it has been purged.
     pub(crate) last: Option<LogId>,
+    /// The last entry that the log knows to be committed.
+    pub(crate) committed: Option<LogId>,
+    /// The total of the incarnations.
+    pub(crate) witnessed: u64,
 }
 
 /// Holds one snapshot, and replaces it atomically and durably.

@@ -15,7 +15,7 @@ use super::{
     Change, Disk, LogStore, SavedSnapshot, SnapshotStore, Summary, Synced, WatermarkStore,
 };
 use crate::LogIndex;
-use crate::gate::Mark;
+use crate::gate::{Incarnations, Mark};
 use crate::member::Boot;
 use crate::raft::Entry;
 
@@ -184,6 +184,10 @@ impl LogStore for CachedLog {
         self.cache.summary
     }
 
+    fn incarnations(&self) -> Incarnations {
+        self.cache.incarnations.clone()
+    }
+
     fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_> {
         Box::new(self.cache.entries.range(indexes).map(|(_, entry)| Ok(entry.clone())))
     }
@@ -205,6 +209,7 @@ impl LogStore for CachedLog {
 struct Contents {
     summary: Summary,
     entries: BTreeMap<u64, Entry>,
+    incarnations: Incarnations,
 }
 
 impl Contents {
@@ -219,6 +224,10 @@ impl Contents {
             Change::TruncateAfter(last) => {
                 summary.last = summary.last.min(last).max(summary.purged);
                 self.entries.split_off(&last.map_or(0, |last| last.index + 1));
+            }
+            Change::Commit(through) => summary.committed = Some(through),
+            Change::Incarnations(table) => {
+                (summary.witnessed, self.incarnations) = (table.total(), table);
             }
             Change::Purge(through) => {
                 summary.purged = summary.purged.max(Some(through));

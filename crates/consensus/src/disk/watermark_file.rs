@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! 0    a checksum
-//! 32   the vote, the log position and the last applied entry, in postcard, padded with zeros
-//! 128  the path of the replica's directory, for `sweep_watermarks`
+//! 32   the mark, in postcard, padded with zeros
+//! 144  the path of the replica's directory, for `sweep_watermarks`
 //! ```
 //!
 //! The checksum also covers three things that are not in the file, and so fails if one has changed:
@@ -34,8 +34,8 @@ const ID_FILE: &str = "watermark-id";
 const KERNEL_BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// From `linux/magic.h`.
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
-/// Three tags and eight integers of up to 10 bytes each take 83.
-const MARK_BYTES: usize = 96;
+/// Three tags and ten integers of up to 10 bytes each take 103.
+const MARK_BYTES: usize = 112;
 const SLOT_BYTES: usize = blake3::OUT_LEN + MARK_BYTES;
 /// The slot and the longest path that Linux allows.
 const MAX_FILE_BYTES: u64 = SLOT_BYTES as u64 + 4096;
@@ -181,7 +181,12 @@ mod tests {
 
     const LEADER: LeaderId = LeaderId { term: u64::MAX, node_id: NodeId(u64::MAX) };
     const LAST: Option<LogId> = Some(LogId { leader_id: LEADER, index: u64::MAX });
-    const LONGEST: Mark = Mark { synced: Floor { vote: Some(LEADER), log: LAST }, applied: LAST };
+    const LONGEST: Mark = Mark {
+        synced: Floor { vote: Some(LEADER), log: LAST },
+        applied: LAST,
+        incarnation: u64::MAX,
+        witnessed: u64::MAX,
+    };
 
     struct Machine {
         memory: TempDir,

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Change, LogStore, Summary, Synced, damaged, torn_tail};
 use crate::MAX_MESSAGE_BYTES;
+use crate::gate::Incarnations;
 use crate::raft::{Entry, LogId, Vote};
 
 /// Space is given back a whole file at a time.
@@ -77,7 +78,13 @@ impl LogStore for WriteAheadLog {
             vote: state.vote().map(|vote| vote.0),
             purged: state.purged().map(|id| id.0),
             last: state.last().map(|id| id.0),
+            committed: state.committed().map(|id| id.0),
+            witnessed: state.user_data.as_ref().map_or(0, |table| table.0.total()),
         }
+    }
+
+    fn incarnations(&self) -> Incarnations {
+        self.log.log_state().user_data.clone().map(|table| table.0).unwrap_or_default()
     }
 
     fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_> {
@@ -98,6 +105,8 @@ impl LogStore for WriteAheadLog {
             Change::TruncateAfter(last) => {
                 self.log.truncate(last.map_or(0, |last| last.index + 1))?
             }
+            Change::Commit(through) => self.log.commit(Field(through))?,
+            Change::Incarnations(table) => self.log.save_user_data(Some(Field(table)))?,
             Change::Purge(through) => {
                 // It only saves time, so a failure costs no more than that.
                 _ = self.free_space_elsewhere();
@@ -120,7 +129,7 @@ impl raft_log::Types for Records {
     type LogPayload = Field<Bytes>;
     type Vote = Field<Vote>;
     type Callback = WhenSynced;
-    type UserData = ();
+    type UserData = Field<Incarnations>;
 
     fn log_index(log_id: &Self::LogId) -> u64 {
         log_id.0.index
@@ -178,7 +187,29 @@ impl<T: DeserializeOwned> Decode for Field<T> {
 mod tests {
     use std::sync::mpsc;
 
+    use openraft::EntryPayload;
+
     use super::*;
+    use crate::NodeId;
+    use crate::raft::LeaderId;
+
+    #[test]
+    fn the_commit_point_and_the_incarnations_are_read_back() {
+        let (folder, (done, synced)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        let log_id = LogId::new(LeaderId { term: 1, node_id: NodeId(1) }, 0);
+        let table = Incarnations::only(NodeId(2), 3);
+        let mut log = WriteAheadLog::open(folder.path()).unwrap();
+        log.write(Change::Append(Entry { log_id, payload: EntryPayload::Blank })).unwrap();
+        log.write(Change::Incarnations(table.clone())).unwrap();
+        log.write(Change::Commit(log_id)).unwrap();
+        log.sync(Box::new(move |outcome| done.send(outcome).unwrap())).unwrap();
+        synced.recv().unwrap().unwrap();
+        drop(log);
+
+        let log = WriteAheadLog::open(folder.path()).unwrap();
+        assert_eq!((log.summary().committed, log.incarnations()), (Some(log_id), table));
+        assert_eq!(log.read(0..1).count(), 1);
+    }
 
     #[test]
     fn writes_that_queue_behind_a_slow_sync_share_the_next() {

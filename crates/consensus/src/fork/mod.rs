@@ -33,7 +33,7 @@ use crate::raft::{LogId, Raft, Types, Vote};
 /// What this node holds at one moment.
 struct Held {
     vote: Vote,
-    /// The last entry that it knows to be committed, also from before a restart of its process.
+    /// The last entry that it knows to be committed, also from before a restart.
     committed: Option<LogId>,
     /// The same, as far as Raft knows.
     commit_point: Option<LogId>,

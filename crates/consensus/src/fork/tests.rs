@@ -177,6 +177,27 @@ async fn a_restarted_process_still_refuses_a_fork_of_what_the_last_one_applied()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rebooted_node_still_refuses_a_fork_of_what_it_had_applied() {
+    for requests in [
+        append(id(OWN, END - 1), &[id(LIAR, END)], None),
+        snapshot(lineage(2, 100), "later"),
+        ballot(id(LIAR, 100), lineage(2, 100)),
+    ] {
+        let disk = SimulatedDisk::default();
+        let node = node_on(|| disk.open()).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        disk.cut_power();
+        drop(node);
+        let config = Config::new(OWN.node_id, own(), 1);
+        let config = Config { election_timeout: Duration::from_mins(1), ..config };
+        let node = Replica::start(config, disk.open(), Arc::new(Stub), Stub).await.unwrap();
+        node.status().wait_for(|status| status.gate == Gate::Open).await.unwrap();
+        assert!(node.applied().0 < END, "it has not been elected again");
+        assert!(matches!(send(&node, requests).await, Some(Refusal::Fork)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_no_log_could_hold_is_refused_before_it_reaches_the_disk() {
     for requests in [
         append(id(OWN, END), &[id(LIAR, END + 2)], None),

@@ -97,6 +97,8 @@ mod tests {
                 is_roster_synced: true,
                 leading: false,
                 has_lost_data: false,
+                incarnations: Default::default(),
+                is_witness: false,
             }
         };
         (0..).map(NodeId).zip(rosters.iter().copied().map(report)).collect()

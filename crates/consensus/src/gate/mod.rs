@@ -6,7 +6,8 @@
 //!
 //! 1. It stays silent, answering only probes, until it has learnt a [`Floor`]: a vote and a log
 //!    position at least as high as anything it may have promised that could still matter.
-//!    - If the disk reaches the [`Watermark`] in the machine's memory, it has forgotten nothing.
+//!    - If the disk reaches the [`Watermark`] in the machine's memory, and the others know of no later
+//!      [`incarnation`] of this node, it has forgotten nothing. Otherwise it takes a new incarnation.
 //!    - If there is a leader, the leader commits a fresh entry. It does so without us, so a
 //!      majority of *others* now stands behind that leader and that entry. They are the floor.
 //!    - If not, the node hears from every member, twice over. See [`survey`]. A cluster that allows
@@ -20,12 +21,14 @@
 
 mod barrier;
 pub(crate) mod fence;
+mod incarnation;
 #[cfg(test)]
 mod model;
 pub(crate) mod partial;
 mod roster;
 mod survey;
 mod watermark;
+pub(crate) mod witness;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -35,6 +38,8 @@ use tokio::time::{Instant, sleep};
 
 use self::barrier::Barriers;
 use self::fence::PartialSurvey;
+use self::incarnation::most_others;
+pub(crate) use self::incarnation::{Incarnation, Incarnations, Stamp};
 pub(crate) use self::roster::Roster;
 pub(crate) use self::survey::{Floor, Report};
 use self::survey::{Round, conclude};
@@ -49,20 +54,28 @@ const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const ROUND_PAUSE: Duration = Duration::from_millis(50);
 
 /// Asks the others, for as long as it takes, what this node may have forgotten.
-pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Floor {
-    let config = &node.config;
-    match node.freshness {
+pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Result<Floor, Fatal> {
+    let id = node.config.id;
+    match node.freshness() {
         Freshness::Current => {
-            while let Some(awaited) = unconfirmed(node) {
-                node.set_gate(Gate::WaitingFor(awaited));
-                sleep(ROUND_PAUSE).await;
+            if witness::is_latest(node).await? {
+                tracing::info!(node = %id, "the disk is as the last process left it");
+                return Ok(Floor::default());
             }
-            tracing::info!(node = %config.id, "the disk is as the last process left it");
-            return Floor::default();
+            tracing::warn!(node = %id, "the disk is old: its key has run elsewhere since");
         }
-        Freshness::Old => tracing::warn!(node = %config.id, "the disk is behind its watermark"),
+        Freshness::Old => tracing::warn!(node = %id, "the disk is behind its watermark"),
         Freshness::Unknown => {}
     }
+    let (floor, round) = ask_the_others(node, partial).await;
+    set_log_floor(node, floor.log);
+    witness::announce(node, &round).await?;
+    Ok(floor)
+}
+
+/// Also gives the last round of answers, which are enough to show every member's incarnation.
+async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Round) {
+    let config = &node.config;
     if config.trust_disk {
         tracing::warn!(
             node = %config.id,
@@ -80,14 +93,16 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
         }
         let (latest, contacts) = probe(node, &earlier).await;
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
-            Ok(floor) => return floor,
+            Ok(floor) => return (floor, latest),
             Err(waiting) => waiting,
         };
-        if let Some(floor) = barriers.attempt(node, &latest, &contacts).await {
-            return floor;
+        if most_others(&latest, (config.id, counts_itself(node)), |report| report.is_witness)
+            && let Some(floor) = barriers.attempt(node, &latest, &contacts).await
+        {
+            return (floor, latest);
         }
         if let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await {
-            return floor;
+            return (floor, latest);
         }
         // One that has begun to answer need only answer again, which is no news and no reason to wait.
         if latest.keys().all(|id| earlier.contains_key(id)) {
@@ -98,14 +113,18 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Flo
     }
 }
 
-/// Whose word the transport still needs before it knows who the members are. This node's own counts
-/// only where the gate settles for a bare majority, so that the transport waits for nobody new.
+/// Whose word the transport still needs before it knows who the members are.
 pub(crate) fn unconfirmed(node: &Node) -> Option<BTreeSet<NodeId>> {
-    let has_data = node.freshness != Freshness::Old && node.found_on_disk.roster.is_some();
-    let counts_itself = node.config.trust_disk
-        || node.freshness == Freshness::Current
-        || node.config.old_disks == Some(0) && has_data;
-    node.peers.0.unconfirmed(counts_itself)
+    node.peers.transport.unconfirmed(counts_itself(node))
+}
+
+/// This node's own word counts only where the gate settles for a bare majority. So neither the
+/// transport nor an incarnation waits for anybody whom the floor does without.
+fn counts_itself(node: &Node) -> bool {
+    let has_data = node.freshness() != Freshness::Old && node.found_on_disk.roster.is_some();
+    node.config.trust_disk
+        || node.freshness() == Freshness::Current
+        || node.config.old_disks == Some(0) && has_data
 }
 
 /// Binds this node to the floor. Raft must not start before this returns.
@@ -164,16 +183,20 @@ fn set_log_floor(node: &Node, floor: Option<LogId>) {
     node.set_gate(Gate::CatchingUp(LogIndex(floor.map_or(0, |floor| floor.index))));
 }
 
-/// One round of probes, to the configured peers and to everybody that the last round named.
-async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
-    let mut rosters: Vec<_> =
-        earlier.values().filter_map(|report| report.roster.as_ref()).collect();
+/// This node, the configured peers, and everybody that `round` names.
+fn contacts_in(node: &Node, round: &Round) -> Members {
+    let mut rosters: Vec<_> = round.values().filter_map(|report| report.roster.as_ref()).collect();
     rosters.sort_by_key(|roster| roster.entry);
     let mut contacts = node.config.peers.clone();
     let named = rosters.into_iter().flat_map(|roster| [&roster.former, &roster.members]);
     contacts.extend(named.flat_map(Members::clone));
     contacts.entry(node.config.id).or_default();
+    contacts
+}
 
+/// One round of probes, to everybody that is known from the last.
+async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
+    let contacts = contacts_in(node, earlier);
     let probes = contacts.iter().map(async |(&id, contact)| {
         let report = match id == node.config.id {
             true => node.report().await,
@@ -186,7 +209,8 @@ async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
     (round_of(node, join_all(probes).await), contacts)
 }
 
-/// Reads the rosters in these answers together with what the transport knows of the members.
+/// Merges the incarnations in these answers, and reads their rosters together with what the
+/// transport knows of the members.
 fn round_of(node: &Node, answers: Vec<Option<(NodeId, Report)>>) -> Round {
     let mut round: Round = answers.into_iter().flatten().collect();
     // A report that names a term beyond the horizon is no answer.
@@ -194,7 +218,11 @@ fn round_of(node: &Node, answers: Vec<Option<(NodeId, Report)>>) -> Round {
         let latest = report.vote.max(report.last.map(|last| last.leader_id));
         latest.is_none_or(|vote| node.terms.check_horizon(*id, vote).is_ok())
     });
-    let eras = node.peers.0.eras();
+    for (&id, report) in &round {
+        // A failed write raises the alarm, which stops the node.
+        _ = node.log.merge(&report.incarnations.told_by(id, node.terms.is_voter(id)));
+    }
+    let eras = node.peers.transport.eras();
     for roster in round.values_mut().filter_map(|report| report.roster.as_mut()) {
         roster.excuse_removed(&eras);
         if !node.config.trust_disk {

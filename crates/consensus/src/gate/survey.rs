@@ -14,7 +14,7 @@ use std::io;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
-use super::Roster;
+use super::{Incarnations, Roster};
 use crate::member::Boot;
 use crate::raft::{LeaderId, Log, LogId, SnapshotMeta, StoredMembership};
 use crate::{Gate, NodeId};
@@ -57,6 +57,9 @@ pub(crate) struct Report {
     pub(crate) leading: bool,
     /// It started on an empty disk or one behind its watermark, and has not caught up.
     pub(crate) has_lost_data: bool,
+    pub(crate) incarnations: Incarnations,
+    /// It has not lost any of those since it merged the others'.
+    pub(crate) is_witness: bool,
 }
 
 impl Report {
@@ -89,6 +92,8 @@ impl Report {
             is_roster_synced: true,
             leading: false,
             has_lost_data: false,
+            incarnations: log.incarnations(),
+            is_witness: false,
         })
     }
 }

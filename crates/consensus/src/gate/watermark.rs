@@ -8,8 +8,12 @@
 //! That holds only for a node that had forgotten nothing to begin with. So a start that does not
 //! find its disk at the watermark erases it, and writes none until the gate is open.
 //!
+//! It speaks only for this machine. So it holds the node's [incarnation](super::incarnation), by
+//! which the others can tell that the key has run elsewhere since.
+//!
 //! It also holds the last entry that was applied. Raft does not save its commit point, so without
 //! that a restarted node would let a leader overwrite entries which clients have seen: see `fork`.
+//! The log takes a copy of that with each sync, for when the machine reboots.
 
 use std::io;
 use std::sync::Arc;
@@ -17,8 +21,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Floor, Report};
-use crate::disk::WatermarkStore;
+use super::{Floor, Incarnation, Report};
+use crate::disk::{Summary, WatermarkStore};
+use crate::member::Boot;
 use crate::raft::{LeaderId, LogId};
 
 /// What the watermark said of the disk when the node started.
@@ -26,7 +31,7 @@ use crate::raft::{LeaderId, LogId};
 pub(crate) enum Freshness {
     /// The disk reaches the watermark.
     Current,
-    /// The disk is behind the watermark.
+    /// The disk is behind the watermark, or its key has run elsewhere since.
     Old,
     /// There was no watermark, as after a reboot.
     Unknown,
@@ -48,6 +53,9 @@ pub(crate) struct Mark {
     pub(crate) synced: Floor,
     /// It may be ahead of `synced`, since the others' disks can commit an entry.
     pub(crate) applied: Option<LogId>,
+    pub(crate) incarnation: Incarnation,
+    /// The total of the incarnations that are synced.
+    pub(crate) witnessed: u64,
 }
 
 /// The default keeps none.
@@ -64,28 +72,45 @@ struct State {
     /// A snapshot from the leader is saved, and acknowledged, before the log accounts for it.
     snapshot: Option<LogId>,
     applied: Option<LogId>,
+    incarnation: Incarnation,
+    witnessed: u64,
 }
 
 impl Watermark {
     /// Judges the `disk` as it was found, which must have been synced since it was opened.
     pub(crate) async fn open(
-        store: Option<Box<dyn WatermarkStore>>,
+        mut store: Option<Box<dyn WatermarkStore>>,
         disk: &Report,
+        committed: Option<LogId>,
     ) -> io::Result<(Self, Freshness)> {
-        let Some(mut store) = store else { return Ok((Self::default(), Freshness::Unknown)) };
         let Report { vote, last: log, boot, .. } = *disk;
-        let mark = store.load();
-        let freshness = Freshness::of(Floor { vote, log }, mark.map(|mark| mark.synced));
+        let (mark, witnessed) =
+            (store.as_mut().and_then(|it| it.load()), disk.incarnations.total());
+        let freshness = match mark {
+            Some(mark) if witnessed < mark.witnessed => Freshness::Old,
+            _ => Freshness::of(Floor { vote, log }, mark.map(|mark| mark.synced)),
+        };
         let is_active = freshness == Freshness::Current;
-        if !is_active {
+        if let Some(store) = store.as_mut().filter(|_| !is_active) {
             store.erase(boot).await?;
         }
+        let mark = mark.filter(|_| is_active);
         // A truncation is synced before the next entry is applied, so a log that ends sooner is a
         // prefix of the applied entries.
-        let applied = mark.filter(|_| is_active).and_then(|mark| mark.applied.min(log));
-        let mut state = State { store: Some(store), is_active, vote, log, snapshot: None, applied };
+        let applied = mark.and_then(|mark| mark.applied).max(committed).min(log);
+        let incarnation = mark.map_or(0, |mark| mark.incarnation);
+        let mut state =
+            State { store, is_active, vote, log, snapshot: None, applied, incarnation, witnessed };
         state.save()?;
         Ok((Self(Arc::new(Mutex::new(state))), freshness))
+    }
+
+    /// Call it when the disk turns out to be old after all, and before Raft starts.
+    pub(super) async fn give_up(&self, boot: Boot) -> io::Result<()> {
+        self.update(|state| (state.is_active, state.incarnation) = (false, 0))?;
+        let Some(mut store) = self.0.lock().store.take() else { return Ok(()) };
+        store.erase(boot).await?;
+        self.update(|state| state.store = Some(store))
     }
 
     /// Call it when the node has caught up, and before it opens the gate.
@@ -94,8 +119,27 @@ impl Watermark {
     }
 
     /// Call it after a sync of the log, and before anybody hears of that sync.
-    pub(crate) fn note_synced(&self, vote: Option<LeaderId>, log: Option<LogId>) -> io::Result<()> {
-        self.update(|state| (state.vote, state.log) = (vote, log))
+    pub(crate) fn note_synced(
+        &self,
+        Summary { vote, last, witnessed, .. }: Summary,
+    ) -> io::Result<()> {
+        let vote = vote.map(|vote| vote.leader_id);
+        self.update(|state| (state.vote, state.log, state.witnessed) = (vote, last, witnessed))
+    }
+
+    /// Call it before anybody hears of this incarnation.
+    pub(super) fn note_incarnation(&self, incarnation: Incarnation) -> io::Result<()> {
+        self.update(|state| state.incarnation = incarnation)
+    }
+
+    /// That of this run. It is zero until the node has taken one.
+    pub(crate) fn incarnation(&self) -> Incarnation {
+        self.0.lock().incarnation
+    }
+
+    /// The total of the incarnations that are synced.
+    pub(crate) fn witnessed(&self) -> u64 {
+        self.0.lock().witnessed
     }
 
     /// Call it before the log is truncated, or a crash in between would leave an old-looking disk.
@@ -129,7 +173,8 @@ impl Watermark {
 impl State {
     fn save(&mut self) -> io::Result<()> {
         let synced = Floor { vote: self.vote, log: self.log.max(self.snapshot) };
-        let mark = Mark { synced, applied: self.applied };
+        let Self { applied, incarnation, witnessed, .. } = *self;
+        let mark = Mark { synced, applied, incarnation, witnessed };
         self.store.as_mut().filter(|_| self.is_active).map_or(Ok(()), |store| store.save(mark))
     }
 }

@@ -1,4 +1,4 @@
-//! Raft's log and vote, on whichever [`LogStore`] the disk provides.
+//! Raft's log and vote, and the members' incarnations, on whichever [`LogStore`] the disk provides.
 
 use std::fmt::Debug;
 use std::io;
@@ -13,8 +13,8 @@ use tokio::sync::{oneshot, watch};
 use super::{Entry, LogId, Types, Vote, weigh};
 use crate::disk::{Change, LogStore, Summary};
 use crate::error::Alarm;
-use crate::gate::Watermark;
-use crate::{LogIndex, Lookout};
+use crate::gate::{Incarnation, Incarnations, Watermark};
+use crate::{LogIndex, Lookout, NodeId};
 
 /// An append is closed by the entry that takes it to this weight.
 const FULL_APPEND_WEIGHT: usize = 1 << 20;
@@ -26,6 +26,8 @@ pub(crate) struct Log {
     store: Arc<Mutex<Option<Box<dyn LogStore>>>>,
     written: watch::Sender<Option<LogId>>,
     synced: watch::Sender<Option<LogId>>,
+    /// A copy of the store's, which is read for every message.
+    incarnations: Arc<Mutex<Incarnations>>,
     watermark: Watermark,
     alarm: Alarm,
     lookout: Option<Arc<dyn Lookout>>,
@@ -33,9 +35,11 @@ pub(crate) struct Log {
 
 impl Log {
     pub(crate) async fn open(store: Box<dyn LogStore>, alarm: Alarm) -> Result<Self, crate::Fatal> {
+        let incarnations = Arc::new(Mutex::new(store.incarnations()));
         let store = Arc::new(Mutex::new(Some(store)));
         let log = Self {
             store,
+            incarnations,
             written: Default::default(),
             synced: Default::default(),
             watermark: Watermark::default(),
@@ -67,6 +71,37 @@ impl Log {
 
     pub(crate) fn summary(&self) -> io::Result<Summary> {
         self.with_store(|store| Ok(store.summary()))
+    }
+
+    pub(crate) fn incarnations(&self) -> Incarnations {
+        self.incarnations.lock().clone()
+    }
+
+    pub(crate) fn incarnation_of(&self, id: NodeId) -> Incarnation {
+        self.incarnations.lock().of(id)
+    }
+
+    /// Takes in another node's incarnations. They are durable after the next sync.
+    pub(crate) fn merge(&self, other: &Incarnations) -> io::Result<()> {
+        self.with_store(|store| {
+            let mut own = self.incarnations.lock();
+            if own.merge(other) { store.write(Change::Incarnations(own.clone())) } else { Ok(()) }
+        })
+    }
+
+    pub(crate) async fn sync_incarnations(&self) -> io::Result<()> {
+        let is_synced = self.summary()?.witnessed == self.watermark.witnessed();
+        if is_synced { Ok(()) } else { self.write_and_sync([]).await }
+    }
+
+    /// Syncs the commit point, unless another sync has taken it along since it last moved.
+    pub(crate) async fn sync_commit_point(&self) -> io::Result<()> {
+        let is_saved = self.unsaved_commit_point(self.summary()?).is_none();
+        if is_saved { Ok(()) } else { self.write_and_sync([]).await }
+    }
+
+    fn unsaved_commit_point(&self, Summary { committed, last, .. }: Summary) -> Option<LogId> {
+        self.watermark.applied().filter(|it| committed < Some(*it) && Some(*it) <= last)
     }
 
     pub(crate) async fn written_through(&self, entry: Option<LogId>) {
@@ -117,11 +152,13 @@ impl Log {
         let watermark = self.watermark.clone();
         self.with_store(|store| {
             changes.into_iter().try_for_each(|change| store.write(change))?;
-            let Summary { vote, last, .. } = store.summary();
-            let vote = vote.map(|vote| vote.leader_id);
+            let summary @ Summary { last, .. } = store.summary();
+            if let Some(committed) = self.unsaved_commit_point(summary) {
+                store.write(Change::Commit(committed))?;
+            }
             self.written.send_replace(last);
             store.sync(Box::new(move |outcome| {
-                when_synced(match outcome.and_then(|()| watermark.note_synced(vote, last)) {
+                when_synced(match outcome.and_then(|()| watermark.note_synced(summary)) {
                     Ok(()) => {
                         synced.send_replace(last);
                         Ok(())

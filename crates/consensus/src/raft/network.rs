@@ -13,7 +13,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -83,6 +83,18 @@ impl Link {
         Ok(())
     }
 
+    /// Gives the peer this node's incarnations, and takes in the peer's.
+    ///
+    /// After a new membership is sent, so that the leader knows what a majority of the old voters
+    /// did by the time it is committed. And before, so that whoever holds the next knows it too.
+    async fn share_incarnations(&self) -> Sent<()> {
+        let (log, peer) = (&self.network.peers.log, self.to.id);
+        let report: Report =
+            self.ask(Request::Witness(log.incarnations()), APPEND_PATIENCE).await?;
+        let told = report.incarnations.told_by(peer, self.network.terms.is_voter(peer));
+        log.merge(&told).map_err(|error| Unreachable::new(&error).into())
+    }
+
     async fn append(
         &self,
         append: AppendEntriesRequest<Types>,
@@ -94,7 +106,19 @@ impl Link {
             APPEND_PATIENCE
         };
         self.check_in_earshot().await?;
-        let answer = self.ask(Request::Append { append, pipelined }, patience).await;
+        let has_membership =
+            append.entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
+        let answer = async {
+            if has_membership {
+                self.share_incarnations().await?;
+            }
+            let answer = self.ask(Request::Append { append, pipelined }, patience).await?;
+            if has_membership {
+                self.share_incarnations().await?;
+            }
+            Sent::Ok(answer)
+        };
+        let answer = answer.await;
         Ok(match answer.inspect_err(|_| _ = self.network.silent.lock().insert(self.to.id))? {
             Appended::Through(last) => Ok(last),
             Appended::HigherVote(vote) => {
@@ -178,6 +202,7 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let send = async {
+            self.share_incarnations().await.map_err(|error| Unreachable::new(&error))?;
             let saved = snapshot.read(&meta).await.map_err(|error| Unreachable::new(&error))?;
             let installed = transfer::send(&self.network.peers, &self.to, vote, saved).await;
             let installed = installed.and_then(|response| {

@@ -7,6 +7,7 @@ mod failover;
 mod files;
 mod harness;
 mod membership;
+mod moves;
 mod old_disks;
 mod replication;
 mod restarts;

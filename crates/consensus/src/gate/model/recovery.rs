@@ -291,6 +291,8 @@ impl Answer {
             is_roster_synced: !self.is_stage_unsynced,
             leading: self.leading,
             has_lost_data: self.stage.1 == End::default(),
+            incarnations: Default::default(),
+            is_witness: false,
         }
     }
 }

@@ -42,6 +42,7 @@ pub(crate) fn members(ids: impl IntoIterator<Item = u64>) -> Members {
 pub(crate) struct Running {
     pub(crate) replica: Arc<Replica<usize>>,
     pub(crate) journal: Journal,
+    stopped: CancellationToken,
     _stop: DropGuard,
 }
 
@@ -115,7 +116,8 @@ impl Cluster {
             let load = load::run(replica.clone(), journal.clone(), self.record.clone(), tick);
             tokio::spawn(stopped.clone().run_until_cancelled_owned(load));
         }
-        self.running.insert(id, Running { replica, journal, _stop: stopped.drop_guard() });
+        self.running
+            .insert(id, Running { replica, journal, _stop: stopped.clone().drop_guard(), stopped });
     }
 
     /// Cuts the node's power.
@@ -144,6 +146,41 @@ impl Cluster {
     pub(crate) fn roll_back(&mut self, id: u64, backup: &SimulatedDisk) {
         self.take_down(id);
         self.disks.insert(id, backup.backup());
+    }
+
+    /// Stops the node's process, and takes away its machine, which stays up.
+    pub(crate) fn take_machine(&mut self, id: u64) -> (SimulatedDisk, SimulatedMemory) {
+        self.kill_process(id);
+        (self.disks.remove(&id).expect("it ran"), self.memories.remove(&id).expect("it ran"))
+    }
+
+    /// Stops the node's process, and starts it on this machine.
+    pub(crate) async fn move_to(&mut self, id: u64, machine: (SimulatedDisk, SimulatedMemory)) {
+        self.kill_process(id);
+        self.disks.insert(id, machine.0);
+        self.memories.insert(id, machine.1);
+        self.start(id).await;
+    }
+
+    /// Unplugs the node's machine from the network, and leaves its process running.
+    pub(crate) fn set_aside(&mut self, id: u64) -> (Running, SimulatedDisk, SimulatedMemory) {
+        self.network.lock().listening.remove(&NodeId(id));
+        let (disk, memory) = (self.disk(id), self.memories.remove(&id).expect("it ran"));
+        self.disks.remove(&id);
+        (self.running.remove(&id).expect("it runs"), disk, memory)
+    }
+
+    pub(crate) fn bring_back(
+        &mut self,
+        id: u64,
+        machine: (Running, SimulatedDisk, SimulatedMemory),
+    ) {
+        let (running, disk, memory) = machine;
+        let listener = (Arc::downgrade(&running.replica), running.stopped.clone());
+        self.network.lock().listening.insert(NodeId(id), listener);
+        self.running.insert(id, running);
+        self.disks.insert(id, disk);
+        self.memories.insert(id, memory);
     }
 
     /// To its peers, an isolated node is no different from a frozen one.

@@ -55,6 +55,13 @@ impl Socket {
         (!self.network.lock().cut.contains(&(from, to))).then_some(())
     }
 
+    /// Not if its process has died, or its machine has been set aside.
+    fn is_plugged_in(&self) -> bool {
+        let network = self.network.lock();
+        !self.stopped.is_cancelled()
+            && network.listening.get(&self.owner).is_some_and(|(_, token)| *token == self.stopped)
+    }
+
     /// Returns nothing if a message is lost.
     async fn exchange(self, to: NodeId, request: Bytes) -> Option<io::Result<Bytes>> {
         self.travel(self.owner, to, &request).await?;
@@ -75,7 +82,7 @@ impl Socket {
 impl Transport for Socket {
     async fn call(&self, to: &Member, _: Lane, request: Bytes) -> io::Result<Bytes> {
         // A request already on its way arrives even if its sender has given up or died.
-        if !self.stopped.is_cancelled()
+        if self.is_plugged_in()
             && let Ok(Some(response)) = tokio::spawn(self.clone().exchange(to.id, request)).await
         {
             return response;

@@ -1,0 +1,110 @@
+//! Keys that move to another machine, and then go back to the first, which has stayed up.
+
+use coppice_consensus::{Fatal, Members, NodeId};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Cluster, SECOND, members, simulate};
+
+/// Node 1 runs on a spare machine, and acknowledges entries that the `laggards` never get. Then it
+/// goes back, and finds only them.
+async fn go_back(mut cluster: Cluster, laggards: &[u64], meanwhile: impl AsyncFn(&mut Cluster)) {
+    let first = cluster.take_machine(1);
+    cluster.start(1).await;
+    cluster.settle().await;
+    meanwhile(&mut cluster).await;
+    laggards.iter().for_each(|id| cluster.kill_process(*id));
+    sleep(3 * SECOND).await;
+    cluster.write(1, 10).await;
+
+    let holders: Vec<u64> = cluster.running.keys().copied().filter(|id| *id != 1).collect();
+    holders.iter().for_each(|id| cluster.kill_process(*id));
+    cluster.move_to(1, first).await;
+    for _ in 0..2 {
+        for &id in [1].iter().chain(laggards) {
+            cluster.kill_process(id);
+            cluster.start(id).await;
+        }
+        sleep(10 * SECOND).await;
+        assert!(!cluster.is_open(1), "it votes on its old disk");
+    }
+    for id in holders {
+        cluster.start(id).await;
+    }
+    cluster.settle().await;
+}
+
+#[test]
+fn a_key_that_goes_back_to_its_first_machine_catches_up_before_it_votes() {
+    simulate(async {
+        go_back(Cluster::started(3).await, &[3], async |_| {}).await;
+        go_back(Cluster::started(5).await, &[4, 5], async |_| {}).await;
+    });
+}
+
+#[test]
+fn a_witness_that_has_been_wiped_still_knows_of_the_later_run() {
+    simulate(async {
+        let wipe = async |cluster: &mut Cluster| {
+            cluster.wipe(3);
+            cluster.start(3).await;
+            cluster.settle().await;
+        };
+        go_back(Cluster::started(3).await, &[3], wipe).await;
+    });
+}
+
+/// The newcomers start before the later run, never hear from it, and then replace all who did.
+#[test]
+fn new_voters_know_of_a_run_that_only_the_old_ones_heard_of() {
+    simulate(async {
+        let mut cluster = Cluster::started(3).await;
+        for id in 4..=5 {
+            cluster.start(id).await;
+        }
+        let first = cluster.take_machine(1);
+        sleep(3 * SECOND).await;
+        cluster.start(1).await;
+        sleep(3 * SECOND).await;
+        assert!(cluster.is_open(1));
+        cluster.kill_process(1);
+        for _ in 0..3 {
+            sleep(3 * SECOND).await;
+            let leader = cluster.replica(cluster.leader().await);
+            _ = leader.change_members(members([1, 4, 5]), Members::new()).await;
+        }
+        assert_eq!(cluster.status(4).voters, members([1, 4, 5]));
+
+        (2..=3).for_each(|id| cluster.wipe(id));
+        cluster.kill_process(5);
+        cluster.move_to(1, first).await;
+        sleep(10 * SECOND).await;
+        assert!(!cluster.is_open(1), "it votes on its old disk");
+    });
+}
+
+#[test]
+fn a_process_that_was_only_cut_off_while_its_key_ran_elsewhere_is_refused_and_stops() {
+    simulate(async {
+        let mut cluster = Cluster::started(3).await;
+        let first = cluster.set_aside(1);
+        sleep(3 * SECOND).await;
+        cluster.start(1).await;
+        cluster.settle().await;
+        cluster.kill_process(3);
+        sleep(3 * SECOND).await;
+        cluster.write(1, 10).await;
+
+        (1..=2).for_each(|id| cluster.kill_process(id));
+        cluster.start(3).await;
+        cluster.bring_back(1, first);
+        let fatal = timeout(10 * SECOND, cluster.replica(1).failed()).await;
+        assert_eq!(fatal, Ok(Fatal::Superseded));
+        assert!(![Some(NodeId(1)), Some(NodeId(3))].contains(&cluster.status(3).leader));
+
+        cluster.kill_process(1);
+        for id in 1..=2 {
+            cluster.start(id).await;
+        }
+        cluster.settle().await;
+    });
+}
