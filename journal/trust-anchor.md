@@ -64,6 +64,5 @@ then stopped as *diverged*, with advice to empty its disk. Now it stops only if 
 - A present member that leads can put a false state in a snapshot, under true ids and counts, for
   a node that needs one. That node then stops as diverged. Requiring a second member's word would
   stall three nodes with one down.
-- The commit point is saved only in [the watermark](watermark.md). After a reboot a node knows its last
-  snapshot to be committed, and the rest once a leader tells it.
+- The commit point is in [the watermark](watermark.md), and [reaches the disk](bug-commit-point.md) within 0.1 s and a sync.
 - A newcomer whose change was cancelled is in no era, so a disk from that time still admits its key.

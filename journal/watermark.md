@@ -44,8 +44,8 @@ Losing a watermark costs only availability, so every doubt is settled by having 
 It also holds the last applied entry, at one more `pwrite` for each run of entries. At first it did not. Raft saves no
 commit point, so a node that had restarted let a removed key, or a present member, overwrite all since its last snapshot.
 
-It is defeated when disk and watermark go back together: by a snapshot of a machine with its memory, or by a
-return to a machine that stayed up with the old directory. `watermark = false` is for those.
+It is defeated when disk and watermark go back together, by a snapshot of a machine with its memory. `watermark = false`
+is for that. A return to a machine that stayed up with the old directory is [caught by the others](bug-stale-watermark.md).
 
 ## Reboots: `old_disks`
 

@@ -14,8 +14,8 @@
 //! - **Every request has a [`Stamp`],** so that a process which was only paused or cut off while
 //!   its key ran elsewhere is refused.
 //!
-//! A key that has gone back looks like a sound witness until it hears of its later run. So two that
-//! go back at once can pass, if all whom they reach have been cut off since before both later runs.
+//! A key that has gone back looks like a sound witness to those who know of no later run. So two that
+//! left together and go back together can pass, if nobody whom they reach heard of either later run.
 
 use std::collections::BTreeMap;
 
@@ -80,6 +80,15 @@ impl Stamp {
     /// Whether neither end knows of a later run of the other, given what the receiver knows.
     pub(crate) fn agrees_with(self, known: Self) -> bool {
         self.sender >= known.sender && self.receiver <= known.receiver
+    }
+}
+
+/// A node that knows less of itself than another does has gone back, and is no witness.
+pub(super) fn dismiss_superseded(round: &mut Round) {
+    let mut latest = Incarnations::default();
+    round.values().for_each(|report| _ = latest.merge(&report.incarnations));
+    for (id, report) in round {
+        report.is_witness &= report.incarnations.of(*id) >= latest.of(*id);
     }
 }
 

@@ -1,13 +1,14 @@
 //! A model of Raft with the boot gate, explored by stateright.
 //!
 //! It begins with a settled cluster and tries every order of a bounded number of writes,
-//! elections, membership changes, crashes, power cuts and lost disks. Surveys are judged by the
+//! elections, membership changes, crashes, power cuts, lost disks and moves. Surveys are judged by the
 //! real [`conclude`](super::survey::conclude). Each weaker gate must be seen to fail.
 //!
 //! A call and its answer are one step, so messages that outlive their sender are left to the
 //! simulated clusters in `tests/`. Each search stops early unless `WHOLE_MODEL=1` is set; to
 //! finish them all takes minutes and some gigabytes.
 
+mod moves;
 mod newcomers;
 mod partial;
 mod raft;
@@ -16,6 +17,7 @@ mod restarts;
 
 use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 
+use self::moves::MoveStep;
 use self::raft::{Nodes, RaftStep, World};
 use self::recovery::RecoveryStep;
 
@@ -35,6 +37,9 @@ enum Design {
     WatermarkWithoutVote,
     WatermarkWhileRecovering,
     WatermarkRestoredWithDisk,
+    /// These two are weaker against a key that goes back to its first machine.
+    NoIncarnations,
+    WitnessWithoutMerge,
     /// These two are weaker partial surveys.
     NoFence,
     NoCheckOfSeenVote,
@@ -53,6 +58,8 @@ struct Budget {
     second_surveys: u8,
     /// Of a process, on a machine that stays up. It may come back on another disk, out of `lost_disks`.
     restarts: u8,
+    /// Of a key, to an empty machine. It may go back at any time.
+    moves: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -74,6 +81,7 @@ enum Shape {
 enum Step {
     Raft(RaftStep),
     Recovery(RecoveryStep),
+    Move(MoveStep),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -106,6 +114,7 @@ impl Model for Cluster {
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend(world.raft_steps().map(Step::Raft));
         steps.extend(world.recovery_steps().map(Step::Recovery));
+        steps.extend(world.move_steps().map(Step::Move));
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
@@ -113,7 +122,9 @@ impl Model for Cluster {
         match step {
             Step::Raft(step) => next.take_raft_step(step, self.design)?,
             Step::Recovery(step) => next.take_recovery_step(step, self.design)?,
+            Step::Move(step) => next.take_move_step(step, self.design)?,
         }
+        next.hold_back(world);
         next.open_gates();
         Some(next)
     }
@@ -151,6 +162,7 @@ const LOST_DISK: Budget = Budget {
     power_cuts: 0,
     second_surveys: 0,
     restarts: 0,
+    moves: 0,
 };
 const REPLACING: Budget = Budget { writes: 0, campaigns: 2, ..LOST_DISK };
 const TWO_LOST_DISKS_AND_A_CRASH: Budget = Budget { crashes: 1, lost_disks: 2, ..LOST_DISK };

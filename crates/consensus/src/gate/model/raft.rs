@@ -3,6 +3,7 @@
 //! Votes are ordered by term and then by node, so one term may have several leaders. A leader sends
 //! entries before it has synced them. A membership takes effect as soon as it is in the log.
 
+use super::moves::{Machine, Runs};
 use super::recovery::{Phase, leader_id, log_id};
 use super::{Budget, Design, Shape};
 use crate::gate::partial::may_vote;
@@ -14,7 +15,7 @@ pub(super) type End = (Ballot, u8);
 /// A set of nodes, one bit each.
 pub(super) type Nodes = u8;
 
-const MOST_NODES: usize = 5;
+pub(super) const MOST_NODES: usize = 5;
 
 /// The stages of replacing node 0 by node 3: both sets of voters, then all members.
 const REPLACEMENT: [Membership; 4] = [
@@ -99,6 +100,9 @@ pub(super) struct Node {
     pub(super) boots: u8,
     /// It has lost data, and not passed the gate since.
     pub(super) damaged: bool,
+    pub(super) runs: Runs,
+    /// The machine that its key has left, and may go back to.
+    pub(super) left: Option<Box<Machine>>,
 }
 
 impl Node {
@@ -132,6 +136,7 @@ pub(super) struct World {
     pub(super) shape: Shape,
     pub(super) nodes: Vec<Node>,
     pub(super) budget: Budget,
+    pub(super) has_incarnations: bool,
     /// These are the checker's, and no node sees them.
     pub(super) committed: Vec<Entry>,
     elected: Vec<Ballot>,
@@ -165,10 +170,20 @@ impl World {
             phase: Phase::Open,
             boots: 0,
             damaged: false,
+            runs: Runs::default(),
+            left: None,
         };
         let mut nodes = vec![node; shape.membership(0).members.count_ones() as usize];
         nodes[leader].role = Role::Leader { matched: [1; MOST_NODES], committed: 1 };
-        Self { shape, nodes, budget, committed: log, elected: vec![vote], violated: false }
+        Self {
+            shape,
+            nodes,
+            budget,
+            has_incarnations: budget.moves > 0,
+            committed: log,
+            elected: vec![vote],
+            violated: false,
+        }
     }
 
     pub(super) fn raft_steps(&self) -> impl Iterator<Item = RaftStep> {

@@ -21,6 +21,12 @@ pub(super) enum Phase {
         leader: usize,
         entry: End,
     },
+    /// It has its floor, and is taking an incarnation. Silent.
+    Announcing {
+        floor: End,
+    },
+    /// Its disk reaches its watermark, and it is asking for later incarnations. Silent.
+    Doubting,
     CatchingUp {
         floor: End,
     },
@@ -36,6 +42,8 @@ impl Phase {
             Self::Surveying { floor: None, .. }
                 | Self::SurveyingSome(_)
                 | Self::AwaitingBarrier { .. }
+                | Self::Announcing { .. }
+                | Self::Doubting
         )
     }
 
@@ -112,7 +120,7 @@ impl World {
                 Phase::SurveyingSome(_) => steps.push(RecoveryStep::AskPresent(id)),
                 Phase::AwaitingBarrier { .. } => steps.push(RecoveryStep::HearOfBarrier(id)),
                 Phase::CatchingUp { .. } => steps.push(RecoveryStep::SurveyAgain(id)),
-                Phase::Open => {}
+                Phase::Announcing { .. } | Phase::Doubting | Phase::Open => {}
             }
         }
         steps.into_iter()
@@ -174,7 +182,8 @@ impl World {
         let faults_left = self.budget.crashes
             + self.budget.lost_disks
             + self.budget.power_cuts
-            + self.budget.restarts;
+            + self.budget.restarts
+            + self.budget.moves;
         let leads = |node: &Node| matches!(node.role, Role::Leader { committed: 1.., .. });
         faults_left == 0
             && self.nodes.iter().all(|node| node.phase == Phase::Open)
@@ -183,8 +192,14 @@ impl World {
 
     pub(super) fn lose_disk(&mut self, id: usize, keep: usize, design: Design) -> Option<()> {
         self.budget.lost_disks = self.budget.lost_disks.checked_sub(1)?;
+        self.replace_disk(id, keep, design)
+    }
+
+    /// Returns nothing if more disks are then old than the gate allows for.
+    pub(super) fn replace_disk(&mut self, id: usize, keep: usize, design: Design) -> Option<()> {
         let node = &mut self.nodes[id];
         node.log.truncate(keep);
+        node.runs = Default::default();
         (node.vote, node.damaged) = (node.end().0, true);
         let most = match self.shape {
             Shape::Partial { old_disks, .. } if design != Design::TooManyOldDisks => {

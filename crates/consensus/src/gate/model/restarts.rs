@@ -21,6 +21,7 @@ impl World {
             self.nodes[id].phase == Phase::Open || design == Design::WatermarkWhileRecovering;
         self.restart(id, design);
         let mut watermark = position(&self.nodes[id]);
+        let runs = self.nodes[id].runs;
         if let Some(keep) = keep {
             self.lose_disk(id, keep, design)?;
         }
@@ -28,8 +29,11 @@ impl World {
         if design == Design::WatermarkRestoredWithDisk {
             watermark = disk;
         }
-        if Freshness::of(disk, is_active.then_some(watermark)) == Freshness::Current {
-            self.nodes[id].phase = Phase::Open;
+        if Freshness::of(disk, is_active.then_some(watermark)) == Freshness::Current
+            && self.nodes[id].runs == runs
+        {
+            self.nodes[id].phase =
+                if self.has_incarnations { Phase::Doubting } else { Phase::Open };
         }
         Some(())
     }
