@@ -51,7 +51,7 @@ second where the door should have allowed a third of that. That is how the secon
 Seed 38 of the simulation, on the tree of that moment, left a wiped node repairing for over 30 s. It
 asked for a forgery's blob, which everybody had pruned, and would have waited 39 s for a dead peer's
 answer before it asked for the archived copy: patience grows with the bytes on their way, and 13 final
-proofs were. It now asks for both at once. Other reads of what nobody has can still wait as long.
+proofs were. It now asks for both at once. Other reads of what nobody has waited as long, until [peers were probed](bug-read-of-what-nobody-has.md).
 `a_frozen_peer_does_not_keep_a_wiped_node_from_a_forgery_whose_blob_is_pruned` takes 5.1 s without that.
 
 ## Shown, and left

@@ -41,4 +41,5 @@ pub use config::{Config, ConfigError, Limits, TlsFiles, sweep_watermarks};
 pub use gateway::{Feed, Reads, Work, Writes};
 pub use machine::Machine;
 pub use node::{Node, NodeError, Settings};
+pub use replica::Letter;
 pub use server::{found, run, serve_connections, set_anchor};

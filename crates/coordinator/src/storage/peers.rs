@@ -15,7 +15,7 @@ use coppice_proof::{Address, Digest};
 use coppice_protocol::codec::{decode, encode};
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Storage, blobs::WHOLE, history::Search, keepsake::Keepsake};
 
@@ -23,6 +23,10 @@ use super::{Storage, blobs::WHOLE, history::Search, keepsake::Keepsake};
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// A peer is given up on after this many times as long.
 const PATIENCE: u32 = 50;
+/// A long answer takes long, but a peer that sends one can still say that it is there. It is asked
+/// so often, and given up on if it stays silent for this long.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_PATIENCE: Duration = Duration::from_secs(4);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
 
@@ -34,6 +38,12 @@ pub trait Peers: Send + Sync {
 
     /// What a peer's [`Storage::answer_peer`] makes of `request`, unless it cannot be reached.
     async fn ask(&self, peer: Address, request: Bytes) -> Option<Bytes>;
+
+    /// Whether a peer answers at all. An empty request is answered at once, with nothing. Where it
+    /// could wait behind long answers, send it another way.
+    async fn is_there(&self, peer: Address) -> bool {
+        self.ask(peer, Bytes::new()).await.is_some()
+    }
 }
 
 /// Each is answered from the peer's own disk alone, with an `Option` of what it names.
@@ -155,7 +165,7 @@ impl Neighbours {
         let hedge_after = HEDGE_AFTER + Duration::from_millis(size / BYTES_PER_MILLISECOND);
         let mut attempts = FuturesUnordered::new();
         for peer in peers {
-            attempts.push(timeout(hedge_after * PATIENCE, attempt(peer)));
+            attempts.push(timeout(hedge_after * PATIENCE, self.while_there(peer, attempt(peer))));
             if let Ok(Some(Ok(Some(found)))) = timeout(hedge_after, attempts.next()).await {
                 return Some(found);
             }
@@ -166,5 +176,26 @@ impl Neighbours {
             }
         }
         None
+    }
+
+    /// Gives up on an `attempt` as soon as its peer has fallen silent.
+    async fn while_there<T>(
+        &self,
+        peer: Address,
+        attempt: impl Future<Output = Option<T>>,
+    ) -> Option<T> {
+        let silence = async {
+            loop {
+                sleep(PROBE_INTERVAL).await;
+                if timeout(PROBE_PATIENCE, self.peers.is_there(peer)).await != Ok(true) {
+                    return None;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            found = attempt => found,
+            nothing = silence => nothing,
+        }
     }
 }

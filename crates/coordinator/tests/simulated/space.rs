@@ -297,3 +297,29 @@ async fn a_majority_that_cannot_store_proofs_offers_no_job_and_slashes_no_punctu
     assert!(has_won(&deliver().await));
     assert_all_up(&stage);
 }
+
+// Known issue: space is reserved but not allocated, so other programs can take it from open batches.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the open batch has stopped")]
+async fn an_open_batch_finishes_though_other_programs_fill_a_majority_of_the_disks() {
+    let stage = on_small_disks(0).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    leave_free(&stage, &[1, 2], 3 * MIB / 2).await;
+    let answer = stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await;
+    assert!(has_won(&answer), "the open batch has stopped: {answer:?}");
+}
+
+// Known issue: batches that get a vote and miss the log are not paid for, and keep a new rollup waiting.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the newcomer is kept out")]
+async fn uncommitted_bytes_under_many_names_leave_room_for_a_rollup_s_first_batch() {
+    let stage = on_small_disks(0).await;
+    let mut newcomer = Operator::register(&stage, "newcomer").await;
+    for number in 0..20 {
+        let sybil = Operator::register(&stage, &format!("sybil-{number}")).await;
+        sybil.strand(&stage, &batch_of(MIB >> (number / 8), number)).await;
+    }
+    stage.behave(2, Manner::MissesBatches);
+    let answer = newcomer.submit(&stage, batch_of(MIB, 101)).await;
+    assert!(answer.is_ok(), "the newcomer is kept out: {answer:?}");
+}

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::BufMut;
 use coppice_coordinator::{Limits, serve_connections};
 use coppice_market::{Amount, Instruction, Order, Span};
 use coppice_proof::{Address, BatchId, Position, Sequence};
@@ -20,17 +19,18 @@ const A_MOMENT: Duration = Duration::from_millis(200);
 /// A leaf that is too long for the cache, so that each read of it shows on the disk.
 const LEAF_BYTES: u64 = 9 << 20;
 
-struct Port(UnboundedSender<DuplexStream>);
+/// A node's public port, with a client that speaks it by hand.
+pub(crate) struct Port(UnboundedSender<DuplexStream>);
 
 impl Port {
-    fn open(stage: &Stage, stranger_memory: u64) -> Port {
+    pub(crate) fn open(stage: &Stage, stranger_memory: u64) -> Port {
         let (port, arrivals) = unbounded();
         let limits = Limits { stranger_memory, ..Limits::default() };
         tokio::spawn(serve_connections(stage.nodes[0].clone(), arrivals, limits));
         Port(port)
     }
 
-    async fn say(&self, words: &[u8]) -> DuplexStream {
+    pub(crate) async fn say(&self, words: &[u8]) -> DuplexStream {
         let (mut near, far) = duplex(16 << 10);
         self.0.unbounded_send(far).unwrap();
         near.write_all(words).await.unwrap();
@@ -39,7 +39,16 @@ impl Port {
 }
 
 /// HTTP/2's preface, and four calls.
-fn calls(method: &str, query: &impl Message) -> Vec<u8> {
+pub(crate) fn calls(method: &str, query: &impl Message) -> Vec<u8> {
+    let preface = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), frame(4, 0, 0, &[])];
+    preface
+        .into_iter()
+        .chain([1, 3, 5, 7].map(|stream| call(stream, method, query)))
+        .flatten()
+        .collect()
+}
+
+pub(crate) fn call(stream: u32, method: &str, query: &impl Message) -> Vec<u8> {
     let path = format!("/coppice.v1.Coordinator/{method}");
     let fields = [":method", "POST", ":scheme", "http", ":path", &path];
     let mut head = Vec::new();
@@ -47,18 +56,14 @@ fn calls(method: &str, query: &impl Message) -> Vec<u8> {
         head.push(0);
         field.iter().for_each(|word| head.extend([&[word.len() as u8], word.as_bytes()].concat()));
     }
-    let body = [&[0, 0, 0, 0, query.encoded_len() as u8], &query.encode_to_vec()[..]].concat();
-    let mut words = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-    let mut frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
-        words.put_uint(payload.len() as u64, 3);
-        words.extend([&[kind, flags], &stream.to_be_bytes()[..], payload].concat());
-    };
-    frame(4, 0, 0, &[]);
-    for stream in [1, 3, 5, 7] {
-        frame(1, 4, stream, &head);
-        frame(0, 1, stream, &body);
-    }
-    words
+    let length = (query.encoded_len() as u32).to_be_bytes();
+    let body = [&[0], &length[..], &query.encode_to_vec()].concat();
+    [frame(1, 4, stream, &head), frame(0, 1, stream, &body)].concat()
+}
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
 async fn stage_with_a_long_leaf() -> Stage {

@@ -209,3 +209,14 @@ async fn lost_requests_for_many_short_final_proofs_hold_up_repair_for_one_short_
     wait(12).await;
     assert!(world.node(2).health().is_whole());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_frozen_peer_holds_up_a_read_of_what_nobody_has_for_seconds_however_long_it_is() {
+    let world = World::of(3).await;
+    world.set_conduct(&[2], Conduct::Frozen);
+    let blob = coppice_market::Blob { digest: coppice_proof::Digest::ZERO, size: 64 << 20 };
+
+    let asked = Instant::now();
+    assert!(world.node(0).read(blob).await.is_err());
+    assert!(asked.elapsed() < Duration::from_secs(10), "{:?}", asked.elapsed());
+}

@@ -204,6 +204,15 @@ impl Peers for Link {
         self.others.clone()
     }
 
+    async fn is_there(&self, peer: Address) -> bool {
+        let conduct = self.network.lock().get(&peer).map(|(_, conduct)| *conduct);
+        match conduct {
+            Some(Conduct::Frozen) => pending().await,
+            Some(Conduct::Unreachable) | None => false,
+            Some(_) => true,
+        }
+    }
+
     async fn ask(&self, peer: Address, request: Bytes) -> Option<Bytes> {
         let (storage, conduct) = self.network.lock().get(&peer)?.clone();
         match conduct {

@@ -34,6 +34,7 @@ pub(super) fn answer(
     request: Request<Incoming>,
 ) -> impl Future<Output = Result<Response<Outflow>, Infallible>> + use<> {
     let web = (!is_grpc(&request)).then(|| web.clone());
+    service.review();
     let outbox = if web.is_some() { Outbox::for_json() } else { Outbox::for_grpc() };
     let service = Arc::new(Service { outbox, ..service.clone() });
     let (debt, hold) = (service.visitor.charge(CALL), service.visitor.hold(CALL_MEMORY));
@@ -104,7 +105,7 @@ async fn screen_delivery(service: &Service, mut intake: Intake) -> Result<Intake
     let start = intake.peek(SMALL_MESSAGE_BYTES).await?;
     let Some((field, sealed)) = first_field(start) else { return Ok(intake) };
     match service.node.writes.screen_delivery(&sealed).await? {
-        Some(account) => service.promote(account),
+        Some(account) => service.promote(account, sealed.signer),
         None => {
             let mut message = BytesMut::zeroed(1);
             message.put_u32(field.len() as u32);

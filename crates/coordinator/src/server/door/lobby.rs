@@ -111,11 +111,23 @@ impl Lobby {
         self.reseat(number, Some(account));
     }
 
+    /// Makes a regular a stranger.
+    pub(super) fn demote(&mut self, number: Number) {
+        if let Some(account) = self.seats.get(&number).and_then(|seat| seat.account) {
+            self.strike_off(number, account);
+            self.reseat(number, None);
+        }
+    }
+
     /// Ends a connection, if it has not ended already.
     pub(super) fn dismiss(&mut self, number: Number) {
         let Some(Seat { visitor, source, account }) = self.seats.remove(&number) else { return };
         visitor.dismissal.cancel();
         let Some(account) = account else { return self.set_stranger(number, source, false) };
+        self.strike_off(number, account);
+    }
+
+    fn strike_off(&mut self, number: Number, account: Address) {
         let regulars = self.regulars.entry(account).or_default();
         regulars.retain(|other| *other != number);
         if regulars.is_empty() {

@@ -20,6 +20,8 @@ use super::{Allowance, Class, Door};
 /// How long a connection may take over its handshakes and the start of its first call.
 const FIRST_CALL_PATIENCE: Duration = Duration::from_secs(10);
 const IDLE_PATIENCE: Duration = Duration::from_secs(120);
+/// How often a busy regular's key is looked up.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_LONG_READS: usize = 64;
 /// What one long read by a stranger counts as, of those.
 const STRANGER_READ_WEIGHT: u32 = 16;
@@ -31,6 +33,8 @@ pub(in crate::server) struct Visitor {
     pub(super) dismissal: CancellationToken,
     tab: Mutex<Tab>,
     footprint: Mutex<Footprint>,
+    /// The account and the key that made it a regular, and when to look at them again.
+    voucher: Mutex<Option<(Address, Address, Instant)>>,
     pub(super) backlog: Mutex<Backlog>,
     long_reads: Arc<Semaphore>,
 }
@@ -52,6 +56,7 @@ impl Visitor {
             dismissal: CancellationToken::new(),
             tab: Mutex::new(Tab::new()),
             footprint: Mutex::new(Footprint { held: 0, heard: 0, idle_at }),
+            voucher: Mutex::default(),
             backlog: Mutex::new(Backlog::new()),
             long_reads: Semaphore::new(MAX_LONG_READS).into(),
         }
@@ -89,6 +94,25 @@ impl Visitor {
             let size = size();
             self.door.lobby.lock().promote(self.number, account, size);
         }
+    }
+
+    pub(in crate::server) fn note_voucher(&self, account: Address, signer: Address) {
+        if self.class() == Class::Stranger {
+            *self.voucher.lock() = Some((account, signer, Instant::now() + REVIEW_INTERVAL));
+        }
+    }
+
+    /// The account and the key that made it a regular, if it is time to look at them again.
+    pub(in crate::server) fn voucher_to_review(&self) -> Option<(Address, Address)> {
+        let (mut voucher, now) = (self.voucher.lock(), Instant::now());
+        let (account, signer, review_at) = voucher.as_mut().filter(|(.., at)| *at <= now)?;
+        *review_at = now + REVIEW_INTERVAL;
+        Some((*account, *signer))
+    }
+
+    pub(in crate::server) fn demote(&self) {
+        *self.voucher.lock() = None;
+        self.door.lobby.lock().demote(self.number);
     }
 
     pub(super) fn move_to(&self, class: Class) {

@@ -35,13 +35,23 @@ impl Service {
         if self.visitor.class() == Class::Stranger
             && let Some(account) = self.node.writes.worker_behind(request)
         {
-            self.promote(account);
+            self.promote(account, request.signer);
         }
     }
 
-    /// Makes the connection a regular of `account`.
-    pub(super) fn promote(&self, account: Address) {
+    /// Makes the connection a regular of `account`, on the word of `signer`.
+    pub(super) fn promote(&self, account: Address, signer: Address) {
+        self.visitor.note_voucher(account, signer);
         self.visitor.promote(account, || self.node.writes.farm_size(account));
+    }
+
+    /// Makes a regular a stranger again, if the key that vouched for it has been revoked.
+    pub(super) fn review(&self) {
+        if let Some((account, signer)) = self.visitor.voucher_to_review()
+            && self.node.core.replica.market().may_work(account, signer).is_err()
+        {
+            self.visitor.demote();
+        }
     }
 
     /// Does what `Send` does.
@@ -52,5 +62,42 @@ impl Service {
             self.visitor.charge(LOG_COST).await;
         }
         Ok(receipt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_protocol::json;
+
+    /// The names of the variants of the enum that begins with `head`.
+    fn variants<'a>(source: &'a str, head: &str) -> Vec<&'a str> {
+        let lines = source.split_once(head).unwrap().1.lines().take_while(|line| *line != "}");
+        let names =
+            lines.filter_map(|line| line.strip_prefix("    ")?.split(['(', ',', ' ']).next());
+        names.filter(|name| name.starts_with(char::is_uppercase)).collect()
+    }
+
+    #[test]
+    fn the_documents_give_the_bound_of_every_call_topic_and_command() {
+        let page = include_str!("../../../../../docs/bounds.md");
+        let service = json::service();
+        let methods = Vec::from_iter(service.methods());
+        let topics = variants(include_str!("../../peers/mod.rs"), "enum Topic {");
+        let commands =
+            variants(include_str!("../../../../market/src/command.rs"), "enum Command {");
+        for (heading, names) in [
+            ("The public port", methods.iter().map(|method| method.name()).collect()),
+            ("The peer port", topics),
+            ("The market", commands),
+        ] {
+            let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+            let first_cells =
+                section.lines().filter_map(|row| row.strip_prefix('|')?.split('|').next());
+            let listed = String::from_iter(first_cells);
+            assert!(!names.is_empty());
+            for name in names {
+                assert!(listed.contains(&format!("`{name}`")), "docs/bounds.md lacks {name}");
+            }
+        }
     }
 }

@@ -1,0 +1,67 @@
+//! A connection gets more than a stranger's rates only for what it has at stake.
+
+use std::time::Duration;
+
+use coppice_market::{Claim, Instruction, Order};
+use coppice_protocol::{Hello, Key, SignedRequest, Wire, proto};
+use futures::{StreamExt, stream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::time::{sleep, timeout};
+
+use crate::stage::{Stage, batch_of};
+use crate::unread_answers::{Port, call, calls};
+
+const MIB: u64 = 1 << 20;
+
+#[tokio::test(start_paused = true)]
+async fn a_long_job_s_bytes_are_paid_for_by_its_claim_and_not_by_an_offer_that_may_lapse() {
+    let stage = Stage::new(1, 0, |_| {}).await;
+    let prover = stage.hire("prover", 1).await;
+    let hello = stage.sign(&prover, Hello::default());
+    let mut letters = stage.nodes[0].work.letters(hello, stream::pending()).await.unwrap();
+    let mut credit = async || {
+        let mut sum = 0;
+        while let Ok(letters) = timeout(Duration::from_millis(100), letters.next()).await {
+            sum += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<u64>();
+        }
+        sum
+    };
+    stage.submit(&stage.operator, batch_of(8 * MIB, 7)).await.unwrap();
+    let for_the_offer = credit().await;
+    assert!(for_the_offer < MIB, "{for_the_offer}");
+
+    stage.lease_offers(&prover).await;
+    assert!(for_the_offer + credit().await >= 8 * MIB);
+}
+
+async fn is_closed_soon(line: &mut DuplexStream) -> bool {
+    timeout(Duration::from_secs(2), line.read_to_end(&mut Vec::new())).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_is_a_stranger_again_once_its_key_is_revoked() {
+    let stage = Stage::new(1, 0, |_| {}).await;
+    let (owner, thief) = (stage.hire("prover", 1).await, Key::from_seed(b"thief"));
+    let authorize = async |nonce, key| {
+        let order =
+            stage.sign(&owner, Order { nonce, id: None, instruction: Instruction::Authorize(key) });
+        stage.nodes[0].writes.send(order).await.unwrap();
+    };
+    authorize(2, Some(thief.address())).await;
+    stage.submit(&stage.operator, batch_of(100, 7)).await.unwrap();
+    let claim = Claim::from(stage.assignments(&owner).await[0].lease);
+    let claim = SignedRequest::new(&thief, stage.nodes[0].genesis().id(), owner.address(), claim);
+    let claim: proto::SignedRequest = claim.to_wire();
+
+    // Strangers have no memory here, so each sweep closes them.
+    let port = Port::open(&stage, 0);
+    sleep(Duration::from_millis(10)).await;
+    let mut line = port.say(&calls("Send", &claim)).await;
+    assert!(!is_closed_soon(&mut line).await);
+    line.write_all(&call(9, "GetMarket", &())).await.unwrap();
+    assert!(!is_closed_soon(&mut line).await);
+
+    authorize(3, None).await;
+    line.write_all(&call(11, "GetMarket", &())).await.unwrap();
+    assert!(is_closed_soon(&mut line).await);
+}
