@@ -62,6 +62,10 @@ impl Backend {
         }
         let reply = self.supervisor.process(Duration::ZERO)?.call(call.clone(), cancelled);
         match (&self.quarantine, reply) {
+            (Some(quarantine), Ok(reply)) => {
+                quarantine.note_success(call);
+                Ok(reply)
+            }
             (Some(quarantine), Err(failure @ ProveError::Failed(CheckError::Unavailable(_)))) => {
                 quarantine.suspect(call);
                 quarantine.call(call).map_err(|again| match again {
@@ -82,9 +86,7 @@ impl Remote for Backend {
     fn ask(&self, call: call::Kind, cancelled: Cancelled<'_>) -> Result<reply::Kind, ProveError> {
         let began = Instant::now();
         let reply = self.route(&call, cancelled);
-        if reply.is_ok() {
-            self.repertoire.note_success(call, began.elapsed());
-        }
+        self.repertoire.note(call, reply.as_ref().ok(), began.elapsed());
         reply
     }
 }

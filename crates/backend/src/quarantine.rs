@@ -4,8 +4,12 @@
 //! A suspect's calls go to a second process, one at a time, where a failure can have only one
 //! cause. The innocent pass, and are cleared. A poisoner kills the main process once, and after
 //! that only the second, with a longer rest each time.
+//!
+//! A poisoner can change its account. So once poison has come from two, a prover's proofs reach
+//! the main process only after one of them has passed its check. A new account then kills only
+//! the second process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use coppice_proof::{CheckError, Digest, ProveError};
@@ -18,6 +22,10 @@ use crate::wire::{Call, call, reply};
 /// How long a sender is suspected after its latest failure.
 const MEMORY: Duration = Duration::from_mins(30);
 const MOST_SUSPECTS: usize = 4_096;
+/// Well above the provers of a large network. One that is forgotten is checked apart once more.
+const MOST_PROVEN: usize = 65_536;
+/// So many accounts that have each made the second process fail put all newcomers under suspicion.
+const SIEGE: usize = 2;
 const LEAST_REST: Duration = Duration::from_millis(500);
 const MOST_REST: Duration = Duration::from_mins(1);
 /// How long a call waits for its turn, and then for the process. Its sender will try again.
@@ -28,6 +36,8 @@ pub(crate) struct Quarantine {
     supervisor: Supervisor,
     turn: Mutex<()>,
     suspects: Mutex<BTreeMap<Digest, Suspicion>>,
+    /// The provers that have had a proof pass its check.
+    proven: Mutex<BTreeSet<Digest>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -38,9 +48,17 @@ struct Suspicion {
     rest: Duration,
 }
 
+impl Suspicion {
+    /// Only a failure in the second process earns a rest.
+    fn has_failed_alone(&self) -> bool {
+        !self.rest.is_zero() && self.failed_at.elapsed() < MEMORY
+    }
+}
+
 impl Quarantine {
     pub(crate) fn new(supervisor: Supervisor) -> Self {
-        Self { supervisor, turn: Mutex::default(), suspects: Mutex::default() }
+        let (turn, suspects, proven) = Default::default();
+        Self { supervisor, turn, suspects, proven }
     }
 
     /// Whether `call` must be kept from the main process. A profile costs its sender nothing, and
@@ -49,7 +67,23 @@ impl Quarantine {
         let suspects = self.suspects.lock();
         let is_suspect =
             || suspects.get(&sender(call)).is_some_and(|it| it.failed_at.elapsed() < MEMORY);
-        matches!(call, call::Kind::Validate(_)) || (!suspects.is_empty() && is_suspect())
+        let is_newcomer =
+            || matches!(call, call::Kind::Check(_)) && !self.proven.lock().contains(&sender(call));
+        let mut guilty = suspects.values().filter(|it| it.has_failed_alone());
+        matches!(call, call::Kind::Validate(_))
+            || (!suspects.is_empty()
+                && (is_suspect() || (is_newcomer() && guilty.nth(SIEGE - 1).is_some())))
+    }
+
+    /// Notes that `call` was answered, and not rejected.
+    pub(crate) fn note_success(&self, call: &call::Kind) {
+        if matches!(call, call::Kind::Check(_)) {
+            let mut proven = self.proven.lock();
+            if proven.len() == MOST_PROVEN {
+                proven.pop_first();
+            }
+            proven.insert(sender(call));
+        }
     }
 
     /// Notes that `call` was open when the main process failed.
@@ -72,7 +106,7 @@ impl Quarantine {
         } else if suspicion.is_some_and(|it| it.call == digest(call)) {
             self.suspects.lock().remove(&sender(call));
         }
-        reply
+        reply.inspect(|_| self.note_success(call))
     }
 
     fn note_failure(&self, call: &call::Kind, rest: Duration) {

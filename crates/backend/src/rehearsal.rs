@@ -4,6 +4,7 @@
 //! would lose a bond with each restart, and its coordinator would invite proofs that it cannot
 //! check.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use coppice_proof::{
@@ -15,9 +16,16 @@ use parking_lot::Mutex;
 use crate::wire::{self, call, reply};
 use crate::{Process, Purpose};
 
+/// A prover checks each proof as soon as it is made, so few wait for that at once.
+const MOST_UNCHECKED: usize = 16;
+
 /// The calls that a backend rehearses: one of each kind that matters.
 #[derive(Debug, Default)]
-pub(crate) struct Repertoire(Mutex<Pieces>);
+pub(crate) struct Repertoire {
+    pieces: Mutex<Pieces>,
+    /// Jobs that gave a proof, each with that proof, until it has been checked.
+    unchecked: Mutex<VecDeque<(wire::Proof, call::Kind)>>,
+}
 
 #[derive(Clone, Debug, Default)]
 struct Pieces {
@@ -30,16 +38,30 @@ struct Pieces {
 
 impl Repertoire {
     /// Keeps the latest call of its kind that succeeded. One that failed is never kept: its input
-    /// may be to blame, and then no program could ever pass the test.
-    pub(crate) fn note_success(&self, call: call::Kind, took: Duration) {
-        let pieces = &mut *self.0.lock();
-        let piece = match call {
-            call::Kind::Check(_) => &mut pieces.check,
-            call::Kind::ProveLeaf(_) => &mut pieces.leaf,
-            call::Kind::Merge(_) => &mut pieces.merge,
+    /// may be to blame, and then no program could ever pass the test. A job has succeeded only
+    /// once its proof has passed its check.
+    pub(crate) fn note(&self, call: call::Kind, reply: Option<&reply::Kind>, took: Duration) {
+        let (pieces, unchecked) = (&mut *self.pieces.lock(), &mut *self.unchecked.lock());
+        match (&call, reply) {
+            (call::Kind::Check(proof), _) => {
+                let place = unchecked.iter().position(|(made, _)| made == proof);
+                let job = place.and_then(|place| unchecked.remove(place)).map(|(_, job)| job);
+                let Some(reply::Kind::ProofId(_)) = reply else { return };
+                match job {
+                    Some(call::Kind::ProveLeaf(_)) => pieces.leaf = job,
+                    Some(_) => pieces.merge = job,
+                    None => {}
+                }
+                pieces.check = Some(call);
+            }
+            (_, Some(reply::Kind::Proof(bytes))) => {
+                unchecked.truncate(MOST_UNCHECKED - 1);
+                let proof = wire::Proof { task: task_of(&call), bytes: bytes.clone() };
+                unchecked.push_front((proof, call));
+            }
             _ => return,
-        };
-        (*piece, pieces.longest) = (Some(call), pieces.longest.max(took));
+        }
+        pieces.longest = pieces.longest.max(took);
     }
 
     /// A rehearsal that hangs is given up after `least_patience` or more, and the next gets longer.
@@ -50,7 +72,7 @@ impl Repertoire {
         least_patience: Duration,
         cancelled: Cancelled<'_>,
     ) -> Result<(), String> {
-        let Pieces { check, leaf, merge, longest } = self.0.lock().clone();
+        let Pieces { check, leaf, merge, longest } = self.pieces.lock().clone();
         let pieces = match purpose {
             Purpose::Check => [check, None],
             Purpose::Prove => [leaf.or_else(|| made_up_leaf(process)), merge],
@@ -60,7 +82,7 @@ impl Repertoire {
         match pieces.into_iter().flatten().try_for_each(|piece| perform(process, piece, &is_over)) {
             Ok(()) => Ok(()),
             Err(ProveError::Cancelled) => {
-                self.0.lock().longest = patience / 2;
+                self.pieces.lock().longest = patience / 2;
                 Err(format!("it did not finish a test in {patience:.0?}"))
             }
             Err(
@@ -76,17 +98,21 @@ fn perform(
     piece: call::Kind,
     cancelled: Cancelled<'_>,
 ) -> Result<(), ProveError> {
-    let task = match &piece {
-        call::Kind::ProveLeaf(wire::ProveLeaf { task, .. })
-        | call::Kind::Merge(wire::Merge { task, .. }) => task.clone(),
-        _ => None,
-    };
+    let task = task_of(&piece);
     match process.call(piece, cancelled)? {
         reply::Kind::Proof(bytes) if task.is_some() => {
             perform(process, call::Kind::Check(wire::Proof { task, bytes }), cancelled)
         }
         reply::Kind::ProofId(_) if task.is_none() => Ok(()),
         _ => Err(CheckError::Unavailable("its reply is of the wrong kind".into()).into()),
+    }
+}
+
+fn task_of(job: &call::Kind) -> Option<wire::Task> {
+    match job {
+        call::Kind::ProveLeaf(wire::ProveLeaf { task, .. })
+        | call::Kind::Merge(wire::Merge { task, .. }) => task.clone(),
+        _ => None,
     }
 }
 

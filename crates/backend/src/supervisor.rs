@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use coppice_proof::{Cancelled, CheckError, ProveError, SystemName};
 use parking_lot::{Condvar, Mutex};
 
-use crate::process::TICK;
+use crate::process::{Remains, TICK};
 use crate::rehearsal::Repertoire;
 use crate::wire::{Empty, call, reply};
 use crate::{Deadlines, Pin, Process, Program, Purpose};
@@ -16,6 +16,8 @@ const LEAST_PAUSE: Duration = Duration::from_millis(100);
 const MOST_PAUSE: Duration = Duration::from_secs(10);
 /// How often a process with nothing to do is asked whether it is still there.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// No process is started while so many that were killed still hold their memory.
+const MOST_DYING: usize = 8;
 
 /// What is to be kept running.
 #[derive(Clone, Debug)]
@@ -54,7 +56,7 @@ struct State {
 impl Supervisor {
     pub(crate) fn start(orders: Orders) -> Self {
         let supervisor = Self::vacant("it is starting".into(), false);
-        let minder = Minder { post: supervisor.0.clone(), orders };
+        let minder = Minder { post: supervisor.0.clone(), orders, earlier: Vec::new() };
         match thread::Builder::new().name("supervisor".into()).spawn(|| minder.run()) {
             Ok(_) => supervisor,
             Err(error) => Self::without_a_program(format!("no thread can be started: {error}")),
@@ -138,10 +140,12 @@ impl Shift<'_> {
 struct Minder {
     post: Arc<Post>,
     orders: Orders,
+    /// The processes that it has started, and that have not gone.
+    earlier: Vec<Remains>,
 }
 
 impl Minder {
-    fn run(self) {
+    fn run(mut self) {
         let (system, mut pause) = (self.orders.name, LEAST_PAUSE);
         let mut reported = None;
         loop {
@@ -164,10 +168,15 @@ impl Minder {
     }
 
     /// Sees one process through from its start to its end, and says what that was.
-    fn mind(&self, reported: &mut Option<String>) -> Result<std::convert::Infallible, String> {
+    fn mind(&mut self, reported: &mut Option<String>) -> Result<std::convert::Infallible, String> {
+        self.earlier.retain(|remains| !remains.are_gone());
+        if self.earlier.len() >= MOST_DYING {
+            return Err(format!("{MOST_DYING} of its processes were killed, and have not gone"));
+        }
         let Orders { name, pin, program, purpose, deadlines, repertoire } = &self.orders;
         let is_dismissed = || self.post.state.lock().is_dismissed;
         let process = Arc::new(Process::start(program, *purpose, *deadlines, &is_dismissed)?);
+        self.earlier.push(process.remains());
         process.greeting().mismatch(*name, *pin).map_or(Ok(()), Err)?;
         self.change(|state| (state.process, state.is_doubted) = (Some(process.clone()), true));
 

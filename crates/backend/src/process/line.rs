@@ -3,13 +3,16 @@
 //! One thread writes its calls and another reads its replies, so a program that has stopped
 //! reading blocks nobody. A third kills it once a call has outstayed its deadline. Killing is the
 //! only answer to any breach of the protocol, and fails every call that is open.
+//!
+//! A killed program can take minutes to go, say in a wait on a device. Only the third thread waits
+//! for that, and it holds no lock meanwhile.
 
 use std::collections::BTreeMap;
 use std::io::{BufReader, ErrorKind};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, ChildStdout, Stdio};
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,8 +25,23 @@ use super::{Deadlines, TICK};
 use crate::Program;
 use crate::wire::{self, Call, Empty, Reply, call, reply};
 
+/// How many ticks a program that has closed its pipes gets to show its exit status.
+const TICKS_TO_EXIT: u32 = 20;
+
+/// What is left of a program in the operating system.
+#[derive(Clone, Debug)]
+pub(crate) struct Remains(Weak<()>);
+
+impl Remains {
+    pub(crate) fn are_gone(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Line {
+    pub(super) process_id: u32,
+    pub(super) remains: Remains,
     shared: Arc<Shared>,
     /// It holds a call and a cancel for each caller's thread at most.
     outbox: mpsc::Sender<Call>,
@@ -34,7 +52,10 @@ struct Shared(Mutex<Life>);
 
 #[derive(Debug)]
 struct Life {
-    child: Child,
+    /// The thread that waits for it takes it, once it has been killed.
+    child: Option<Child>,
+    /// Used only once, before any wait, so that the id cannot have passed to another process.
+    kill: Option<fn(&mut Child)>,
     next_id: u64,
     open: BTreeMap<u64, Open>,
     death: Option<String>,
@@ -50,14 +71,21 @@ struct Open {
 
 impl Line {
     pub(super) fn open(program: &Program) -> std::io::Result<Self> {
+        Self::open_with(program, kill_group)
+    }
+
+    fn open_with(program: &Program, kill: fn(&mut Child)) -> std::io::Result<Self> {
         let mut command = program.command();
         // In a group of its own, so that killing a script kills the prover behind it.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
         let mut child = command.spawn()?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
-        let life = Life { child, next_id: 0, open: BTreeMap::new(), death: None };
+        let (process_id, presence) = (child.id(), Arc::new(()));
+        let (child, kill) = (Some(child), Some(kill));
+        let life = Life { child, kill, next_id: 0, open: BTreeMap::new(), death: None };
         let (outbox, calls) = mpsc::channel();
-        let line = Self { shared: Arc::new(Shared(Mutex::new(life))), outbox };
+        let remains = Remains(Arc::downgrade(&presence));
+        let line = Self { process_id, remains, shared: Arc::new(Shared(Mutex::new(life))), outbox };
 
         let thread = || (thread::Builder::new().name("backend".into()), line.shared.clone());
         let (builder, shared) = thread();
@@ -65,7 +93,12 @@ impl Line {
         let (builder, shared) = thread();
         builder.spawn(move || shared.read(output))?;
         let (builder, shared) = thread();
-        builder.spawn(move || shared.enforce_deadlines())?;
+        builder.spawn(move || {
+            shared.enforce_deadlines();
+            let child = shared.0.lock().child.take();
+            _ = child.expect("only this thread takes it").wait();
+            drop(presence);
+        })?;
         Ok(line)
     }
 
@@ -100,10 +133,6 @@ impl Line {
         Ok(reply::Kind::Cancelled(Empty {}))
     }
 
-    pub(super) fn process_id(&self) -> u32 {
-        self.shared.0.lock().child.id()
-    }
-
     pub(super) fn death(&self) -> Option<String> {
         self.shared.0.lock().death.clone()
     }
@@ -113,7 +142,7 @@ impl Line {
     }
 
     pub(super) fn kill(&self, reason: &str) {
-        self.shared.0.lock().end(Some(reason));
+        self.shared.0.lock().end(reason);
     }
 }
 
@@ -127,9 +156,9 @@ impl Shared {
     fn write(&self, mut input: ChildStdin, calls: &mpsc::Receiver<Call>) {
         match calls.iter().try_for_each(|call| wire::write(&mut input, &call)) {
             Err(error) if error.kind() != ErrorKind::BrokenPipe => {
-                self.0.lock().end(Some(&format!("a call cannot be written: {error}")));
+                self.0.lock().end(&format!("a call cannot be written: {error}"));
             }
-            _ => self.0.lock().end(None),
+            _ => self.note_exit(),
         }
     }
 
@@ -147,7 +176,27 @@ impl Shared {
                 None => break Some("it answered a call that is not open".to_owned()),
             }
         };
-        self.0.lock().end(breach.as_deref());
+        match breach {
+            Some(breach) => self.0.lock().end(&breach),
+            None => self.note_exit(),
+        }
+    }
+
+    /// The program has closed a pipe, as it does when it ends by itself.
+    fn note_exit(&self) {
+        for _ in 0..TICKS_TO_EXIT {
+            let mut life = self.0.lock();
+            if life.death.is_some() {
+                return;
+            }
+            life.kill();
+            if let Some(Ok(Some(status))) = life.child.as_mut().map(Child::try_wait) {
+                return life.end(&format!("it ended ({status})"));
+            }
+            drop(life);
+            thread::sleep(TICK);
+        }
+        self.0.lock().end("it ended, or closed its pipes");
     }
 
     /// Time is counted in ticks, so that a pause of the whole machine is not the program's fault.
@@ -165,7 +214,7 @@ impl Shared {
             {
                 let offence = if open.is_cancelled { "ignored a cancel" } else { "did not answer" };
                 let reason = format!("it {offence} for {:.1?}", open.allowed);
-                life.end(Some(&reason));
+                life.end(&reason);
             }
         }
     }
@@ -181,16 +230,50 @@ impl Life {
         Ok(self.next_id)
     }
 
-    /// Without a `reason`, the program ended by itself.
-    fn end(&mut self, reason: Option<&str>) {
-        if self.death.is_some() {
-            return;
+    fn kill(&mut self) {
+        if let Some((kill, child)) = self.kill.take().zip(self.child.as_mut()) {
+            kill(child);
         }
-        // The child has not been waited for, so its id cannot have passed to another process.
-        let _ = killpg(Pid::from_raw(self.child.id().cast_signed()), Signal::SIGKILL);
-        let _ = self.child.kill();
-        let status = self.child.wait().map_or_else(|error| error.to_string(), |it| it.to_string());
-        self.death = Some(reason.map_or_else(|| format!("it ended ({status})"), String::from));
+    }
+
+    fn end(&mut self, reason: &str) {
+        self.kill();
+        self.death.get_or_insert_with(|| reason.into());
         self.open.clear();
+    }
+}
+
+fn kill_group(child: &mut Child) {
+    let _ = killpg(Pid::from_raw(child.id().cast_signed()), Signal::SIGKILL);
+    let _ = child.kill();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_that_is_slow_to_die_holds_up_nobody() {
+        // The signal does nothing, as to another user's process. It ends when its input is closed.
+        let program = Program::new("sh", ["-c", "cat > /dev/null; exit"]);
+        let line = Line::open_with(&program, |_| {}).unwrap();
+        let remains = line.remains.clone();
+        let (done, is_done) = mpsc::channel();
+        thread::spawn(move || {
+            let deadlines = Deadlines { check: Duration::ZERO, ..Deadlines::default() };
+            let reply = line.call(call::Kind::Ping(Empty {}), &deadlines, &|| false);
+            done.send((reply, line.death(), line)).unwrap();
+        });
+        let patience = Duration::from_mins(1);
+        let (reply, death, line) = is_done.recv_timeout(patience).expect("the call has ended");
+        assert_eq!(reply, Err(death.unwrap()));
+        assert!(!remains.are_gone());
+
+        drop(line);
+        let began = Instant::now();
+        while !remains.are_gone() {
+            assert!(began.elapsed() < patience, "nobody waited for it");
+            thread::sleep(TICK);
+        }
     }
 }

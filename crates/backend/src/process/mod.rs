@@ -9,6 +9,7 @@ use coppice_proof::{Cancelled, CheckError, ProveError};
 
 pub use self::deadlines::Deadlines;
 use self::line::Line;
+pub(crate) use self::line::Remains;
 use crate::wire::{self, call, reply};
 use crate::{Greeting, Program, Purpose};
 
@@ -75,7 +76,7 @@ impl Process {
 
     /// The operating system's id for it.
     pub fn id(&self) -> u32 {
-        self.line.process_id()
+        self.line.process_id
     }
 
     /// Why the program has ended, if it has.
@@ -86,6 +87,10 @@ impl Process {
     /// Whether it owes no reply, not even for a call that was cancelled.
     pub fn is_idle(&self) -> bool {
         self.line.is_idle()
+    }
+
+    pub(crate) fn remains(&self) -> Remains {
+        self.line.remains.clone()
     }
 
     /// Ends the program, for `reason`.

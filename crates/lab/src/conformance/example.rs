@@ -135,10 +135,11 @@ impl ProofSystem for Example {
             thread::sleep(Duration::from_millis(5));
         }
         let proof = self.hand_over(proof, work(input.len()), cancelled)?;
-        if is_poisoned && self.flaw() == Some(Flaw::OutOfMemory) {
-            return Err(ProveError::Unable("out of memory".into()));
+        match self.flaw().filter(|_| is_poisoned) {
+            Some(Flaw::OutOfMemory) => Err(ProveError::Unable("out of memory".into())),
+            Some(Flaw::GarblesPoison) => Ok(proof.iter().map(|byte| !byte).collect()),
+            _ => Ok(proof),
         }
-        Ok(proof)
     }
 
     fn merge(

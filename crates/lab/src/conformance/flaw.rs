@@ -25,6 +25,8 @@ pub(super) enum Flaw {
     NeverFinishes,
     /// Its proofs are bad.
     Garbles,
+    /// Its proof is bad for any leaf with [`POISON`] in its transactions.
+    GarblesPoison,
     /// It uses a core for ever once a job is cancelled, and never answers.
     IgnoresCancel,
     /// It answers a cancel, and uses a core for ever.

@@ -143,3 +143,17 @@ fn an_old_checkup_or_a_strangers_does_nothing() {
     world.join(BEN, 1);
     world.take(BEN);
 }
+
+// Known issue: abstentions take a moment to reach the log, and by then the lease has ended.
+#[test]
+#[should_panic(expected = "its record is clean")]
+fn a_give_back_that_overtakes_the_abstentions_does_not_avoid_the_strike() {
+    let (mut world, lease) = ada_holds_the_only_job();
+    let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other };
+    world.apply(Command::GiveBack(signed(ADA, report))).unwrap();
+    let before = reliability(&world);
+    abstain(&mut world, 5, FINE, &lease);
+    world.announce(ADA, 0).unwrap();
+    world.wait(lease.time_allowed + HOLD + HOLD);
+    assert!(reliability(&world) < before, "its record is clean");
+}

@@ -43,8 +43,17 @@ impl Bench {
     }
 
     fn backend(&self, purpose: Purpose) -> Backend {
+        self.backend_with(purpose, deadlines())
+    }
+
+    /// For a test in which no deadline is meant to pass, however slow the machine.
+    fn patient_backend(&self, purpose: Purpose) -> Backend {
+        self.backend_with(purpose, Deadlines { check: Duration::from_hours(1), ..deadlines() })
+    }
+
+    fn backend_with(&self, purpose: Purpose, deadlines: Deadlines) -> Backend {
         let pin = Pin { identity: example().identity(), seal_bytes: example().seal_bytes() };
-        let backend = Backend::start(example().name(), pin, self.program(), purpose, deadlines());
+        let backend = Backend::start(example().name(), pin, self.program(), purpose, deadlines);
         backend.wait_until_started();
         backend
     }
@@ -114,7 +123,7 @@ fn a_checker_that_greets_but_cannot_check_is_out_until_it_can() {
 #[test]
 fn poison_kills_the_main_checker_only_once() {
     let bench = Bench::new("dies-of-poison");
-    let (backend, honest) = (bench.backend(Purpose::Check), proved(ADA));
+    let (backend, honest) = (bench.patient_backend(Purpose::Check), proved(ADA));
     let (task, _) = leaf(MALLORY);
     assert!(is_unavailable(backend.check(&task, b"poison")));
     eventually("it is back", || backend.outage().is_none());
@@ -130,13 +139,16 @@ fn poison_kills_the_main_checker_only_once() {
 #[test]
 fn others_are_checked_while_poison_hangs() {
     let bench = Bench::new("hangs-on-poison");
-    let (backend, honest) = (bench.backend(Purpose::Check), proved(ADA));
+    let (backend, honest) = (bench.patient_backend(Purpose::Check), proved(ADA));
     std::thread::scope(|scope| {
         let poisoned = scope.spawn(|| backend.check(&leaf(MALLORY).0, b"poison"));
         for _ in 0..3 {
             eventually("it checks", || backend.check(&honest.task, &honest.bytes).is_ok());
         }
-        assert!(!poisoned.is_finished());
+        let has_hung = !poisoned.is_finished();
+        bench.set("dies-of-poison");
+        bench.starts().into_iter().for_each(|it| _ = kill(it, nix::sys::signal::SIGKILL));
+        assert!(has_hung);
         assert!(is_unavailable(poisoned.join().unwrap()));
     });
 }
@@ -180,4 +192,42 @@ fn a_job_that_failed_is_not_the_test_of_its_backend() {
     assert_eq!(backend.prove_leaf(&task, poison.bytes(), NEVER), Err(failure));
     eventually("it is fit again", || backend.outage().is_none());
     assert_eq!(bench.starts().len(), 1);
+}
+
+#[test]
+fn a_job_whose_proof_was_bad_is_not_the_test_of_its_backend() {
+    let (bench, (mut task, _)) = (Bench::new("garbles-poison"), leaf(ADA));
+    let (backend, poison) =
+        (bench.patient_backend(Purpose::Prove), Transactions::new(["poison"]).unwrap());
+    let manifest = example().describe(&task.profile, State(Digest::ZERO), &poison).unwrap();
+    task.statement = manifest.leaf_statement(task.statement.job.batch, 0);
+    let proof = backend.prove_leaf(&task, poison.bytes(), NEVER).unwrap();
+    assert!(matches!(backend.check(&task, &proof), Err(CheckError::Rejected(_))));
+
+    backend.doubt();
+    eventually("its test is over", || backend.outage().is_none() || bench.starts().len() > 1);
+    assert_eq!((backend.outage(), bench.starts().len()), (None, 1));
+}
+
+#[test]
+fn new_accounts_cannot_keep_the_main_checker_restarting() {
+    let bench = Bench::new("dies-of-poison");
+    let (backend, honest) = (bench.patient_backend(Purpose::Check), proved(ADA));
+    backend.check(&honest.task, &honest.bytes).unwrap();
+    let poison = |account| backend.check(&leaf(Address([account; 20])).0, b"poison");
+    for account in [2, 3] {
+        let starts = bench.starts().len();
+        eventually("it has killed the second process too", || {
+            assert!(is_unavailable(poison(account)));
+            bench.starts().len() >= starts + 4
+        });
+        eventually("it is back", || backend.outage().is_none());
+    }
+    for account in 4..8 {
+        assert!(is_unavailable(poison(account)));
+        assert_eq!(backend.outage(), None);
+        backend.check(&honest.task, &honest.bytes).expect("others are served throughout");
+    }
+    let newcomer = proved(Address([9; 20]));
+    eventually("a newcomer is served", || backend.check(&newcomer.task, &newcomer.bytes).is_ok());
 }
