@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Client, Error,
-    transport::{Index, Stub, decode},
+    transport::{Haste, Index, Stub, decode},
 };
 
 type Answer = Result<Receipt, ApiError>;
@@ -62,7 +62,7 @@ impl Shortcut {
                 }
             }
         };
-        client.transport.hedge(0, attempt).await.map(|(_, receipt)| receipt)
+        client.transport.hedge_with(Haste::Urgent, 0, attempt).await.map(|(_, receipt)| receipt)
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Each is one coordinator's word. Those in `majority` are not.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use coppice_market::{AccountView, BatchView, LeaseId, ProverReport, ProverView, RollupView};
 use coppice_proof::{Address, BatchQuery, JobId, RollupName};
@@ -12,11 +14,12 @@ use coppice_protocol::{
 
 use crate::{
     Client, Error,
-    transport::{Haste, Stub, call, decode, insist},
+    transport::{
+        Haste, Stub, call, decode,
+        download::{self, Meter},
+        insist,
+    },
 };
-
-/// How much a proof or a job's inputs are expected to weigh, before they have arrived.
-const DOWNLOAD_BYTES: usize = 1 << 20;
 
 impl Client {
     /// Asks each coordinator about itself, once, and lists the answers by URL in the order given.
@@ -103,7 +106,7 @@ impl Client {
     /// A final batch's proof, unchecked. [`crate::Operator::verified_proof`] checks it too.
     pub async fn final_proof(&self, batch: impl Into<BatchQuery>) -> Result<Bytes, Error> {
         let batch: BatchQuery = batch.into();
-        call!(self, get_final_proof, batch, DOWNLOAD_BYTES).await
+        call!(self, get_final_proof, batch, download::USUAL_BYTES).await
     }
 
     /// A page of the ledger, which is empty only at its end.
@@ -113,11 +116,24 @@ impl Client {
 
     /// Why a lease was slashed.
     pub async fn slash(&self, lease: LeaseId) -> Result<SlashReport, Error> {
-        call!(self, get_slash, lease, DOWNLOAD_BYTES).await
+        call!(self, get_slash, lease, download::USUAL_BYTES).await
     }
 
     /// What a job is proved from.
     pub async fn inputs(&self, job: JobId) -> Result<JobInputs, Error> {
-        call!(self, get_inputs, job, DOWNLOAD_BYTES).await
+        self.inputs_with_forecasts(job, |_| {}).await
+    }
+
+    /// The same. While they are on their way, `foresee` is told how much longer they should take.
+    pub async fn inputs_with_forecasts(
+        &self,
+        job: JobId,
+        foresee: impl Fn(Duration),
+    ) -> Result<JobInputs, Error> {
+        let ask = |meter: Meter, channel| async move {
+            let query = tonic::Request::new(job.to_wire());
+            decode(meter.stub(channel).get_inputs(query).await?.into_inner())
+        };
+        self.transport.download(foresee, ask).await
     }
 }

@@ -50,7 +50,7 @@ impl Transport {
             async move { decode(reply.await?.into_inner()) }
         };
         // What a bond depends on either moves bytes or goes by the work stream's shortcut.
-        let haste = if size == 0 { self.haste() } else { Haste::Usual };
+        let haste = if size == 0 { self.haste() } else { Haste::Urgent };
         self.hedge_with(haste, size, attempt).await.map(|(_, answer)| answer)
     }
 
@@ -81,7 +81,7 @@ impl Transport {
         let mut attempts = FuturesUnordered::new();
         loop {
             if let Some(index) = hedge.start_next()? {
-                let limit = waits::attempt_limit(size, hedge.elapsed()) + haste.leisure() * 4;
+                let limit = haste.attempt_limit(size, hedge.elapsed());
                 let started = Instant::now();
                 let attempt = attempt(index, self.stub(index), hedge.progress.clone());
                 attempts.push(async move {
@@ -186,9 +186,14 @@ impl<'a> Hedge<'a> {
         self.launched.max(self.progress.last()) + wait + self.grace
     }
 
-    /// Patience runs from the start, or from the last progress of a call that has never failed.
+    /// Patience runs from the start, or from the last progress of a download or of a call that has
+    /// never failed.
     fn give_up_at(&self) -> Option<Instant> {
-        let since = if self.failures == 0 { self.progress.last() } else { self.started };
+        let since = if self.failures == 0 || self.haste == Haste::Download {
+            self.progress.last()
+        } else {
+            self.started
+        };
         since.checked_add(self.transport.patience)
     }
 
@@ -212,7 +217,10 @@ impl<'a> Hedge<'a> {
 
     fn finish(&self, index: Index, took: Duration) {
         let note = if self.running.len() > 1 { Latency::note_in_vain } else { Latency::note };
-        note(&mut self.transport.state.lock().latency, took, self.size);
+        // A download's time is mostly its length.
+        if self.haste != Haste::Download {
+            note(&mut self.transport.state.lock().latency, took, self.size);
+        }
         if self.launches > 1 {
             self.transport.prefer(self.first, index);
         }

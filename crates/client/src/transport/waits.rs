@@ -8,6 +8,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 const EAGER_HEDGE: Duration = Duration::from_millis(10);
 const QUICKEST_HEDGE: Duration = Duration::from_millis(500);
 const SLOWEST_HEDGE: Duration = Duration::from_secs(5);
+/// So a majority has a copy of an urgent call within 3 s, and the shortest usual lease is 10 s.
+const SLOWEST_URGENT_HEDGE: Duration = Duration::from_secs(1);
 /// How much longer a call waits for another copy once a majority of the coordinators have one.
 const RELUCTANCE: u32 = 4;
 /// Two missed pulses mean that a coordinator is frozen or out of reach, unless all are as slow.
@@ -17,6 +19,8 @@ const PUNCTUAL: Duration = Duration::from_millis(25);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const SHORTEST_ATTEMPT: Duration = Duration::from_secs(10);
+/// Far more than the largest answer needs on the thinnest link.
+const LONGEST_DOWNLOAD: Duration = Duration::from_hours(1);
 
 /// The rate at which a well network gets bytes to a majority's disks, at the least.
 const USUAL_BYTES_PER_SECOND: f64 = 4e6;
@@ -30,6 +34,11 @@ pub(crate) enum Haste {
     /// otherwise be as slow as the unluckiest coordinator.
     Eager,
     Usual,
+    /// A bond depends on it. Slow answers in the past may have been an outage, so they hold its
+    /// copies back only a little, unless the network says that it is overloaded.
+    Urgent,
+    /// It is urgent, and each attempt sees to its own end.
+    Download,
     /// Each attempt is given this much longer.
     Leisurely(Duration),
 }
@@ -37,6 +46,14 @@ pub(crate) enum Haste {
 impl Haste {
     pub(crate) fn leisure(self) -> Duration {
         if let Haste::Leisurely(leisure) = self { leisure } else { Duration::ZERO }
+    }
+
+    /// How long an attempt that starts `elapsed` into its call may take.
+    pub(super) fn attempt_limit(self, size: usize, elapsed: Duration) -> Duration {
+        match self {
+            Haste::Download => LONGEST_DOWNLOAD,
+            _ => attempt_limit(size, elapsed) + self.leisure() * 4,
+        }
     }
 }
 
@@ -107,7 +124,12 @@ impl Latency {
             return (self.usual * 4).clamp(EAGER_HEDGE, SLOWEST_HEDGE);
         }
         let reluctance = if running > coordinators / 2 { RELUCTANCE } else { 1 };
-        let wait = self.slow_answer() + haste.leisure() + time_for(size, USUAL_BYTES_PER_SECOND);
+        let is_urgent = matches!(haste, Haste::Urgent | Haste::Download) && !self.is_overloaded;
+        let slowest =
+            if is_urgent && reluctance == 1 { SLOWEST_URGENT_HEDGE } else { SLOWEST_HEDGE };
+        let wait = self.slow_answer().min(slowest)
+            + haste.leisure()
+            + time_for(size, USUAL_BYTES_PER_SECOND);
         wait * running.max(1) as u32 * reluctance
     }
 

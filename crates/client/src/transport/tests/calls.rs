@@ -154,3 +154,11 @@ async fn one_who_has_tried_every_coordinator_is_not_told_to_try_another() {
     let error = hedge(&transport(0), &[Fail]).await.winner.unwrap_err().to_string();
     assert!(error.ends_with(": no majority)"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_outage_does_not_keep_an_urgent_call_at_two_frozen_coordinators() {
+    let transport = transport(0);
+    hedge(&transport, &[AnswerAfter(6_000)]).await;
+    let outcome = hedge_with(Haste::Urgent, &transport, &[Freeze, Freeze, AnswerAfter(10)]).await;
+    assert_eq!((outcome.attempts, outcome.millis), (3, 3_010));
+}

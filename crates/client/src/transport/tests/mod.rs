@@ -1,6 +1,7 @@
 //! Calls and streams against scripted coordinators, on a paused clock.
 
 mod calls;
+mod downloads;
 mod streams;
 
 use std::{future::pending, sync::Arc};

@@ -1,0 +1,64 @@
+//! Large answers, on a line that their copies share.
+
+use std::cell::Cell;
+
+use super::*;
+use crate::transport::download::Meter;
+
+const MEGABYTE: usize = 1_000_000;
+const STEP: Duration = Duration::from_millis(10);
+
+/// What a coordinator sends.
+#[derive(Clone, Copy)]
+struct Sender {
+    length: usize,
+    /// The most bytes a second.
+    rate: usize,
+    stops_after: usize,
+}
+
+const HONEST: Sender = Sender { length: 60 * MEGABYTE, rate: usize::MAX, stops_after: usize::MAX };
+
+/// How many seconds a download takes, and the first forecast of that. The first coordinator does
+/// as it likes, and the rest are honest.
+async fn download(line: usize, first: Sender) -> (u64, u64) {
+    let (started, forecast) = (Instant::now(), Cell::new(None));
+    let (is_first, sharers) = (Cell::new(true), Arc::new(()));
+    let attempt = |meter: Meter, _| {
+        let sender = if is_first.replace(false) { first } else { HONEST };
+        let share = Arc::clone(&sharers);
+        async move {
+            meter.count(&[0]);
+            meter.count(&(sender.length as u32).to_be_bytes());
+            let (mut sent, bytes) = (0, vec![0; line]);
+            while sent < sender.length.min(sender.stops_after) {
+                sleep(STEP).await;
+                let step = sender.rate.min(line / (Arc::strong_count(&share) - 1)) / 100;
+                meter.count(&bytes[..step]);
+                sent += step;
+            }
+            drop(share);
+            if sent < sender.length { pending().await } else { Ok(()) }
+        }
+    };
+    let foresee = |left: Duration| forecast.set(forecast.get().or(Some(left.as_secs())));
+    transport(0).download(foresee, attempt).await.unwrap();
+    (started.elapsed().as_secs(), forecast.get().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_answer_on_a_steady_line_is_downloaded_about_once() {
+    assert_eq!(download(4 * MEGABYTE, HONEST).await, (15, 14));
+    // That is far longer than the client's patience.
+    assert_eq!(download(MEGABYTE / 4, HONEST).await, (240, 239));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_cannot_hold_a_download_up_by_sending_slowly_or_stopping() {
+    let slow = Sender { rate: MEGABYTE / 10, ..HONEST };
+    assert!(download(4 * MEGABYTE, slow).await.0 <= 17);
+    let stops = Sender { stops_after: 59 * MEGABYTE, ..HONEST };
+    assert!(download(4 * MEGABYTE, stops).await.0 <= 35);
+    let short = Sender { length: MEGABYTE, rate: 1_000, ..HONEST };
+    assert!(download(4 * MEGABYTE, short).await.0 <= 35);
+}
