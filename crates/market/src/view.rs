@@ -46,6 +46,8 @@ pub struct ProverView {
     pub assignments: Vec<Assignment>,
     /// The leases that it gave back late, and that have not ended.
     pub waiting_bonds: Vec<WaitingBond>,
+    /// The leases that have expired, and whose slashes have not settled.
+    pub expired_bonds: Vec<WaitingBond>,
     /// In the view of one machine, the process that announced it last. Otherwise zero.
     pub instance: u64,
 }
@@ -59,12 +61,12 @@ pub struct FarmSize {
     pub bonded_machines: usize,
 }
 
-/// A bond that stays locked after a give-back, until it is known whether the job can be proved.
+/// A bond that stays locked after a give-back or an expiry, until it is slashed or freed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WaitingBond {
-    /// The lease that was given back.
+    /// Its lease.
     pub lease: LeaseId,
-    /// What is slashed if anybody proves its job.
+    /// What may be slashed.
     pub bond: Amount,
 }
 
@@ -98,6 +100,8 @@ pub struct Tally {
     pub rewards: Amount,
     /// All its slashes.
     pub slashed: Amount,
+    /// What it has lost, and not earned back since.
+    pub deficit: Amount,
 }
 
 /// A registered rollup.

@@ -33,12 +33,14 @@ impl Prover {
         let machines = || indexes.iter().map(|&index| self.machine(index));
         let leases = self.bonds.iter().filter_map(|&id| Some((id, rollups.find_lease(id).ok()?)));
         let own = leases.filter(|(_, (_, lease))| indexes.binary_search(&lease.machine).is_ok());
-        let (mut assignments, mut waiting_bonds) = (Vec::new(), Vec::new());
+        let (mut assignments, mut waiting_bonds, mut expired_bonds) = (vec![], vec![], vec![]);
         for (id, (batch, lease)) in own {
             if lease.phase.takes_a_slot() {
                 assignments.push(lease.assignment(id, batch));
             } else if matches!(lease.phase, Phase::GivenBack { .. }) {
                 waiting_bonds.push(WaitingBond { lease: id, bond: lease.bond });
+            } else if matches!(lease.phase, Phase::Expired(_)) {
+                expired_bonds.push(WaitingBond { lease: id, bond: lease.bond });
             }
         }
         let serials = machines().map(|machine| machine.announced.0).chain(self.replaced_serial);
@@ -50,6 +52,7 @@ impl Prover {
             tally: self.tally,
             assignments,
             waiting_bonds,
+            expired_bonds,
             instance: 0,
         }
     }

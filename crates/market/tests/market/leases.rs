@@ -267,3 +267,24 @@ fn a_lease_is_a_second_longer_for_each_megabyte_that_its_job_moves() {
     });
     assert_eq!(padded, plain + Span::seconds(30));
 }
+
+#[test]
+fn a_prover_is_shown_an_expired_bond_until_it_is_slashed_and_the_loss_until_it_is_earned_back() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let stalled = world.take(ADA);
+    world.wait(stalled.time_allowed);
+    let expired = WaitingBond { lease: stalled.lease, bond: stalled.bond };
+    assert_eq!(world.market.prover(ADA).unwrap().expired_bonds, [expired]);
+
+    world.wait(Span::seconds(300));
+    let ada = world.market.prover(ADA).unwrap();
+    assert_eq!((ada.expired_bonds, ada.tally.deficit), (vec![], stalled.bond));
+    world.submit(kestrel(1)).unwrap();
+    world.announce(ADA, 1).unwrap();
+    let won = world.take(ADA);
+    world.deliver(&won).unwrap();
+    let left = stalled.bond.saturating_sub(won.reward);
+    assert_eq!(world.market.prover(ADA).unwrap().tally.deficit, left);
+}
