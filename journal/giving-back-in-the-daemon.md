@@ -34,6 +34,8 @@ made-up leaf and fails every real job, or every merge, would claim for ever.
 Wrong guess: the breaker's first test submitted two batches of one rollup, and waited for ever. The market
 offers the same merge to a lone prover again and again, so the prover never sees a second job. That is
 still so: such a prover gives one job back in a loop, with a self-test between tries, at no cost in stake.
+The market ends the loop: from the batch's deadline on it offers a failing job ever more rarely. Until then it must
+not wait, or false reports would make sound batches late.
 
 ## The cause
 

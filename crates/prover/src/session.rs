@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_client::{Error, Signer, WorkStream};
 use coppice_market::{
-    Assignment, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Tally,
+    Assignment, FailureCause, LeaseId, LeaseOutcome, LeaseTime, ProverView, RefusalCode, Tally,
 };
 use coppice_protocol::{Notice, Welcome};
 use tokio::task::{AbortHandle, JoinSet};
@@ -21,12 +21,18 @@ use crate::promises::{Finding, Promises};
 use crate::prudence::Prudence;
 use crate::retry::until_answered;
 use crate::upkeep::Upkeep;
-use crate::{GaveUp, Job, Observer, Step, Worker};
+use crate::{GaveUp, Job, Observer, Qualm, Step, Worker};
+
+/// How many offers may wait, and how many requests may be under way, beyond those for the slots.
+const SPARE: usize = 16;
 
 /// What a task brings back.
 enum Done {
+    /// Whether the inputs will come in time for the job to be claimed.
+    Forecast(Result<(), Qualm>),
     Claim(Result<Option<LeaseTime>, Error>),
-    Proof(Result<Bytes, GaveUp>),
+    /// With the time since the inputs came.
+    Proof(Result<Bytes, GaveUp>, Option<Duration>),
     Delivery(Result<LeaseOutcome, Error>, Duration),
     GiveBack(Result<(), Error>),
 }
@@ -38,7 +44,9 @@ pub(crate) struct Session<'a> {
     prudence: Option<Prudence>,
     upkeep: &'a Upkeep,
     work: WorkStream,
-    /// Offers that came while their backend was testing itself. It may pass before they lapse.
+    slots: u32,
+    /// Offers that came while their backend was testing itself, or before the news that frees
+    /// their slot. Either may be over before they lapse.
     postponed: Vec<Assignment>,
     book: Book,
     promises: Promises,
@@ -46,9 +54,10 @@ pub(crate) struct Session<'a> {
     /// Only proving is ever aborted. A request runs until it is answered, even if a notice has
     /// ended its lease, because cutting it off would save the coordinator nothing.
     tasks: JoinSet<(LeaseId, Done)>,
-    proving: BTreeMap<LeaseId, AbortHandle>,
+    proving: BTreeMap<LeaseId, (AbortHandle, Arc<Job>)>,
     /// The machine's totals at the latest welcome.
     tally: Option<Tally>,
+    is_welcomed: bool,
 }
 
 impl<'a> Session<'a> {
@@ -67,6 +76,7 @@ impl<'a> Session<'a> {
             observer,
             prudence,
             upkeep,
+            slots,
             postponed: Vec::new(),
             book: Book::new(slots),
             promises: Promises::default(),
@@ -74,6 +84,7 @@ impl<'a> Session<'a> {
             tasks: JoinSet::new(),
             proving: BTreeMap::new(),
             tally: None,
+            is_welcomed: false,
         }
     }
 
@@ -81,7 +92,7 @@ impl<'a> Session<'a> {
     pub(crate) async fn run(mut self, draining: &CancellationToken) -> Result<(), Error> {
         while !(self.book.is_drained() && self.promises.are_settled()) {
             let look_at = self.promises.next_look(self.book.is_drained());
-            let wake_at = self.rests_until();
+            let (wake_at, has_room) = (self.rests_until(), self.room() > 0);
             tokio::select! {
                 biased;
                 () = draining.cancelled(), if !self.book.is_draining() => self.book.drain(),
@@ -92,10 +103,10 @@ impl<'a> Session<'a> {
                 },
                 Some(Ok(finding)) = self.looks.join_next() => self.take_up_again(finding),
                 () = until(look_at) => {
-                    self.looks.spawn(self.promises.look(self.signer.clone()));
+                    self.looks.spawn(self.promises.look(self.signer.clone(), self.slots));
                 }
                 () = until(wake_at) => self.wake(),
-                () = until_any_is_fit(&*self.worker, &self.postponed) => {
+                () = until_any_is_fit(&*self.worker, &self.postponed), if has_room => {
                     let offers = std::mem::take(&mut self.postponed);
                     offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));
                 }
@@ -117,6 +128,14 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// How many more jobs may be started on one coordinator's word.
+    fn room(&self) -> usize {
+        let capacity = self.worker.capacity(self.slots);
+        // Requests outlive their leases, so a gateway could pile them up.
+        let is_jammed = self.tasks.len() > capacity.saturating_mul(4).saturating_add(SPARE);
+        if is_jammed { 0 } else { capacity.saturating_sub(self.proving.len()) }
+    }
+
     fn change_gateway(&mut self) {
         self.signer.client().move_on();
         self.work = self.signer.work();
@@ -125,7 +144,9 @@ impl<'a> Session<'a> {
     fn take_up_again(&mut self, finding: Finding) {
         let binding = self.promises.learn(finding, self.book.is_drained());
         if !binding.is_empty() {
-            tracing::warn!("a coordinator said that leases had ended, and they have not");
+            tracing::warn!(
+                "a coordinator kept quiet about open leases, or said that they had ended"
+            );
             self.change_gateway();
         }
         binding.into_iter().for_each(|assignment| self.book.reopened(assignment));
@@ -150,6 +171,11 @@ impl<'a> Session<'a> {
         });
         match notice {
             Notice::Welcome(welcome) => self.welcome(welcome),
+            Notice::Offered(_) if self.postponed.len() >= self.most_postponed() => {
+                tracing::warn!("a coordinator sent more offers than this machine has slots");
+                self.postponed.clear();
+                self.change_gateway();
+            }
             Notice::Offered(offer) => self.consider(offer),
             // A claim that is on its way lifts the pause by itself.
             Notice::Lapsed(lease) if self.book.is_claiming(lease) => {}
@@ -173,19 +199,40 @@ impl<'a> Session<'a> {
         }
         self.tally = tally;
         if let Some(prudence) = &mut self.prudence {
+            prudence.inherit(tally.unwrap_or_default().deficit);
             prudence.welcomed(slashed(tally).unwrap_or_default());
-            prover.iter().for_each(|it| prudence.recount(&it.waiting_bonds, &it.assignments));
+            if let Some(ProverView { waiting_bonds, expired_bonds, assignments, .. }) = &prover {
+                prudence.recount(&[&waiting_bonds[..], expired_bonds].concat(), assignments);
+            }
         }
         let open = prover.into_iter().flat_map(|prover| prover.assignments);
-        let (leases, offers): (_, Vec<_>) = open.partition(|it| it.expires_at.is_some());
-        self.book.welcomed(now, leases);
+        let (leases, mut offers): (Vec<_>, _) = open.partition(|it| it.expires_at.is_some());
+        let (known, mut new): (Vec<_>, _) =
+            leases.into_iter().partition(|it| self.book.knows(it.lease));
+        // An earlier run may have had more slots. Its other leases take a second coordinator's word.
+        if !std::mem::replace(&mut self.is_welcomed, true) || new.len() > self.room() {
+            self.promises.doubt_the_list(self.signer.instance());
+        }
+        new.truncate(self.room());
+        self.book.welcomed(now, [known, new].concat());
+        offers.truncate(self.most_postponed());
         offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));
+    }
+
+    fn most_postponed(&self) -> usize {
+        self.slots as usize + SPARE
     }
 
     /// Takes an offer, or leaves it to lapse, which costs no stake.
     fn consider(&mut self, offer: Box<Assignment>) {
         // The bonds of whatever was taken just before must count.
         self.act();
+        if self.book.knows(offer.lease) {
+            return;
+        }
+        if self.room() == 0 {
+            return self.postponed.push(*offer);
+        }
         if !self.worker.systems().contains(&offer.task.profile.system) {
             self.postponed.push(*offer);
             return self.upkeep.review();
@@ -201,12 +248,21 @@ impl<'a> Session<'a> {
     }
 
     fn wake(&mut self) {
-        self.prudence.iter_mut().for_each(Prudence::wake);
+        if self.prudence.as_mut().is_some_and(Prudence::wake) {
+            self.work = self.signer.work();
+        }
         self.upkeep.review();
     }
 
     fn finish(&mut self, lease: LeaseId, done: Done) {
         match done {
+            Done::Forecast(_) if !self.book.is_claiming(lease) => self.upkeep.review(),
+            Done::Forecast(Ok(())) => self.claim(lease),
+            Done::Forecast(Err(qualm)) => {
+                self.report(lease, Step::Passed(qualm));
+                self.release(lease, None);
+                self.upkeep.review();
+            }
             Done::Claim(Ok(Some(expires_at))) => {
                 self.report(lease, Step::Leased { expires_at });
                 self.book.granted(lease, expires_at);
@@ -217,19 +273,7 @@ impl<'a> Session<'a> {
                 self.release(lease, answer.err());
                 self.upkeep.review();
             }
-            Done::Proof(proof) => {
-                self.proving.remove(&lease);
-                match proof {
-                    Ok(proof) => self.book.proved(lease, proof),
-                    Err(reason) => {
-                        tracing::info!(%lease, %reason, "gave up");
-                        match reason.cause {
-                            Some(cause) => self.book.failed(lease, cause),
-                            None => self.book.gave_up(lease),
-                        }
-                    }
-                }
-            }
+            Done::Proof(proof, took) => self.proved(lease, proof, took),
             Done::Delivery(Ok(outcome), took) => {
                 self.report(lease, Step::Delivered { outcome, took });
                 self.book.ended(lease, outcome);
@@ -252,14 +296,32 @@ impl<'a> Session<'a> {
         }
     }
 
+    fn proved(&mut self, lease: LeaseId, proof: Result<Bytes, GaveUp>, took: Option<Duration>) {
+        self.proving.remove(&lease);
+        if let Some(prudence) = &mut self.prudence {
+            let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
+            prudence.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
+        }
+        match proof {
+            Ok(proof) => self.book.proved(lease, proof),
+            Err(reason) => {
+                tracing::info!(%lease, %reason, "gave up");
+                match reason.cause {
+                    Some(cause) => self.book.failed(lease, cause),
+                    None => self.book.gave_up(lease),
+                }
+            }
+        }
+    }
+
     fn carry_out(&mut self, action: Action) {
         match action {
             Action::Prove(assignment) => self.prove(*assignment),
-            Action::Claim(lease) => self.claim(lease),
+            Action::Claim(lease) => self.claim_if_in_reach(lease),
             Action::Deliver(lease, proof) => self.deliver(lease, proof),
             Action::GiveBack(lease, cause) => self.give_back(lease, cause),
             Action::StopProving(lease) => {
-                self.proving.remove(&lease).iter().for_each(AbortHandle::abort)
+                self.proving.remove(&lease).iter().for_each(|(task, _)| task.abort())
             }
             Action::Conclude(lease, outcome) => self.conclude(lease, outcome),
         }
@@ -271,10 +333,28 @@ impl<'a> Session<'a> {
         self.report(lease, step(&assignment));
         self.promises.make(&assignment);
         let inputs = self.work.take_inputs(lease.job);
-        let job = Job::new(assignment, self.signer.client().clone(), inputs);
-        let worker = Arc::clone(&self.worker);
-        let task = self.tasks.spawn(async move { (lease, Done::Proof(worker.prove(&job).await)) });
-        self.proving.insert(lease, task);
+        let job = Arc::new(Job::new(assignment, self.signer.client().clone(), inputs));
+        let (worker, kept) = (Arc::clone(&self.worker), Arc::clone(&job));
+        let task = self.tasks.spawn(async move {
+            let proof = worker.prove(&job).await;
+            (lease, Done::Proof(proof, job.proving_time()))
+        });
+        self.proving.insert(lease, (task, kept));
+    }
+
+    /// An offer does not say how large its inputs are. So a careful daemon sees the download begin.
+    fn claim_if_in_reach(&mut self, lease: LeaseId) {
+        let fetching = self.proving.get(&lease).filter(|(_, job)| job.proving_time().is_none());
+        let Some((prudence, (_, job))) = self.prudence.as_ref().zip(fetching) else {
+            return self.claim(lease);
+        };
+        let (most, job) = (prudence.time_to_fetch(job.assignment()), Arc::clone(job));
+        self.tasks.spawn(async move {
+            let (fetching, allowed) =
+                (job.too_long_to_fetch(most).await, job.assignment().time_allowed);
+            let qualm = fetching.map(|it| Qualm::TooLargeToFetch { expected: it.into(), allowed });
+            (lease, Done::Forecast(qualm.map_or(Ok(()), Err)))
+        });
     }
 
     fn claim(&mut self, lease: LeaseId) {

@@ -5,13 +5,15 @@
 //!
 //! A machine's name belongs to the process that announced itself last, as with the fencing of static
 //! members in Kafka. So a restart needs no timeout, and of two live daemons the older one stops.
+//! Each announcement has the serial that was read with the name's holder, as in compare-and-swap,
+//! so the older one cannot take the name back by accident.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use coppice_client::{Error, Signer};
-use coppice_market::{Amount, Instruction, ProverView, RefusalCode, Standing};
+use coppice_market::{Amount, Announcement, Instruction, ProverView, RefusalCode, Standing};
 use coppice_proof::SystemName;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -28,6 +30,9 @@ const STAKING_TRIES: usize = 16;
 
 /// How long leaving may be held up by saying so. If the market never hears, one offer lapses.
 const FAREWELL: Duration = Duration::from_secs(5);
+
+/// How long to wait before reading the name again, after another announcement came first.
+const CLASH_PAUSE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Upkeep {
     signer: Signer,
@@ -120,9 +125,10 @@ impl Upkeep {
     /// Asks the market for no more offers.
     pub(crate) async fn retire(&self) {
         let farewell = async {
-            if self.view().await?.is_some_and(|view| view.slots > 0 && !self.is_superseded(&view)) {
-                self.signer.announce(0, self.worker.systems()).await?;
-            }
+            let is_ours = |view: &ProverView| view.instance == self.signer.instance();
+            while let Some(view) = self.view().await?.filter(|it| is_ours(it) && it.slots > 0)
+                && !self.announce(Some(&view), 0, self.worker.systems()).await?
+            {}
             Ok::<_, Error>(())
         };
         if timeout(FAREWELL, farewell).await != Ok(Ok(())) {
@@ -149,11 +155,35 @@ impl Upkeep {
         }
         if !self.is_announced(prover.as_ref(), systems) {
             let slots = self.config.slots;
-            self.signer.announce(slots, systems.to_vec()).await?;
+            if !self.announce(prover.as_ref(), slots, systems.to_vec()).await? {
+                self.review();
+                return Ok(Some(shortfall));
+            }
             tracing::info!(slots, ?systems, "announced");
         }
         self.had_name.store(true, Relaxed);
         Ok(Some(shortfall))
+    }
+
+    /// Says whether it took effect. It does not if the machine has announced itself since `view`.
+    async fn announce(
+        &self,
+        view: Option<&ProverView>,
+        slots: u32,
+        systems: Vec<SystemName>,
+    ) -> Result<bool, Error> {
+        let serial = view.map_or(0, |view| view.announcement_serial).saturating_add(1);
+        let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
+        let announcement = Announcement { serial, slots, systems, machine, instance };
+        match self.signer.client().send(&self.signer.sign(announcement).await?).await {
+            Err(error) if error.is(RefusalCode::StaleAnnouncement) => {
+                // Or else that coordinator gave a false serial.
+                self.signer.client().move_on();
+                sleep(CLASH_PAUSE).await;
+                Ok(false)
+            }
+            answer => answer.map(|_| true),
+        }
     }
 
     /// Each order has the nonce that was read with the stake, as in compare-and-swap. So of several

@@ -1,14 +1,24 @@
 //! The seam between the daemon and whatever does its jobs.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Client;
 use coppice_market::{Assignment, FailureCause, LeaseTime};
 use coppice_proof::SystemName;
 use coppice_protocol::{AttemptsQuery, JobInputs};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, timeout};
 
 use crate::retry::until_answered;
+
+/// How long a claim waits for the first forecast of its inputs: a fiftieth of its lease, which is
+/// longer for larger inputs, within these bounds.
+const SHORTEST_HOLD: Duration = Duration::from_millis(400);
+const LONGEST_HOLD: Duration = Duration::from_secs(3);
+/// How long a download that is too slow gets to gather speed, or to find a quicker coordinator.
+const TIME_TO_GATHER_SPEED: Duration = Duration::from_secs(3);
 
 /// Does jobs, as many at once as the daemon has slots.
 #[async_trait]
@@ -19,6 +29,11 @@ pub trait Worker: Send + Sync {
     /// Waits until those are other than `known`.
     async fn systems_change_from(&self, _known: &[SystemName]) {
         std::future::pending().await
+    }
+
+    /// How many jobs it may be given at once, if the daemon has so many `slots`.
+    fn capacity(&self, slots: u32) -> usize {
+        slots as usize
     }
 
     /// Makes the proof for `job`. The future is dropped as soon as the proof is no longer wanted.
@@ -66,11 +81,26 @@ pub struct Job {
     assignment: Assignment,
     client: Client,
     inputs: Mutex<Option<JobInputs>>,
+    arrival: watch::Sender<Arrival>,
+}
+
+/// When a job's inputs come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Arrival {
+    Unknown,
+    In(Duration),
+    Came(Instant),
 }
 
 impl Job {
     pub(crate) fn new(assignment: Assignment, client: Client, inputs: Option<JobInputs>) -> Self {
-        Self { assignment, client, inputs: Mutex::new(inputs) }
+        let arrival = inputs.as_ref().map_or(Arrival::Unknown, |_| Arrival::Came(Instant::now()));
+        Self {
+            assignment,
+            client,
+            inputs: Mutex::new(inputs),
+            arrival: watch::Sender::new(arrival),
+        }
     }
 
     /// What to prove, and on what terms.
@@ -84,14 +114,43 @@ impl Job {
         if let Some(fetched) = &*inputs {
             return Ok(fetched.clone());
         }
-        let fetch = || until_answered(|| self.client.inputs(self.assignment.lease.job));
+        let foresee = |left| _ = self.arrival.send_replace(Arrival::In(left));
+        let job = self.assignment.lease.job;
+        let fetch = || until_answered(|| self.client.inputs_with_forecasts(job, foresee));
         let mut fetched = fetch().await;
         // Giving up costs the bond, so one coordinator's "no" is not enough.
         if fetched.is_err() {
             self.client.move_on();
             fetched = fetch().await;
         }
-        Ok(inputs.insert(fetched.map_err(GaveUp::because)?).clone())
+        let fetched = fetched.map_err(GaveUp::because)?;
+        self.arrival.send_replace(Arrival::Came(Instant::now()));
+        Ok(inputs.insert(fetched).clone())
+    }
+
+    /// How long the worker has had the inputs, if they have come.
+    pub(crate) fn proving_time(&self) -> Option<Duration> {
+        if let Arrival::Came(at) = *self.arrival.borrow() { Some(at.elapsed()) } else { None }
+    }
+
+    /// Watches the download for a moment. If it will take more than `most`, says how long.
+    pub(crate) async fn too_long_to_fetch(&self, most: Duration) -> Option<Duration> {
+        let excess = |arrival: &Arrival| match *arrival {
+            Arrival::In(left) if left > most => Some(left),
+            _ => None,
+        };
+        let mut arrival = self.arrival.subscribe();
+        let hold = Duration::from(self.assignment.time_allowed) / 50;
+        let hold = hold.clamp(SHORTEST_HOLD, LONGEST_HOLD);
+        _ = timeout(hold, arrival.wait_for(|it| *it != Arrival::Unknown)).await;
+        _ = timeout(TIME_TO_GATHER_SPEED, arrival.wait_for(|it| excess(it).is_none())).await;
+        excess(&arrival.borrow())
+    }
+
+    /// The longest proof that the network takes.
+    pub(crate) async fn max_proof_bytes(&self) -> u64 {
+        let genesis = until_answered(|| self.client.genesis()).await;
+        genesis.map_or(u64::MAX, |genesis| genesis.rules.max_proof_bytes)
     }
 
     /// Throws away inputs that failed their check, so that the next come from another coordinator.
@@ -116,5 +175,34 @@ impl Job {
 
     pub(crate) fn change_gateway(&self) {
         self.client.move_on();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_market::Span;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// What comes of a lease of 70 s, if these forecasts of its inputs come a second apart.
+    async fn verdict(forecasts: &[u64]) -> Option<Duration> {
+        let offer = Assignment { time_allowed: Span::seconds(70), ..*crate::book::tests::offer(0) };
+        let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
+        let download = async {
+            for &seconds in forecasts {
+                sleep(Duration::from_secs(1)).await;
+                job.arrival.send_replace(Arrival::In(Duration::from_secs(seconds)));
+            }
+        };
+        tokio::join!(job.too_long_to_fetch(Duration::from_secs(60)), download).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_download_that_stays_too_slow_rules_a_job_out() {
+        assert_eq!(verdict(&[120, 119]).await, Some(Duration::from_secs(119)));
+        for forecasts in [&[15][..], &[120, 15], &[]] {
+            assert_eq!(verdict(forecasts).await, None);
+        }
     }
 }

@@ -68,14 +68,19 @@ fn a_lease_holds_its_bond_and_its_prover_until_a_second_signal() {
 const SHORT_LEASES: [(&str, u64); 4] =
     [HOPELESS, ("speedup", 100), ("lease_allowance", 20_000), ("slash_delay", 500)];
 
-/// A daemon that runs gives a job back before expiry, and is slashed only if another proves it.
+/// A daemon that runs gives a job back before expiry, and is slashed only if another proves it. So it
+/// runs only between looks, and however long a look takes, it is frozen when the leases are seen.
 fn freeze_once_it_holds(leases: usize, prover: &Terminal, owner: &User) {
     eventually("the prover holds its leases", || {
-        let status = owner.json("coppice prover status");
-        let assignments = status["prover"]["assignments"].as_array().into_iter().flatten();
-        assignments.filter(|it| it["expires_at"].is_u64()).count() == leases
+        send(prover.id(), Signal::SIGCONT);
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        send(prover.id(), Signal::SIGSTOP);
+        let view = owner.json("coppice prover status")["prover"].take();
+        let list = |name: &str| view[name].as_array().into_iter().flatten();
+        let held = list("assignments").filter(|it| it["expires_at"].is_u64()).count();
+        let slashed = view["tally"]["expired"].as_u64().unwrap_or(0) as usize;
+        held + list("expired_bonds").count() + slashed == leases
     });
-    send(prover.id(), Signal::SIGSTOP);
 }
 
 #[test]

@@ -9,6 +9,9 @@ use std::mem;
 use bytes::Bytes;
 use coppice_market::{Assignment, FailureCause, LeaseId, LeaseOutcome, LeaseTime, Span};
 
+/// No list is older than this when it is read. So a claim that is dated still later was made up.
+const OLDEST_LIST: Span = Span::seconds(600);
+
 /// Something for the session to do.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Action {
@@ -41,11 +44,12 @@ enum Progress {
     GaveUp,
 }
 
-/// The offers and leases in hand. The market bounds them by the slots that were announced.
+/// The offers and leases in hand. The session bounds them by its slots.
 #[derive(Debug)]
 pub(crate) struct Book {
     held: BTreeMap<LeaseId, Lease>,
     ended: Recent,
+    slashed: Recent,
     /// These may not end for a long time, and a list that was made earlier still has them.
     given_back: Recent,
     actions: VecDeque<Action>,
@@ -56,7 +60,14 @@ impl Book {
     pub(crate) fn new(slots: u32) -> Self {
         let recent = || Recent { capacity: 2 * slots as usize + 8, ..Recent::default() };
         let (held, actions) = Default::default();
-        Self { held, ended: recent(), given_back: recent(), actions, draining: false }
+        Self {
+            held,
+            ended: recent(),
+            slashed: recent(),
+            given_back: recent(),
+            actions,
+            draining: false,
+        }
     }
 
     pub(crate) fn next_action(&mut self) -> Option<Action> {
@@ -70,7 +81,8 @@ impl Book {
         // was made. So absence ends only a lease that was claimed before then. And a delivery that
         // is on its way will bring the ending itself.
         let gone = self.held.iter().filter(|(id, lease)| {
-            let older = |expires_at| expires_at < now + lease.time_allowed;
+            let end = now + lease.time_allowed;
+            let older = |expires_at| expires_at < end || expires_at > end + OLDEST_LIST;
             !listed.contains(id)
                 && lease.expires_at.is_some_and(older)
                 && lease.progress != Progress::Delivering
@@ -87,9 +99,7 @@ impl Book {
     /// An offer has arrived, or a lease has been listed.
     pub(crate) fn assigned(&mut self, assignment: Box<Assignment>) {
         let Assignment { lease: id, time_allowed, expires_at, .. } = *assignment;
-        let known =
-            self.held.contains_key(&id) || self.ended.contains(id) || self.given_back.contains(id);
-        if known || (self.draining && expires_at.is_none()) {
+        if self.knows(id) || (self.draining && expires_at.is_none()) {
             return;
         }
         self.held.insert(id, Lease { time_allowed, expires_at, progress: Progress::Proving });
@@ -97,6 +107,11 @@ impl Book {
         if expires_at.is_none() {
             self.actions.push_back(Action::Claim(id));
         }
+    }
+
+    /// Whether hearing of it again would start nothing.
+    pub(crate) fn knows(&self, id: LeaseId) -> bool {
+        self.held.contains_key(&id) || self.ended.contains(id) || self.given_back.contains(id)
     }
 
     /// A lease that was said to have ended has not.
@@ -139,8 +154,14 @@ impl Book {
 
     pub(crate) fn ended(&mut self, id: LeaseId, outcome: LeaseOutcome) {
         self.release(id);
-        if !self.ended.contains(id) {
+        // A gateway may have said that a lease was won, which is then slashed after all.
+        let is_slash =
+            matches!(outcome, LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. });
+        if !self.ended.contains(id) || (is_slash && !self.slashed.contains(id)) {
             self.ended.insert(id);
+            if is_slash {
+                self.slashed.insert(id);
+            }
             self.actions.push_back(Action::Conclude(id, Some(outcome)));
         }
     }

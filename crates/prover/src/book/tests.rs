@@ -168,3 +168,21 @@ fn a_failed_job_is_given_back_once_and_its_lease_ends_later() {
     book.ended(id(0), LeaseOutcome::GivenBack);
     assert_eq!(actions(&mut book), [Conclude(id(0), Some(LeaseOutcome::GivenBack))]);
 }
+
+#[test]
+fn a_slash_is_told_once_even_after_a_false_ending() {
+    let (mut book, slash) = (leased(), LeaseOutcome::Expired { slashed: Amount(6) });
+    book.ended(id(0), WON);
+    actions(&mut book);
+    book.ended(id(0), slash);
+    book.ended(id(0), slash);
+    assert_eq!(actions(&mut book), [Conclude(id(0), Some(slash))]);
+}
+
+#[test]
+fn a_made_up_lease_does_not_keep_its_slot_past_the_next_list() {
+    let mut book = claiming();
+    book.granted(id(0), LeaseTime(1 << 40));
+    book.welcomed(LeaseTime(110), vec![]);
+    assert_eq!(actions(&mut book), [StopProving(id(0)), Conclude(id(0), None)]);
+}

@@ -2,14 +2,15 @@
 //!
 //! An offer that lapses costs nothing, and a lease that expires costs its bond. So the daemon passes
 //! on a job that would put too much at risk, or that it would not finish. The market then pauses its
-//! offers, and the daemon rests before it asks for more, since each pass holds a job up for a moment.
+//! offers, and the daemon asks for more at once, since the next may be another rollup's. It rests
+//! first only if it has no room for any job, because each pass holds a job up for a moment.
 
 mod speed;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{Amount, Assignment, FailureCause, LeaseId, LeaseOutcome, Span, WaitingBond};
+use coppice_market::{Amount, Assignment, LeaseId, LeaseOutcome, Span, WaitingBond};
 use coppice_proof::SystemName;
 use tokio::time::Instant;
 
@@ -17,13 +18,14 @@ use self::speed::Speed;
 use crate::Step;
 
 const SHORTEST_REST: Duration = Duration::from_secs(10);
-const LONGEST_REST: Duration = Duration::from_mins(10);
+/// A job with a smaller bond than any so far may be waiting.
+const LONGEST_REST: Duration = Duration::from_secs(40);
 
 /// How careful a prover's owner wants it to be.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Caution {
-    /// The most for this machine's bonds, in hand or waiting after a give-back, plus what it has lost since it
-    /// started and not earned back.
+    /// The most for this machine's bonds, until each is settled, plus what it has lost and not
+    /// earned back.
     pub max_at_risk: Option<Amount>,
     /// For each proof system, this machine's time over the reference prover's, with all slots busy.
     pub paces: BTreeMap<SystemName, f64>,
@@ -37,6 +39,8 @@ pub enum Qualm {
     TooMuchAtRisk { bond: Amount, bonded: Amount, lost: Amount },
     #[error("it would take this machine about {expected}, and the lease allows {allowed}")]
     TooSlow { expected: Span, allowed: Span },
+    #[error("its inputs would take about {expected} to fetch, and the lease allows {allowed}")]
+    TooLargeToFetch { expected: Span, allowed: Span },
 }
 
 struct Taken {
@@ -49,14 +53,17 @@ pub(crate) struct Prudence {
     max_at_risk: Option<Amount>,
     speed: Speed,
     taken: BTreeMap<LeaseId, Taken>,
-    /// The bonds of leases that were given back and have not ended.
+    /// The bonds of leases that were given back or have expired, and have not ended.
     waiting: BTreeMap<LeaseId, Amount>,
+    /// The least bond that has been asked for.
+    least_bond: Amount,
     /// What has been lost, and not earned back since.
     deficit: Amount,
     /// The machine's lifetime slashes, as far as `deficit` has taken them in.
     slashed: Option<Amount>,
     rest: Duration,
     rests_until: Option<Instant>,
+    is_rest_cut_short: bool,
 }
 
 impl Prudence {
@@ -66,10 +73,12 @@ impl Prudence {
             speed: Speed::new(paces),
             taken: BTreeMap::new(),
             waiting: BTreeMap::new(),
+            least_bond: Amount(u64::MAX),
             deficit: Amount::ZERO,
             slashed: None,
             rest: SHORTEST_REST,
             rests_until: None,
+            is_rest_cut_short: false,
         }
     }
 
@@ -78,21 +87,34 @@ impl Prudence {
         if self.taken.contains_key(&offer.lease) {
             return Ok(());
         }
-        let verdict = self.check_risk(offer).and_then(|()| self.speed.check(offer));
+        self.least_bond = self.least_bond.min(offer.bond);
+        let verdict = self.check_risk(offer.bond).and_then(|()| self.speed.check(offer));
         if verdict.is_ok() {
             self.rest = SHORTEST_REST;
-        } else if self.rests_until.is_none() {
+        } else if self.rests_until.is_none() && self.is_full() {
             self.rests_until = Some(now + self.rest);
             self.rest = LONGEST_REST.min(2 * self.rest);
         }
         verdict
     }
 
-    fn check_risk(&self, offer: &Assignment) -> Result<(), Qualm> {
-        let bonds = self.taken.values().map(|taken| taken.assignment.bond);
+    /// How long the offer's inputs may take. A tenth of its lease is kept for the delivery.
+    pub(crate) fn time_to_fetch(&self, offer: &Assignment) -> Duration {
+        let proving = self.speed.expect(offer).unwrap_or_default();
+        Duration::from(offer.time_allowed.scaled(9, 10)).saturating_sub(proving.into())
+    }
+
+    /// Whether its bonds and losses rule out even the least job, which the limit itself allows.
+    fn is_full(&self) -> bool {
+        self.max_at_risk >= Some(self.least_bond) && self.check_risk(self.least_bond).is_err()
+    }
+
+    fn check_risk(&self, bond: Amount) -> Result<(), Qualm> {
+        let in_hand = self.taken.iter().filter(|(lease, _)| !self.waiting.contains_key(lease));
+        let bonds = in_hand.map(|(_, taken)| taken.assignment.bond);
         let bonded =
             bonds.chain(self.waiting.values().copied()).fold(Amount::ZERO, Amount::saturating_add);
-        let (bond, lost) = (offer.bond, self.deficit);
+        let lost = self.deficit;
         match self.max_at_risk {
             Some(most) if bond > most.saturating_sub(bonded).saturating_sub(lost) => {
                 Err(Qualm::TooMuchAtRisk { bond, bonded, lost })
@@ -106,9 +128,18 @@ impl Prudence {
         self.rests_until
     }
 
-    /// Ends the rest.
-    pub(crate) fn wake(&mut self) {
+    /// Ends the rest. Says whether to count afresh: a bond that has waited all through it may have
+    /// ended unnoticed.
+    pub(crate) fn wake(&mut self) -> bool {
         self.rests_until = None;
+        !std::mem::take(&mut self.is_rest_cut_short) && !self.waiting.is_empty()
+    }
+
+    /// Takes over what the machine's earlier runs have lost, and not earned back.
+    pub(crate) fn inherit(&mut self, deficit: Amount) {
+        if self.slashed.is_none() {
+            self.deficit = deficit;
+        }
     }
 
     /// Takes in slashes whose notices were lost.
@@ -122,8 +153,17 @@ impl Prudence {
     /// that it still lists as `open` was given back after the list was made.
     pub(crate) fn recount(&mut self, waiting: &[WaitingBond], open: &[Assignment]) {
         self.waiting.retain(|&lease, _| open.iter().any(|it| it.lease == lease));
-        let known = waiting.iter().filter(|it| !self.taken.contains_key(&it.lease));
-        self.waiting.extend(known.map(|it| (it.lease, it.bond)));
+        self.waiting.extend(waiting.iter().map(|it| (it.lease, it.bond)));
+    }
+
+    /// The proving is over. It `took` this long or longer, if its time says anything of the job.
+    /// Waits for the inputs and for the claim are no part of that: they last as long as an outage.
+    pub(crate) fn proved(&mut self, lease: LeaseId, took: Option<Duration>) {
+        if let Some(Taken { assignment, proving_since }) = self.taken.get_mut(&lease)
+            && let Some((_, took)) = proving_since.take().zip(took)
+        {
+            self.speed.learn(assignment, took.into());
+        }
     }
 
     pub(crate) fn follow(&mut self, lease: LeaseId, step: Step<'_>, now: Instant) {
@@ -133,22 +173,21 @@ impl Prudence {
                 self.taken.insert(lease, taken);
                 self.waiting.remove(&lease);
             }
-            Step::Delivering => self.time(lease, now),
-            // The job takes at least this long.
-            Step::GivingBack(FailureCause::OutOfTime) => self.time(lease, now),
-            Step::GivenBack => {
+            // A refusal most likely means that the lease has expired. Its slash is still to come.
+            Step::GivenBack | Step::DeliveryRefused | Step::GiveBackRefused => {
                 let taken = self.taken.remove(&lease);
                 self.waiting.extend(taken.map(|taken| (lease, taken.assignment.bond)));
             }
             Step::Ended(outcome) => {
                 self.settle(lease, outcome, now);
+                if self.waiting.remove(&lease).is_some() {
+                    self.cut_rest_short(now);
+                }
                 self.release(lease, now);
             }
-            Step::Declined | Step::DeliveryRefused | Step::GiveBackRefused | Step::Gone => {
-                self.release(lease, now)
-            }
-            Step::Passed(_)
-            | Step::Claiming
+            Step::Passed(_) | Step::Declined | Step::Gone => self.release(lease, now),
+            Step::Claiming
+            | Step::Delivering
             | Step::Leased { .. }
             | Step::Delivered { .. }
             | Step::GivingBack(_) => {}
@@ -160,26 +199,24 @@ impl Prudence {
             LeaseOutcome::Won { reward } => self.deficit = self.deficit.saturating_sub(reward),
             LeaseOutcome::Expired { slashed } | LeaseOutcome::Forged { slashed } => {
                 // The job takes at least this long.
-                self.time(lease, now);
+                let since = self.taken.get(&lease).and_then(|taken| taken.proving_since);
+                self.proved(lease, since.map(|since| now - since));
                 self.welcomed(self.slashed.unwrap_or_default().saturating_add(slashed));
             }
             _ => {}
         }
     }
 
-    fn time(&mut self, lease: LeaseId, now: Instant) {
-        if let Some(Taken { assignment, proving_since }) = self.taken.get_mut(&lease)
-            && let Some(since) = proving_since.take()
-        {
-            self.speed.learn(assignment, (now - since).into());
+    fn release(&mut self, lease: LeaseId, now: Instant) {
+        if self.taken.remove(&lease).is_some() {
+            self.cut_rest_short(now);
         }
     }
 
-    /// There is room for another bond, so a rest need not go on.
-    fn release(&mut self, lease: LeaseId, now: Instant) {
-        if self.taken.remove(&lease).is_some() || self.waiting.remove(&lease).is_some() {
-            self.rests_until = self.rests_until.map(|_| now);
-        }
+    /// There may be room for another bond.
+    fn cut_rest_short(&mut self, now: Instant) {
+        self.rests_until = self.rests_until.map(|_| now);
+        self.is_rest_cut_short = self.rests_until.is_some();
     }
 }
 

@@ -60,7 +60,7 @@ impl Speed {
         Err(Qualm::TooSlow { expected, allowed })
     }
 
-    fn expect(&self, job: &Assignment) -> Option<Span> {
+    pub(super) fn expect(&self, job: &Assignment) -> Option<Span> {
         let samples = self.kinds.get(&kind(job)).into_iter().flat_map(|it| &it.latest);
         let comparable =
             samples.filter(|(work, _)| job.work.0 <= work.0.saturating_mul(MAX_EXTRAPOLATION));

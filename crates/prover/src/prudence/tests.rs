@@ -39,6 +39,7 @@ impl Story {
 
     fn wins_after(&mut self, index: u16, millis: u64) {
         self.now += Duration::from_millis(millis);
+        self.prudence.proved(offer(index).lease, Some(Duration::from_millis(millis)));
         self.step(index, Step::Delivering);
         self.step(index, Step::Ended(LeaseOutcome::Won { reward: Amount(6) }));
     }
@@ -136,4 +137,39 @@ fn waiting_bonds_are_counted_afresh_at_each_welcome() {
     assert!(!story.takes(1));
     story.prudence.recount(&[], &[]);
     assert!(story.takes(2));
+}
+
+#[test]
+fn an_expired_lease_is_at_risk_until_its_slash_settles() {
+    for step in [Step::DeliveryRefused, Step::GiveBackRefused, Step::Gone] {
+        let mut story = Story::risking(6);
+        assert!(story.takes(0));
+        if matches!(step, Step::Gone) {
+            story.prudence.recount(&[WaitingBond { lease: offer(0).lease, bond: Amount(6) }], &[]);
+        }
+        story.step(0, step);
+        assert!(!story.takes(1), "{step:?}");
+        story.step(0, Step::Ended(LeaseOutcome::Excused));
+        assert!(story.takes(2));
+    }
+}
+
+#[test]
+fn passing_on_one_job_does_not_rest_a_machine_that_could_take_another() {
+    let mut story = Story::risking(12);
+    let dear = Assignment { bond: Amount(13), ..offer(9) };
+    assert!(story.prudence.weigh(&dear, story.now).is_err());
+    assert!(story.takes(0));
+    story.wins_after(0, 1_000);
+    assert!(!story.takes(1));
+    assert_eq!(story.prudence.rests_until(), None);
+}
+
+#[test]
+fn a_wait_for_the_claim_does_not_count_as_proving() {
+    let mut story = Story::new(Caution::default());
+    assert!(story.takes(0));
+    story.prudence.proved(offer(0).lease, Some(Duration::from_millis(5)));
+    story.wins_after(0, 25_000);
+    assert!(story.takes(1));
 }

@@ -1,8 +1,9 @@
 //! A running daemon whose proofs a test lets through one by one, and whose steps it reads.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::{Client, Operator, Signer};
@@ -10,16 +11,16 @@ use coppice_market::{
     Instruction, LeaseId, LeaseOutcome, Policy, ProverView, Registration, Rules, Span,
 };
 use coppice_proof::{
-    Depth, Digest, Sequence, StandInSettings, State, SystemName, Transactions, Work,
+    Depth, Digest, Sequence, StandInSettings, State, SystemName, Systems, Transactions, Work,
 };
 use coppice_protocol::{GenesisFile, Key};
 use coppice_prover::{
-    Config, Daemon, DaemonError, GaveUp, HonestWorker, Job, Observer, Step, Worker,
+    Caution, Config, Daemon, DaemonError, GaveUp, HonestWorker, Job, Observer, Step, Worker,
 };
 use coppice_testbed::{Cluster, Links, PATIENCE, eventually};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::timeout;
+use tokio::time::{Duration, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -83,12 +84,28 @@ impl Stage {
     }
 
     pub(crate) fn start_as(&self, signer: Signer, config: Config) -> Running {
+        self.start_with(signer, config, self.cluster.genesis().systems(), None)
+    }
+
+    pub(crate) fn start_with(
+        &self,
+        signer: Signer,
+        config: Config,
+        systems: Systems,
+        caution: Option<Caution>,
+    ) -> Running {
         let (sender, steps) = mpsc::unbounded_channel();
-        let honest = HonestWorker::new(self.cluster.genesis().systems());
-        let hand =
-            Arc::new(Hand { honest, turns: Semaphore::new(0), lie: Mutex::default(), sender });
+        let honest = HonestWorker::new(systems);
+        let hand = Arc::new(Hand {
+            honest,
+            turns: Semaphore::new(0),
+            lie: Mutex::default(),
+            started: AtomicUsize::new(0),
+            sender,
+        });
         let (daemon, shutdown) =
             (Daemon::new(signer, hand.clone(), config), CancellationToken::new());
+        let daemon = caution.into_iter().fold(daemon, Daemon::with_caution);
         let run = tokio::spawn(daemon.observed_by(hand.clone()).run(shutdown.clone()));
         Running { hand, steps, shutdown, run: AbortOnDropHandle::new(run) }
     }
@@ -101,7 +118,10 @@ impl Stage {
     /// Lets `daemon` work freely until the batch is final, and checks its proof.
     pub(crate) async fn finish(&self, daemon: &Running) -> Result<()> {
         daemon.allow(100);
-        timeout(PATIENCE, self.operator.wait_final(Sequence(0))).await??;
+        tokio::select! {
+            outcome = timeout(PATIENCE, self.operator.wait_final(Sequence(0))) => drop(outcome??),
+            () = daemon.until_ended() => bail!("the daemon ended before the batch was final"),
+        }
         self.operator.verified_proof(Sequence(0), START, &payments()?).await?;
         Ok(())
     }
@@ -139,9 +159,22 @@ pub(crate) enum Seen {
     Won,
     Slashed,
     Gone,
+    Passed,
+    GivenBack,
 }
 
 impl Running {
+    /// How many jobs its worker has been given.
+    pub(crate) fn jobs_started(&self) -> usize {
+        self.hand.started.load(SeqCst)
+    }
+
+    async fn until_ended(&self) {
+        while !self.run.is_finished() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+
     /// Lets so many more proofs be made.
     pub(crate) fn allow(&self, proofs: usize) {
         self.hand.turns.add_permits(proofs);
@@ -166,6 +199,7 @@ struct Hand {
     honest: HonestWorker,
     turns: Semaphore,
     lie: Mutex<Option<Bytes>>,
+    started: AtomicUsize,
     sender: mpsc::UnboundedSender<(LeaseId, Seen)>,
 }
 
@@ -175,7 +209,12 @@ impl Worker for Hand {
         self.honest.systems()
     }
 
+    async fn systems_change_from(&self, known: &[SystemName]) {
+        self.honest.systems_change_from(known).await;
+    }
+
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
+        self.started.fetch_add(1, SeqCst);
         let proof = self.honest.prove(job).await?;
         self.turns.acquire().await.expect("it is never closed").forget();
         Ok(self.lie.lock().take().unwrap_or(proof))
@@ -192,6 +231,8 @@ impl Observer for Hand {
                 Seen::Slashed
             }
             Step::Gone => Seen::Gone,
+            Step::Passed(_) => Seen::Passed,
+            Step::GivenBack => Seen::GivenBack,
             _ => return,
         };
         _ = self.sender.send((lease, seen));

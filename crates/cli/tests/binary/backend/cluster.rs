@@ -7,6 +7,10 @@ use crate::user::{BAD_INPUT, FAILED, Terminal, User, eventually};
 
 /// A slash would settle half a second after expiry, and an unchecked lease is held for six.
 const BRISK: (&str, u64) = ("slash_delay", 500);
+/// No honest lease runs out in a stall of the machine, and a test can still wait for an expiry.
+const ROOMY: (&str, u64) = ("lease_allowance", 40_000);
+/// No lease runs out in a test.
+const ENDLESS: (&str, u64) = ("lease_allowance", 3_600_000);
 
 /// Someone who operates `real` on the backend, and `toy` on the stand-in.
 fn operator(network: &Network) -> User {
@@ -122,7 +126,7 @@ fn a_coordinator_without_the_right_checker_says_so_and_still_serves_final_proofs
 
 #[test]
 fn while_a_majority_cannot_check_nobody_is_slashed_and_other_systems_go_on() {
-    let network = Network::with_backend(3, &[BRISK]);
+    let network = Network::with_backend(3, &[BRISK, ROOMY]);
     let (operator, prover, _toy) =
         (operator(&network), Prover::start(&network, ""), network.prover());
     prove(&operator, "real");
@@ -144,7 +148,7 @@ fn while_a_majority_cannot_check_nobody_is_slashed_and_other_systems_go_on() {
 
 #[test]
 fn poison_that_kills_every_checker_sidelines_its_sender_and_stalls_nobody() {
-    let network = Network::with_backend(3, &[BRISK]);
+    let network = Network::with_backend(3, &[BRISK, ROOMY]);
     for (node, flaw) in ["dies-of-poison", "dies-of-poison", "hangs-on-poison"].iter().enumerate() {
         network.founder.write(&format!("flaw-{node}"), flaw);
     }
@@ -194,7 +198,7 @@ fn a_prover_whose_backend_is_broken_stops_claiming_and_resumes() {
 
 #[test]
 fn a_job_that_runs_out_of_memory_everywhere_is_reported_and_abandoned_and_costs_no_stake() {
-    let network = Network::with_backend(3, &[BRISK]);
+    let network = Network::with_backend(3, &[BRISK, ENDLESS]);
     let operator = operator(&network);
     operator.run("coppice rollup register bad --system example --depth 0 && echo poison > bad.txt");
     let provers = [(); 2].map(|()| Prover::start(&network, "out-of-memory"));

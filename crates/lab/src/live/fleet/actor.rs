@@ -127,6 +127,11 @@ impl Worker for Actor {
         self.honest.systems_change_from(known).await;
     }
 
+    /// A staller sits on a job after its lease has expired, and takes the next all the same.
+    fn capacity(&self, _: u32) -> usize {
+        usize::MAX
+    }
+
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
         let (clock, assignment) = (self.recorder.clock, job.assignment());
         let expires = clock.now() + clock.0.length(assignment.time_allowed);

@@ -1,0 +1,18 @@
+# A large leaf got a daemon on a steady line slashed
+
+**How it showed.** A leaf of 60 MB takes 15 s at 4 MB/s. The daemon had not fetched it after 70 s (`big_leaf.py`).
+
+**Cause.** Every download was taken to be 1 MiB. So it was copied to more coordinators, the copies shared the line,
+and each was cut off and begun again.
+
+**Fix.** The bytes of a download are counted. It is given up only after 20 s without one. Two copies of one length
+race for half a second, and the slower withdraws, so a coordinator cannot hold a download up by sending slowly. The
+daemon sees a download begin before it claims, and leaves the offer alone if the inputs would come too late.
+
+**Cost.** Where the inputs do not come with the offer, the claim waits for them or for their forecast: at most 0.4 s
+for a short lease, and 3 s for a long one, and 3 s more if the forecast is bad. If no byte has come by then, it claims
+blindly, as before.
+
+**Test.** `a_large_answer_on_a_steady_line_is_downloaded_about_once`,
+`a_coordinator_cannot_hold_a_download_up_by_sending_slowly_or_stopping`,
+`only_a_download_that_stays_too_slow_rules_a_job_out`
