@@ -244,7 +244,7 @@ every change to an existing test, fuzzer, simulation check and checker rule sinc
 | The checker accepts `Abandoned` and `GivenBack` | As strict. Each must follow its owner's request, and the order within and across epochs is checked |
 | A false roster is now a false anchor | Stricter: two peers tell the lie, with forged consents |
 
-Four tests failed in that run, and each was replaced. Nobody else has read these replacements yet.
+Four tests failed in that run, and each was replaced. A later reading found the first two easier than they had been.
 
 | test | why it failed | now |
 |---|---|---|

@@ -63,4 +63,4 @@ rightly never finished. Six others had `check = "100ms"` and thousands of slots,
 the 80 checks a second that eight cores do. Nothing slows offers when checking is the bottleneck.
 In four of the six, honest proofs waited longer than the slash delay and were slashed; in the other
 two the run did not finish. This has been seen only in the simulator, whose queue of checks has no
-bound, and is not fixed.
+bound. It was fixed later: see [the backlog of checks](check-backlog.md).
