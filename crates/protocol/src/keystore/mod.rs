@@ -100,13 +100,20 @@ mod tests {
     }
 
     #[test]
+    fn a_guess_at_a_new_keystore_s_password_costs_what_owasp_asks() {
+        let crypto = serde_json::to_value(Vault::lock(&[1; 32], "sesame")).unwrap();
+        let [n, r, p] = ["n", "r", "p"].map(|name| crypto["kdfparams"][name].as_u64().unwrap());
+        assert!(n >= 1 << 14 && r >= 8 && p >= 5, "{crypto}");
+    }
+
+    #[test]
     fn a_damaged_keystore_is_an_error_and_not_a_panic() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("operator");
         save(&path, &Key::random(), "sesame").unwrap();
         let sound = fs::read_to_string(&path).unwrap();
         for (field, damage) in
-            [(r#""dklen":32"#, r#""dklen":8"#), (r#""n":8192"#, r#""n":4294967295"#)]
+            [(r#""dklen":32"#, r#""dklen":8"#), (r#""n":16384"#, r#""n":4294967295"#)]
         {
             fs::write(&path, sound.replace(field, damage)).unwrap();
             assert!(matches!(load(&path, "sesame"), Err(KeystoreError::Invalid(..))));

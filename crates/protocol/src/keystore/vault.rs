@@ -55,10 +55,11 @@ enum Stretch {
 pub(super) struct Unreasonable;
 
 impl Vault {
-    /// Locks `secret` up at Foundry's costs.
+    /// Locks `secret` up at the costs that OWASP gives for scrypt in 16 MiB. Its settings with more
+    /// memory are more than Python and Node.js open by default.
     pub(super) fn lock(secret: &[u8; 32], password: &str) -> Vault {
         let (salt, iv) = (rand::random::<[u8; 32]>().into(), rand::random());
-        let stretch = Stretch::Scrypt { dklen: 32, n: 8_192, r: 8, p: 1, salt };
+        let stretch = Stretch::Scrypt { dklen: 32, n: 16_384, r: 8, p: 5, salt };
         let key = stretch.apply(password).ok().expect("our own costs are reasonable");
         let ciphertext = *transform(&key, iv, secret);
         let (cipher, cipherparams) = (Cipher::Aes128Counter, CipherParameters { iv });
