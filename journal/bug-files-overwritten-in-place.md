@@ -5,7 +5,8 @@
 **Cause.** The command line cut a file to nothing and then wrote it, and synced neither files nor new folders.
 
 **Fix.** `coppice_protocol::durable` writes a draft beside the name, syncs it, renames it and syncs the folder.
-Keystores and every file of the command line go through it.
+Keystores and every file of the command line go through it. A final proof is written only once a majority has given the
+same bytes, so one lying coordinator cannot replace a good one.
 
 **Cost.** Two syncs for each file.
 

@@ -12,4 +12,5 @@ Refusing such a batch was the other choice, but then a user could stop a rollup.
 **Cost.** Such a batch has four more bytes. A declaration that is read from a file no longer counts: give `--work-per-leaf`.
 A client that does not use the SDK must follow [the same rule](../docs/api/stand-in.md#uneven-leaves).
 
-**Test.** `a_user_s_transaction_that_looks_like_a_declaration_does_not_set_the_fee`.
+**Test.** `a_user_s_transaction_that_looks_like_a_declaration_does_not_set_the_fee`, and
+`the_sdk_quotes_submits_and_checks_a_user_s_declaration_as_any_other_transaction`.

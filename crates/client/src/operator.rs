@@ -12,6 +12,7 @@ use coppice_proof::{
 };
 use coppice_protocol::ApiError;
 
+use crate::signer::sealed;
 use crate::{AgreedRollup, Error, Signer};
 
 /// The operator of one rollup.
@@ -136,6 +137,7 @@ impl Operator {
         BatchOptions { rewind, depth }: BatchOptions,
         transactions: &Transactions,
     ) -> Result<Quote, Error> {
+        let transactions = &sealed(transactions, &self.registration.profile)?;
         let (client, bytes) = (self.signer.client(), transactions.bytes().len() as u64);
         let query = QuoteQuery { depth, ..QuoteQuery::new(self.registration.name, bytes) };
         let (systems, start) = (client.genesis().await?.systems(), rewind.map(|it| it.state));
@@ -197,6 +199,7 @@ impl Operator {
     ) -> Result<VerifiedProof, Error> {
         let (client, query) = (self.signer.client(), self.batch(sequence));
         let profile = self.registration.profile.with_depth(depth);
+        let transactions = &sealed(transactions, &profile)?;
         let fetch = async || {
             let bytes = client.final_proof(query).await?;
             // Whichever epoch the network names, the proof must cover the caller's transactions.

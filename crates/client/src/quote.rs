@@ -4,6 +4,7 @@ use coppice_market::{Quote, QuoteQuery};
 use coppice_proof::{CheckError, State, Systems, Transactions};
 use coppice_protocol::ApiError;
 
+use crate::signer::sealed;
 use crate::{Client, Error, transport::call};
 
 impl Client {
@@ -22,7 +23,8 @@ impl Client {
         start: Option<State>,
         transactions: &Transactions,
     ) -> Result<Quote, Error> {
-        let (rollup, transactions) = (self.rollup(query.rollup).await?, transactions.clone());
+        let rollup = self.rollup(query.rollup).await?;
+        let transactions = sealed(transactions, &rollup.registration.profile)?;
         let depth = query.depth.unwrap_or(rollup.registration.profile.depth);
         let profile = rollup.registration.profile.with_depth(depth);
         let describe = tokio::task::spawn_blocking(move || {

@@ -7,7 +7,7 @@ use coppice_market::{
     Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, FailureCause, GiveBack,
     LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
 };
-use coppice_proof::{Address, BatchId, MachineName, SystemName, Transactions};
+use coppice_proof::{Address, BatchId, MachineName, Profile, SystemName, Transactions};
 use coppice_protocol::{
     Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, MachineQuery, Malformed, NetworkId,
     ProofUpload, SignedRequest,
@@ -201,6 +201,11 @@ impl Signer {
         transactions: &Transactions,
         sealed_at: Timestamp,
     ) -> Result<Admission, Error> {
+        let mut transactions = transactions.clone();
+        if transactions.has_stray_declaration() {
+            let profile = self.client.agreed_rollup(batch.rollup).await?.registration.profile;
+            transactions = sealed(&transactions, &profile)?;
+        }
         let data = transactions.bytes();
         let submission = Submission { batch, data: Blob::of(data), sealed_at, rewind, depth };
         match self.settle(submission.into(), Some(data)).await? {
@@ -228,4 +233,13 @@ impl Signer {
 
 fn unexpected(receipt: Receipt) -> Error {
     ApiError::from(Malformed::new(format!("the coordinator answered {receipt:?}"))).into()
+}
+
+/// See [`Transactions::sealed_for`].
+pub(crate) fn sealed(
+    transactions: &Transactions,
+    profile: &Profile,
+) -> Result<Transactions, Error> {
+    let sealed = transactions.sealed_for(profile.system);
+    Ok(sealed.map_err(|error| ApiError::from(Malformed::new(error.to_string())))?)
 }

@@ -4,6 +4,7 @@
 
 mod certificates;
 mod clocks;
+mod declarations;
 mod impostors;
 mod isolation;
 mod membership;

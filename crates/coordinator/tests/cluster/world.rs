@@ -15,13 +15,13 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-const START: State = State(Digest::ZERO);
+pub(crate) const START: State = State(Digest::ZERO);
 
 /// A batch's whole window. Only a hang takes this long.
 const LONGEST_BATCH: Duration = Duration::from_mins(10);
 
 pub(crate) struct World {
-    operator: Operator,
+    pub(crate) operator: Operator,
     depth: Depth,
     /// Every batch that was acknowledged.
     batches: Vec<Transactions>,
