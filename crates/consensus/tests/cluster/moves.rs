@@ -61,21 +61,26 @@ fn new_voters_know_of_a_run_that_only_the_old_ones_heard_of() {
         for id in 4..=5 {
             cluster.start(id).await;
         }
+        let leader = cluster.replica(cluster.leader().await);
+        leader.change_members(members(1..=3), members(4..=5)).await.unwrap();
+        cluster.settle().await;
+        sleep(3 * SECOND).await;
         let first = cluster.take_machine(1);
+        cluster.network.lock().cut.extend([4, 5].map(|id| (NodeId(1), NodeId(id))));
         sleep(3 * SECOND).await;
         cluster.start(1).await;
         sleep(3 * SECOND).await;
         assert!(cluster.is_open(1));
         cluster.kill_process(1);
-        for _ in 0..3 {
-            sleep(3 * SECOND).await;
-            let leader = cluster.replica(cluster.leader().await);
-            _ = leader.change_members(members([1, 4, 5]), Members::new()).await;
-        }
+        sleep(3 * SECOND).await;
+        let leader = cluster.replica(cluster.leader().await);
+        _ = leader.change_members(members([1, 4, 5]), Members::new()).await;
         assert_eq!(cluster.status(4).voters, members([1, 4, 5]));
 
+        // At once, before the newcomers have had time to ask anybody.
         (2..=3).for_each(|id| cluster.wipe(id));
         cluster.kill_process(5);
+        cluster.heal();
         cluster.move_to(1, first).await;
         sleep(10 * SECOND).await;
         assert!(!cluster.is_open(1), "it votes on its old disk");

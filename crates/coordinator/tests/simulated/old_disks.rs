@@ -12,6 +12,13 @@ use crate::stage::Stage;
 
 #[tokio::test(start_paused = true)]
 async fn a_disk_from_the_time_of_one_member_does_not_become_a_network_of_its_own() {
+    // The node also stops trusting its anchor once it is cut off, which it notices once a second.
+    for moment in [8_000, 8_300, 8_600] {
+        restore_and_cut_off(Duration::from_millis(moment)).await;
+    }
+}
+
+async fn restore_and_cut_off(moment: Duration) {
     let mut stage = Stage::new(1, 0, |_| {}).await;
     let backup = stage.back_up(0);
     for newcomer in 1..4 {
@@ -27,7 +34,7 @@ async fn a_disk_from_the_time_of_one_member_does_not_become_a_network_of_its_own
     // Two others confirm its anchor, but are too few to lead. Then it hears nobody.
     stage.behave(3, Manner::CutOff);
     stage.swap_disks(0, Some(backup)).await;
-    sleep(Duration::from_secs(8)).await;
+    sleep(moment).await;
     stage.behave(0, Manner::CutOff);
     for _ in 0..100 {
         sleep(Duration::from_millis(100)).await;
