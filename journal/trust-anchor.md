@@ -65,4 +65,6 @@ then stopped as *diverged*, with advice to empty its disk. Now it stops only if 
   a node that needs one. That node then stops as diverged. Requiring a second member's word would
   stall three nodes with one down.
 - The commit point is in [the watermark](watermark.md), and [reaches the disk](bug-commit-point.md) within 0.1 s and a sync.
-- A newcomer whose change was cancelled is in no era, so a disk from that time still admits its key.
+
+Since then, a removal is [reported complete](bug-removal-reported-early.md) only when no member can be misled, and
+[a cancelled newcomer](bug-cancelled-newcomer.md) counts as removed.

@@ -29,7 +29,9 @@ impl Change {
         let client = connect(&plot, &network, 0);
         let members: Vec<_> = self.members.iter().map(|&it| member(it, &plot.keys[it])).collect();
         if self.has_false_start {
-            let ghost = member(plot.keys.len(), &Key::from_seed(b"ghost"));
+            // The key of an earlier false start is retired.
+            let name = format!("ghost {members:?}");
+            let ghost = member(plot.keys.len(), &Key::from_seed(name.as_bytes()));
             agree(&plot, &client, members.iter().cloned().chain([ghost]).collect()).await?;
             sleep(SECOND_THOUGHTS).await;
         }

@@ -41,8 +41,7 @@ impl Anchor {
             |(ours, theirs): (&Era, &Era)| ours.agreement.proposal == theirs.agreement.proposal;
         let later = membership.eras.get(self.eras.len()..)?;
         let continues = self.eras.iter().zip(&membership.eras).all(is_ours)
-            && first_unsigned(membership.agreements().skip(self.eras.len() - 1), self.network)
-                .is_none();
+            && first_unsigned(membership, self.eras.len() - 1, self.network).is_none();
         let eras = self.eras.iter().chain(later).cloned();
         continues.then(|| Anchor { network: self.network, eras: eras.collect() })
     }
@@ -56,7 +55,7 @@ impl Anchor {
 
     /// The same eras as the market has them.
     pub fn membership(&self) -> Membership {
-        Membership { eras: self.eras.clone(), transition: None, pledges: Vec::new() }
+        Membership::of_eras(self.eras.clone())
     }
 
     /// The members of the last era.
@@ -64,9 +63,10 @@ impl Anchor {
         &self.eras.last().expect("the founders' era is always there").agreement.proposal
     }
 
-    /// Every key that was a member's, and is not in the last era.
+    /// Every key that was a member's or a newcomer's, and is not in the last era.
     pub fn removed(&self) -> BTreeSet<Address> {
-        let ever = self.eras.iter().flat_map(|era| era.agreement.proposal.addresses());
+        let ever =
+            self.eras.iter().flat_map(Era::agreements).flat_map(|it| it.proposal.addresses());
         ever.filter(|member| !self.present().includes(*member)).collect()
     }
 

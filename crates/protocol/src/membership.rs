@@ -14,7 +14,7 @@ impl GenesisFile {
         if membership.eras.first() != founded.eras.first() {
             return Err(Malformed::new("the membership does not start with the founders"));
         }
-        match first_unsigned(membership.agreements(), self.id()) {
+        match first_unsigned(membership, 0, self.id()) {
             None => Ok(()),
             Some(unsigned) => Err(Malformed::new(format!(
                 "no majority signed for change {} of the membership",
@@ -24,13 +24,24 @@ impl GenesisFile {
     }
 }
 
-/// The first link of `chain` for which no majority of the link before it signed.
-pub(crate) fn first_unsigned<'a>(
-    chain: impl Iterator<Item = &'a Agreement>,
+/// The first change after the era at index `start` for which no majority of the era before it
+/// signed. Serials have no gaps, so a change that was given up cannot be left out.
+pub(crate) fn first_unsigned(
+    membership: &Membership,
+    start: usize,
     network: NetworkId,
-) -> Option<&'a Agreement> {
-    let chain: Vec<_> = chain.collect();
-    chain.windows(2).find(|step| !follows(&step[0].proposal, step[1], network)).map(|step| step[1])
+) -> Option<&Agreement> {
+    let later = membership.eras.iter().skip(1).map(|era| (&era.given_up, &era.agreement));
+    let under_way = membership.transition.iter().map(|it| (&it.given_up, &it.agreement));
+    let mut steps = membership.eras.iter().zip(later.chain(under_way)).skip(start);
+    steps.find_map(|(before, (given_up, agreement))| {
+        let before = &before.agreement.proposal;
+        let is_unsigned = |(after, place): &(&Agreement, u64)| {
+            before.serial.checked_add(*place) != Some(after.proposal.serial)
+                || !follows(before, after, network)
+        };
+        given_up.iter().chain([agreement]).zip(1..).find(is_unsigned).map(|(after, _)| after)
+    })
 }
 
 fn follows(before: &Proposal, after: &Agreement, network: NetworkId) -> bool {
@@ -40,7 +51,6 @@ fn follows(before: &Proposal, after: &Agreement, network: NetworkId) -> bool {
     };
     let consents = after.consents.iter().take(before.members.len());
     let signers: BTreeSet<_> = consents.filter_map(signer).collect();
-    after.proposal.serial > before.serial
-        && Member::check_list(&after.proposal.members).is_ok()
+    Member::check_list(&after.proposal.members).is_ok()
         && Quorum::of([before.addresses()]).is_met(|member| signers.contains(&member))
 }

@@ -36,7 +36,7 @@ pub(super) struct Standing {
     /// The eras of its saved anchor.
     pub(super) anchored: Membership,
     /// Its market's, which may be behind the anchor or have a change under way.
-    latest: Membership,
+    pub(super) latest: Membership,
 }
 
 pub(super) type Standings = BTreeMap<Address, Option<Standing>>;

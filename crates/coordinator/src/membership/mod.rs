@@ -48,6 +48,7 @@ impl Steward {
         // The boot gate waits for this, and the log must never wait behind proofs.
         tasks.spawn_urgent(self.clone().confirm_anchor());
         tasks.spawn(self.clone().renew_anchor());
+        tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().brief_peers());
         tasks.spawn(self.clone().steer());
         tasks.spawn(self.clone().report_readiness());

@@ -4,11 +4,16 @@
 //! gates until consensus has dropped it, which is an entry that it is never sent. So it asks, and
 //! believes the anchors of a majority of the present members: no one coordinator can talk another
 //! into stopping, and nor can all the removed keys together.
+//!
+//! Its exit tells its operator that the key is harmless. So it waits until the removal is complete,
+//! which the market knows from each member's report of its anchor.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::Quorum;
+use coppice_market::{Anchoring, Membership, Quorum};
 use coppice_protocol::Anchor;
+use coppice_protocol::log::Record;
 use tokio::time::sleep;
 
 use super::anchor::ASKING_INTERVAL;
@@ -18,6 +23,23 @@ use super::{GLANCE, Steward};
 const FAREWELL: Duration = Duration::from_secs(3);
 
 impl Steward {
+    /// Tells the market of each anchor that this node has saved.
+    pub(super) async fn report_anchor(self: Arc<Self>) {
+        let coordinator = self.replica.own;
+        loop {
+            sleep(GLANCE).await;
+            let serial = self.anchor.saved().present().serial;
+            let is_news = |known: &Membership| {
+                known.is_enrolled(coordinator) && known.anchor_of(coordinator) < serial
+            };
+            if self.replica.is_in_service() && is_news(self.replica.market().membership()) {
+                let record =
+                    Record::Anchored(self.identity.seal(Anchoring { coordinator, serial }));
+                let _ = self.log.commit(&record).await;
+            }
+        }
+    }
+
     /// Waits until this node has been removed, and may stop.
     pub(crate) async fn removed(&self) {
         loop {
@@ -37,7 +59,9 @@ impl Steward {
     async fn is_dismissed(&self) -> bool {
         let (own, (eras, standings)) = (self.replica.own, self.survey_members().await);
         let dismisses = |member| match standings.get(&member) {
-            Some(Some(standing)) => standing.anchored.is_retired(own),
+            Some(Some(standing)) => {
+                standing.anchored.is_retired(own) && standing.latest.is_shut_out(own)
+            }
             _ => false,
         };
         let is_witnessed = |era: &Anchor| Quorum::of([era.present().addresses()]).is_met(dismisses);

@@ -205,7 +205,12 @@ async fn a_node_that_slept_through_a_change_follows_members_it_never_knew() {
     let (mut cluster, mut world) = established(3).await;
     cluster.kill(2);
     let newcomers = [start_newcomer(&mut cluster), start_newcomer(&mut cluster)];
-    cluster.change_to(&[1, 2, newcomers[0], newcomers[1]]).await;
+    cluster.agree(cluster.propose(&[1, 2, newcomers[0], newcomers[1]]).await).await;
+    // The leaver would wait for the sleeper, so it is switched off by hand.
+    let sleeper = [cluster.key(2).address()].into();
+    let is_all_but_done = async || (cluster.membership().await.awaited() == sleeper).then_some(());
+    eventually("the others to renew their anchors", is_all_but_done).await;
+    cluster.kill(0);
     cluster.restart(2);
     cluster.whole(2).await;
     cluster.kill(1);

@@ -45,7 +45,7 @@ async fn attack(members: &[usize], disk: Disk, victim: Victim) {
         stage.start(newcomer).await;
     }
     let removed: Vec<_> = (0..5).filter(|founder| !members.contains(founder)).collect();
-    stage.change_members(members, &removed).await;
+    stage.change_members(members, &removed, victim).await;
     let payee = Key::from_seed(b"payee");
     let order = stage.sign(&payee, Order { nonce: 0, id: None, instruction: Instruction::Faucet });
     eventually("a payment", async || stage.nodes[1].writes.send(order.clone()).await.ok()).await;
@@ -79,11 +79,15 @@ async fn attack(members: &[usize], disk: Disk, victim: Victim) {
 }
 
 impl Stage {
-    /// Returns once those who are `removed` have stopped.
-    async fn change_members(&self, members: &[usize], removed: &[usize]) {
+    /// Returns once those who are `removed` have stopped. If they are a majority of the founders
+    /// together with a victim that is cut off, they wait for it, and are stopped by hand.
+    async fn change_members(&self, members: &[usize], removed: &[usize], victim: Victim) {
         self.agree_by(&[1, 2, 3], members).await;
+        let must_wait = victim == Victim::WasCutOff && removed.len() + 1 >= 3;
         for &node in removed {
-            assert!(self.nodes[node].failed().await.to_string().contains("has been removed"));
+            let end = timeout(Duration::from_secs(30), self.nodes[node].failed()).await;
+            let is_dismissed = end.map(|why| why.to_string().contains("has been removed"));
+            assert_eq!(is_dismissed.ok(), (!must_wait).then_some(true));
             self.nodes[node].stop().await;
         }
     }
@@ -135,7 +139,7 @@ async fn a_fence_is_taken_from_a_member_and_never_from_a_removed_key() {
         if victim == Victim::WasCutOff {
             stage.behave(VICTIM, Manner::CutOff);
         }
-        stage.change_members(&[0, 1, 2, 3], &[4]).await;
+        stage.change_members(&[0, 1, 2, 3], &[4], victim).await;
         (1..4).for_each(|node| stage.behave(node, Manner::CutOff));
         stage.swap_disks(VICTIM, None).await;
         // The versions of two protocols, the topic, the kind of request, and its vote.
@@ -193,4 +197,59 @@ async fn a_node_keeps_its_history_and_stays_up_when_the_majority_has_another() {
     assert!(timeout(Duration::from_secs(15), node.failed()).await.is_err());
     assert!(node.status().fork.is_some() && node.reads.market().await.is_err());
     assert_eq!(node.inspect(|market, _| market.account(prover.address()).stake), FUNDS);
+}
+
+/// Node 2 of three has been replaced while the victim was cut off, and has waited for a minute.
+async fn removal_that_the_victim_missed() -> Stage {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.behave(VICTIM, Manner::CutOff);
+    stage.until_these_serve(&[1, 2]).await;
+    stage.start(3).await;
+    stage.agree_by(&[1, 2], &[VICTIM, 1, 3]).await;
+    let end = timeout(Duration::from_mins(1), stage.nodes[2].failed()).await;
+    assert!(end.is_err(), "the leaver and the victim are a majority of the founders");
+    let membership = stage.nodes[1].reads.membership().await.unwrap();
+    assert!(membership.is_retired(key(2).address()), "it has lost its vote all the same");
+    assert_eq!(membership.awaited(), [key(VICTIM).address()].into());
+    stage
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_is_complete_only_when_the_key_can_mislead_nobody() {
+    let stage = removal_that_the_victim_missed().await;
+    stage.behave(VICTIM, Manner::Sound);
+    let end = timeout(Duration::from_mins(1), stage.nodes[2].failed()).await.unwrap();
+    assert!(end.to_string().contains("has been removed"));
+    assert_eq!(stage.nodes[VICTIM].status().anchor, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_that_waits_for_a_dead_member_ends_when_that_is_removed_too() {
+    let stage = removal_that_the_victim_missed().await;
+    stage.agree_by(&[1, 3], &[1, 3]).await;
+    let end = timeout(Duration::from_mins(1), stage.nodes[2].failed()).await.unwrap();
+    assert!(end.to_string().contains("has been removed"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_whose_change_was_cancelled_is_not_heard_by_a_disk_from_that_time() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.start(3).await;
+    stage.agree_by(&[0, 1], &[0, 1, 2, 3, 4]).await;
+    stage.until_these_serve(&[3]).await;
+    let backup = stage.back_up(VICTIM);
+    stage.agree_by(&[0, 1], &[0, 1, 2]).await;
+    let has_renewed = async || (stage.nodes[VICTIM].status().anchor == 2).then_some(());
+    eventually("the anchor to be renewed", has_renewed).await;
+
+    (1..3).for_each(|node| stage.behave(node, Manner::CutOff));
+    stage.swap_disks(VICTIM, Some(backup)).await;
+    sleep(Duration::from_secs(1)).await;
+    let probe = codec::encode_after(stage.nodes[1].genesis().id().0.as_bytes(), &[1_u8, 0, 1, 0]);
+    assert!(stage.nodes[VICTIM].answer_peer(key(1).address(), probe.clone()).await.is_ok());
+    assert!(stage.nodes[VICTIM].answer_peer(key(3).address(), probe).await.is_err());
+
+    (1..3).for_each(|node| stage.behave(node, Manner::Sound));
+    let end = timeout(Duration::from_mins(1), stage.nodes[3].failed()).await.unwrap();
+    assert!(end.to_string().contains("has been removed"));
 }

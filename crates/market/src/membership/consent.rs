@@ -80,8 +80,14 @@ impl Membership {
             let consents = matching().map(|it| it.envelope.clone()).collect();
             pledges.clear();
             let agreement = Agreement { proposal, consents };
-            self.transition =
-                Some(Transition { agreement, stage: Stage::Learning, ready: Vec::new() });
+            let replaced = self.transition.take().into_iter();
+            let given_up = replaced.flat_map(|it| it.given_up.into_iter().chain([it.agreement]));
+            self.transition = Some(Transition {
+                agreement,
+                stage: Stage::Learning,
+                ready: Vec::new(),
+                given_up: given_up.collect(),
+            });
         }
         Ok(Receipt::Applied)
     }

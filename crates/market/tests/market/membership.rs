@@ -168,3 +168,34 @@ fn a_consent_counts_only_in_the_era_in_which_it_was_given() {
     let change = world.market.membership().transition.as_ref().unwrap();
     assert_eq!(change.agreement.consents.len(), 2);
 }
+
+#[test]
+fn a_removal_waits_for_each_member_that_the_removed_keys_could_still_mislead() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let [sleeper, one, other, first, second] = COORDINATORS;
+    let change = |world: &mut World, members: &[Address], signers: [Address; 3]| {
+        let proposal = world.propose(members);
+        signers.iter().for_each(|&it| _ = world.consent(it, &proposal).unwrap());
+        let majority = &members[1..];
+        world.get_ready(majority);
+        world.get_ready(majority);
+        assert_eq!(world.market.membership().awaited().len(), members.len());
+        for &coordinator in majority {
+            let anchoring = Anchoring { coordinator, serial: proposal.serial };
+            world.apply(Command::Anchored(anchoring)).unwrap();
+        }
+        world.market.membership().awaited()
+    };
+    assert_eq!(change(&mut world, &[sleeper, one, other, second], [one, other, first]), [].into());
+    // It would be only two of four, but the sleeper has not heard of the first removal either.
+    assert_eq!(change(&mut world, &[sleeper, one, other], [one, other, second]), [sleeper].into());
+    assert!(!world.market.membership().is_shut_out(second));
+
+    let word = |coordinator, serial| Command::Anchored(Anchoring { coordinator, serial });
+    assert_eq!(refused(world.apply(word(first, 2))), RefusalCode::NotCoordinator);
+    assert!(world.apply(word(sleeper, 3)).is_err());
+    for serial in [1, 0] {
+        world.apply(word(sleeper, serial)).unwrap();
+        assert!(world.market.membership().is_shut_out(second));
+    }
+}

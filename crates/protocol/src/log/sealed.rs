@@ -1,7 +1,8 @@
 //! What coordinators sign.
 
 use coppice_market::{
-    BatchFinding, BootId, Checkup, Hint, LeaseTime, ProofFinding, Readiness, Reading, Verdict,
+    Anchoring, BatchFinding, BootId, Checkup, Hint, LeaseTime, ProofFinding, Readiness, Reading,
+    Verdict,
 };
 use coppice_proof::{Address, Digest};
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,14 @@ impl Testimony for Reading {
 
 impl Testimony for Readiness {
     const PURPOSE: Purpose = Purpose("Coppice readiness v1\n");
+
+    fn coordinator(&self) -> Address {
+        self.coordinator
+    }
+}
+
+impl Testimony for Anchoring {
+    const PURPOSE: Purpose = Purpose("Coppice anchoring v1\n");
 
     fn coordinator(&self) -> Address {
         self.coordinator

@@ -76,11 +76,13 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
     let mut said = Vec::new();
     loop {
         let membership = client.agreed_membership().await?;
-        if membership.eras.iter().any(|era| era.agreement.proposal == *proposal) {
+        let has_begun = membership.eras.iter().any(|era| era.agreement.proposal == *proposal);
+        if has_begun && membership.awaited().is_empty() {
             anchoring(client, proposal).await?;
             return Ok(());
         }
-        if membership.latest().serial >= proposal.serial && membership.latest() != proposal {
+        let latest = membership.latest();
+        if !has_begun && latest.serial >= proposal.serial && latest != proposal {
             let advice = "a majority agreed on another change; see `coppice coordinator list`";
             return Err(Failure::new(Exit::Refused, "stale_consent", advice));
         }
@@ -91,7 +93,7 @@ async fn completion(client: &Client, proposal: &Proposal) -> Outcome {
     }
 }
 
-/// A removed key is shut out once a majority of the new members has renewed its trust anchor.
+/// Waits until a majority of the new members has renewed its trust anchor.
 async fn anchoring(client: &Client, proposal: &Proposal) -> Outcome {
     loop {
         client.discover().await?;

@@ -71,7 +71,8 @@ impl<'a> Row<'a> {
             (true, true) => "member",
             (true, false) => "leaving",
             (false, true) => "joining",
-            (false, false) => "removed",
+            (false, false) if membership.is_shut_out(member.address) => "removed",
+            (false, false) => "leaving",
         };
         let mut eras = membership.eras.iter();
         let since = eras.find(|era| serves(&era.agreement.proposal)).map(|era| era.since);
@@ -98,7 +99,7 @@ impl fmt::Display for Listing<'_> {
     }
 }
 
-/// A sentence for the change under way, and one for each that lacks a majority.
+/// A sentence for the change under way, one for a removal that is not complete, and one for each that lacks a majority.
 pub(super) fn progress(membership: &Membership) -> Vec<String> {
     let mut lines = Vec::new();
     if let Some(change) = &membership.transition {
@@ -109,6 +110,14 @@ pub(super) fn progress(membership: &Membership) -> Vec<String> {
             Stage::Joint => "old and new members decide together",
         };
         lines.push(format!("Agreed: {stage}. Not ready yet: {}.", list(awaited)));
+    }
+    let awaited = membership.awaited();
+    if !awaited.is_empty() {
+        lines.push(format!(
+            "The removal is not complete. These members have not heard of it, and the removed keys \
+             could mislead them: {}. Start each, or remove it too.",
+            list(awaited)
+        ));
     }
     let mut proposed = BTreeMap::<_, Vec<_>>::new();
     for pledge in &membership.pledges {
