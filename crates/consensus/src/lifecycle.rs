@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::gate::fence::PartialSurvey;
 use crate::member::Seat;
 use crate::node::Node;
+use crate::peers::complaints;
 use crate::raft::{self, Machine, Raft, Types};
 use crate::{Fatal, Members, gate};
 
@@ -49,6 +50,7 @@ async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
     tokio::select! {
         biased;
         fatal = publish_status(node, raft) => Err(fatal),
+        never = complaints::watch_leaders(node) => match never {},
         fatal = compact(node, raft) => fatal.map_err(|error| Fatal::Raft(error.to_string())),
         Err(fatal) = gate::catch_up(node, raft, partial) => Err(fatal),
         fatal = gate::witness::keep_telling(node) => Err(fatal),

@@ -10,6 +10,7 @@ use crate::error::Alarm;
 use crate::fork::{Forks, Lineage};
 use crate::gate::{Freshness, Report, Roster};
 use crate::member::Boot;
+use crate::peers::complaints::Complaints;
 use crate::peers::terms::Terms;
 use crate::peers::wire::{Answer, Peers, Refusal};
 use crate::raft::ballot::Truce;
@@ -31,6 +32,7 @@ pub(crate) struct Node {
     pub(crate) raft: OnceLock<Raft>,
     /// While catching up, the least log that a candidate needs for this node's vote.
     pub(crate) log_floor: Mutex<Option<LogId>>,
+    pub(crate) complaints: Complaints,
     pub(crate) truce: Truce,
     /// Keeps a fence from falling between a look at the vote and the change that relies on it.
     pub(crate) voting: tokio::sync::Mutex<()>,

@@ -1,8 +1,10 @@
 //! How replicas reach each other.
 //!
 //! A request is encoded by `wire`, carried by the application's [`Transport`] and answered by
-//! `serve`. `leader` repeats one until whoever leads has answered it. `terms` says whose terms count.
+//! `serve`. `leader` repeats one until whoever leads has answered it. `terms` says whose terms count,
+//! and `complaints` replaces a leader that cannot be reached.
 
+pub(crate) mod complaints;
 pub(crate) mod leader;
 pub(crate) mod serve;
 pub(crate) mod terms;

@@ -1,4 +1,4 @@
-//! Three reasons to turn a candidate away that Raft does not know.
+//! Reasons to turn a candidate away that Raft does not know.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::NodeId;
 use crate::gate::partial::may_vote;
 use crate::node::Node;
+use crate::peers::complaints;
 use crate::peers::wire::{Answer, Refusal};
 use crate::raft::{LeaderId, Raft, Types};
 
@@ -66,6 +67,7 @@ pub(crate) async fn vote(
     seen: Option<LeaderId>,
 ) -> Answer<VoteResponse<Types>> {
     check_floor(node, &ballot)?;
+    complaints::check_candidate(node, ballot.vote.leader_id.node_id).await?;
     let _voting = node.voting.lock().await;
     if node.config.old_disks.is_some() {
         let own = node.report().await?;
@@ -81,6 +83,7 @@ pub(crate) async fn pre_vote(
     ballot: Ballot,
 ) -> Answer<VoteResponse<Types>> {
     check_floor(node, &ballot)?;
+    complaints::check_candidate(node, ballot.vote.leader_id.node_id).await?;
     node.truce.check()?;
     raft.pre_vote(ballot).await.or(Err(Refusal::Stopped))
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use coppice_consensus::NodeId;
+use coppice_consensus::{Lane, NodeId};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Cluster, LAN, SECOND, WAN, simulate};
@@ -121,5 +121,89 @@ fn stalls_slow_disks_and_returning_nodes_cause_no_election() {
         (1..=5).for_each(|id| cluster.disk(id).set_sync_time(SECOND * 3 / 2));
         sleep(10 * SECOND).await;
         assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
+    });
+}
+
+const EVERY_LANE: [Lane; 3] = [Lane::Control, Lane::Log, Lane::Snapshot];
+
+/// The `callers` can no longer call `node` in these `lanes`.
+fn firewall(cluster: &Cluster, node: u64, callers: &[u64], lanes: &[Lane]) {
+    for &lane in lanes {
+        let calls = callers.iter().map(|caller| (NodeId(*caller), NodeId(node), lane));
+        cluster.network.lock().firewalled.extend(calls);
+    }
+}
+
+#[test]
+fn a_leader_that_nobody_can_call_is_replaced_and_not_elected_again() {
+    simulate(async {
+        for (lanes, limit) in [(&EVERY_LANE[..], 6 * SECOND), (&[Lane::Log], 14 * SECOND)] {
+            for seed in 0..tries() {
+                let mut cluster = busy(LAN, seed).await;
+                let (leader, mut followers) = (cluster.leader().await, cluster.followers().await);
+                firewall(&cluster, leader, &followers, lanes);
+                if seed % 2 == 0 {
+                    cluster.kill(followers.pop().unwrap());
+                }
+                sleep(limit).await;
+                assert_ne!(cluster.leader().await, leader, "try {seed}");
+                for follower in followers {
+                    cluster.write(follower, 1).await;
+                }
+            }
+        }
+    });
+}
+
+#[test]
+fn a_leader_that_can_be_called_again_may_be_elected_at_once() {
+    simulate(async {
+        let mut cluster = Cluster::started(3).await;
+        let (first, followers) = (cluster.leader().await, cluster.followers().await);
+        firewall(&cluster, first, &followers, &EVERY_LANE);
+        sleep(10 * SECOND).await;
+        cluster.network.lock().firewalled.clear();
+        cluster.settle().await;
+
+        // Only the first leader gets the second's last entry, so only it can follow that one.
+        let second = cluster.leader().await;
+        let third = 1 + 2 + 3 - first - second;
+        cluster.isolate(third);
+        cluster.write(second, 1).await;
+        cluster.kill(second);
+        cluster.heal();
+        sleep(3 * SECOND).await;
+        assert_eq!(cluster.status(third).leader, Some(NodeId(first)));
+    });
+}
+
+#[test]
+fn neither_overload_nor_a_minority_s_complaints_cause_an_election() {
+    simulate(async {
+        let mut cluster = busy(WAN, 0).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        let term = cluster.status(leader).term;
+        firewall(&cluster, leader, &followers[..2], &EVERY_LANE);
+        sleep(30 * SECOND).await;
+
+        // So slow that no proposal is acknowledged in time.
+        cluster.network.lock().log_queue = 4 * SECOND;
+        (1..=5).for_each(|id| cluster.disk(id).set_sync_time(2 * SECOND));
+        sleep(60 * SECOND).await;
+        assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
+    });
+}
+
+#[test]
+fn a_leader_that_reaches_only_one_follower_holds_up_no_election() {
+    simulate(async {
+        let gap = worst_gap(LAN, async |cluster, _| {
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            cluster.kill(followers[0]);
+            let lost = followers[2..].iter().flat_map(|&other| [(leader, other), (other, leader)]);
+            cluster.network.lock().cut.extend(lost.map(|(from, to)| (NodeId(from), NodeId(to))));
+            sleep(10 * SECOND).await;
+        });
+        assert!(gap.await < 2 * SECOND);
     });
 }

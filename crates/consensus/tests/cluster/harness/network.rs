@@ -16,6 +16,10 @@ use tokio_util::sync::CancellationToken;
 pub(crate) struct Network {
     pub(crate) listening: BTreeMap<NodeId, (Weak<Replica<usize>>, CancellationToken)>,
     pub(crate) cut: BTreeSet<(NodeId, NodeId)>,
+    /// Calls from the one to the other are lost in this lane. The other's calls are still answered.
+    pub(crate) firewalled: BTreeSet<(NodeId, NodeId, Lane)>,
+    /// How long each call in the log's lane waits behind others.
+    pub(crate) log_queue: Duration,
     pub(crate) round_trip: Duration,
     /// What every node knows of the members, apart from its disk.
     pub(crate) eras: Eras,
@@ -28,6 +32,8 @@ impl Network {
         Self {
             listening: BTreeMap::new(),
             cut: BTreeSet::new(),
+            firewalled: BTreeSet::new(),
+            log_queue: Duration::ZERO,
             round_trip,
             eras: Eras::default(),
             chance,
@@ -80,9 +86,15 @@ impl Socket {
 
 #[async_trait]
 impl Transport for Socket {
-    async fn call(&self, to: &Member, _: Lane, request: Bytes) -> io::Result<Bytes> {
+    async fn call(&self, to: &Member, lane: Lane, request: Bytes) -> io::Result<Bytes> {
+        let queue = self.network.lock().log_queue;
+        if lane == Lane::Log && !queue.is_zero() {
+            tokio::time::sleep(queue).await;
+        }
+        let is_firewalled = self.network.lock().firewalled.contains(&(self.owner, to.id, lane));
         // A request already on its way arrives even if its sender has given up or died.
         if self.is_plugged_in()
+            && !is_firewalled
             && let Ok(Some(response)) = tokio::spawn(self.clone().exchange(to.id, request)).await
         {
             return response;

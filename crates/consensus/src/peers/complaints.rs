@@ -1,0 +1,176 @@
+//! Replacing a leader that can talk, but that a majority cannot reach.
+//!
+//! Heartbeats show only that the leader's own calls get through. If nobody can call it, it hears no
+//! proposal, and Raft would keep it for ever. So:
+//!
+//! 1. A follower pings its leader, and *complains* while the pings go unanswered. A ping waits for
+//!    neither Raft nor the disk, so a leader that is only slow gives no ground.
+//! 2. While it complains, it asks the other voters whether they do. A minority can do nothing.
+//! 3. While a majority complains, each of them refuses that leader's appends, and an election follows.
+//!    For a minute they also vote for it only if it answers a ping.
+//!
+//! To refuse a message is always safe in Raft. And nothing here outlasts its ground, so a node that
+//! saw a majority which the others did not see is not left out for long.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{join, join_all, ready};
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::node::Node;
+use crate::peers::wire::{Answer, Refusal, Request};
+use crate::raft::LeaderId;
+use crate::{Lane, Member, NodeId, Status};
+
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a ping may take. In the log's lane it queues behind proposals, which have all been given
+/// up by then.
+const PING_PATIENCE: [(Lane, Duration); 2] =
+    [(Lane::Control, Duration::from_millis(1_250)), (Lane::Log, Duration::from_secs(5))];
+/// How many pings in a row must fail. One may only show that this node was paused.
+const MISSED_PINGS: u32 = 2;
+/// How long a voter may take to say whether it complains, and a barred candidate to answer a ping.
+/// It is under the time for which a candidate waits for a vote.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(750);
+const BARRED_FOR: Duration = Duration::from_mins(1);
+
+/// Why a node complains of its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Ground {
+    /// It answers no ping in this lane.
+    Deaf(Lane),
+}
+
+#[derive(Default)]
+pub(crate) struct Complaints(Mutex<Ledger>);
+
+#[derive(Default)]
+struct Ledger {
+    /// This node's own complaints, and whom each is of.
+    grounds: BTreeMap<Ground, LeaderId>,
+    /// The leader of whom a majority complained, when they were last asked.
+    shunned: Option<LeaderId>,
+    /// When each node was last shunned.
+    barred: BTreeMap<NodeId, Instant>,
+}
+
+impl Complaints {
+    pub(crate) fn are_of(&self, leader: LeaderId) -> bool {
+        self.0.lock().grounds.values().any(|accused| *accused == leader)
+    }
+
+    /// Refuses a leader of whom a majority complains.
+    pub(crate) fn check_leader(&self, leader: LeaderId) -> Answer<()> {
+        let is_shunned = self.0.lock().shunned == Some(leader);
+        if is_shunned { Err(Refusal::Shunned) } else { Ok(()) }
+    }
+}
+
+/// Refuses a candidate that was lately shunned, unless it can be reached again.
+pub(crate) async fn check_candidate(node: &Node, id: NodeId) -> Answer<()> {
+    let barred = node.complaints.0.lock().barred.get(&id).copied();
+    if barred.is_none_or(|since| since.elapsed() >= BARRED_FOR) {
+        return Ok(());
+    }
+    let candidate = member(&node.status.borrow(), id).ok_or(Refusal::Shunned)?;
+    let pings = PING_PATIENCE.map(|(lane, _)| ping(node, &candidate, lane, ANSWER_PATIENCE));
+    join_all(pings).await.into_iter().collect::<Answer<()>>().or(Err(Refusal::Shunned))
+}
+
+/// Watches each leader in turn, until the next is heard from.
+pub(crate) async fn watch_leaders(node: &Node) -> Infallible {
+    let leader_in = |status: &Status| Some(LeaderId { term: status.term, node_id: status.leader? });
+    let (mut status, mut watched) = (node.status.subscribe(), None);
+    loop {
+        let contact = watched.and_then(|it: LeaderId| member(&status.borrow(), it.node_id));
+        let watching = async {
+            match watched.zip(contact).filter(|(_, contact)| contact.id != node.config.id) {
+                Some((leader, contact)) => watch(node, leader, &contact).await,
+                None => std::future::pending().await,
+            }
+        };
+        let is_new = |now: &Status| leader_in(now).is_some_and(|it| Some(it) != watched);
+        let next = async { leader_in(&status.wait_for(is_new).await.expect("the node sends it")) };
+        watched = tokio::select! {
+            biased;
+            next = next => next,
+            never = watching => match never {},
+        };
+        let mut ledger = node.complaints.0.lock();
+        (ledger.grounds, ledger.shunned) = (BTreeMap::new(), None);
+        ledger.barred.retain(|_, since| since.elapsed() < BARRED_FOR);
+    }
+}
+
+async fn watch(node: &Node, leader: LeaderId, contact: &Member) -> Infallible {
+    let pings = PING_PATIENCE.map(|lane| keep_pinging(node, leader, contact, lane));
+    join(join_all(pings), keep_polling(node, leader)).await.1
+}
+
+async fn keep_pinging(
+    node: &Node,
+    leader: LeaderId,
+    contact: &Member,
+    (lane, patience): (Lane, Duration),
+) -> Infallible {
+    let mut missed = 0;
+    loop {
+        // A call that is refused at once is tried again, so that it takes as long to count.
+        let answered = timeout(patience, async {
+            while ping(node, contact, lane, patience).await.is_err() {
+                sleep(PING_INTERVAL).await;
+            }
+        });
+        if answered.await.is_ok() {
+            missed = 0;
+            node.complaints.0.lock().grounds.remove(&Ground::Deaf(lane));
+            sleep(PING_INTERVAL).await;
+        } else if missed + 1 < MISSED_PINGS {
+            missed += 1;
+        } else {
+            node.complaints.0.lock().grounds.insert(Ground::Deaf(lane), leader);
+        }
+    }
+}
+
+async fn keep_polling(node: &Node, leader: LeaderId) -> Infallible {
+    loop {
+        sleep(PING_INTERVAL).await;
+        let is_shunned = node.complaints.are_of(leader) && majority_complains(node, leader).await;
+        let mut ledger = node.complaints.0.lock();
+        if is_shunned {
+            if ledger.shunned.is_none() {
+                let leader = leader.node_id;
+                tracing::warn!(node = %node.config.id, %leader, "a majority cannot reach the leader");
+            }
+            ledger.barred.insert(leader.node_id, Instant::now());
+        }
+        ledger.shunned = is_shunned.then_some(leader);
+    }
+}
+
+async fn majority_complains(node: &Node, leader: LeaderId) -> bool {
+    let voters = node.status.borrow().voters.clone();
+    let (majority, question) = (voters.len() / 2 + 1, Request::Complaint(leader));
+    let complains = async |voter: Member| {
+        voter.id == node.config.id
+            || node.peers.ask(&voter, &question, ANSWER_PATIENCE).await.unwrap_or(false)
+    };
+    let others = voters.iter().filter(|(id, _)| **id != leader.node_id);
+    let answers: FuturesUnordered<_> =
+        others.map(|(id, contact)| complains(Member::new(*id, contact))).collect();
+    answers.filter(|complains| ready(*complains)).take(majority).count().await == majority
+}
+
+async fn ping(node: &Node, to: &Member, lane: Lane, patience: Duration) -> Answer<()> {
+    node.peers.ask(to, &Request::Ping { among_proposals: lane == Lane::Log }, patience).await
+}
+
+fn member(status: &Status, id: NodeId) -> Option<Member> {
+    status.contact(id).map(|contact| Member::new(id, contact))
+}
