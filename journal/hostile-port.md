@@ -70,8 +70,8 @@ whether those proofs had left their starved provers in time. (Moving them hid
 
 ## Left open
 
-- The shared rates should follow the CPU that is to spare. Handshakes on the peer port run on Raft's
-  threads, which is probably why that flood hurt most.
+- The shared rates should follow the CPU that is to spare. Handshakes on the peer port ran on Raft's
+  threads, which is probably why that flood hurt most. They [no longer do](bug-peer-handshakes.md).
 - With a faucet, stake is free, so an attacker can have as many regulars as it likes, and accounts
   grow without bound.
 - An attacker that shares an address with honest newcomers competes with them for handshakes.

@@ -1,6 +1,11 @@
 //! Answering the other coordinators. A stranger gets no further than the handshake.
+//!
+//! Anybody can ask for a handshake, so the door has a thread of its own. Only a connection that has
+//! proved to be a coordinator's is moved to the threads of the log, or to those of proofs.
 
 use std::convert::Infallible;
+use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,44 +41,74 @@ const QUESTION_COST: u64 = 8 * CALL;
 const LIMITS: Limits =
     Limits { connections: 768, strangers: 512, stranger_memory: 0, regular_memory: u64::MAX };
 
+type Stream = TlsStream<BufReader<TcpStream>>;
+
+/// Where the port's work is done.
+#[derive(Clone)]
+pub(in crate::server) struct Runtimes {
+    /// Takes connections, and shakes hands. The listener must have been made on it.
+    pub(in crate::server) door: Handle,
+    pub(in crate::server) urgent: Handle,
+    pub(in crate::server) heavy: Handle,
+}
+
 /// Serves the peer port until it is dropped.
 pub(in crate::server) async fn serve(
     node: Arc<Node>,
     listener: TcpListener,
     own: Certificate,
-    heavy: &Handle,
+    runtimes: Runtimes,
 ) -> Infallible {
     let peers = node.core.peers.clone();
     let verifier = Verifier::new(move |holder| peers.may_connect(holder));
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
-    let tls = TlsAcceptor::from(Arc::new(tls));
-    door::keep(door::arrivals(listener), LIMITS, |visitor, socket| {
-        attend(node.clone(), tls.clone(), heavy.clone(), visitor, socket)
-    })
-    .await
+    let talk = move |stream, sender, visitor| converse(stream, node.clone(), sender, visitor);
+    keep_door(listener, TlsAcceptor::from(Arc::new(tls)), runtimes, talk).await
 }
 
-async fn attend(
-    node: Arc<Node>,
+/// Hands each connection that passes its handshake to `talk`.
+async fn keep_door<Talk: Future<Output = Option<()>> + Send + 'static>(
+    listener: TcpListener,
     tls: TlsAcceptor,
-    heavy: Handle,
+    runtimes: Runtimes,
+    talk: impl Fn(Stream, Address, Arc<Visitor>) -> Talk + Clone + Send + Sync + 'static,
+) -> Infallible {
+    let thread = runtimes.door.clone();
+    let keeping = door::keep(door::arrivals(listener), LIMITS, move |visitor, socket| {
+        attend(tls.clone(), runtimes.clone(), talk.clone(), visitor, socket)
+    });
+    AbortOnDropHandle::new(thread.spawn(keeping)).await.expect("the door is kept for ever")
+}
+
+async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
+    tls: TlsAcceptor,
+    Runtimes { urgent, heavy, .. }: Runtimes,
+    talk: impl Fn(Stream, Address, Arc<Visitor>) -> Talk,
     visitor: Arc<Visitor>,
     socket: TcpStream,
 ) -> Option<()> {
     socket.peek(&mut [0]).await.ok().filter(|count| *count > 0 && visitor.may_shake_hands())?;
-    let stream = tls.accept(buffered(socket)).await.ok()?;
+    let mut stream = tls.accept(buffered(socket)).await.ok()?;
     let sender = tls::holder(stream.get_ref().1.peer_certificates()?.first()?)?;
     visitor.promote(sender, Default::default);
     // A lane may be silent for hours. Pings tell whether it is alive.
     let _never_idle = visitor.hold(1);
     let is_heavy = stream.get_ref().1.server_name() == Some(HEAVY_NAME);
-    let runtime = if is_heavy { heavy } else { Handle::current() };
-    AbortOnDropHandle::new(runtime.spawn(converse(stream, node, sender, visitor))).await.ok()?
+    let runtime = if is_heavy { heavy } else { urgent };
+    move_socket(stream.get_mut().0.get_mut(), &runtime).ok()?;
+    AbortOnDropHandle::new(runtime.spawn(talk(stream, sender, visitor))).await.ok()?
+}
+
+/// A socket is watched by the runtime on which it was made, whichever runs the task that reads it.
+fn move_socket(socket: &mut TcpStream, runtime: &Handle) -> io::Result<()> {
+    let _inside = runtime.enter();
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
 }
 
 /// Serves one connection, whose other end has proved to be `sender`.
 async fn converse(
-    stream: TlsStream<BufReader<TcpStream>>,
+    stream: Stream,
     node: Arc<Node>,
     sender: Address,
     visitor: Arc<Visitor>,
@@ -114,4 +149,52 @@ async fn answer(
         Err(Unreachable(reason)) => (StatusCode::SERVICE_UNAVAILABLE, reason.into()),
     };
     Response::builder().status(status).header(CONTENT_LENGTH, body.len()).body(Full::new(body))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use coppice_protocol::Key;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::timeout;
+    use tokio_rustls::TlsConnector;
+
+    use super::*;
+    use crate::server::listen;
+    use crate::server::threads::Threads;
+
+    /// The test's own thread stands for those of the log.
+    #[tokio::test]
+    async fn handshakes_are_kept_off_the_log_s_threads_and_hold_up_no_member() {
+        let [own, member] = [b"oak", b"ash"].map(|seed| Certificate::new(&Key::from_seed(seed)));
+        let (door, (note, shaken_on)) = (Threads::new("door", 1).unwrap(), mpsc::channel());
+        let verifier = Verifier::new(move |_| note.send(thread::current().id()).is_ok());
+        let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
+        let listener = listen(([127, 0, 0, 1], 0).into(), door.handle()).unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (urgent, heavy) = (Handle::current(), Handle::current());
+        let runtimes = Runtimes { door: door.handle().clone(), urgent, heavy };
+        let echo = async |mut stream: Stream, _, _| loop {
+            let byte = stream.read_u8().await.ok()?;
+            stream.write_u8(byte).await.ok()?;
+        };
+        tokio::spawn(keep_door(listener, TlsAcceptor::from(Arc::new(tls)), runtimes, echo));
+
+        let tls = TlsConnector::from(Arc::new(tls::client(Verifier::new(|_| true), Some(&member))));
+        let mut stream = tls.connect(tls::SERVER_NAME.try_into().unwrap(), socket).await.unwrap();
+        let mut is_answered = async || {
+            stream.write_u8(7).await.unwrap();
+            timeout(Duration::from_mins(2), stream.read_u8()).await.is_ok_and(|it| it.is_ok())
+        };
+        assert!(is_answered().await);
+        assert_ne!(shaken_on.try_recv().unwrap(), thread::current().id());
+
+        let (_release, held) = mpsc::channel::<()>();
+        let (say, is_stuck) = tokio::sync::oneshot::channel();
+        door.handle().spawn(async move { (say.send(()), held.recv()) });
+        is_stuck.await.unwrap();
+        assert!(is_answered().await, "it waits for the door's thread");
+    }
 }

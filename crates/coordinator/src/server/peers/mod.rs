@@ -15,7 +15,7 @@ use hyper::body::Body;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 
-pub(super) use self::answer::serve;
+pub(super) use self::answer::{Runtimes, serve};
 pub(super) use self::dial::Dialler;
 
 /// The server name by which a dialler says that a connection will carry proofs or bulk. Both ends
