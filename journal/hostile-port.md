@@ -74,6 +74,7 @@ whether those proofs had left their starved provers in time. (Moving them hid
   threads, which is probably why that flood hurt most. They [no longer do](bug-peer-handshakes.md).
 - With a faucet, stake is free, so an attacker can have as many regulars as it likes, and accounts
   grow without bound.
-- An attacker that shares an address with honest newcomers competes with them for handshakes.
+- An attacker that shares an address with honest newcomers competes with them for handshakes, though
+  [they now wait in line](bug-handshake-line.md).
 - A `Hello` does not expire. A coordinator that has seen one can use it to displace that prover's
   streams elsewhere, which costs the prover a reconnection each time. It has since got [a serial](attack.md#the-second-attack).

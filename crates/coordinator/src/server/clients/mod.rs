@@ -77,9 +77,10 @@ pub async fn serve_connections(
 async fn attend(service: Service, web: Router, tls: TlsAcceptor, socket: TcpStream) -> Option<()> {
     let (visitor, mut first) = (service.visitor.clone(), [0]);
     socket.peek(&mut first).await.ok().filter(|count| *count > 0)?;
+    visitor.turn_to_shake_hands().await;
     // A client that tired of the queue has left its greeting behind, and a handshake would be wasted.
     let has_left = socket.ready(Interest::READABLE).await.ok()?.is_read_closed();
-    if (has_left && first == [TLS_HANDSHAKE]) || !visitor.may_shake_hands() {
+    if has_left && first == [TLS_HANDSHAKE] {
         return None;
     }
     let is_local = socket.peer_addr().ok()?.ip().to_canonical().is_loopback();

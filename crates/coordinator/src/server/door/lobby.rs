@@ -203,6 +203,8 @@ impl Lobby {
 mod tests {
     use std::time::Duration;
 
+    use futures::FutureExt;
+
     use super::*;
 
     fn door(connections: usize, strangers: usize) -> Arc<Door> {
@@ -257,7 +259,48 @@ mod tests {
         let door = Door::new(Limits::default());
         let _settled: Vec<_> = (0..=255).map(|account| regular(&door, account)).collect();
         let rush: Vec<_> = (0..6_700).filter_map(|_| enter(&door, 1)).collect();
-        assert!(rush.iter().all(|visitor| stays(visitor) && visitor.may_shake_hands()));
+        let goes_at_once = |it: &Visitor| it.turn_to_shake_hands().now_or_never().is_some();
+        assert!(rush.iter().all(|visitor| stays(visitor) && goes_at_once(visitor)));
+    }
+
+    /// Whether one connection gets as far as its handshake.
+    async fn knock(door: &Arc<Door>) -> bool {
+        let (visitor, mut has_turn) = (enter(door, 1).unwrap(), false);
+        let visit = async {
+            visitor.turn_to_shake_hands().await;
+            has_turn = true;
+        };
+        visitor.clone().stay(visit).await;
+        has_turn
+    }
+
+    /// Each connection of a flood is made anew as soon as it ends. There are 64 seats for strangers.
+    async fn come_during_a_flood_of(connections: usize) {
+        let door = door(100, 64);
+        for door in vec![door.clone(); connections] {
+            tokio::spawn(async move {
+                loop {
+                    knock(&door).await;
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            });
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        for _ in 0..20 {
+            assert!(knock(&door).await, "the newcomer is turned away");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_gets_its_turn_during_a_flood_from_its_own_address() {
+        come_during_a_flood_of(60).await;
+    }
+
+    // Known issue: before its handshake, nothing tells a newcomer from a flood at the same address.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the newcomer is turned away")]
+    async fn a_newcomer_gets_its_turn_though_its_own_address_overfills_the_seats() {
+        come_during_a_flood_of(100).await;
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@
 //! | what runs out | how it is shared | see |
 //! |---|---|---|
 //! | connections | a newcomer displaces the oldest stranger of the most crowded source | `lobby` |
-//! | handshakes | so many a second for each source, and for the port | [`Visitor::may_shake_hands`] |
+//! | handshakes | so many a second for each source, and for the port | [`Visitor::turn_to_shake_hands`] |
 //! | CPU, bandwidth | all is charged to the connection, which is not read while it is in debt | `charges` |
 //! | memory for answers | it is taken before the read, and whoever asks for least goes first | `room` |
 //! | memory | when a class holds too much, those who hold most are dismissed | `lobby` |
@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use self::bucket::{Bucket, Rate};
 use self::charges::Purses;
@@ -86,6 +86,8 @@ impl Door {
 /// What a source, or the whole port, may spend.
 struct Allowance {
     handshakes: Mutex<Bucket>,
+    /// Those who wait for a handshake. One that is dismissed meanwhile has used none.
+    line: tokio::sync::Mutex<()>,
     purses: Purses,
 }
 
@@ -93,12 +95,27 @@ impl Allowance {
     fn of_source() -> Allowance {
         Allowance {
             handshakes: Bucket::new(HANDSHAKES_PER_SOURCE).into(),
+            line: Default::default(),
             purses: Purses::of_source(),
         }
     }
 
     fn of_port() -> Allowance {
-        Allowance { handshakes: Bucket::new(HANDSHAKES).into(), purses: Purses::of_port() }
+        Allowance {
+            handshakes: Bucket::new(HANDSHAKES).into(),
+            line: Default::default(),
+            purses: Purses::of_port(),
+        }
+    }
+
+    /// Those behind go on waiting until the place at the head of the line is dropped.
+    async fn take_handshake(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        let head = self.line.lock().await;
+        while !self.handshakes.lock().take_one(Instant::now()) {
+            let wait = self.handshakes.lock().wait_for(1, Instant::now());
+            sleep(wait).await;
+        }
+        head
     }
 }
 

@@ -78,10 +78,11 @@ impl Visitor {
         }
     }
 
-    /// Takes one of the handshakes that its source and the port allow each second.
-    pub(in crate::server) fn may_shake_hands(&self) -> bool {
-        let allowances = [&*self.source, &self.door.commons];
-        allowances.iter().all(|allowance| allowance.handshakes.lock().take_one(Instant::now()))
+    /// Waits for one of the handshakes that its source and the port allow each second. A source's
+    /// connections go in the order of their coming, and the sources take turns at the port.
+    pub(in crate::server) async fn turn_to_shake_hands(&self) {
+        let _first_of_its_source = self.source.take_handshake().await;
+        let _first_of_all = self.door.commons.take_handshake().await;
     }
 
     pub(in crate::server) fn class(&self) -> Class {

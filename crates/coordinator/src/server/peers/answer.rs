@@ -87,7 +87,8 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
     visitor: Arc<Visitor>,
     socket: TcpStream,
 ) -> Option<()> {
-    socket.peek(&mut [0]).await.ok().filter(|count| *count > 0 && visitor.may_shake_hands())?;
+    socket.peek(&mut [0]).await.ok().filter(|count| *count > 0)?;
+    visitor.turn_to_shake_hands().await;
     let mut stream = tls.accept(buffered(socket)).await.ok()?;
     let sender = tls::holder(stream.get_ref().1.peer_certificates()?.first()?)?;
     visitor.promote(sender, Default::default);
