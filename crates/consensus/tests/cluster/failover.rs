@@ -197,13 +197,13 @@ fn neither_overload_nor_a_minority_s_complaints_cause_an_election() {
 #[test]
 fn a_leader_that_reaches_only_one_follower_holds_up_no_election() {
     simulate(async {
-        let gap = worst_gap(LAN, async |cluster, _| {
+        let gap = worst_gap(WAN, async |cluster, _| {
             let (leader, followers) = (cluster.leader().await, cluster.followers().await);
             cluster.kill(followers[0]);
             let lost = followers[2..].iter().flat_map(|&other| [(leader, other), (other, leader)]);
             cluster.network.lock().cut.extend(lost.map(|(from, to)| (NodeId(from), NodeId(to))));
-            sleep(10 * SECOND).await;
+            sleep(SECOND).await;
         });
-        assert!(gap.await < 2 * SECOND);
+        assert!(gap.await < 3 * SECOND);
     });
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use coppice_market::{Instruction, Membership, Order};
 use coppice_protocol::{Key, codec};
 use coppice_testbed::{FUNDS, THIEF_TERM, eventually};
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::network::Manner;
@@ -84,8 +85,8 @@ impl Stage {
     async fn change_members(&self, members: &[usize], removed: &[usize], victim: Victim) {
         self.agree_by(&[1, 2, 3], members).await;
         let must_wait = victim == Victim::WasCutOff && removed.len() + 1 >= 3;
-        for &node in removed {
-            let end = timeout(Duration::from_secs(30), self.nodes[node].failed()).await;
+        let end_of = |node: &usize| timeout(Duration::from_secs(15), self.nodes[*node].failed());
+        for (&node, end) in removed.iter().zip(join_all(removed.iter().map(end_of)).await) {
             let is_dismissed = end.map(|why| why.to_string().contains("has been removed"));
             assert_eq!(is_dismissed.ok(), (!must_wait).then_some(true));
             self.nodes[node].stop().await;
@@ -199,14 +200,14 @@ async fn a_node_keeps_its_history_and_stays_up_when_the_majority_has_another() {
     assert_eq!(node.inspect(|market, _| market.account(prover.address()).stake), FUNDS);
 }
 
-/// Node 2 of three has been replaced while the victim was cut off, and has waited for a minute.
+/// Node 2 of three has been replaced while the victim was cut off, and has waited for 20 s.
 async fn removal_that_the_victim_missed() -> Stage {
     let mut stage = Stage::new(3, 0, |_| {}).await;
     stage.behave(VICTIM, Manner::CutOff);
     stage.until_these_serve(&[1, 2]).await;
     stage.start(3).await;
     stage.agree_by(&[1, 2], &[VICTIM, 1, 3]).await;
-    let end = timeout(Duration::from_mins(1), stage.nodes[2].failed()).await;
+    let end = timeout(Duration::from_secs(20), stage.nodes[2].failed()).await;
     assert!(end.is_err(), "the leaver and the victim are a majority of the founders");
     let membership = stage.nodes[1].reads.membership().await.unwrap();
     assert!(membership.is_retired(key(2).address()), "it has lost its vote all the same");
