@@ -65,6 +65,7 @@ pub(crate) async fn start(node: &Node, machine: Machine) -> Result<Raft, Fatal> 
         truce: node.truce.clone(),
         seen_votes: Arc::default(),
         lineage: node.lineage.clone(),
+        status: node.status.subscribe(),
         silent: Arc::default(),
     };
     let raft = Raft::new(node.config.id, Arc::new(settings), network, node.log.clone(), machine);

@@ -16,15 +16,16 @@ use openraft::raft::{
 use openraft::{EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 
 use super::{Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::fork::Lineage;
 use crate::gate::Report;
 use crate::member::Seat;
 use crate::peers::terms::Terms;
-use crate::peers::wire::{Answer, Appended, Peers, Request};
+use crate::peers::wire::{Answer, Appended, Peers, Refusal, Request};
 use crate::raft::ballot::{SeenVotes, Truce};
-use crate::{Member, NodeId};
+use crate::{Member, NodeId, Status};
 
 /// Appends in flight to one follower. When all are taken, the next carries everything that has
 /// piled up meanwhile, so a slow link or disk costs latency but never builds a backlog.
@@ -46,6 +47,7 @@ pub(super) struct Network {
     pub(super) truce: Truce,
     pub(super) seen_votes: Arc<Mutex<SeenVotes>>,
     pub(super) lineage: Arc<Mutex<Lineage>>,
+    pub(super) status: watch::Receiver<Status>,
     /// Those who left the last append to them unanswered.
     pub(super) silent: Arc<Mutex<BTreeSet<NodeId>>>,
 }
@@ -68,6 +70,19 @@ impl Link {
         sent(self.network.peers.ask(&self.to, &request, patience).await)
     }
 
+    /// The same, and notes a peer that is silent. One that refuses is still in earshot.
+    async fn ask_as_leader<T: DeserializeOwned>(
+        &self,
+        request: Request,
+        patience: Duration,
+    ) -> Sent<T> {
+        let answer = self.network.peers.ask(&self.to, &request, patience).await;
+        if matches!(answer, Err(Refusal::Unreachable)) {
+            self.network.silent.lock().insert(self.to.id);
+        }
+        sent(answer)
+    }
+
     async fn canvass(&self, request: Request) -> Sent<VoteResponse<Types>> {
         let response: VoteResponse<Types> = self.ask(request, CONTROL_PATIENCE).await?;
         sent(self.network.terms.check(self.to.id, response.vote.leader_id)).map(|()| response)
@@ -75,12 +90,16 @@ impl Link {
 
     /// A leader that can send but not hear must fall silent, or nobody would replace it. So once an
     /// append has failed, a probe must be answered before the next, for a probe delays no election.
+    /// While too few answer to make a majority, it is silent to those few too: their votes are needed.
     async fn check_in_earshot(&self) -> Sent<()> {
         if self.network.silent.lock().contains(&self.to.id) {
             self.ask::<Report>(Request::Probe, CONTROL_PATIENCE).await?;
             self.network.silent.lock().remove(&self.to.id);
         }
-        Ok(())
+        let (status, silent) = (self.network.status.borrow(), self.network.silent.lock());
+        let in_earshot = status.voters.keys().filter(|voter| !silent.contains(voter)).count();
+        let is_outnumbered = status.is_settled && 2 * in_earshot <= status.voters.len();
+        sent(if is_outnumbered { Err(Refusal::NotLeader) } else { Ok(()) })
     }
 
     /// Gives the peer this node's incarnations, and takes in the peer's.
@@ -90,7 +109,7 @@ impl Link {
     async fn share_incarnations(&self) -> Sent<()> {
         let (log, peer) = (&self.network.peers.log, self.to.id);
         let report: Report =
-            self.ask(Request::Witness(log.incarnations()), APPEND_PATIENCE).await?;
+            self.ask_as_leader(Request::Witness(log.incarnations()), APPEND_PATIENCE).await?;
         let told = report.incarnations.told_by(peer, self.network.terms.is_voter(peer));
         log.merge(&told).map_err(|error| Unreachable::new(&error).into())
     }
@@ -108,18 +127,14 @@ impl Link {
         self.check_in_earshot().await?;
         let has_membership =
             append.entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
-        let answer = async {
-            if has_membership {
-                self.share_incarnations().await?;
-            }
-            let answer = self.ask(Request::Append { append, pipelined }, patience).await?;
-            if has_membership {
-                self.share_incarnations().await?;
-            }
-            Sent::Ok(answer)
-        };
-        let answer = answer.await;
-        Ok(match answer.inspect_err(|_| _ = self.network.silent.lock().insert(self.to.id))? {
+        if has_membership {
+            self.share_incarnations().await?;
+        }
+        let answer = self.ask_as_leader(Request::Append { append, pipelined }, patience).await?;
+        if has_membership {
+            self.share_incarnations().await?;
+        }
+        Ok(match answer {
             Appended::Through(last) => Ok(last),
             Appended::HigherVote(vote) => {
                 sent(self.network.terms.check_deposal(self.to.id, vote.leader_id))?;
