@@ -227,4 +227,22 @@ mod tests {
         let syncs = log.log.stat().flush_metrics.sync_batch_count;
         assert!(syncs < 250, "{syncs} syncs");
     }
+
+    // Known issue: raft-log makes each new file, and syncs the directory, inside the write that
+    // fills the last. That is on Raft's task, so a disk that takes a second for it deposes a leader.
+    #[test]
+    #[should_panic(expected = "the writer made a file")]
+    fn no_write_waits_for_the_directory() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = WriteAheadLog::open(folder.path()).unwrap();
+        let files = || fs::read_dir(folder.path()).unwrap().count();
+        // With the syncing thread held up, only the writer can touch the disk.
+        let (_release, held) = mpsc::channel::<()>();
+        log.sync(Box::new(move |_| _ = held.recv())).unwrap();
+        let before = files();
+        for term in 1..=FILE_RECORDS as u64 {
+            log.write(Change::Vote(Vote::new(term, crate::NodeId(1)))).unwrap();
+        }
+        assert_eq!(files(), before, "the writer made a file");
+    }
 }
