@@ -52,5 +52,4 @@ and nodes reported about a tenth more capacity, so not all of that gain is the t
 
 ## What is left
 
-- The governor times threads and the log, but not the links. A jam there slows no offers until provers run out.
 - If a peer lacks one proof that was named, it is sent the whole group again.

@@ -123,9 +123,12 @@ impl Market {
         lease.phase.takes_a_slot().then(|| lease.assignment(id, batch))
     }
 
-    /// Whether a lease has expired, and has neither been slashed nor saved yet.
-    pub fn awaits_slash(&self, id: LeaseId) -> bool {
-        self.rollups.find_lease(id).is_ok_and(|(_, lease)| matches!(lease.phase, Phase::Expired(_)))
+    /// When a lease expires, or did, if it still takes a proof.
+    pub fn expiry(&self, id: LeaseId) -> Option<LeaseTime> {
+        match self.rollups.find_lease(id).ok()?.1.phase {
+            Phase::Held(term) | Phase::Expired(term) => Some(term.expires_at),
+            _ => None,
+        }
     }
 
     /// One rollup.

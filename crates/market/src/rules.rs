@@ -126,7 +126,8 @@ impl Rules {
         }
     }
 
-    /// How long after expiry a slash settles, whatever the coordinators still have in hand.
+    /// How long after expiry a lease is excused, if its proof may have come in time and is still
+    /// not in the log.
     pub fn longest_slash_delay(&self) -> Span {
         self.slash_delay.scaled(60, 1)
     }

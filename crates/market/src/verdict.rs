@@ -93,6 +93,12 @@ pub struct Verdict {
     pub received_at: LeaseTime,
 }
 
+impl Verdict {
+    /// In place of `received_at`: the valid proof came too late, and was not stored. Such a verdict
+    /// helps to refuse a proof, and never to accept one.
+    pub const TOO_LATE: LeaseTime = LeaseTime(u64::MAX);
+}
+
 /// Drawn at random each time a coordinator starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BootId(pub u64);

@@ -185,7 +185,13 @@ impl Clients {
         for coordinator in self.coordinators() {
             let (signed_at, rates) =
                 (self.market().lease_time(), systems().map(|it| (it, 1_000)).into());
-            let checkup = Checkup { coordinator, signed_at, rates, abstentions: Vec::new() };
+            let checkup = Checkup {
+                coordinator,
+                signed_at,
+                rates,
+                abstentions: Vec::new(),
+                punctual: Vec::new(),
+            };
             self.referee.apply(Command::Checkup(checkup));
         }
         self.join(RESCUER, self.market().account(RESCUER).balance, 4);

@@ -163,7 +163,9 @@ impl Stories {
                     && settles_at.is_some_and(|at| at <= market.lease_time())
             }
             LeaseOutcome::Excused => {
-                self.abstained_on.contains(&lease.lease)
+                let bound = lease.expires_at.map(|at| at + market.rules().longest_slash_delay());
+                let is_unchecked = self.abstained_on.contains(&lease.lease);
+                (is_unchecked || bound.is_some_and(|at| at <= market.lease_time()))
                     && lease.expires_at < Some(market.lease_time())
             }
             LeaseOutcome::Cancelled => {

@@ -28,8 +28,8 @@ pub(crate) async fn keep_storage(upkeep: Upkeep, replica: Arc<Replica>) -> DiskF
 pub(crate) async fn expire_holdings(replica: Arc<Replica>, verdict_lifetime: Span) {
     loop {
         sleep(verdict_lifetime.scaled(1, 10).into()).await;
-        let now = replica.market().lease_time();
-        replica.holdings.lock().expire(now);
-        replica.reservations.lock().expire(now);
+        let market = replica.market();
+        replica.holdings.lock().expire(&market, replica.own);
+        replica.reservations.lock().expire(market.lease_time());
     }
 }

@@ -23,6 +23,12 @@ pub(crate) enum Opinion {
     Abstain,
 }
 
+impl Opinion {
+    pub(crate) fn is_valid_proof(&self) -> bool {
+        matches!(self, Opinion::Found(Finding::Proof(found)) if found.valid.is_some())
+    }
+}
+
 /// What this node remembers of a request that may be sent to it again.
 #[derive(Debug, Default)]
 pub(crate) struct Docket {
@@ -52,8 +58,9 @@ impl Docket {
         self.opinion.try_lock()?.clone()
     }
 
-    pub(crate) fn is_forgery(&self) -> bool {
-        matches!(self.opinion(), Some(Opinion::Found(Finding::Proof(found))) if found.valid.is_none())
+    /// Whether it is a valid proof, once that is known.
+    pub(crate) fn validity(&self) -> Option<bool> {
+        self.opinion().map(|opinion| opinion.is_valid_proof())
     }
 
     /// Runs `check`, unless an earlier one came to an opinion.

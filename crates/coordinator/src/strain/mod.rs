@@ -1,7 +1,7 @@
 //! How far behind this node is with its clients, and how much new work it can bear.
 //!
-//! Every queue that a request waits in is timed: the threads that serve clients, those that vet, and
-//! the log. None of these figures includes anything that a client can slow down by itself. They go
+//! Every queue that a request waits in is timed: the threads that serve clients, those that vet, the
+//! `links` and the log. None of these figures includes anything that a client can slow down by itself. They go
 //! into the node's readings, where a majority's word slows the market's offers and makes it patient
 //! with expired leases. So work in hand is finished first, and the rest waits as unoffered jobs,
 //! which cost nothing.
@@ -9,6 +9,7 @@
 //! The `governor` sets the rate of offers. The `tempo` spaces out what provers cost even when idle.
 
 mod governor;
+mod links;
 mod tempo;
 
 use std::collections::VecDeque;
@@ -18,11 +19,13 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use coppice_market::Market;
+use coppice_proof::Address;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::governor::Governor;
+use self::links::Links;
 use self::tempo::Tempo;
 
 /// The delay to settle at. Clients start to send copies elsewhere at half a second.
@@ -50,6 +53,7 @@ pub(crate) struct Strain {
 struct Gauges {
     threads: Vec<Waits>,
     log: Waits,
+    links: Links,
     /// Recent commits that no later one has beaten, so the first is the quickest.
     quickest_commits: VecDeque<(Instant, Duration)>,
     governor: Governor,
@@ -61,7 +65,7 @@ struct Gauges {
 impl Gauges {
     fn delay(&self) -> Duration {
         let turns = self.threads.iter().map(|waits| waits.median() * TURNS_PER_CALL);
-        turns.fold(self.log.median(), Duration::max)
+        turns.fold(self.log.median().max(self.links.delay()), Duration::max)
     }
 }
 
@@ -87,6 +91,11 @@ impl Strain {
         quickest_commits.retain(|(at, quick)| *quick < took && at.elapsed() < BASELINE_MEMORY);
         quickest_commits.push_back((Instant::now(), took));
         log.note(took - quickest_commits[0].1);
+    }
+
+    /// Learns how long a group of proofs, which needed `peer`'s report, had to `wait` for the link.
+    pub(crate) fn note_link(&self, peer: Address, wait: Duration) {
+        self.gauges.lock().links.note(peer, wait);
     }
 
     /// How long a request now waits.

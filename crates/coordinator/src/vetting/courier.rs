@@ -1,18 +1,21 @@
 //! Takes groups to one peer, and bounds what a slow or dead peer can cost.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::codec;
+use futures::FutureExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use super::Report;
 use crate::machine::Lane;
 use crate::peers::Peers;
+use crate::strain::Strain;
 
 /// How long a coordinator is given to report on a group. One that is merely backlogged will, and to
 /// give up sooner would waste its work. A client does not wait for this, but tries elsewhere.
@@ -47,6 +50,7 @@ impl AsRef<[u8]> for Unsent {
 #[derive(Clone)]
 pub(super) struct Courier {
     peers: Arc<Peers>,
+    strain: Arc<Strain>,
     peer: Address,
     lane: Lane,
     capacity: Arc<Semaphore>,
@@ -57,13 +61,14 @@ pub(super) struct Courier {
 /// The couriers of one lane.
 pub(super) struct Couriers {
     peers: Arc<Peers>,
+    strain: Arc<Strain>,
     lane: Lane,
     couriers: BTreeMap<Address, Courier>,
 }
 
 impl Couriers {
-    pub(super) fn new(peers: Arc<Peers>, lane: Lane) -> Couriers {
-        Couriers { peers, lane, couriers: BTreeMap::new() }
+    pub(super) fn new(peers: Arc<Peers>, strain: Arc<Strain>, lane: Lane) -> Couriers {
+        Couriers { peers, strain, lane, couriers: BTreeMap::new() }
     }
 
     /// One for each of `colleagues`, who change with the membership.
@@ -72,6 +77,7 @@ impl Couriers {
         let courier = |&peer| {
             let unused = || Courier {
                 peers: self.peers.clone(),
+                strain: self.strain.clone(),
                 peer,
                 lane: self.lane,
                 capacity: Arc::new(Semaphore::new(CAPACITY_BYTES)),
@@ -100,15 +106,17 @@ impl Courier {
         abridge: impl FnOnce() -> Option<Bytes>,
         settled: impl Future,
     ) -> Option<Report> {
-        let since = Instant::now();
+        let (since, mut settled) = (Instant::now(), pin!(settled));
         let size = full.len().clamp(LEAST_BYTES, CAPACITY_BYTES) as u32;
         let _room = tokio::select! {
             biased;
             room = self.capacity.acquire_many(size) => room,
-            _ = settled => return None,
+            _ = &mut settled => return None,
         };
+        let (queued, mut waited) = (Instant::now(), Duration::ZERO);
         let call = async {
             let place = self.place_for(&full).await;
+            waited = queued.elapsed();
             let brief = if since.elapsed() < STALE { brief } else { abridge() };
             match (self.send(brief.clone().unwrap_or(full.clone()), place).await, brief) {
                 (None, Some(_)) => self.send(full, None).await,
@@ -116,6 +124,9 @@ impl Courier {
             }
         };
         let answer = tokio::time::timeout(PATIENCE, call).await.ok()??;
+        if self.lane == Lane::Proofs && settled.now_or_never().is_none() {
+            self.strain.note_link(self.peer, waited);
+        }
         codec::decode::<Report>(&answer).filter(|report| report.attestation.fits_a_record())
     }
 

@@ -11,7 +11,7 @@ use crate::stage::{Stage, proof_for};
 use crate::vetting::has_won;
 
 /// A valid delivery, with so many `copies` of a field that no message has.
-fn guise(stage: &Stage, prover: &Key, held: &Assignment, copies: usize) -> ProofUpload {
+pub(crate) fn guise(stage: &Stage, prover: &Key, held: &Assignment, copies: usize) -> ProofUpload {
     let proof = proof_for(held);
     let mut request = stage.sign(prover, Claim::from(held).deliver(Blob::of(&proof)));
     request.payload = [&request.payload[..], &[15 << 3, 1].repeat(copies)].concat().into();

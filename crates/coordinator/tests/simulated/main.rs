@@ -10,6 +10,7 @@ mod membership;
 mod network;
 mod old_disks;
 mod overload;
+mod punctual;
 mod rates;
 mod removed_keys;
 mod rogue;

@@ -1,10 +1,11 @@
-//! Patience with expired leases while everybody is struggling to get through.
+//! Patience with expired leases while the coordinators are overloaded.
 //!
 //! A proof that is stuck in a queue on its way to an overloaded coordinator has been sent in time,
-//! but nobody can vouch for that. What the market can see is that claims are slow too, or that a
-//! majority of the coordinators report long queues. While either is so, and for a while afterwards,
-//! a valid proof is taken some way past its expiry. The job itself waits for none of this: it is
-//! reissued at expiry as usual.
+//! but nobody can vouch for that. So while a majority of the coordinators report long queues, and
+//! for a while afterwards, a valid proof is taken some way past its expiry. The job itself waits for
+//! none of this: it is reissued at expiry as usual.
+//!
+//! Slow claims earn no such grace, since provers choose when they claim. They only lengthen offers.
 
 use serde::{Deserialize, Serialize};
 
@@ -31,11 +32,10 @@ impl Congestion {
     }
 
     /// A claim counts as no more than twice the mean and a tick, so a few slow provers move little.
-    pub(super) fn claimed_after(&mut self, delay: Span, now: LeaseTime, rules: &Rules) {
+    pub(super) fn claimed_after(&mut self, delay: Span, rules: &Rules) {
         let mean = self.usual_delay();
         let credible = mean.scaled(2, 1) + rules.reading_interval;
         self.total_delay = (self.total_delay - mean) + delay.min(credible);
-        self.allow_for(mean, now, rules);
     }
 
     /// Lengthens the grace, if it is too short for a network in which requests wait for `delay`.

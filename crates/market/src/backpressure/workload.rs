@@ -1,8 +1,7 @@
 //! What follows from the [`Workload`] that each coordinator reports with its readings.
 //!
 //! - Offers go out about as fast as a majority can check the proofs that will come of them.
-//! - A slash for expiry waits while a majority still holds a proof that came in time, or is so
-//!   far behind with its clients that one may be waiting to be read.
+//! - A slash for expiry waits for a majority that has said what it holds for that lease.
 
 use std::time::Duration;
 
@@ -18,7 +17,8 @@ const NO_ANSWER: Span = Span(u64::MAX);
 /// How one coordinator's vetting stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
-    /// It holds no punctual proof, still waiting for the log, of a lease that expired before this.
+    /// It has named, or abstained on, every proof that it had in time for a lease that expired
+    /// before this. That is about the past, so it stays true when its coordinator stops.
     pub cleared_until: LeaseTime,
     /// How many proofs it can take in and check in a second, or zero while it works off a backlog.
     pub checks_per_second: u32,
@@ -55,12 +55,11 @@ impl Workload {
         let delay = presence.reached_by_majority(clock, NO_ANSWER, |member| reported(member).delay);
         let space = presence.reached_by_majority(clock, None, |it| Some(reported(it).space));
         Workload {
-            // This is about the past, so it stays true when its coordinator stops.
-            cleared_until: clock.reached_by_majority(|view| view.workload.cleared_until),
             checks_per_second: presence
                 .reached_by_majority(clock, 0, |member| reported(member).checks_per_second),
             delay: if delay == NO_ANSWER { self.delay } else { delay },
             space: space.unwrap_or(self.space),
+            ..self
         }
     }
 }

@@ -109,7 +109,7 @@ fn abandoning_shields_neither_a_forgery_nor_an_earlier_expiry() {
     world.announce(ADA, 0).unwrap();
     world.join(BEN, 1);
     world.wait(stalled.time_allowed);
-    assert!(world.market.awaits_slash(stalled.lease));
+    assert!(world.market.expiry(stalled.lease).is_some_and(|at| at <= world.market.lease_time()));
     let forged = world.take(BEN);
 
     world.abandon(0).unwrap();

@@ -228,7 +228,7 @@ fn a_choked_market_still_allows_a_quick_prover_time_for_slow_coordinators() {
 }
 
 #[test]
-fn while_every_claim_is_slow_a_proof_that_was_stuck_on_its_way_is_not_slashed() {
+fn slow_claims_earn_a_late_proof_no_grace() {
     let mut world = World::new(Policy::Race, 8);
     world.join(ADA, 2);
     world.submit(kestrel(0)).unwrap();
@@ -247,7 +247,7 @@ fn while_every_claim_is_slow_a_proof_that_was_stuck_on_its_way_is_not_slashed() 
 
     world.wait(Span::seconds(5));
     assert_eq!(world.market.assignment(stuck.lease), None, "it has expired");
-    assert!(matches!(world.deliver(stuck), Ok(Receipt::Delivered(_))));
+    assert_eq!(refused(world.deliver(stuck)), RefusalCode::LeaseExpired);
     world.wait(Span::seconds(60));
     assert!(matches!(world.outcome(stalled), Some(LeaseOutcome::Expired { .. })));
 }

@@ -17,6 +17,7 @@ mod money;
 mod names;
 mod panels;
 mod params;
+mod punctual;
 mod quotes;
 mod reputation;
 mod sabotage;

@@ -44,10 +44,10 @@ fn a_slash_settles_once_a_majority_has_nothing_that_could_void_it() {
 }
 
 #[test]
-fn nobody_can_put_off_a_slash_for_ever() {
-    let (mut world, _) = expire_while_vetting(5);
+fn a_lease_whose_proof_a_majority_never_gets_round_to_is_excused_at_the_bound() {
+    let (mut world, lease) = expire_while_vetting(5);
     world.wait(world.market.rules().longest_slash_delay());
-    assert!(is_slashed(&world));
+    assert_eq!(world.outcome(&lease), Some(LeaseOutcome::Excused));
 }
 
 /// How many of 256 leaves are offered at once, and a second later, if `slow` coordinators can

@@ -1,0 +1,89 @@
+//! Whether a proof came in time is recorded for each lease, and takes a majority either way.
+
+use coppice_market::*;
+use coppice_proof::{Address, Digest};
+
+use crate::world::*;
+
+/// Ada and Ben each hold a leaf, and both leases have just expired.
+fn two_expired_leases() -> (World, Assignment, Assignment) {
+    let mut world = World::new(Policy::Timeout, 1);
+    world.join(ADA, 1);
+    world.join(BEN, 1);
+    world.submit(kestrel(0)).unwrap();
+    let (ada, ben) = (world.take(ADA), world.take(BEN));
+    world.wait(ada.time_allowed.max(ben.time_allowed) + Span::seconds(1));
+    (world, ada, ben)
+}
+
+fn name(world: &mut World, coordinator: Address, lease: &Assignment, request: Digest) {
+    let (signed_at, punctual) = (world.market.lease_time(), vec![(lease.lease, request)]);
+    let (rates, abstentions) = (Vec::new(), Vec::new());
+    let checkup = Checkup { coordinator, signed_at, rates, abstentions, punctual };
+    world.apply(Command::Checkup(checkup)).unwrap();
+}
+
+/// The first `count` coordinators had the lease's valid delivery in time.
+fn name_delivery(world: &mut World, count: usize, lease: &Assignment) {
+    let request = world.delivery(lease, true).signed.digest;
+    COORDINATORS[..count].iter().for_each(|&by| name(world, by, lease, request));
+}
+
+fn is_slashed(world: &World, lease: &Assignment) -> bool {
+    matches!(world.outcome(lease), Some(LeaseOutcome::Expired { .. }))
+}
+
+#[test]
+fn a_request_that_a_majority_names_saves_its_own_lease_and_holds_up_no_other() {
+    let (mut world, ada, ben) = two_expired_leases();
+    name_delivery(&mut world, 3, &ada);
+    world.wait(world.market.rules().slash_delay);
+    assert!(is_slashed(&world, &ben) && world.ended(&ada).is_none());
+
+    world.wait(world.market.rules().longest_slash_delay());
+    assert_eq!(world.outcome(&ada), Some(LeaseOutcome::Excused));
+}
+
+#[test]
+fn a_named_request_is_paid_though_the_coordinators_have_forgotten_when_it_came() {
+    let (mut world, ada, _) = two_expired_leases();
+    name_delivery(&mut world, 3, &ada);
+    world.wait(Span::seconds(120));
+    assert!(matches!(world.deliver(&ada), Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))));
+}
+
+#[test]
+fn neither_a_minority_s_names_nor_a_different_request_at_each_coordinator_saves_a_lease() {
+    let (mut world, ada, ben) = two_expired_leases();
+    name_delivery(&mut world, 2, &ada);
+    COORDINATORS.into_iter().for_each(|by| name(&mut world, by, &ben, Digest::of(&by.0)));
+    world.wait(world.market.rules().slash_delay);
+    assert!(is_slashed(&world, &ada) && is_slashed(&world, &ben));
+}
+
+#[test]
+fn one_early_verdict_has_no_late_proof_paid_and_one_late_verdict_has_none_refused() {
+    let (mut world, ada, _) = two_expired_leases();
+    let mut deliver = |early: usize, count: usize| {
+        let mut delivery = world.delivery(&ada, true);
+        let verdict = |(place, &coordinator)| {
+            let late = Verdict { coordinator, ..delivery.verdicts[0] };
+            if place < early { Verdict { received_at: ada.offered_at, ..late } } else { late }
+        };
+        delivery.verdicts = COORDINATORS[..count].iter().enumerate().map(verdict).collect();
+        world.apply(Command::Deliver(delivery))
+    };
+    assert_eq!(refused(deliver(1, 3)), RefusalCode::TooFewVerdicts);
+    assert_eq!(refused(deliver(1, 4)), RefusalCode::LeaseExpired);
+    assert_eq!(refused(deliver(2, 4)), RefusalCode::TooFewVerdicts);
+    assert!(matches!(deliver(3, 5), Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))));
+}
+
+#[test]
+fn a_proof_that_no_majority_has_stored_is_not_accepted() {
+    let (mut world, ada, _) = two_expired_leases();
+    name_delivery(&mut world, 5, &ada);
+    let mut delivery = world.delivery(&ada, true);
+    delivery.verdicts[0].received_at = Verdict::TOO_LATE;
+    assert_eq!(refused(world.apply(Command::Deliver(delivery))), RefusalCode::TooFewVerdicts);
+}
