@@ -9,7 +9,8 @@ was not slashed a minute after its expiry, and the first prover was paid two min
 in time, and its mark then moves on. A lease is slashed once, for each named request, a majority has passed its expiry without
 naming it. The majority's mark, `may_yet_save` and `is_beyond_judgement` are gone: abstentions and names are judged by one rule.
 
-Coordinators do not send a named request round themselves. Those who get it then would get it late, so it would change no slash.
+Coordinators deliver a request again themselves once a majority has named it, so it is paid even if its prover has gone.
+One that only a minority had is not sent round. The others would get it late, so that would change nothing.
 
 **Cost.** A checkup has a list of names, and a lease keeps up to four for each coordinator. That changes the log's format and the snapshot's.
 

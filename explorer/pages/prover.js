@@ -109,7 +109,7 @@ function entryTable(entries, address, now) {
   };
   return table(entries, [
     ['For', entry => purpose(entry, address), 'wraps'],
-    ['When', entry => muted(ago(entry.time, now)), 'number wide'],
+    ['When', entry => muted(ago(entry.corrected_time ?? entry.time, now)), 'number wide'],
     ['Amount', amount, 'number'],
   ]);
 }

@@ -29,7 +29,7 @@ pub(crate) async fn expire_holdings(replica: Arc<Replica>, verdict_lifetime: Spa
     loop {
         sleep(verdict_lifetime.scaled(1, 10).into()).await;
         let market = replica.market();
-        replica.holdings.lock().expire(&market, replica.own);
+        replica.holdings.lock().expire(market.lease_time(), |it| market.expiry(it).is_some());
         replica.reservations.lock().expire(market.lease_time());
     }
 }

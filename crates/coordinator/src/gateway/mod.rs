@@ -8,6 +8,7 @@ mod batches;
 mod follow;
 mod lists;
 mod reads;
+mod relay;
 mod roll_call;
 mod tree;
 mod vetting_limit;

@@ -50,6 +50,7 @@ async fn a_proof_in_another_guise_at_each_node_puts_off_no_slash() {
 async fn a_proof_that_all_had_in_time_and_that_never_reaches_the_log_costs_no_bond() {
     let (stage, prover, leases) = two_leases().await;
     strand(&stage, |_| guise(&stage, &prover, &leases[0], 0)).await;
+    (0..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
 
     sleep(Duration::from(leases[0].time_allowed) + 70 * SECOND).await;
 

@@ -217,7 +217,7 @@ async fn a_restarted_node_keeps_what_it_vouched_for_until_the_log_has_voided_its
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_slash_waits_for_a_punctual_proof_but_not_for_one_that_is_abandoned() {
+async fn a_slash_waits_for_a_punctual_proof_and_one_that_is_not_sent_again_is_paid_too() {
     let stage = Stage::new(5, 1, |rules| rules.speedup = 60).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
     let rules = &stage.nodes[0].genesis().rules;
@@ -233,7 +233,9 @@ async fn a_slash_waits_for_a_punctual_proof_but_not_for_one_that_is_abandoned() 
     [2, 3, 4].into_iter().for_each(|node| stage.behave(node, Manner::Sound));
     assert!(has_won(&deliver(0).await));
     sleep(rules.verdict_lifetime.into()).await;
-    assert!(stage.nodes[0].reads.slash(leases[1].lease).await.is_ok());
+    let progress = stage.nodes[0].reads.batch(first_batch()).await.unwrap().levels;
+    assert_eq!(progress[0].proved, 2);
+    assert!(stage.nodes[0].reads.slash(leases[1].lease).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]

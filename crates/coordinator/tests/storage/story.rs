@@ -25,6 +25,7 @@ pub(crate) fn payment(serial: u64) -> Entry {
     Entry {
         serial,
         time: Timestamp(0),
+        corrected_time: None,
         from: Pot::Mint,
         to,
         amount: Amount(1),

@@ -11,8 +11,10 @@ use crate::{Amount, LeaseId, Timestamp};
 pub struct Entry {
     /// Counts entries from 0, with no gaps.
     pub serial: u64,
-    /// When it was made.
+    /// The latest that the market's time had ever been when it was made, so this never goes back.
     pub time: Timestamp,
+    /// The market's time when it was made, if that was earlier: see [`Entry::made_at`].
+    pub corrected_time: Option<Timestamp>,
     /// Where the money left.
     pub from: Pot,
     /// Where it arrived.
@@ -21,6 +23,13 @@ pub struct Entry {
     pub amount: Amount,
     /// Why.
     pub reason: Reason,
+}
+
+impl Entry {
+    /// When it was made. After a majority's clocks were ahead, `time` stands still, and this does not.
+    pub fn made_at(&self) -> Timestamp {
+        self.corrected_time.unwrap_or(self.time)
+    }
 }
 
 /// A place where money can be.

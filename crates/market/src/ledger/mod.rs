@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Entry, Pot, Reason, Refusal, Supply, Timestamp};
+use crate::clock::Clock;
+use crate::{Amount, Entry, Pot, Reason, Refusal, Supply};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
@@ -52,7 +53,7 @@ impl Ledger {
 
     pub(crate) fn post(
         &mut self,
-        time: Timestamp,
+        clock: &Clock,
         from: Pot,
         to: Pot,
         amount: Amount,
@@ -78,7 +79,9 @@ impl Ledger {
 
         let serial = self.supply.next_serial;
         self.supply.next_serial += 1;
-        Entry { serial, time, from, to, amount, reason }
+        let time = clock.high_water();
+        let corrected_time = Some(clock.now()).filter(|now| *now < time);
+        Entry { serial, time, corrected_time, from, to, amount, reason }
     }
 
     pub(crate) fn supply(&self) -> Supply {

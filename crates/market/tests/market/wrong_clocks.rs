@@ -262,3 +262,33 @@ fn right_clocks_that_disagree_by_a_little_never_step_the_time_back() {
     skews.for_each(|(host, skew_ms)| host.skew_ms = skew_ms);
     hosts.run_true(Span::seconds(10));
 }
+
+/// Ada forges a proof just after clocks that were a year ahead have been corrected.
+fn slash_after_a_year_s_error() -> Hosts {
+    let mut hosts = Hosts::new();
+    hosts.world.join(ADA, 1);
+    hosts.skew_majority(YEAR_MS);
+    hosts.world.submit(kestrel(0)).unwrap();
+    let lease = hosts.world.take(ADA);
+    hosts.skew_majority(0);
+    hosts.world.forge(&lease).unwrap();
+    hosts
+}
+
+#[test]
+fn once_clocks_that_were_a_year_ahead_are_corrected_each_entry_says_when_it_was_made() {
+    let hosts = slash_after_a_year_s_error();
+    let burn = hosts.world.events.iter().rev().find_map(|event| match event {
+        Event::Entry(entry) => Some(entry),
+        _ => None,
+    });
+    assert!(burn.unwrap().made_at().distance(hosts.truth) <= SECOND);
+}
+
+// Known issue: a slash's date, an era's and an entry's `time` never go back, so they stand still.
+#[test]
+#[should_panic(expected = "the slash is misdated")]
+fn once_clocks_that_were_a_year_ahead_are_corrected_a_slash_has_its_true_date() {
+    let hosts = slash_after_a_year_s_error();
+    assert!(hosts.world.slashes()[0].time.distance(hosts.truth) <= SECOND, "the slash is misdated");
+}

@@ -9,9 +9,10 @@ pub(super) fn header() -> String {
     columns(["SERIAL", "TIME", "AMOUNT", "FROM", "TO", "REASON"].map(String::from))
 }
 
-pub(super) fn line(Entry { serial, time, from, to, amount, reason }: &Entry) -> String {
+pub(super) fn line(entry: &Entry) -> String {
+    let Entry { serial, from, to, amount, reason, .. } = entry;
     let (serial, amount) = (serial.to_string(), amount.to_string());
-    columns([serial, date(*time), amount, short(from), short(to), reason.to_string()])
+    columns([serial, date(entry.made_at()), amount, short(from), short(to), reason.to_string()])
 }
 
 fn columns([serial, time, amount, from, to, reason]: [String; 6]) -> String {

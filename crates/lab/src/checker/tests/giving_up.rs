@@ -50,6 +50,7 @@ impl History {
         self.append_entry(Entry {
             serial: 0,
             time,
+            corrected_time: None,
             from,
             to: Pot::Burnt,
             amount: Amount(1),
