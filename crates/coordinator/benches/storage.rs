@@ -98,6 +98,7 @@ fn won(number: u64) -> [Event; 2] {
     let prover = Address::from(<[u8; 20]>::try_from(&*noise(number % 600, 20)).expect("20 bytes"));
     let (reward, at) = (Amount(6_000), LeaseTime(number));
     let entry = Entry {
+        corrected_time: None,
         serial: number,
         time: Timestamp(1_800_000_000_000 + number),
         from: Pot::Escrow(batch),

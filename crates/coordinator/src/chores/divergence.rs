@@ -78,7 +78,12 @@ impl Comparer {
 
     async fn compare(&self, (mark, own): (Mark, Digest)) -> Divergence {
         let question = self.peers.message(Topic::Digest, &mark);
-        let answers = self.peers.ask_each(self.replica.colleagues(), question, PATIENCE).await;
+        let answers: Vec<(_, Option<Digest>)> =
+            self.peers.ask_each(self.replica.colleagues(), question, PATIENCE).await;
+        let agrees = |member| member == self.replica.own || answers.contains(&(member, Some(own)));
+        if self.replica.membership().quorum().is_met(agrees) {
+            self.replica.trail.lock().confirm(mark);
+        }
         let dissent =
             |(peer, theirs): (_, Option<_>)| Some((peer, theirs.filter(|it| *it != own)?));
         Divergence { mark, own, dissenters: answers.into_iter().filter_map(dissent).collect() }

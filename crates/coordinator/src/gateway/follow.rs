@@ -100,7 +100,7 @@ impl Reads {
         self: &Arc<Self>,
         query: LedgerQuery,
     ) -> Result<Follower<LedgerQuery>, ApiError> {
-        self.replica.serve(self.log.barrier()).await?;
+        self.log.catch_up().await?;
         Ok(self.follow(query, self.replica.next_serial.subscribe()))
     }
 

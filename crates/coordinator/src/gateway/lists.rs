@@ -53,7 +53,7 @@ impl Reads {
     }
 
     async fn end_of(&self, query: RecentQuery) -> Result<u64, ApiError> {
-        self.replica.serve(self.log.barrier()).await?;
+        self.log.catch_up().await?;
         let end = *self.replica.next_serial.borrow();
         Ok(end.min(query.before.unwrap_or(end)))
     }

@@ -3,6 +3,9 @@
 //! Every log entry extends a running digest with the events that it caused, which costs little and
 //! shows any difference that a client could have seen. A state can also differ in silence, as after
 //! a bad snapshot, so every few seconds of lease time the whole of it is digested too.
+//!
+//! Every record is signed, so one that was damaged on its way here is skipped as garbage. After that,
+//! or after a peer's snapshot, a replica is in *doubt* until a majority has shown the same digest.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -38,12 +41,48 @@ pub(crate) struct Trail {
     states: BTreeMap<u64, Digest>,
     /// A copy of the market, waiting to be digested where that holds up nobody.
     checkpoint: Option<(u64, Market)>,
+    /// The last entry of each kind of digest that is in doubt, and the last that a majority shares.
+    doubted: Places,
+    confirmed: Places,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Places {
+    events: u64,
+    state: u64,
+}
+
+impl Places {
+    fn raise(&mut self, mark: Mark) {
+        match mark {
+            Mark::Events(index) => self.events = self.events.max(index),
+            Mark::State(index) => self.state = self.state.max(index),
+        }
+    }
 }
 
 impl Trail {
-    /// The trail of a replica that starts from a snapshot.
-    pub(crate) fn resume(index: u64, running: Digest) -> Trail {
-        Trail { events: [(index, running)].into(), ..Trail::default() }
+    /// Goes on from a snapshot.
+    pub(crate) fn resume(&mut self, index: u64, running: Digest) {
+        let (doubted, confirmed) = (self.doubted, self.confirmed);
+        *self = Trail { events: [(index, running)].into(), doubted, confirmed, ..Trail::default() };
+    }
+
+    pub(crate) fn doubt(&mut self, mark: Mark) {
+        self.doubted.raise(mark);
+    }
+
+    /// Notes that a majority has the same digest at `mark`.
+    pub(crate) fn confirm(&mut self, mark: Mark) {
+        self.confirmed.raise(mark);
+    }
+
+    pub(crate) fn doubted(&self) -> Places {
+        self.doubted
+    }
+
+    pub(crate) fn has_confirmed(&self, places: Places) -> bool {
+        self.confirmed.events >= places.events && self.confirmed.state >= places.state
     }
 
     /// Commits to every event since genesis.
@@ -51,16 +90,18 @@ impl Trail {
         self.events.values().next_back().copied().unwrap_or(Digest::ZERO)
     }
 
-    /// Notes the entry at `index`, which caused `events` and moved the time on from `before`.
+    /// Notes the entry at `index`, which caused `events` and moved the time on from `before`. Its
+    /// records at the places `skipped` were garbage.
     pub(crate) fn extend(
         &mut self,
         index: u64,
         before: LeaseTime,
         market: &Market,
         events: &[Event],
+        skipped: &[usize],
     ) {
         // With the time in it, replicas that agree here also agree where the checkpoints fall.
-        let step = (self.running(), index, market.now(), market.lease_time(), events);
+        let step = (self.running(), index, market.now(), market.lease_time(), events, skipped);
         keep(&mut self.events, ENTRIES_KEPT, index, Digest::of_value("events", &step));
         let period = |time: LeaseTime| time.0 / CHECKPOINT_INTERVAL.0;
         if period(before) != period(market.lease_time()) {

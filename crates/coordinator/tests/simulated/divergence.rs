@@ -71,7 +71,27 @@ async fn a_replica_whose_state_differs_in_silence_stops() {
     let systems = vec![coppice_proof::StandIn::NAME.parse().unwrap()];
     let why =
         mishear(Announcement { serial: 2, slots: 2, systems, machine: None, instance: 0 }).await;
-    assert!(why.contains("the state after log entry"), "{why}");
+    assert!(why.contains("the events up to log entry"), "{why}");
+}
+
+/// Asks `victim` for the operator's account until it stops, and demands that no answer is wrong.
+async fn assert_it_never_misstates_the_hot_key(stage: &Stage, victim: usize) {
+    while stage.nodes[victim].failed().now_or_never().is_none() {
+        if let Ok(account) = stage.nodes[victim].reads.account(stage.operator.address()).await {
+            assert_eq!(account.hot_key, Some(HOT_KEY));
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_skipped_a_damaged_record_answers_no_read() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (victim, instruction) = (stage.follower(), Instruction::Authorize(Some(HOT_KEY)));
+    let request = stage.sign(&stage.operator, Order { nonce: 2, id: None, instruction });
+    stage.tamper(victim, Arc::new(Rot(Lane::Log, request.payload.clone())));
+    stage.nodes[stage.leader()].writes.send(request).await.unwrap();
+    assert_it_never_misstates_the_hot_key(&stage, victim).await;
 }
 
 /// A follower misses so much that it gets a snapshot, in which `damaged` does not survive.
@@ -95,7 +115,10 @@ const HOT_KEY: Address = Address([7; 20]);
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_takes_up_a_bad_snapshot_stops() {
     let (stage, victim) = catch_up_by_snapshot(HOT_KEY).await;
-    let why = last_words(&stage, victim).await;
+    let (why, ()) = tokio::join!(
+        last_words(&stage, victim),
+        assert_it_never_misstates_the_hot_key(&stage, victim)
+    );
     assert!(why.contains("the state after log entry"), "{why}");
 }
 

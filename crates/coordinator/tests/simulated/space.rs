@@ -258,6 +258,18 @@ async fn forgeries_get_no_space_that_open_batches_need() {
     finish(&stage, &forger).await;
 }
 
+// Known issue: while disks are short a forgery gets no verdict, and so costs only its bond.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the forgery was not punished")]
+async fn a_forgery_is_slashed_in_full_while_disks_are_short() {
+    let stage = on_small_disks(3).await;
+    let (forger, leases) = stage.lease_leaves("forger").await;
+    leave_free(&stage, &[0, 1, 2], 3 * MIB).await;
+    let answer = stage.deliver(0, &forger, leases[0].lease, "trust me".into()).await;
+    let is_slashed = matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Forged { .. })));
+    assert!(is_slashed, "the forgery was not punished");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_with_no_space_stays_up_while_the_others_go_on_and_catches_up_afterwards() {
     let stage = on_small_disks(2).await;
