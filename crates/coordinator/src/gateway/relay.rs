@@ -4,13 +4,15 @@
 
 use std::time::Duration;
 
+use coppice_market::Span;
 use coppice_protocol::{ProofUpload, SignedRequest};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::Writes;
 
-/// A prover that is still there resends sooner than this.
+/// For this long after the expiry, the proof's own gateway may still be gathering verdicts.
+const PATIENCE: Span = Span::seconds(30);
 const INTERVAL: Duration = Duration::from_secs(5);
 /// How many proofs are read from the disk and sent round at once.
 const AT_ONCE: usize = 8;
@@ -21,7 +23,7 @@ impl Writes {
         loop {
             sleep(INTERVAL).await;
             let stranded =
-                self.replica.look(|market| self.replica.holdings.lock().stranded(market));
+                self.replica.look(|market| self.replica.holdings.lock().stranded(market, PATIENCE));
             let relay = |(envelope, blob): (bytes::Bytes, _)| async move {
                 let request = SignedRequest::decode(envelope).ok();
                 if let Some((request, proof)) = request.zip(self.storage.read_own(blob).await) {
