@@ -9,7 +9,7 @@ times.
 **Fix.** `client/transport/poll.rs` asks until a majority of the members agrees. It counts by key, so a liar with two
 URLs has one vote. The client learns the members from any one URL. Receipts, refusals, nonces, numbers, a batch's end
 and its final proof all go by it. If the network's id is not given, a second URL must confirm it, if one answers within
-two seconds. Signed receipts would do the same, for a signing round on every request. Claims, deliveries and
+ten seconds. Signed receipts would do the same, for a signing round on every request. Claims, deliveries and
 announcements are as before.
 
 **Cost.** A client that signs must reach a majority of the members, and not only one. An order takes four round trips

@@ -9,6 +9,6 @@
 ledger entry's pot or reason become `Unknown`. The audit objects to such an entry. What must be understood to be acted
 on is still refused: actions, receipts, inputs, evidence and the stage of a change of members.
 
-**Cost.** Seven enums have one more variant, which the market never makes.
+**Cost.** Six enums have one more variant, which the market never makes.
 
 **Test.** `an_event_of_a_later_version_is_passed_over`, `a_value_of_a_later_version_spoils_no_message`.

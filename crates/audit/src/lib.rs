@@ -4,6 +4,9 @@
 //! entry may do. It holds them against the totals and the balances that the network reports, and
 //! then every slash against its `evidence`.
 //!
+//! The ledger does not hold the signed orders behind its entries, so a false one can be consistent.
+//! Each page is therefore also held against that of a majority of the coordinators.
+//!
 //! The network need not stand still. Totals say at which entry they were taken. A balance does not,
 //! but reads are linearizable, so it must equal the books at some entry between two readings of
 //! the totals.
@@ -62,7 +65,7 @@ pub async fn audit_with(source: &impl Source, systems: &Systems) -> Result<Audit
     let genesis = source.genesis().await?;
     let books = Books::new(&genesis.market());
     let mut auditor = Auditor { source, books, found: Audit::default() };
-    if auditor.catch_up(&mut BTreeMap::new()).await? && auditor.compare_accounts().await? {
+    if auditor.read_the_past().await? && auditor.compare_accounts().await? {
         auditor.check_partial_refunds().await?;
         auditor.check_trees().await?;
         // Asked for last, so that it covers the time of every slash.
@@ -88,6 +91,17 @@ impl<S: Source> Auditor<'_, S> {
         }
     }
 
+    /// Catches up for the first time, with no entry left out at the end.
+    async fn read_the_past(&mut self) -> Result<bool, Error> {
+        let agreed = self.source.agreed_length().await?;
+        let is_whole = self.catch_up(&mut BTreeMap::new()).await?;
+        let length = self.books.next_serial();
+        if is_whole && length < agreed {
+            self.object(format!("the ledger has {length} entries, and a majority's has {agreed}"));
+        }
+        Ok(is_whole)
+    }
+
     /// Replays up to the present totals and compares them. Says whether the ledger went that far.
     async fn catch_up(&mut self, unmatched: &mut Unmatched) -> Result<bool, Error> {
         let reported = self.source.supply().await?;
@@ -96,6 +110,10 @@ impl<S: Source> Auditor<'_, S> {
             let entries = self.source.ledger(from).await?;
             if entries.is_empty() || !entries.iter().zip(from..).all(|(it, due)| it.serial == due) {
                 self.object(format!("the ledger has a gap or a repeat from entry {from} on"));
+                return Ok(false);
+            }
+            if !self.source.is_agreed(&entries).await? {
+                self.object(format!("the page from entry {from} on is not that of a majority"));
                 return Ok(false);
             }
             for entry in entries.iter().take_while(|entry| entry.serial < reported.next_serial) {

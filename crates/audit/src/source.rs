@@ -7,7 +7,8 @@ use coppice_protocol::{GenesisFile, LedgerQuery, SlashReport};
 
 type Answer<T> = Result<T, Error>;
 
-/// The reads that an audit makes. Only the first two are taken on trust.
+/// The reads that an audit makes. One coordinator may give all but the agreed ones. Those and the
+/// first two are taken on trust.
 pub trait Source {
     /// The genesis file, checked against the network's id.
     fn genesis(&self) -> impl Future<Output = Answer<GenesisFile>>;
@@ -20,6 +21,17 @@ pub trait Source {
 
     /// A page of entries, starting at the serial `from`.
     fn ledger(&self, from: u64) -> impl Future<Output = Answer<Vec<Entry>>>;
+
+    /// How many entries a majority of the coordinators has. A source that has no majority to ask
+    /// gives zero.
+    fn agreed_length(&self) -> impl Future<Output = Answer<u64>> {
+        async { Ok(0) }
+    }
+
+    /// Whether a majority has this very page of entries, if the source has one to ask.
+    fn is_agreed(&self, _page: &[Entry]) -> impl Future<Output = Answer<bool>> {
+        async { Ok(true) }
+    }
 
     /// An account's money.
     fn account(&self, address: Address) -> impl Future<Output = Answer<AccountView>>;
@@ -37,7 +49,7 @@ impl Source for Client {
     }
 
     async fn membership(&self) -> Answer<Membership> {
-        self.membership().await
+        self.agreed_membership().await
     }
 
     async fn supply(&self) -> Answer<Supply> {
@@ -46,6 +58,16 @@ impl Source for Client {
 
     async fn ledger(&self, from: u64) -> Answer<Vec<Entry>> {
         Ok(self.ledger(LedgerQuery { from, ..LedgerQuery::default() }).await?.entries)
+    }
+
+    async fn agreed_length(&self) -> Answer<u64> {
+        self.agreed_ledger_length().await
+    }
+
+    async fn is_agreed(&self, page: &[Entry]) -> Answer<bool> {
+        let from = page.first().map_or(0, |entry| entry.serial);
+        let query = LedgerQuery { from, ..LedgerQuery::default() };
+        Ok(self.agreed_entries(query, from + page.len() as u64).await? == page)
     }
 
     async fn account(&self, address: Address) -> Answer<AccountView> {

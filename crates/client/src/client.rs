@@ -5,12 +5,12 @@ use std::{fmt, sync::Arc, time::Duration};
 use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus, RpcUrl};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::Instant};
 
 use crate::{
     Dial, Error, Roots,
     majority::Electorate,
-    transport::{Connector, Transport, insist, parse_url},
+    transport::{Connector, Stub, Transport, decode, insist, no_answer, parse_url},
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
@@ -62,9 +62,23 @@ impl Client {
 
     /// The network that requests are signed for.
     pub async fn network(&self) -> Result<NetworkId, Error> {
+        let tell = |mut stub: Stub| async move {
+            let status = stub.get_node_status(()).await.map_err(no_answer)?;
+            Ok(decode::<NodeStatus, _>(status.into_inner())?.network)
+        };
+        // A liar could make up a network in which it is the only member.
         let ask = || async {
-            let status: NodeStatus = insist!(self, get_node_status, ()).await?;
-            Ok(status.network)
+            let started = Instant::now();
+            let told = self.transport.hedge(0, |_, stub, _| tell(stub)).await?;
+            let ids = self.transport.seconded(told, tell).await;
+            self.transport.hang_up();
+            match ids[..] {
+                [id] => Ok(id),
+                _ => Err(Error::Unreachable {
+                    waited: started.elapsed(),
+                    last_failure: "they name different networks, so give the network's id".into(),
+                }),
+            }
         };
         self.known.id.get_or_try_init(ask).await.copied()
     }
@@ -72,11 +86,11 @@ impl Client {
     /// The network's genesis file, checked against its id.
     pub async fn genesis(&self) -> Result<Arc<GenesisFile>, Error> {
         let fetch = || async {
+            let meant = self.network().await?;
             let mut others = self.transport.round_size() - 1;
             loop {
                 let genesis: GenesisFile = insist!(self, get_network, ()).await?;
                 let actual = genesis.id();
-                let meant = *self.known.id.get_or_init(|| async { actual }).await;
                 if actual == meant {
                     return Ok(Arc::new(genesis));
                 }
@@ -107,7 +121,7 @@ pub struct Builder {
 
 impl Builder {
     /// Signs for this network alone, and takes no other's genesis file. Without it, the client
-    /// believes the first coordinator that it asks.
+    /// believes the first two of its URLs that agree, or the only one that answers promptly.
     pub fn network(self, network: NetworkId) -> Self {
         Self { network: Some(network), ..self }
     }

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    AccountView, BatchRecord, BatchView, Membership, Proposal, Registration, RollupView,
+    AccountView, BatchRecord, BatchView, Entry, Membership, Proposal, Registration, RollupView,
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
-use coppice_protocol::{ApiError, GenesisFile, Wire};
+use coppice_protocol::{ApiError, GenesisFile, LedgerPage, LedgerQuery, MarketStatus, Wire};
 use tokio::time::{Instant, sleep};
 
 use crate::membership::checked_membership;
-use crate::transport::{Electorates, Progress, Stub, decode};
+use crate::transport::{Electorates, Progress, Stub, decode, no_answer};
 use crate::{Client, Error};
 
 /// How long the members are taken to stay the same, while a majority of them answers.
@@ -99,6 +99,45 @@ impl Client {
             decode(stub.get_final_proof(query).await?.into_inner())
         })
         .await
+    }
+
+    /// The ledger's entries that `query` asks for, among those whose serial is below `end`. Fewer
+    /// than a page's worth means that there are no more.
+    pub async fn agreed_entries(&self, query: LedgerQuery, end: u64) -> Result<Vec<Entry>, Error> {
+        // Coordinators need not cut their pages at the same places.
+        self.agreed(0, |mut stub, _| async move {
+            let (mut entries, mut rest) = (Vec::new(), query);
+            while rest.from < end && entries.len() < query.page_size() {
+                let answer = stub.get_ledger(tonic::Request::new(rest.to_wire())).await;
+                let page: LedgerPage = decode(answer.map_err(no_answer)?.into_inner())?;
+                rest.from = page.entries.last().map_or(end, |last| last.serial.saturating_add(1));
+                entries.extend(page.entries);
+            }
+            entries.retain(|entry| entry.serial < end);
+            entries.truncate(query.page_size());
+            Ok(entries)
+        })
+        .await
+    }
+
+    /// How many entries the ledger has, or had at some moment of the call. A busy ledger's length
+    /// is never the same twice, so this asks only whether it has reached one length or another.
+    pub async fn agreed_ledger_length(&self) -> Result<u64, Error> {
+        let has_reached = |length| {
+            self.agreed(0, move |mut stub, _| async move {
+                let answer = stub.get_market(()).await.map_err(no_answer)?;
+                Ok(decode::<MarketStatus, _>(answer.into_inner())?.supply.next_serial >= length)
+            })
+        };
+        let (mut reached, mut unreached) = (0, 1);
+        while has_reached(unreached).await? {
+            (reached, unreached) = (unreached, unreached * 2);
+        }
+        while reached + 1 < unreached {
+            let middle = reached.midpoint(unreached);
+            *(if has_reached(middle).await? { &mut reached } else { &mut unreached }) = middle;
+        }
+        Ok(reached)
     }
 
     /// The coordinators. Signatures show who agreed to a change, but not whether it is complete.

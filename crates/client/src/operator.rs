@@ -200,10 +200,7 @@ impl Operator {
         let (client, query) = (self.signer.client(), self.batch(sequence));
         let profile = self.registration.profile.with_depth(depth);
         let transactions = &sealed(transactions, &profile)?;
-        let fetch = async || {
-            let bytes = client.final_proof(query).await?;
-            // Whichever epoch the network names, the proof must cover the caller's transactions.
-            let batch = query.or_epoch(client.batch(query).await?.record.admission.batch.epoch);
+        let check = async |batch: BatchId, bytes: Bytes| {
             let (systems, profile) = (systems.clone(), profile.clone());
             let transactions = transactions.clone();
             let check = tokio::task::spawn_blocking(move || {
@@ -215,11 +212,18 @@ impl Operator {
             let checked = check.await.expect("a proof system never panics");
             checked.map_err(|error| Error::of_check(batch, error))
         };
-        match fetch().await {
-            // The fault may be this coordinator's, and asking it again would never show that.
-            Err(Error::BadProof { .. }) => {
+        let from_one = async {
+            let bytes = client.final_proof(query).await?;
+            // Whichever epoch it names, the proof must cover the caller's transactions.
+            let epoch = client.batch(query).await?.record.admission.batch.epoch;
+            check(query.or_epoch(epoch), bytes).await
+        };
+        match from_one.await {
+            // A proof that passes speaks for itself. A failure may be this coordinator's lie.
+            Err(Error::BadProof { .. } | Error::Api(_)) => {
                 client.move_on();
-                fetch().await
+                let batch = client.agreed_batch(query).await?.admission.batch;
+                check(batch, client.agreed_final_proof(batch).await?).await
             }
             answer => answer,
         }

@@ -129,7 +129,9 @@ impl Feed for Line {
         Ok(updates.map_ok(move |update| (update, Arc::clone(&errands))).boxed())
     }
 
-    fn read(&mut self, (update, errands): Self::Message) -> Result<Vec<Self::Item>, ApiError> {
+    fn read(&mut self, (mut update, errands): Self::Message) -> Result<Vec<Self::Item>, ApiError> {
+        // A notice from a later version has no kind that we know.
+        update.notices.retain(|notice| notice.kind.is_some());
         let WorkUpdate { notices, replies, enclosures } = decode(update)?;
         if let Some(Notice::Welcome(welcome)) = notices.first() {
             let interval = Some(welcome.heartbeat_interval.into());

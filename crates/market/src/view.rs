@@ -85,6 +85,8 @@ pub enum Standing {
     Paused,
     /// Its free stake would not cover another bond.
     ShortOfStake,
+    /// One from a later version, as a client sees it. The market never makes it.
+    Unknown,
 }
 
 /// A prover's lifetime totals.

@@ -53,7 +53,12 @@ impl Call {
 
     /// Answers with one message, which travels as a `W`.
     pub fn answer<W: Message>(self, value: impl Wire<W>) -> Reply {
-        let (message, mut frame) = (value.to_wire().encode_to_vec(), BytesMut::zeroed(1));
+        self.answer_raw(&value.to_wire())
+    }
+
+    /// The same with a message that none of our types need stand for.
+    pub fn answer_raw(self, message: &impl Message) -> Reply {
+        let (message, mut frame) = (message.encode_to_vec(), BytesMut::zeroed(1));
         frame.put_u32(message.len() as u32);
         frame.put_slice(&message);
         let mut trailers = http::HeaderMap::new();

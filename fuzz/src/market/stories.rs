@@ -151,7 +151,7 @@ impl Stories {
                     _ => false,
                 }
             }
-            LeaseOutcome::GivenBack => false,
+            LeaseOutcome::GivenBack | LeaseOutcome::Unknown => false,
             LeaseOutcome::Won { reward } => found_valid == Some(true) && reward == lease.reward,
             LeaseOutcome::Discharged => found_valid == Some(true),
             LeaseOutcome::Forged { slashed } => found_valid == Some(false) && slashed >= lease.bond,

@@ -1,6 +1,6 @@
 //! Who signs a request, and for which account.
 
-use coppice_client::Signer;
+use coppice_client::{Error, Signer};
 use coppice_market::{Instruction, Order, RefusalCode};
 use coppice_proof::Address;
 use coppice_protocol::Key;
@@ -10,6 +10,8 @@ use super::{KeystoreOptions, NetworkOptions};
 use crate::account::Account;
 use crate::failure::{Failure, Outcome};
 use crate::output::Output;
+
+const NOTHING_SENT: &str = "Nothing new is on its way. It is safe to run the same command again.";
 
 #[derive(clap::Args)]
 pub(crate) struct SignerOptions {
@@ -25,6 +27,18 @@ pub(crate) struct SignerOptions {
 impl SignerOptions {
     pub(crate) fn signer(&self) -> Outcome<Signer> {
         self.signer_with(self.keystore.unlock()?, None)
+    }
+
+    /// A signer that has found its network. On a repeat, an earlier run's request may be on its
+    /// way, whatever is wrong now.
+    pub(crate) async fn connect(&self, is_repeat: bool) -> Outcome<Signer> {
+        let signer = self.signer()?;
+        match signer.client().genesis().await {
+            Ok(_) if is_repeat => Ok(signer.repeating()),
+            Ok(_) => Ok(signer),
+            Err(Error::Api(refusal)) if is_repeat => Err(Error::Unsettled(refusal).into()),
+            Err(error) => Err(Failure::from(error).if_unanswered(NOTHING_SENT)),
+        }
     }
 
     /// Signs with `key`, for the owner that the user chose, or else for the `usual` one.
@@ -52,6 +66,10 @@ pub(crate) struct OrderOptions {
 }
 
 impl OrderOptions {
+    pub(crate) async fn signer(&self) -> Outcome<Signer> {
+        self.signing.connect(self.nonce.is_some()).await
+    }
+
     /// Gives one order for the account of `signer`.
     pub(crate) async fn give(&self, signer: &Signer, instruction: Instruction) -> Outcome {
         let repeat = self.nonce.map(|nonce| Order {
@@ -71,7 +89,7 @@ impl OrderOptions {
                         "The order may yet apply. To repeat it safely, add --nonce {nonce}{id}."
                     )
                 }
-                None => "No order is on its way, so it is safe to run the command again.".into(),
+                None => NOTHING_SENT.into(),
             };
             Failure::from(error).if_unanswered(&advice)
         })

@@ -78,6 +78,7 @@ impl Activity {
             LeaseOutcome::Discharged => discharged.inc(),
             LeaseOutcome::Cancelled => cancelled.inc(),
             LeaseOutcome::Lapsed => lapsed.inc(),
+            LeaseOutcome::Unknown => return,
             LeaseOutcome::Excused => excused.inc(),
             LeaseOutcome::GivenBack => given_back.inc(),
             LeaseOutcome::Expired { slashed } => {

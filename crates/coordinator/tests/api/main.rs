@@ -8,6 +8,7 @@ mod errands;
 mod failover;
 mod hellos;
 mod http;
+mod liars;
 mod looking_around;
 mod proving;
 mod repeats;

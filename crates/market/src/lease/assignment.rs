@@ -89,4 +89,7 @@ pub enum LeaseOutcome {
     /// Its prover could not prove the job. It said so early, or nobody else proved the job either.
     #[display("given back")]
     GivenBack,
+    /// One from a later version, as a client sees it. The market never makes it.
+    #[display("ended")]
+    Unknown,
 }

@@ -57,6 +57,8 @@ pub enum OpenPhase {
     Expired,
     /// Its prover gave it back late. It is slashed if the job is proved.
     GivenBack,
+    /// One from a later version, as a client sees it. The market never makes it.
+    Unknown,
 }
 
 impl Batch {

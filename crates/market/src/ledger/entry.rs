@@ -54,6 +54,9 @@ pub enum Pot {
     /// Slashes, and the fees for registrations, orders and handling. Nothing leaves it.
     #[display("burnt")]
     Burnt,
+    /// One from a later version, as a client sees it. The market never makes it.
+    #[display("unknown")]
+    Unknown,
 }
 
 impl Pot {
@@ -61,7 +64,7 @@ impl Pot {
     pub fn account(&self) -> Option<Address> {
         match *self {
             Pot::Balance(account) | Pot::Stake(account) | Pot::Unbonding(account) => Some(account),
-            Pot::Mint | Pot::Escrow(_) | Pot::Burnt => None,
+            Pot::Mint | Pot::Escrow(_) | Pot::Burnt | Pot::Unknown => None,
         }
     }
 }
@@ -108,4 +111,7 @@ pub enum Reason {
     /// A batch was admitted, and its bytes and checks were paid for.
     #[display("handling fee for {_0}")]
     HandlingFee(BatchId),
+    /// One from a later version, as a client sees it. The market never makes it.
+    #[display("unknown")]
+    Unknown,
 }

@@ -37,6 +37,8 @@ pub enum Outlook {
     InLine,
     /// Every slot is taken.
     Busy,
+    /// One from a later version, as a client sees it. The market never makes it.
+    Unknown,
 }
 
 type Explained = (Outlook, String);
@@ -51,6 +53,7 @@ impl Market {
     ) -> Explained {
         let machine = prover.machine(index);
         match prover.standing(index) {
+            Standing::Unknown => unreachable!("only a client has it"),
             Standing::Stopped => stopped("slots"),
             Standing::Paused => {
                 let Some(offer) = machine.paused_by else {

@@ -52,29 +52,30 @@ macro_rules! wrapped {
 }
 
 /// Enums whose message holds a `oneof kind`. A variant with named fields travels as the nested
-/// message of its own name, and one with no fields as `Empty`.
+/// message of its own name, and one with no fields as `Empty`. A variant after `_ =>` stands for
+/// every case that this version does not know.
 macro_rules! oneofs {
     ($($ours:ident in $module:ident {
         $($variant:ident $(($inner:ident))? $({ $($field:ident),* })?),*
-    })*) => {$(
+    } $(_ => $unknown:ident;)?)*) => {$(
         convert!(
             $ours as proto::$ours,
             |value| proto::$ours {
-                kind: Some(match value {$(
+                kind: match value {$(
                     $ours::$variant $(($inner))? $({ $($field),* })? => {
-                        proto::$module::Kind::$variant(oneofs!(
+                        Some(proto::$module::Kind::$variant(oneofs!(
                             @payload $module $variant $(($inner.to_wire()))?
                             $({ $($field: $field.to_wire()),* })?
-                        ))
+                        )))
                     }
-                )*}),
+                )* $($ours::$unknown => None,)?},
             },
-            |wire| Ok(match present(wire.kind)? {$(
-                proto::$module::Kind::$variant(oneofs!(
+            |wire| Ok(match wire.kind {$(
+                Some(proto::$module::Kind::$variant(oneofs!(
                     @payload $module $variant $(($inner))? $({ $($field),* })?
-                )) => $ours::$variant $((field(stringify!($inner), $inner)?))?
+                ))) => $ours::$variant $((field(stringify!($inner), $inner)?))?
                     $({ $($field: field(stringify!($field), $field)?),* })?,
-            )*})
+            )* None => present(None$(.or(Some($ours::$unknown)))?)?})
         );
         required!($ours as proto::$ours);
     )*};
@@ -83,15 +84,20 @@ macro_rules! oneofs {
     (@payload $module:ident $variant:ident $fields:tt) => { proto::$module::$variant $fields };
 }
 
-/// Enums without fields, which travel as numbers.
+/// Enums without fields, which travel as numbers. They too may have a variant after `_ =>`.
 macro_rules! enums {
-    ($($ours:ident { $($variant:ident),* })*) => {$(
+    ($($ours:ident { $($variant:ident),* } $(_ => $unknown:ident;)?)*) => {$(
         convert!(
             $ours as i32,
-            |value| match value { $($ours::$variant => proto::$ours::$variant.into()),* },
+            |value| match value {
+                $($ours::$variant => proto::$ours::$variant.into(),)*
+                $($ours::$unknown => proto::$ours::Unspecified.into(),)?
+            },
             |number| match proto::$ours::try_from(number) {
                 $(Ok(proto::$ours::$variant) => Ok($ours::$variant),)*
-                Ok(proto::$ours::Unspecified) | Err(_) => Err(Malformed::new("not a known value")),
+                Ok(proto::$ours::Unspecified) | Err(_) => {
+                    None$(.or(Some($ours::$unknown)))?.ok_or_else(|| Malformed::new("not a known value"))
+                }
             }
         );
     )*};

@@ -30,8 +30,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { batch, epoch, signing }: Arguments, output: Output) -> Outcome {
-    let signer = signing.signer()?;
-    let signer = if epoch.is_some() { signer.repeating() } else { signer };
+    let signer = signing.connect(epoch.is_some()).await?;
     let present_epoch = signer.client().agreed_rollup(batch.rollup).await?.next.epoch;
     let epoch = epoch.unwrap_or(present_epoch);
     // The request names only the number, which another batch may have taken.

@@ -99,9 +99,7 @@ struct Proved {
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let transactions = arguments.format.read(&arguments.file)?;
-    let signer = arguments.signing.signer()?;
-    let is_repeat = arguments.sequence.is_some();
-    let signer = if is_repeat { signer.repeating() } else { signer };
+    let signer = arguments.signing.connect(arguments.sequence.is_some()).await?;
     let rollup = match arguments.rollup {
         Some(rollup) => rollup,
         None => only_rollup(&signer).await?,

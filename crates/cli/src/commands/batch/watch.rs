@@ -1,6 +1,6 @@
 //! `coppice batch watch`
 
-use coppice_client::Client;
+use coppice_client::{Client, Error};
 use coppice_market::{BatchChange, RollupEvent};
 use coppice_proof::{BatchQuery, RollupName};
 use futures::TryStreamExt;
@@ -68,17 +68,40 @@ async fn watch_rollup(
     cursor: Option<u64>,
     output: Output,
 ) -> Outcome {
-    let cursor = cursor.unwrap_or(client.rollup(rollup).await?.next_cursor);
+    let mut cursor = cursor.unwrap_or(client.rollup(rollup).await?.next_cursor);
     let mut events = client.watch_rollup(rollup, cursor);
     while let Some(event) = events.try_next().await? {
-        if output
-            .print_item(&event, format!("{}  {}", date(event.time), describe(&event)))
-            .is_break()
-        {
+        if !is_borne_out(client, &event).await? {
+            tracing::warn!("{} told of something that did not happen", client.coordinator());
+            client.move_on();
+            events = client.watch_rollup(rollup, cursor);
+            continue;
+        }
+        cursor = event.cursor + 1;
+        let line = format!("{}  {}", date(event.time), describe(&event));
+        if output.print_item(&event, line).is_break() {
             break;
         }
     }
     Ok(())
+}
+
+/// Whether a majority's record of the batch has all that the event says and that can never change.
+async fn is_borne_out(client: &Client, event: &RollupEvent) -> Outcome<bool> {
+    let then = event.batch;
+    let now = match client.agreed_batch(then.admission.batch).await {
+        Err(Error::Api(_)) => return Ok(false),
+        record => record?,
+    };
+    let is_as_told = match event.change {
+        BatchChange::Late => now.late,
+        BatchChange::Final => {
+            now.finality.is_some() && (now.finality, now.late) == (then.finality, then.late)
+        }
+        BatchChange::Abandoned => now.abandonment.is_some(),
+        BatchChange::Admitted | BatchChange::Failing => true,
+    };
+    Ok(is_as_told && (now.admission, now.data) == (then.admission, then.data))
 }
 
 /// What happened, in words.

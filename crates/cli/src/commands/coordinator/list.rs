@@ -30,7 +30,7 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { local, network }: Arguments, output: Output) -> Outcome {
     let client = network.client()?;
     let membership =
-        if local { client.local_membership().await? } else { client.membership().await? };
+        if local { client.local_membership().await? } else { client.agreed_membership().await? };
     output.print(&Listing::of(&membership), Listing::of(&membership));
     Ok(())
 }

@@ -44,7 +44,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let Arguments { name, window, backlog_limit, thrifty, start, profile, order } = arguments;
     let (profile, start) = (profile.profile(), start.unwrap_or(State(Digest::ZERO)));
     let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
-    let signer = order.signing.signer()?;
+    let signer = order.signer().await?;
     order.give(&signer, Instruction::Register(registration)).await?;
     if let Err(Failure { message, .. }) = super::show::show(signer.client(), name, output).await {
         tracing::warn!("the order did apply, but the rollup cannot be shown: {message}");

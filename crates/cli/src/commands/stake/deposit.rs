@@ -23,7 +23,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) -> Outcome {
-    let signer = order.signing.signer()?;
+    let signer = order.signer().await?;
     let amount = match amount {
         Some(amount) => amount,
         None => signer.client().genesis().await?.rules.minimum_stake,

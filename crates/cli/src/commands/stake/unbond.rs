@@ -20,7 +20,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) -> Outcome {
-    let signer = order.signing.signer()?;
+    let signer = order.signer().await?;
     let account = signer.client().account(signer.account()).await?;
     let was_given = amount.is_some();
     // Asking for something, when nothing is free, gets the refusal that explains why.

@@ -24,7 +24,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { amount, wait, order }: Arguments, output: Output) -> Outcome {
-    let signer = order.signing.signer()?;
+    let signer = order.signer().await?;
     let client = signer.client();
     let account = loop {
         let account = client.account(signer.account()).await?;

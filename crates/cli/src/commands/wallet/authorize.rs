@@ -33,5 +33,5 @@ pub(crate) async fn run(
 ) -> Outcome {
     let hot_key = hot_key.map(|name| order.signing.keystore.resolve(&name)).transpose()?;
     let done = if revoke { "The hot key is revoked." } else { "The hot key is authorized." };
-    order.conclude(&order.signing.signer()?, Instruction::Authorize(hot_key), done, output).await
+    order.conclude(&order.signer().await?, Instruction::Authorize(hot_key), done, output).await
 }

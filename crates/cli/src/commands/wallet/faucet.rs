@@ -18,6 +18,6 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { order }: Arguments, output: Output) -> Outcome {
-    let signer = order.signing.signer()?;
+    let signer = order.signer().await?;
     order.conclude(&signer, Instruction::Faucet, "The faucet has paid.", output).await
 }

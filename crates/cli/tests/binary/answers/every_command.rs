@@ -11,7 +11,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::{HASTE, NODES, PAYEE, Person, Run, Stage, lose, request_in};
+use super::{HASTE, NODES, PAYEE, Person, Run, Stage, is_new, lose, request_in};
 use crate::user::{REFUSED, UNREACHABLE};
 
 /// What counts a command's effects.
@@ -155,11 +155,14 @@ async fn a_twin_from_another_process_comes_first() {
     let table = Table::lay(NODES).await;
     let (signers, is_open) = (Arc::new(Mutex::new(BTreeSet::new())), watch::Sender::new(false));
     let (seen, gate) = (Arc::clone(&signers), is_open.subscribe());
+    let onlooker = table.stage.onlooker.clone();
     table.stage.proxies.follow(move |call| {
-        let (request, mut gate) = (request_in(&call), gate.clone());
-        seen.lock().extend(request.as_ref().map(|it| it.signer));
+        let (seen, mut gate, onlooker) = (Arc::clone(&seen), gate.clone(), onlooker.clone());
         async move {
-            _ = gate.wait_for(|is_open| *is_open || request.is_none()).await;
+            if is_new(&onlooker, &call).await {
+                seen.lock().insert(request_in(&call).unwrap().signer);
+                _ = gate.wait_for(|is_open| *is_open).await;
+            }
             call.forward().await
         }
     });

@@ -6,8 +6,8 @@ mod particulars;
 use std::sync::Arc;
 
 use coppice_client::{Client, Signer};
-use coppice_market::{Instruction, Span};
-use coppice_protocol::{ApiError, BatchPiece, Key, SignedRequest, proto};
+use coppice_market::{Instruction, Signed, Span, Submission};
+use coppice_protocol::{Action, ApiError, BatchPiece, Key, SignedRequest, proto};
 use coppice_testbed::{Call, Cluster, Proxies, Reply};
 use tokio::task::spawn_blocking;
 
@@ -109,6 +109,19 @@ fn request_in(call: &Call) -> Option<SignedRequest> {
             BatchPiece::Chunk(_) => None,
         },
         _ => None,
+    }
+}
+
+/// Whether `call` has a request that has not applied. A copy of an earlier one may come at any time.
+async fn is_new(onlooker: &Client, call: &Call) -> bool {
+    let Some(request) = request_in(call) else { return false };
+    let Signed { account, request, .. } = request.open(request.network).unwrap();
+    match request {
+        Action::Order(order) => order.nonce >= onlooker.account(account).await.unwrap().next_nonce,
+        Action::Submit(Submission { batch, .. }) => {
+            batch.sequence >= onlooker.rollup(batch.rollup).await.unwrap().next_sequence
+        }
+        _ => true,
     }
 }
 

@@ -3,29 +3,39 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use coppice_market::{Amount, Finality, Instruction, Timestamp};
-use coppice_proof::{BatchQuery, Digest, ProofId};
-use coppice_protocol::{Key, proto};
-use coppice_testbed::{Call, FUNDS};
-use parking_lot::Mutex;
+use coppice_market::{
+    Amount, BatchChange, Finality, Instruction, Pot, Reason, RollupEvent, Timestamp,
+};
+use coppice_proof::{Address, BatchQuery, Digest, ProofId};
+use coppice_protocol::{Key, LedgerQuery, proto};
+use coppice_testbed::{Call, FUNDS, Reply};
+use futures::StreamExt;
+use tokio::task::spawn_blocking;
 
-use super::{HASTE, NODES, PAYEE, Stage, lose, request_in};
-use crate::user::{ABANDONED, REFUSED, UNREACHABLE};
+use super::{HASTE, NODES, PAYEE, Stage, is_new, lose, request_in};
+use crate::user::{ABANDONED, FAILED, REFUSED, UNREACHABLE};
 
 impl Stage {
     async fn paid(&self) -> Amount {
         self.onlooker.account(PAYEE.parse().unwrap()).await.unwrap().balance
     }
 
-    /// Keeps a copy of every write from now on.
-    fn overhear(&self) -> Arc<Mutex<Vec<Call>>> {
-        let copies = Arc::new(Mutex::new(Vec::new()));
-        let kept = Arc::clone(&copies);
+    /// Has `script` deal with every call, and notes whether anything new is signed from now on.
+    fn overhear<F: Future<Output = Reply> + Send + 'static>(
+        &self,
+        script: impl Fn(Call) -> F + Send + Sync + 'static,
+    ) -> Arc<AtomicBool> {
+        let (has_signed, onlooker) = (Arc::new(AtomicBool::new(false)), self.onlooker.clone());
+        let flag = Arc::clone(&has_signed);
         self.proxies.follow(move |call| {
-            kept.lock().extend(request_in(&call).map(|_| call.clone()));
-            call.forward()
+            let (flag, onlooker, reply) =
+                (Arc::clone(&flag), onlooker.clone(), script(call.clone()));
+            async move {
+                flag.fetch_or(is_new(&onlooker, &call).await, SeqCst);
+                reply.await
+            }
         });
-        copies
+        has_signed
     }
 }
 
@@ -36,7 +46,7 @@ async fn what_is_refused_with_nothing_changed_was_never_signed() {
     let fill = "coppice rollup register x --backlog-limit 1 && coppice batch submit batch.txt";
     person.run(fill).await.succeeded();
 
-    let copies = stage.overhear();
+    let has_signed = stage.overhear(Call::forward);
     for command in [
         &format!("coppice wallet transfer {PAYEE} {}", FUNDS.0),
         "coppice stake unbond 5",
@@ -47,7 +57,7 @@ async fn what_is_refused_with_nothing_changed_was_never_signed() {
     ] {
         person.run(command).await.ended_with(REFUSED);
     }
-    assert_eq!(copies.lock().len(), 0);
+    assert!(!has_signed.load(SeqCst));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -62,11 +72,8 @@ async fn a_refusal_that_can_pass_is_no_final_answer_once_the_request_is_signed()
     stage.proxies.follow(move |call| {
         let (signer, kept) = (signer.clone(), Arc::clone(&kept));
         let spend = async move |call| {
-            let balance = signer.client().account(signer.account()).await.unwrap().balance;
-            let nonce = signer.client().account(signer.account()).await.unwrap().next_nonce;
-            if balance > Amount::ZERO {
-                _ = signer.order_at(nonce, Instruction::Stake(balance)).await;
-            }
+            let account = signer.client().account(signer.account()).await.unwrap();
+            _ = signer.order_at(account.next_nonce, Instruction::Stake(account.balance)).await;
             call
         };
         async move {
@@ -139,8 +146,8 @@ async fn a_nonce_alone_repeats_an_order_that_had_an_id() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_order_that_has_applied_succeeds_though_nothing_can_be_read_afterwards() {
     let stage = Stage::set(1).await;
-    let person = stage.person(Key::random()).await;
     for command in [&format!("coppice wallet transfer {PAYEE} 5"), "coppice rollup register x"] {
+        let person = stage.person(Key::random()).await;
         let has_signed = Arc::new(AtomicBool::new(false));
         let flag = Arc::clone(&has_signed);
         stage.proxies.follow(move |call| {
@@ -150,6 +157,7 @@ async fn an_order_that_has_applied_succeeds_though_nothing_can_be_read_afterward
         });
         let nonce = person.nonce().await;
         let run = person.run(&format!("{command} {HASTE}")).await;
+        stage.proxies.mend();
         // On a slow machine, the order itself may go unanswered.
         assert!(
             run.status == 0 || person.nonce().await == nonce || !run.advice().is_empty(),
@@ -191,10 +199,7 @@ async fn one_coordinator_cannot_get_a_signature_that_abandons_a_future_batch() {
     let mut rollup = stage.onlooker.rollup("x".parse().unwrap()).await.unwrap();
     rollup.next_sequence.0 = 1;
 
-    let copies = Arc::new(Mutex::new(Vec::new()));
-    let kept = Arc::clone(&copies);
-    stage.proxies.follow(move |call| {
-        kept.lock().extend(request_in(&call).map(|_| call.clone()));
+    let has_signed = stage.overhear(move |call| {
         let rollup = rollup.clone();
         async move {
             match (call.node, call.method()) {
@@ -205,7 +210,67 @@ async fn one_coordinator_cannot_get_a_signature_that_abandons_a_future_batch() {
         }
     });
     person.run("coppice batch abandon x/0").await.ended_with(REFUSED);
-    assert_eq!(copies.lock().len(), 0);
+    assert!(!has_signed.load(SeqCst));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_coordinator_cannot_tell_a_rollup_s_watcher_of_a_false_end() {
+    let stage = Stage::set(NODES).await;
+    let person = stage.person(Key::random()).await;
+    let story = "coppice rollup register x && coppice batch submit batch.txt";
+    person.run(&format!("{story} && coppice batch abandon x/0")).await.succeeded();
+    let mut events = stage.onlooker.watch_rollup("x".parse().unwrap(), 1);
+    let event = RollupEvent { change: BatchChange::Final, ..events.next().await.unwrap().unwrap() };
+    stage.proxies.follow(move |call| {
+        let events = vec![event.clone()];
+        async move {
+            match (call.node, call.method()) {
+                (0, "WatchRollup") => call.answer::<proto::RollupEvents>(events),
+                _ => call.forward().await,
+            }
+        }
+    });
+    let watcher = person.user.start("coppice batch watch x --cursor 1");
+    let told = spawn_blocking(move || watcher.read_until("x/0")).await.unwrap();
+    assert!(told[0].contains("ABANDONED"), "{told:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_ledger_fails_the_audit_however_well_it_adds_up() {
+    let stage = Stage::set(NODES).await;
+    let person = stage.person(Key::random()).await;
+    let (onlooker, payer) = (&stage.onlooker, person.signer.account());
+    let ledger = async || onlooker.ledger(LedgerQuery::default()).await.unwrap();
+    let books = async |page| {
+        (page, onlooker.market().await.unwrap(), onlooker.account(payer).await.unwrap())
+    };
+    // In one story the payment is never made, and in the other it is made to somebody else.
+    let unpaid = books(ledger().await).await;
+    person.run(&format!("coppice wallet transfer {PAYEE} 5")).await.succeeded();
+    let (mut page, thief) = (ledger().await, Address([8; 20]));
+    let payment = page.entries.iter_mut().find(|entry| entry.reason == Reason::Transfer);
+    payment.unwrap().to = Pot::Balance(thief);
+    let loot = onlooker.account(PAYEE.parse().unwrap()).await.unwrap();
+
+    for (page, market, account) in [unpaid, books(page).await] {
+        stage.proxies.follow(move |call| {
+            let page = page.clone();
+            async move {
+                match (call.node, call.method()) {
+                    (0, "GetLedger") => call.answer::<proto::LedgerPage>(page),
+                    (0, "GetMarket") => call.answer::<proto::MarketStatus>(market),
+                    (0, "GetAccount") => {
+                        let is_thief = call.read::<proto::AccountQuery, Address>() == thief;
+                        call.answer::<proto::Account>(if is_thief { loot } else { account })
+                    }
+                    _ => call.forward().await,
+                }
+            }
+        });
+        let run = person.run("coppice audit").await;
+        run.ended_with(FAILED);
+        assert!(run.text.contains("majority"), "{}", run.text);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -63,6 +63,7 @@ impl Pages {
                 ("cancelled", "another prover won the race; nothing is lost".into())
             }
             LeaseOutcome::Lapsed => ("lapsed", "the offer lapsed; nothing is lost".into()),
+            LeaseOutcome::Unknown => ("unknown", "it ended; a later version could say how".into()),
             LeaseOutcome::Excused => {
                 ("excused", "its proof could not be checked; nothing is lost".into())
             }
