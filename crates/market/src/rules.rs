@@ -142,12 +142,6 @@ impl Rules {
         self.check_burst().scaled(6, 1)
     }
 
-    /// The least time from a claim to expiry, whatever the scheduler asks for. Where expiry is the
-    /// only rescue, it has to come sooner.
-    pub fn least_time_allowed(&self) -> Span {
-        self.lease_allowance.scaled(1, if self.policy == Policy::Race { 1 } else { 10 })
-    }
-
     /// For how long a prover that has gone out of service can still be drawn for a panel. It
     /// outlasts a partition or a restart, and provers that have gone for good stop counting.
     pub fn longest_absence(&self) -> Span {
@@ -158,6 +152,12 @@ impl Rules {
     /// the operator half of the window in which to hear of the verdict.
     pub fn panel_patience(&self, window: Span) -> Span {
         window.scaled(1, 2).clamp(self.longest_absence().scaled(1, 10), self.longest_absence())
+    }
+
+    /// How long the bond of a late give-back waits for somebody to prove the job. The operator
+    /// chooses the `window`, so beyond ten minutes the bond waits only as long as a rescue takes.
+    pub fn bond_wait(&self, window: Span, time_to_due: Span) -> Span {
+        window.min(self.time_for(Work(600_000)).max(time_to_due.scaled(2, 1)))
     }
 
     /// How long the reference prover takes over `work`.

@@ -7,7 +7,7 @@
 //!
 //! The wait is a fluid model of fair sharing. It knows nothing of batches that are yet to come.
 
-use coppice_proof::{BatchId, Span};
+use coppice_proof::{BatchId, RollupName, Span};
 
 use crate::Ratio;
 use crate::batch::Batch;
@@ -21,33 +21,91 @@ pub(crate) fn time_to_final(
     id: BatchId,
     batch: &Batch,
 ) -> Option<Span> {
-    let Forecast { params, rollup, .. } = forecast;
-    let [busy, free] = forecast.fleet.capacity(params);
-    let capacity = Some(busy + free).filter(|&capacity| capacity > Ratio::ZERO)?;
-    let earlier = || rollup.open_batches().take_while(|it| it.0 < id).map(|it| it.1);
-    let oldest = earlier().next().map_or(Span::ZERO, |it| time_in_flight(forecast, it));
-    let in_flight = time_in_flight(forecast, batch);
-    if batch.queued[0] == 0 {
-        return Some(in_flight.max(oldest));
+    let mut queue = Queue::of(forecast, shares, id.rollup)?;
+    let earlier = forecast.rollup.open_batches().take_while(|it| it.0 < id);
+    earlier.for_each(|(_, batch)| queue.push(batch));
+    Some(queue.time_to_final(batch))
+}
+
+/// The same for each of a rollup's batches, oldest first, in one pass.
+pub(crate) fn times_to_final<'a>(
+    forecast: Forecast<'a>,
+    shares: &Shares,
+    name: RollupName,
+) -> impl Iterator<Item = (BatchId, Option<Span>)> + use<'a> {
+    let mut queue = Queue::of(forecast, shares, name);
+    forecast.rollup.batches.iter().map(move |(&id, batch)| {
+        let time = queue.as_ref().map(|queue| queue.time_to_final(batch));
+        if let Some(queue) = queue.as_mut().filter(|_| batch.lowest_unproved().is_some()) {
+            queue.push(batch);
+        }
+        (id, time)
+    })
+}
+
+/// What stands in front of a rollup's next batch: its earlier batches, and the other rollups.
+struct Queue<'a> {
+    forecast: Forecast<'a>,
+    /// The work left in the earlier batches, and the time that the oldest of them has to go.
+    ahead: Span,
+    oldest: Option<Span>,
+    /// The fleet's capacity, the part that is free, and the part that this rollup holds.
+    capacity: Ratio,
+    free: Ratio,
+    held: Ratio,
+    /// Its capacity if it takes equal turns, and if it goes before all that are not urgent.
+    in_turn: Ratio,
+    first: Ratio,
+    /// The work of the urgent rollups that it would lend to.
+    lent: Span,
+}
+
+impl<'a> Queue<'a> {
+    fn of(forecast: Forecast<'a>, shares: &Shares, name: RollupName) -> Option<Queue<'a>> {
+        let ([busy, free], terms) =
+            (forecast.fleet.capacity(forecast.params), forecast.rollup.terms);
+        let capacity = Some(busy + free).filter(|&capacity| capacity > Ratio::ZERO)?;
+        let others = || shares.iter().filter(|it| it.0 != name).map(|it| it.1);
+        let beside = |is_rival| capacity_for(terms.weight, capacity, others(), is_rival);
+        let urgent = others().filter(|it| it.is_urgent() && it.window < terms.window);
+        let Share { held, entitled, .. } = shares.get(name);
+        Some(Queue {
+            forecast,
+            ahead: Span::ZERO,
+            oldest: None,
+            capacity,
+            free,
+            held,
+            in_turn: beside(|_| true),
+            first: beside(Share::is_urgent).min(entitled),
+            lent: urgent.fold(Span::ZERO, |sum, it| sum + it.demand.work),
+        })
     }
 
-    let ahead = earlier().fold(Span::ZERO, |sum, it| sum + forecast.work_left(it));
-    let leaf = batch.mean_leaf * rollup.timing.correction(0, params);
-    let (wave, share) = (leaf * forecast.usual_pace(), shares.get(id.rollup));
-    let work = ahead - wave * share.held + leaf.scaled(batch.queued[0].into(), 1);
-    let time = |work: Span, rate: Ratio| in_flight + (work - wave * free.min(rate)) / rate;
-    let others = || shares.iter().filter(|it| it.0 != id.rollup).map(|it| it.1);
-    let rate_beside = |is_rival| capacity_for(rollup.terms.weight, capacity, others(), is_rival);
+    fn push(&mut self, batch: &Batch) {
+        self.ahead = self.ahead + self.forecast.work_left(batch);
+        self.oldest.get_or_insert_with(|| time_in_flight(self.forecast, batch));
+    }
 
-    // It takes equal turns, or borrows while that saves its window, or lends while it has slack.
-    let in_turn = time(work, rate_beside(|_| true));
-    let first = time(work, rate_beside(Share::is_urgent).min(share.entitled));
-    let borrowing = first.max(forecast.time_until(batch, params.lend_until)).min(in_turn);
-    let own = if first <= forecast.time_until(batch, Ratio::ONE) { borrowing } else { in_turn };
-    let urgent = others().filter(|it| it.is_urgent() && it.window < rollup.terms.window);
-    let lent = urgent.fold(Span::ZERO, |sum, it| sum + it.demand.work);
-    let lending = time(work + lent, capacity).min(forecast.time_until(batch, params.urgent_from));
-    Some(own.max(lending).max(oldest))
+    fn time_to_final(&self, batch: &Batch) -> Span {
+        let forecast @ Forecast { params, rollup, .. } = self.forecast;
+        let (in_flight, oldest) =
+            (time_in_flight(forecast, batch), self.oldest.unwrap_or_default());
+        if batch.queued[0] == 0 {
+            return in_flight.max(oldest);
+        }
+        let leaf = batch.mean_leaf * rollup.timing.correction(0, params);
+        let wave = leaf * forecast.usual_pace();
+        let work = self.ahead - wave * self.held + leaf.scaled(batch.queued[0].into(), 1);
+        let time = |work: Span, rate: Ratio| in_flight + (work - wave * self.free.min(rate)) / rate;
+
+        // It takes equal turns, or borrows while that saves its window, or lends while it has slack.
+        let (in_turn, first) = (time(work, self.in_turn), time(work, self.first));
+        let borrowing = first.max(forecast.time_until(batch, params.lend_until)).min(in_turn);
+        let own = if first <= forecast.time_until(batch, Ratio::ONE) { borrowing } else { in_turn };
+        let lending = time(work + self.lent, self.capacity);
+        own.max(lending.min(forecast.time_until(batch, params.urgent_from))).max(oldest)
+    }
 }
 
 /// A rollup's capacity: rivals with a queue split with it by weight what those without one leave.

@@ -30,6 +30,11 @@ impl Ratio {
         Ratio(self.0.saturating_mul(count))
     }
 
+    /// Multiplies first, so that a small fraction of a large number is not lost.
+    pub(crate) fn scaled(self, numerator: u64, denominator: u64) -> Ratio {
+        Ratio(scale(self.0, numerator, denominator))
+    }
+
     /// Rounded up to three binary digits, so by less than a quarter.
     pub(crate) fn rounded_up(self) -> Ratio {
         let unit = 1 << self.0.max(4).ilog2().saturating_sub(2);

@@ -71,7 +71,7 @@ pub(super) enum Turn {
 
 pub(super) enum Finding {
     Failing(FailureCause),
-    /// Most provers are silent. The next report starts a new panel.
+    /// Most provers are silent. Some may have come back since, or gone for good, so the seats are drawn afresh.
     Undecided,
     /// The panel goes on, and needs another look at this time.
     NotBefore(LeaseTime),
@@ -127,6 +127,10 @@ impl Panel {
     pub(super) fn new(position: Position, system: SystemName) -> Panel {
         let (seats, reports, alarm, began_at) = Default::default();
         Panel { position, system, seats, reports, alarm, began_at }
+    }
+
+    pub(super) fn dismiss_members(&mut self) {
+        (self.seats, self.began_at) = (Vec::new(), None);
     }
 
     /// Works out how long each member is awaited. One that was asked is, until its lease is due.

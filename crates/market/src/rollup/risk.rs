@@ -1,6 +1,6 @@
 //! Which open batches are late, or expected to be. It informs readers, and decides nothing.
 
-use coppice_proof::{RollupName, Sequence};
+use coppice_proof::RollupName;
 use coppice_scheduler::Scheduler;
 use serde::{Deserialize, Serialize};
 
@@ -8,11 +8,10 @@ use super::{Rollup, Rollups};
 use crate::{BatchView, Timestamp};
 
 /// How many rollups with open batches one page covers. It bounds the time for which a reader holds
-/// the market, since each estimate walks a tree.
+/// the market, since each batch that is found is described job by job.
 const ROLLUPS_PER_PAGE: usize = 50;
-/// How many of a rollup's oldest open batches are estimated, besides its newest. The oldest have
-/// the nearest deadlines, and the newest has the most work ahead of it.
-const OLDEST_CHECKED: usize = 7;
+/// A page takes no more rollups once it has this many open batches, since each is estimated.
+const BATCHES_PER_PAGE: u64 = 10_000;
 
 /// The batches at risk in some rollups.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +34,14 @@ impl Rollups {
     ) -> AtRiskPage {
         let is_wanted = |it: &&Rollup| it.backlog() > 0 && Some(it.registration.name) > after;
         let mut rest = self.iter().filter(is_wanted);
-        let page = Vec::from_iter(rest.by_ref().take(ROLLUPS_PER_PAGE));
+        let (mut page, mut batches) = (Vec::new(), 0);
+        while page.len() < ROLLUPS_PER_PAGE
+            && batches < BATCHES_PER_PAGE
+            && let Some(rollup) = rest.next()
+        {
+            batches += rollup.backlog();
+            page.push(rollup);
+        }
         AtRiskPage {
             batches: page.iter().filter_map(|it| it.oldest_at_risk(scheduler, now)).collect(),
             rollups_checked: page.len() as u32,
@@ -46,9 +52,12 @@ impl Rollups {
 
 impl Rollup {
     fn oldest_at_risk(&self, scheduler: &Scheduler, now: Timestamp) -> Option<BatchView> {
-        let newest = self.next_sequence.0 - 1;
-        let numbers = (self.next_final.0..newest).take(OLDEST_CHECKED).chain([newest]);
-        let batches = numbers.filter_map(|number| self.batches.get(&Sequence(number)));
-        batches.map(|batch| batch.view(scheduler, now)).find(BatchView::is_at_risk)
+        let mut times = scheduler.times_to_final(self.registration.name);
+        times.find_map(|(id, time)| {
+            let batch = self.find_batch(id)?;
+            let estimate = time.map(|span| now + span);
+            let outline = BatchView { record: batch.record, levels: Vec::new(), estimate };
+            outline.is_at_risk().then(|| batch.view(scheduler, now))
+        })
     }
 }

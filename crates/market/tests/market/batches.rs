@@ -160,3 +160,23 @@ fn a_batch_at_risk_is_found_among_any_number_of_rollups() {
     assert_eq!(page.batches, [world.market.batch(first(57).unwrap()).unwrap()]);
     assert_eq!((page.rollups_checked, page.next), (10, None));
 }
+
+#[test]
+fn a_batch_at_risk_is_found_in_the_middle_of_a_long_backlog() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    let terms = Registration { backlog_limit: 100, ..registration("tern".parse().unwrap(), 0) };
+    let batch = |number| coppice_proof::BatchId { rollup: terms.name, ..kestrel(number) };
+    world.order(OPERATOR, Instruction::Register(terms.clone())).unwrap();
+    for number in 0..20 {
+        let mut submission = world.submission(batch(number), "data");
+        if number == 10 {
+            submission.signed.request.sealed_at = Timestamp(world.market.now().0 - 550_000);
+        }
+        world.apply(Command::Submit(submission)).unwrap();
+    }
+    let views = (0..20).map(|number| world.market.batch(batch(number)).unwrap());
+    let at_risk = Vec::from_iter(views.filter(BatchView::is_at_risk));
+    assert_eq!(at_risk.len(), 1);
+    assert_eq!(world.market.batches_at_risk(None).batches, at_risk);
+}

@@ -31,7 +31,7 @@ const SCENARIO: &str = r#"
 static TRUTH: LazyLock<History> = LazyLock::new(|| {
     let scenario = Scenario::parse(SCENARIO, Overrides::default()).unwrap();
     // Long leases make the first batch late, and leave room to tell lies inside a lease's term.
-    let lease_allowance = Span::seconds(130);
+    let lease_allowance = Span::seconds(13);
     let rules = Rules { policy: Policy::Timeout, lease_allowance, ..Rules::default() };
     let run = sim::conditions(&scenario, &rules);
     let mut observations = Vec::new();

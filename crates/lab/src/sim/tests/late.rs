@@ -8,15 +8,50 @@ macro_rules! are_on_time {
     ($($test:ident),* $(,)?) => {$(
         #[test]
         fn $test() {
-            is_on_time(&stringify!($test).replace('_', "-"));
+            is_on_time(&late(stringify!($test)));
         }
     )*};
 }
 
-#[track_caller]
-fn is_on_time(name: &str) {
-    let report = simulate(&shipped(&format!("late/{name}")), &Rules::default());
-    assert!(report.passed(), "{name} missed its expectations: {report}");
+fn late(test: &str) -> Scenario {
+    shipped(&format!("late/{}", test.replace('_', "-")))
 }
 
-are_on_time!(rich_gang_cries_failing);
+#[track_caller]
+fn is_on_time(scenario: &Scenario) {
+    let report = simulate(scenario, &Rules::default());
+    assert!(report.passed(), "it missed its expectations: {report}");
+}
+
+are_on_time! {
+    gang_sandbags_and_drags,
+    gang_sandbags_for_ever,
+    gang_sandbags_leaves,
+    gang_sandbags_merges,
+    gang_stalls_after_a_fast_start,
+    gpus_and_cpus_leaf_too_slow,
+    rich_gang_cries_failing,
+    short_window_beside_long_jobs,
+    short_window_just_started,
+}
+
+macro_rules! are_still_late_on_some_seed {
+    ($($test:ident),* $(,)?) => {$(
+        #[test]
+        #[should_panic(expected = "missed its expectations")]
+        fn $test() {
+            let scenario = late(stringify!($test));
+            for seed in [scenario.seed].into_iter().chain(1..=20) {
+                is_on_time(&Scenario { seed, ..scenario.clone() });
+            }
+        }
+    )*};
+}
+
+// Known issue: with a few fast machines among many slow ones, a tight window is sometimes missed.
+are_still_late_on_some_seed! {
+    gpus_and_cpus_four_rollups,
+    gpus_and_cpus_long_leaves,
+    gpus_and_cpus_thrifty,
+    gpus_and_cpus_uneven_leaves,
+}

@@ -1,0 +1,90 @@
+//! One rollup does not take the fleet away from another.
+
+use coppice_market::*;
+use coppice_proof::Work;
+
+use crate::fleet::Fleet;
+use crate::world::*;
+
+/// How long a batch of kestrel takes beside so many rollups that each hold one of 180 machines.
+///
+/// Ada wins one small job of each at once, as an accomplice can that has proved it beforehand. Each
+/// rollup's next job then wants a race, and no idle machine is fast enough to be worth one.
+fn time_beside(rollups: u8) -> Span {
+    let mut fleet = Fleet::of(180, Span::ZERO);
+    fleet.prove("kestrel", 8, LEAF, MERGE);
+    fleet.register("thrifty", WINDOW, true);
+    fleet.world.join(ADA, 1);
+    let win_at_once = |fleet: &mut Fleet, name: &str, work| {
+        fleet.submit(name, 0, work, work);
+        fleet.world.assignments(ADA).pop().inspect(|offer| {
+            fleet.claim(offer);
+            fleet.deliver(offer);
+        })
+    };
+    while win_at_once(&mut fleet, "thrifty", LEAF).is_none() {
+        fleet.wait(Span::seconds(11));
+    }
+    let names =
+        (0..rollups).map(|it| String::from_iter([it / 8, it % 8].map(|it| char::from(b'a' + it))));
+    let names = Vec::from_iter(names);
+    for name in &names {
+        fleet.register(name, Span(1), false);
+        win_at_once(&mut fleet, name, Work(1_000));
+    }
+    fleet.world.announce(ADA, 0).unwrap();
+    for name in &names {
+        fleet.submit(name, 0, Work(1_000_000), MERGE);
+    }
+    fleet.wait(Span::seconds(100));
+    fleet.prove("kestrel", 8, LEAF, MERGE)
+}
+
+#[test]
+fn a_batch_is_in_time_while_most_of_the_fleet_is_idle() {
+    let times = [31, 32].map(time_beside);
+    assert!(times.iter().all(|time| *time <= WINDOW), "beside 31 and 32 rollups it took {times:?}");
+}
+
+/// How many provers are short of stake after three hours, and how many of 90 sound batches were late.
+/// Those are 30% of what the fleet can prove.
+fn harm_of_one_poisoned_batch(window: Span) -> (usize, usize) {
+    let mut fleet = Fleet::with_stake(100, Span::ZERO, Rules::default().minimum_stake);
+    fleet.register("sound", WINDOW, false);
+    fleet.register("poisoned", window, false);
+    fleet.submit("poisoned", 5, Work(100_000), MERGE);
+    for _ in 0..90 {
+        fleet.submit("sound", 8, LEAF, MERGE);
+        fleet.wait(Span::seconds(120));
+    }
+    let standings = fleet.honest.iter().map(|&it| fleet.world.market.prover(it).unwrap().standing);
+    (standings.filter(|it| *it == Standing::ShortOfStake).count(), fleet.late("sound"))
+}
+
+/// Each late give-back locks a bond for a while, and the operator chooses the window.
+#[test]
+fn a_poisoned_batch_with_a_long_window_costs_no_other_batch_its_deadline() {
+    let harm = [WINDOW, Span::seconds(30 * 24 * 3_600)].map(harm_of_one_poisoned_batch);
+    assert!(
+        harm.iter().all(|&(_, late)| late == 0),
+        "(provers short of stake, late batches) under windows of 10 minutes and 30 days: {harm:?}"
+    );
+}
+
+#[test]
+fn jobs_far_longer_than_a_window_leave_it_the_slots_that_it_needs() {
+    for leaf in [Work(60_000), Work(3_600_000)] {
+        let mut fleet = Fleet::of(40, Span(100));
+        fleet.register("short", Span::seconds(20), false);
+        fleet.register("long", Span(leaf.0), false);
+        for number in 0..40 {
+            if number == 5 {
+                fleet.submit("long", 7, leaf, Work(1));
+            }
+            fleet.submit("short", 2, Work(1_000), Work(1_000));
+            fleet.wait(Span::seconds(4));
+        }
+        fleet.wait(Span::seconds(20));
+        assert_eq!(fleet.late("short"), 0, "beside leaves of {leaf:?}");
+    }
+}
