@@ -101,20 +101,24 @@ fn a_thief_s_leases_keep_no_name_from_the_owner() {
     world.market.assert_consistent();
 }
 
-/// How many records a minimum stake leaves in a minute on one batch, doing `waste` four times a second.
+/// The most records that a minimum stake leaves in either of two minutes on one batch, doing `waste`
+/// four times a second. The batch has paid for those of each job's first 16 attempts.
 fn records_left(waste: impl Fn(&mut World)) -> (usize, World) {
     let mut world = World::new(Policy::Race, 6);
     world.order(ADA, Stake(Rules::default().minimum_stake)).unwrap();
     world.submit(kestrel(0)).unwrap();
-    let mut paid_for = 0;
+    let mut halfway = 0;
     for step in 0..480 {
         if step == 240 {
-            paid_for = world.events.len();
+            halfway = world.events.len();
         }
         waste(&mut world);
         world.wait(Span(250));
     }
-    (world.events[paid_for..].iter().filter(|it| matches!(it, Event::Ended(_))).count(), world)
+    let is_unpaid = |it: &&Event| matches!(it, Event::Ended(it) if it.lease.attempt >= 16);
+    let (first, second) = world.events.split_at(halfway);
+    let [first, second] = [first, second].map(|minute| minute.iter().filter(is_unpaid).count());
+    (first.max(second), world)
 }
 
 #[test]
