@@ -48,6 +48,12 @@ impl Room {
         Room { size: memory / 2, state: Mutex::default() }
     }
 
+    /// What an answer of so many `bytes` counts as. One that is too long for the room thus leaves
+    /// space for short ones, and none for another of its kind.
+    fn weight(&self, bytes: u64) -> u64 {
+        bytes.min(self.size / 5 * 2)
+    }
+
     /// How much would have to be given back for the whole queue to be served.
     pub(super) fn shortage(&self) -> u64 {
         let State { taken, wanted, .. } = *self.state.lock();
@@ -103,14 +109,14 @@ enum Stage {
 }
 
 impl Share {
-    /// Waits for so many `bytes`. An answer that is too long for the room has it to itself.
+    /// Waits for so many `bytes`.
     pub(super) async fn take(visitor: &Arc<Visitor>, bytes: u64) -> Share {
         let (class, call) = (visitor.class(), Arc::new(Notify::new()));
         let room = visitor.room(class);
         let ticket = {
             let (mut backlog, mut state) = (visitor.backlog.lock(), room.state.lock());
             backlog.asked += bytes;
-            state.wanted += bytes;
+            state.wanted += room.weight(bytes);
             state.tickets += 1;
             let ticket = (backlog.asked, state.tickets);
             state.queue.insert(ticket, call.clone());
@@ -127,12 +133,13 @@ impl Share {
     fn enter(&mut self, ticket: Ticket) -> bool {
         let room = self.visitor.room(self.class);
         let mut state = room.state.lock();
-        let fits = state.taken == 0 || state.taken + 2 * self.bytes <= room.size;
+        let weight = room.weight(self.bytes);
+        let fits = state.taken + 2 * weight <= room.size;
         let may_enter = fits && state.queue.keys().next() == Some(&ticket);
         if may_enter {
             state.queue.remove(&ticket);
-            state.wanted -= self.bytes;
-            state.taken += self.bytes;
+            state.wanted -= weight;
+            state.taken += weight;
             state.wake_first();
             self.stage = Stage::Reading;
         }
@@ -149,8 +156,9 @@ impl Share {
         let made = &mut backlog.made[self.class as usize];
         *made = *made - counted + bytes;
         backlog.asked = backlog.asked - self.bytes + bytes;
-        let mut state = self.visitor.room(self.class).state.lock();
-        state.taken = state.taken - self.bytes + bytes;
+        let room = self.visitor.room(self.class);
+        let mut state = room.state.lock();
+        state.taken = state.taken - room.weight(self.bytes) + room.weight(bytes);
         state.wake_first();
         (self.bytes, self.stage) = (bytes, Stage::Made);
     }
@@ -163,12 +171,13 @@ impl Drop for Share {
         if self.stage == Stage::Made {
             backlog.made[self.class as usize] -= self.bytes;
         }
-        let mut state = self.visitor.room(self.class).state.lock();
+        let room = self.visitor.room(self.class);
+        let mut state = room.state.lock();
         if let Stage::Queued(ticket) = self.stage {
             state.queue.remove(&ticket);
-            state.wanted -= self.bytes;
+            state.wanted -= room.weight(self.bytes);
         } else {
-            state.taken -= self.bytes;
+            state.taken -= room.weight(self.bytes);
         }
         state.wake_first();
     }
@@ -206,6 +215,14 @@ mod tests {
         let _short = answer(&third, 100);
         drop(unread);
         assert!(poll!(&mut long).is_ready());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_longer_than_the_room_keeps_out_only_its_like() {
+        let (_door, [first, second, third]) = strangers();
+        let _unread = answer(&first, 1_500);
+        assert!(Share::take(&second, 1_500).now_or_never().is_none());
+        answer(&third, 100);
     }
 
     #[tokio::test(start_paused = true)]
