@@ -60,6 +60,9 @@ fn slashes(user: &User) -> Value {
     user.json(&format!("coppice audit{}", backend_flag("flaw")))["slashes"].take()
 }
 
+/// What each job of a backend's batch leaves in escrow for its proof's space.
+const DEPOSIT: u64 = 40_000;
+
 #[test]
 fn each_prover_does_its_own_system_and_anybody_verifies_offline() {
     let network = Network::with_backend(3, &[]);
@@ -85,9 +88,12 @@ fn a_backend_gives_each_leaf_its_own_work_and_proves_a_smaller_tree() {
     let (operator, _prover) = (operator(&network), Prover::start(&network, ""));
     // The example takes 200 ms for a job, and 1 ms more for each 4 KiB of a leaf's input.
     operator.write("batch.txt", format!("short\n{}\n", "x".repeat(100 << 12)));
-    assert_eq!(prove(&operator, "real")["admission"]["fee"], (200 + 300 + 200) * 3 / 2);
+    assert_eq!(
+        prove(&operator, "real")["admission"]["fee"],
+        (200 + 300 + 200) * 3 / 2 + 3 * DEPOSIT
+    );
     let single = prove(&operator, "real --depth 0");
-    assert_eq!(single["admission"]["fee"], 300 * 3 / 2);
+    assert_eq!(single["admission"]["fee"], 300 * 3 / 2 + DEPOSIT);
     operator.run(single["verify"].as_str().unwrap());
     let declared = "coppice batch submit --rollup real --work-per-leaf 1s,2s batch.txt";
     operator.fails(declared, BAD_INPUT, "bad_leaf_work");
@@ -95,14 +101,15 @@ fn a_backend_gives_each_leaf_its_own_work_and_proves_a_smaller_tree() {
 
 #[test]
 fn a_batch_whose_work_turns_out_too_dear_is_refused_and_not_stored() {
-    let network = Network::with_backend(1, &[("registration_fee", 9_999_070)]);
+    let network = Network::with_backend(1, &[("registration_fee", 9_999_070 - 3 * DEPOSIT)]);
     let operator = network.newcomer();
     operator.run("coppice rollup register real --system example --depth 1 && seq 10 > batch.txt");
     // What is left pays for the least work that a batch can be, and this flaw declares more.
     network.founder.write("flaw-0", "fickle");
     let refusal = operator.attempt("coppice batch submit --json batch.txt");
     let refusal = String::from_utf8_lossy(&[refusal.stdout, refusal.stderr].concat()).into_owned();
-    assert!(refusal.contains("insufficient_funds") && !refusal.contains("needs 929"), "{refusal}");
+    let least = format!("needs {}", 929 + 3 * DEPOSIT);
+    assert!(refusal.contains("insufficient_funds") && !refusal.contains(&least), "{refusal}");
     assert_eq!(network.founder.run("ls data-0/blobs"), "");
 }
 
