@@ -38,7 +38,7 @@ pub(crate) use self::history::missing_from_history;
 use self::{
     archive::Pin,
     blobs::{Blobs, WHOLE},
-    history::History,
+    history::{History, first_page},
     keepsake::Keepsake,
     key_locks::KeyLocks,
     peers::Neighbours,
@@ -164,7 +164,8 @@ impl Storage {
     /// market's new state. Repeating an entry after a restart changes nothing.
     pub fn record(&self, index: u64, now: LeaseTime, chapter: Chapter) {
         for (keepsake, blobs) in chapter.keepsakes() {
-            self.pins.lock().insert(keepsake, Pin { blobs, since: now, is_held: false });
+            let pin = Pin { blobs, page: first_page(index), since: now, is_held: false };
+            self.pins.lock().insert(keepsake, pin);
         }
         self.history.append(index, chapter);
     }

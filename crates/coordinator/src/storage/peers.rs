@@ -14,10 +14,11 @@ use bytes::Bytes;
 use coppice_proof::{Address, Digest};
 use coppice_protocol::codec::{decode, encode};
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
-use super::{Storage, blobs::WHOLE, history::Search, keepsake::Keepsake};
+use super::{Storage, blobs::WHOLE, corroborate::Silences, history::Search, keepsake::Keepsake};
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -29,6 +30,9 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_PATIENCE: Duration = Duration::from_secs(4);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
+
+/// The answer of a node that has not applied enough of the log to say whether it lacks something.
+const TOO_EARLY: Bytes = Bytes::new();
 
 /// The way to the other coordinators.
 #[async_trait]
@@ -83,6 +87,9 @@ impl Storage {
             Request::Holdings(keepsakes) => encode(&self.holdings(&keepsakes).await),
             Request::Search(search, range) => {
                 let view = self.history.view().await.ok()?;
+                if view.coverage.next < range.end {
+                    return Some(TOO_EARLY);
+                }
                 view.coverage.covers(&range).then_some(())?;
                 let mut hits = view.search(search).await?;
                 // Peers must be able to agree, however far beyond the range each has come.
@@ -92,13 +99,17 @@ impl Storage {
             Request::Pages(range) => encode(&self.history.view().await.ok()?.excerpt(&range).await),
             Request::Synced(range) => encode(&self.has_synced(&range).await.ok()?.then_some(())),
             Request::PagesDigest(range) => {
-                let excerpt = self.history.view().await.ok()?.excerpt(&range).await;
-                encode(&excerpt.map(|excerpt| excerpt.digest()))
+                let view = self.history.view().await.ok()?;
+                if view.coverage.next < range.end {
+                    return Some(TOO_EARLY);
+                }
+                encode(&view.excerpt(&range).await.map(|excerpt| excerpt.digest()))
             }
             Request::KeepsakeDigest(keepsake) => encode(&self.holdings(&[keepsake]).await?.pop()?),
             Request::WholeBefore(end) => {
                 let covers = self.history.coverage().await.ok()?.covers(&(0..end));
-                encode(&(covers && self.health().is_whole()).then_some(()))
+                let holds = self.pins.lock().values().all(|pin| pin.is_held || pin.page >= end);
+                encode(&(covers && holds && self.health().is_whole()).then_some(()))
             }
         })
     }
@@ -109,16 +120,22 @@ pub(super) struct Neighbours {
     peers: Arc<dyn Peers>,
     /// Spreads the first attempts over all of them.
     turn: AtomicUsize,
+    pub(super) silences: Mutex<Silences>,
 }
 
 impl Neighbours {
     pub(super) fn new(peers: Arc<dyn Peers>) -> Self {
-        Self { peers, turn: AtomicUsize::new(0) }
+        Self { peers, turn: AtomicUsize::new(0), silences: Mutex::default() }
     }
 
     /// How many others make a majority together with this node.
     pub(super) fn short_of_majority(&self) -> usize {
         self.peers.others().len().div_ceil(2)
+    }
+
+    /// How many others make a majority without this node.
+    pub(super) fn majority(&self) -> usize {
+        self.short_of_majority() + 1
     }
 
     pub(super) fn all(&self) -> Vec<Address> {
@@ -135,7 +152,7 @@ impl Neighbours {
 
     /// What a peer says, where `Some(None)` means that it was reached and has no answer.
     pub(super) async fn hear(&self, peer: Address, request: &Request) -> Option<Option<Bytes>> {
-        let answer = self.peers.ask(peer, encode(request)).await?;
+        let answer = self.peers.ask(peer, encode(request)).await.filter(|it| *it != TOO_EARLY)?;
         Some((answer != encode(&None::<()>)).then_some(answer))
     }
 

@@ -1,10 +1,13 @@
 //! Final proofs and forgeries, and the pruning that waits for them.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use coppice_coordinator::storage::SlashRecord;
 use coppice_market::Event;
 use tokio::time::Instant;
+use tracing::{Level, Subscriber};
+use tracing_subscriber::{Layer, Registry, layer::Context, prelude::*};
 
 use crate::{
     story::{Batch, noise},
@@ -219,4 +222,38 @@ async fn a_frozen_peer_holds_up_a_read_of_what_nobody_has_for_seconds_however_lo
     let asked = Instant::now();
     assert!(world.node(0).read(blob).await.is_err());
     assert!(asked.elapsed() < Duration::from_secs(10), "{:?}", asked.elapsed());
+}
+
+thread_local!(static WARNINGS: Cell<usize> = const { Cell::new(0) });
+
+/// Counts each thread's warnings. It is set for all, or another test could turn a warning off.
+struct Warnings;
+
+impl<S: Subscriber> Layer<S> for Warnings {
+    fn on_event(&self, event: &tracing::Event<'_>, _: Context<'_, S>) {
+        WARNINGS.set(WARNINGS.get() + usize::from(*event.metadata().level() <= Level::WARN));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgery_that_was_archived_and_pruned_is_not_called_corrupt_after_a_restart() {
+    Registry::default().with(Warnings).init();
+    let (mut world, forged) = (World::of(3).await, noise(0, 100_000));
+    let blob = world.vet(&[0, 1, 2], &forged).await;
+    // It shares a segment with a longer blob that stays, so it is punched out.
+    let neighbour = world.vet(&[0, 1, 2], &noise(1, 200_000)).await;
+    world.need(&[neighbour]);
+    world.commit(vec![Event::Slashed(Box::new(Batch::prove(0).forgery(blob)))]);
+    wait(2 * RETENTION).await;
+    world.restart(0).await;
+    tracing::callsite::rebuild_interest_cache();
+
+    assert_eq!(world.node(0).read_own(blob).await, None);
+    assert_eq!(world.node(0).forged_proof(blob).await, Ok(forged));
+    assert_eq!(WARNINGS.get(), 0);
+
+    world.disks[0].with(|disk| disk.flip(200_000));
+    world.restart(0).await;
+    assert_eq!(world.node(0).read_own(neighbour).await, None);
+    assert_eq!(WARNINGS.get(), 1);
 }

@@ -5,6 +5,8 @@
 mod archive;
 mod blobs;
 mod files;
+mod full;
+mod hearsay;
 mod history;
 mod journals;
 mod pages;

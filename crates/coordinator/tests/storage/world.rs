@@ -27,9 +27,11 @@ pub(crate) enum Conduct {
     Frozen,
     /// Never answers a request for the bytes of a final proof.
     LosesFinalProofs,
+    /// Never answers a request for a blob.
+    LosesBlobs,
     /// Changes the last byte of every answer.
     Garbles,
-    /// Has every payment to the first account go to another.
+    /// Has every payment to the third account go to another.
     Embezzles,
     /// Says at once that it holds every final proof, and hands out a false one.
     Counterfeits,
@@ -220,10 +222,13 @@ impl Peers for Link {
             Conduct::Unreachable => None,
             Conduct::Frozen => pending().await,
             Conduct::LosesFinalProofs if request[0] == 1 => pending().await,
-            Conduct::LosesFinalProofs => Some(storage.answer_peer(request).await),
+            Conduct::LosesBlobs if request[0] == 0 => pending().await,
+            Conduct::LosesFinalProofs | Conduct::LosesBlobs => {
+                Some(storage.answer_peer(request).await)
+            }
             Conduct::Embezzles => {
                 let mut answer = storage.answer_peer(request).await.to_vec();
-                while let Some(place) = answer.windows(20).position(|it| it == address(1).0) {
+                while let Some(place) = answer.windows(20).position(|it| it == address(2).0) {
                     answer[place..place + 20].copy_from_slice(&address(7).0);
                 }
                 Some(answer.into())

@@ -32,6 +32,8 @@ const OBTAINED_AT_ONCE: usize = 16;
 /// The blobs of a keepsake that is not yet safe.
 pub(super) struct Pin {
     pub(super) blobs: Vec<Blob>,
+    /// The first page of the chapter that calls for the keepsake.
+    pub(super) page: u64,
     /// When the market called for the keepsake.
     pub(super) since: LeaseTime,
     /// This node has its copy, and waits only for a majority.
@@ -53,9 +55,6 @@ impl Storage {
     pub(super) async fn archive(&self) -> Result<(), Stopped> {
         loop {
             sleep(ROUND).await;
-            if self.gauge.is_below(Watermark::History) {
-                continue;
-            }
             let pinned: Vec<Keepsake> = self.pins.lock().keys().copied().collect();
             for keepsakes in pinned.chunks(KEEPSAKES_PER_POLL) {
                 self.secure(keepsakes.to_vec()).await?;
@@ -118,7 +117,12 @@ impl Storage {
         for (keepsake, digest) in keepsakes.into_iter().zip(digests) {
             if digest.is_some() { &mut held } else { &mut lacking }.push(keepsake);
         }
+        // Without space, it can only vouch for the copies that it has made already.
+        let is_full = self.gauge.is_below(Watermark::History);
         let obtained = stream::iter(lacking).map(|keepsake| async move {
+            if is_full {
+                return Some(keepsake);
+            }
             let failed =
                 |error: &Unavailable| tracing::debug!(?keepsake, %error, "could not archive");
             self.obtain(keepsake).await.inspect_err(failed).ok()?.and(Some(keepsake))

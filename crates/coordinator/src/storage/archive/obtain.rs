@@ -62,8 +62,14 @@ impl Storage {
             Ok(proof) => return Ok(Some(proof)),
             Err(failure) => failure,
         };
-        let Some(word) = self.peers.corroborate(&request).await else { return Err(failure) };
-        self.copy(keepsake, Blob { digest: word.into_inner(), size }).await.ok_or(failure).map(Some)
+        // Parts go only once a majority holds the proof. Until then a sole copy proves nothing.
+        let is_gone = async |part| self.peers.all_lack(&Request::Blob(part)).await;
+        let digest = match (self.peers.corroborate(&request).await, &failure) {
+            (Some(Word::Seconded(digest)), _) => digest,
+            (Some(Word::Sole(digest)), Unavailable::Blob(part)) if is_gone(*part).await => digest,
+            _ => return Err(failure),
+        };
+        self.copy(keepsake, Blob { digest, size }).await.ok_or(failure).map(Some)
     }
 
     /// The length of a batch's final proof, if the batch is final. The proof is not read.

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 
 use super::{
     format::{HEADER_BYTES, Header, stored_length},
-    index::{Index, Place},
+    index::{Index, LEAST_HOLE_BYTES, Place},
 };
 use crate::machine::disk::{DiskFailure, SegmentId, Segments, is_damage};
 
@@ -44,6 +44,13 @@ pub(super) async fn read(
         header.extract(range, &checksums, &fetch(extent.chunks).await?)
     };
     checked.ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+/// Whether a sweep has punched out the blob at `place`, which leaves nothing but zeros in its hole.
+pub(super) async fn is_punched(disk: &dyn Segments, place: Place) -> bool {
+    let Some(hole) = place.hole() else { return false };
+    let start = disk.read(place.segment, hole.start..hole.start + LEAST_HOLE_BYTES).await;
+    start.is_ok_and(|bytes| bytes.iter().all(|byte| *byte == 0))
 }
 
 /// Rebuilds the index from headers alone. The bytes behind them are checked when first read.

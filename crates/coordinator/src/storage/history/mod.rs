@@ -38,11 +38,13 @@ use coppice_protocol::codec::decode;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 
-use self::page::{Page, first_page};
+use self::page::Page;
 pub(crate) use self::recall::missing_from_history;
 use self::writer::{Step, Writer};
 pub use self::{chapter::Chapter, queries::SlashRecord};
-pub(super) use self::{coverage::Coverage, keys::Key, record::blobs_of, search::Search};
+pub(super) use self::{
+    coverage::Coverage, keys::Key, page::first_page, record::blobs_of, search::Search,
+};
 use super::Stopped;
 use crate::machine::disk::{Change, Table, is_damage};
 

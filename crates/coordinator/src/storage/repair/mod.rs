@@ -9,6 +9,7 @@ mod fetch;
 mod health;
 mod reconcile;
 mod scrub;
+mod surplus;
 mod survey;
 
 use std::{collections::BTreeSet, future::pending, sync::Arc};

@@ -21,8 +21,12 @@ impl Storage {
                 let repair = self.repair.lock();
                 (repair.skips, repair.stage)
             };
-            if stage == Stage::Reconciling && !self.gauge.is_below(Watermark::History) {
+            if stage == Stage::Reconciling {
                 let has_no_gaps = self.fill_gaps().await?;
+                if !has_no_gaps && self.gauge.is_below(Watermark::History) {
+                    sleep(ROUND).await;
+                    continue;
+                }
                 let has_no_backlog = self.work_off_backlog().await?;
                 // This node is about to count as a holder of what it copied.
                 self.history.sync().await?;
@@ -40,6 +44,9 @@ impl Storage {
         loop {
             let coverage = self.history.coverage().await?;
             self.repair.lock().missing_chapters = coverage.missing();
+            if self.gauge.is_below(Watermark::History) {
+                return Ok(coverage.gaps.is_empty());
+            }
             let mut has_progressed = false;
             for gap in &coverage.gaps {
                 // Each try starts with another peer.
@@ -52,10 +59,7 @@ impl Storage {
                 }
             }
             // A damaged table may be dropping what it is given.
-            if !has_progressed
-                || self.history.is_damaged()
-                || self.gauge.is_below(Watermark::History)
-            {
+            if !has_progressed || self.history.is_damaged() {
                 return Ok(coverage.gaps.is_empty());
             }
         }

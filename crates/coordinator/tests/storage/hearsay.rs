@@ -1,0 +1,92 @@
+//! A node that lacks something, while a liar is the only peer to offer it.
+
+use coppice_coordinator::storage::Unavailable;
+
+use crate::{
+    full::fill,
+    history::check_ledger,
+    story::{Batch, commit_payments, payment},
+    world::{Conduct, World, wait},
+};
+
+/// Nodes 0 and 1 took up a snapshot while they could reach nobody, so they lack all the payments.
+async fn world_with_two_behind(nodes: usize) -> World {
+    let mut world = World::of(nodes).await;
+    commit_payments(&mut world, 0..30);
+    world.set_conduct(&Vec::from_iter(0..nodes), Conduct::Unreachable);
+    world.wipe(0).await;
+    world.wipe(1).await;
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_is_not_believed_while_the_peers_that_know_better_are_slow() {
+    let world = world_with_two_behind(5).await;
+    world.set_conduct(&[2], Conduct::Embezzles);
+    world.set_conduct(&[3, 4], Conduct::Frozen);
+    for _ in 0..10 {
+        assert_eq!(world.node(0).ledger(0, None, 100).await, Err(Unavailable::History));
+        wait(2).await;
+    }
+
+    world.set_conduct(&[3, 4], Conduct::Answers);
+    world.until_whole(0).await;
+    check_ledger(&world, 0, 30).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_copy_is_taken_once_the_other_holders_have_failed() {
+    let world = world_with_two_behind(5).await;
+    world.set_conduct(&[2], Conduct::Answers);
+    world.until_whole(0).await;
+    check_ledger(&world, 0, 30).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_liar_is_not_believed_about_entries_that_the_others_have_yet_to_apply() {
+    let mut world = World::of(5).await;
+    for node in [0, 2, 3, 4] {
+        world.cut_power(node).await;
+    }
+    commit_payments(&mut world, 0..30);
+    world.set_conduct(&[1], Conduct::Embezzles);
+    for node in [0, 2, 3, 4] {
+        world.start(node).await;
+    }
+    world.install_snapshot(0);
+
+    wait(10).await;
+    assert_eq!(world.node(0).ledger(0, None, 100).await, Err(Unavailable::History));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fresh_final_proof_is_not_copied_from_one_peer_while_its_parts_may_exist() {
+    let (mut world, batch) = (World::of(5).await, Batch::prove(0));
+    batch.vet(&world, &[2, 3, 4]).await;
+    world.set_conduct(&[1], Conduct::Counterfeits);
+    world.set_conduct(&[2, 3, 4], Conduct::LosesBlobs);
+    // So the others do not assemble the proof meanwhile.
+    for node in 2..5 {
+        fill(&world, node).await;
+    }
+    world.commit(batch.finality());
+    assert!(world.node(0).final_proof(batch.id).await.is_err());
+
+    world.set_conduct(&[2, 3, 4], Conduct::Answers);
+    batch.check_on(&world, 0).await;
+}
+
+// Known issue: with fewer than five members, one peer is believed while another is merely slow.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the liar was believed")]
+async fn of_three_members_a_liar_is_not_believed_while_the_third_is_slow() {
+    let mut world = World::of(3).await;
+    commit_payments(&mut world, 0..30);
+    world.set_conduct(&[1], Conduct::Embezzles);
+    world.set_conduct(&[2], Conduct::Frozen);
+    world.wipe(0).await;
+
+    let ledger = world.node(0).ledger(0, None, 100).await;
+    let is_false = ledger.is_ok_and(|entries| !entries.into_iter().eq((0..30).map(payment)));
+    assert!(!is_false, "the liar was believed");
+}
