@@ -104,7 +104,7 @@ mod tests {
 
     #[test]
     fn whichever_unsynced_sectors_are_lost_the_synced_entries_are_not() {
-        let cuts = std::env::var("POWER_CUTS").map_or(300, |cuts| cuts.parse().unwrap());
+        let cuts = std::env::var("POWER_CUTS").map_or(1_000, |cuts| cuts.parse().unwrap());
         let (mut directory, mut random) =
             (tempfile::tempdir().unwrap(), ChaCha8Rng::seed_from_u64(0));
         for cut in 0..cuts {

@@ -97,3 +97,58 @@ fn draft(path: &Path) -> PathBuf {
 fn unusable(path: &Path, reason: impl ToString) -> NodeError {
     NodeError::UnusableAnchor { path: path.into(), reason: reason.to_string() }
 }
+
+#[cfg(test)]
+mod tests {
+    use coppice_protocol::{Key, Member};
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// A founder's config, with its anchor set, and the anchor's file.
+    fn founder(folder: &Path) -> (Config, GenesisFile, PathBuf) {
+        let address = Key::from_seed(b"oak").address();
+        let member = Member { address, rpc_url: "http://oak:1".into(), peer: "oak:2".into() };
+        let (genesis, unused) =
+            (GenesisFile::new("lone", vec![member]), "127.0.0.1:0".parse().unwrap());
+        let config =
+            Config::new(folder.join("data"), "".into(), folder.join("genesis"), unused, unused);
+        fs::write(&config.genesis, genesis.to_toml()).unwrap();
+        let path = set_anchor(&config, &Anchor::of_founders(&genesis)).unwrap();
+        (config, genesis, path)
+    }
+
+    /// Only the draft ever has bytes that are not synced.
+    #[test]
+    fn a_thousand_power_cuts_during_a_save_leave_the_anchor_as_it_was() {
+        let (folder, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(0));
+        let (config, genesis, path) = founder(folder.path());
+        for _ in 0..1000 {
+            fs::copy(&path, draft(&path)).unwrap();
+            coppice_testbed::tear(&draft(&path), 0, &mut random);
+            let saved = AnchorFile::open(&config, &genesis).unwrap().saved();
+            assert_eq!(saved, Anchor::of_founders(&genesis));
+        }
+    }
+
+    #[test]
+    fn damage_to_the_anchor_changes_nothing_or_is_refused_by_its_name() {
+        let (folder, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(0));
+        let (config, genesis, path) = founder(folder.path());
+        let check = || match AnchorFile::open(&config, &genesis) {
+            Ok(file) => assert_eq!(file.saved(), Anchor::of_founders(&genesis)),
+            Err(error) => assert!(error.to_string().contains(path.to_str().unwrap()), "{error}"),
+        };
+        let sound = fs::read(&path).unwrap();
+        for place in 0..sound.len() {
+            let mut flipped = sound.clone();
+            flipped[place] ^= 1 << random.random_range(0..8);
+            for damaged in [&flipped, &sound[..place]] {
+                fs::write(&path, damaged).unwrap();
+                check();
+            }
+        }
+        fs::remove_file(&path).unwrap();
+        check();
+    }
+}

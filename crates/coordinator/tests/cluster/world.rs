@@ -98,19 +98,23 @@ impl World {
         });
     }
 
-    /// Demands of one node a valid proof of every batch, and a ledger that paid for each job once.
-    pub(crate) async fn audit(&self, node: &Client) {
+    /// Demands of one node a valid proof of each of the first `count` batches.
+    pub(crate) async fn check_final_proofs(&self, node: &Client, count: usize) {
         let Registration { name: rollup, profile, .. } = self.operator.registration();
         let systems = node.genesis().await.unwrap().systems();
         let system = systems.get(profile.system).unwrap();
         let mut state = START;
-        for (sequence, transactions) in (0..).map(Sequence).zip(&self.batches) {
+        for (sequence, transactions) in (0..).map(Sequence).zip(&self.batches).take(count) {
             let batch = BatchId::new(*rollup, sequence);
             timeout(LONGEST_BATCH, node.wait_final(batch)).await.unwrap().unwrap();
             let proof = node.final_proof(batch).await.unwrap();
             state = system.check_final(profile, batch, state, transactions, &proof).unwrap();
         }
+    }
 
+    /// Demands of one node a valid proof of every batch, and a ledger that paid for each job once.
+    pub(crate) async fn audit(&self, node: &Client) {
+        self.check_final_proofs(node, usize::MAX).await;
         let mut jobs: Vec<_> = rewards(node).await.iter().map(|lease| lease.job).collect();
         assert_eq!(jobs.len(), self.batches.len() * self.depth.jobs());
         jobs.sort();

@@ -10,7 +10,9 @@ use std::{
 use bytes::Bytes;
 use coppice_coordinator::machine::disk::{Change, Disk};
 use coppice_market::{Blob, Event};
+use coppice_testbed::tear;
 use futures::future::join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
 use crate::{
@@ -91,6 +93,40 @@ async fn a_node_recovers_whatever_happens_to_its_files() {
         |bytes| bytes.iter_mut().step_by(97).for_each(|byte| *byte ^= 1),
     ];
     join_all(damages.map(recovers_from)).await;
+}
+
+#[tokio::test]
+async fn a_thousand_power_cuts_cost_the_blob_store_nothing_that_it_confirmed() {
+    let mut random = StdRng::seed_from_u64(0);
+    for _ in 0..100 {
+        let (directory, mut world) = (TempDir::new().unwrap(), World::stopped(1));
+        let disk =
+            Disk { table: world.disks[0].open().table, ..Disk::open(directory.path()).unwrap() };
+        world.leave_service();
+        world.start_on(0, disk.clone()).await;
+        let (mut confirmed, mut torn) = (Vec::new(), Vec::new());
+        for _ in 0..10 {
+            let mut fresh = || noise(random.random(), random.random_range(32..5_000));
+            // What the last cut tore is sent again.
+            confirmed.extend(torn.pop().into_iter().chain([fresh()]));
+            torn = vec![fresh(), fresh()];
+            for bytes in confirmed.iter().rev().take(2) {
+                world.vet(&[0], bytes).await;
+            }
+            let segment = files_in(&directory.path().join("blobs")).into_iter().max().unwrap();
+            let synced = fs::metadata(&segment).unwrap().len();
+            join_all(torn.iter().map(|bytes| world.vet(&[0], bytes))).await;
+            world.cut_power(0).await;
+            tear(&segment, synced, &mut random);
+
+            world.start_on(0, disk.clone()).await;
+            for bytes in &confirmed {
+                assert_eq!(world.node(0).read_own(Blob::of(bytes)).await.as_ref(), Some(bytes));
+            }
+            let found = world.node(0).read_own(Blob::of(&torn[0])).await;
+            assert!(found.is_none_or(|found| found == torn[0]));
+        }
+    }
 }
 
 #[test]

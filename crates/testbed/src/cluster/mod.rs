@@ -186,6 +186,11 @@ impl Cluster {
         self.take_host(node).kill().expect("the node was well");
     }
 
+    /// The same, for a node whose disk may have stopped it already.
+    pub fn kill_even_if_failed(&mut self, node: usize) {
+        _ = self.take_host(node).kill();
+    }
+
     /// Ends a node in good order.
     pub fn stop(&mut self, node: usize) {
         self.take_host(node).stop().expect("the node was well");

@@ -1,0 +1,97 @@
+//! One file of each kind in one node's data directory is damaged, one after another.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use coppice_coordinator::machine::disk::{Change, Disk};
+use coppice_proof::Position;
+use coppice_testbed::{Cluster, eventually};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::{files_in, ledger, world::World};
+
+/// A file's path in the data directory, without the numbers in its name.
+fn kind(data_dir: &Path, file: &Path) -> PathBuf {
+    let name = file.file_name().unwrap().to_string_lossy().replace(char::is_numeric, "");
+    file.strip_prefix(data_dir).unwrap().with_file_name(format!("~{name}"))
+}
+
+/// Moves a stopped node's history into tables and files of long values, as time would.
+async fn age_history(data_dir: &Path) {
+    let table = Disk::open(data_dir).unwrap().table;
+    table.write(vec![Change::Put(vec![0xf0], vec![0; 17 << 20].into())]).await.unwrap();
+    let current = data_dir.join("history/keyspaces/1/current");
+    eventually("a flush", async || fs::read(&current).ok().filter(|it| it[0] > 0)).await;
+}
+
+async fn recovers_from(damage: fn(&Path, &mut StdRng)) {
+    let builder = Cluster::builder(3).config(|config| config.snapshot_after_bytes = 8 << 10);
+    let mut cluster = builder.start().await;
+    let (data_dir, node) = (cluster.config(0).data_dir.clone(), cluster.client_of(0));
+    let mut world = World::new(&cluster, 3).await;
+    world.hire(&cluster, 2).await;
+    world.prove().await;
+    cluster.whole(0).await;
+    cluster.stop(0);
+    age_history(&data_dir).await;
+    cluster.restart(0);
+    world.prove().await;
+    world.dismiss().await;
+    let open_job = world.submit().await.job(Position::leaf(0));
+    let (entries, inputs) = (ledger(&node).await, node.inputs(open_job).await.unwrap());
+    let snapshot = data_dir.join("log/format-1/snapshot");
+    eventually("a snapshot", async || snapshot.exists().then_some(())).await;
+    cluster.whole(0).await;
+    cluster.stop(0);
+
+    let sound = files_in(&data_dir).into_iter().map(|file| (fs::read(&file).unwrap(), file));
+    let sound = Vec::from_iter(sound);
+    let mut kinds = BTreeMap::<_, Vec<_>>::new();
+    sound.iter().for_each(|(_, file)| kinds.entry(kind(&data_dir, file)).or_default().push(file));
+    let seed = std::env::var("DAMAGE_SEED").map_or(0, |seed| seed.parse().unwrap());
+    let mut random = StdRng::seed_from_u64(seed);
+    for files in kinds.values() {
+        fs::remove_dir_all(&data_dir).unwrap();
+        for (bytes, file) in &sound {
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, bytes).unwrap();
+        }
+        let file = files.choose(&mut random).unwrap();
+        println!("damaging {}", file.display());
+        damage(file, &mut random);
+
+        cluster.restart(0);
+        cluster.ready().await;
+        for _while_it_repairs_and_after in 0..2 {
+            assert!(ledger(&node).await.starts_with(&entries));
+            assert_eq!(node.inputs(open_job).await.unwrap(), inputs);
+            world.check_final_proofs(&node, 2).await;
+            cluster.whole(0).await;
+        }
+        cluster.kill(0);
+    }
+}
+
+#[tokio::test]
+async fn a_node_repairs_a_flipped_bit_in_any_kind_of_file() {
+    recovers_from(|file, random| {
+        let mut bytes = fs::read(file).unwrap();
+        if !bytes.is_empty() {
+            let place = random.random_range(0..bytes.len());
+            bytes[place] ^= 1 << random.random_range(0..8);
+            fs::write(file, bytes).unwrap();
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_repairs_any_kind_of_file_that_is_emptied() {
+    recovers_from(|file, _| fs::write(file, []).unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_node_repairs_any_kind_of_file_that_is_deleted() {
+    recovers_from(|file, _| fs::remove_file(file).unwrap()).await;
+}
