@@ -1,4 +1,6 @@
 //! One file of each kind in one node's data directory is damaged, one after another.
+//!
+//! Set `DAMAGE_SEED` to try other files and bits.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io::ErrorKind,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -201,5 +202,23 @@ async fn a_table_that_is_empty_or_has_a_damaged_trailer_does_not_stop_the_node()
             Some(distance) => flip(&table, length - distance, 7),
         }
         bench.carries_on().await;
+    }
+}
+
+#[tokio::test]
+async fn no_flipped_bit_in_the_header_of_a_long_value_changes_what_is_read() {
+    let mut bench = Bench::new().await;
+    bench.write(3).await;
+    bench.outgrow_the_memtable().await;
+    let file = files_in(&bench.directory.path().join("history/keyspaces/1/blobs")).remove(0);
+    for place in 0..40 {
+        bench.table = None;
+        flip(&file, place, 1);
+        let table = Disk::open(bench.directory.path()).unwrap().table;
+        match table.get(2u64.to_be_bytes().into()).await {
+            Ok(found) => assert!(found == Some(value(2)), "a flip at {place} changed it"),
+            Err(error) => assert_eq!(error.kind(), ErrorKind::InvalidData, "{error}"),
+        }
+        flip(&file, place, 1);
     }
 }
