@@ -124,6 +124,11 @@ impl Client {
         if let Err(error @ Error::Unreachable { .. }) = self.send(request).await {
             return Err(error);
         }
+        self.send_to_a_majority(request).await
+    }
+
+    /// Does as [`Client::send`], and gives the answer on which a majority agrees.
+    pub async fn send_to_a_majority(&self, request: &SignedRequest) -> Result<Receipt, Error> {
         self.agreed(0, |mut stub, _| async move {
             decode(stub.send(tonic::Request::new(request.clone().to_wire())).await?.into_inner())
         })

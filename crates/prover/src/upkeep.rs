@@ -175,15 +175,25 @@ impl Upkeep {
         let serial = view.map_or(0, |view| view.announcement_serial).saturating_add(1);
         let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
         let announcement = Announcement { serial, slots, systems, machine, instance };
-        match self.signer.client().send(&self.signer.sign(announcement).await?).await {
-            Err(error) if error.is(RefusalCode::StaleAnnouncement) => {
-                // Or else that coordinator gave a false serial.
-                self.signer.client().move_on();
-                sleep(CLASH_PAUSE).await;
-                Ok(false)
+        let (client, request) = (self.signer.client(), self.signer.sign(announcement).await?);
+        let answer = match client.send(&request).await {
+            // One coordinator's word must not stop a prover.
+            Err(Error::Api(_)) => client.send_to_a_majority(&request).await,
+            answer => answer,
+        };
+        let is_wrong_serial = match &answer {
+            Err(error) if error.is(RefusalCode::OutOfRange) => {
+                slots <= client.genesis().await?.rules.max_slots
             }
-            answer => answer.map(|_| true),
+            answer => answer.as_ref().is_err_and(|error| error.is(RefusalCode::StaleAnnouncement)),
+        };
+        if is_wrong_serial {
+            // That coordinator may have given a false one.
+            client.move_on();
+            sleep(CLASH_PAUSE).await;
+            return Ok(false);
         }
+        answer.map(|_| true)
     }
 
     /// Each order has the nonce that was read with the stake, as in compare-and-swap. So of several

@@ -85,9 +85,7 @@ impl Transport {
             let meter = Meter::default();
             let call = attempt(meter.clone(), self.channel(index));
             async move {
-                let answer = race.run(index, &meter, &progress, call).await;
-                race.copies.lock().remove(&index);
-                if let Some(answer) = answer {
+                if let Some(answer) = race.run(index, &meter, &progress, call).await {
                     return answer;
                 }
                 // To fail at once would only start another copy.
@@ -108,6 +106,15 @@ struct Race<'a, Foresee> {
     foresee: Foresee,
 }
 
+/// Takes a copy out of its race, however it ends.
+struct Place<'a>(&'a Mutex<BTreeMap<Index, Copy>>, Index);
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
+}
+
 impl<Foresee: Fn(Duration)> Race<'_, Foresee> {
     /// Gives nothing if the copy has lost, and withdraws.
     async fn run<Answer>(
@@ -118,6 +125,7 @@ impl<Foresee: Fn(Duration)> Race<'_, Foresee> {
         call: impl Future<Output = Result<Answer, ApiError>>,
     ) -> Option<Result<Answer, ApiError>> {
         let (mut call, mut seen, mut idle_looks) = (Box::pin(call), None, 0);
+        let _place = Place(&self.copies, index);
         let mut sign_at = Instant::now() + SIGN_OF_LIFE;
         while idle_looks < IDLE_LOOKS {
             if let Ok(answer) = timeout(LOOK, &mut call).await {

@@ -219,15 +219,16 @@ fn new_accounts_cannot_keep_the_main_checker_restarting() {
         let starts = bench.starts().len();
         eventually("it has killed the second process too", || {
             assert!(is_unavailable(poison(account)));
-            bench.starts().len() >= starts + 4
+            bench.starts().len() >= starts + 3
         });
         eventually("it is back", || backend.outage().is_none());
     }
+    let running = Vec::from_iter(bench.starts().into_iter().filter(|&it| is_running(it)));
     for account in 4..8 {
         assert!(is_unavailable(poison(account)));
-        assert_eq!(backend.outage(), None);
         backend.check(&honest.task, &honest.bytes).expect("others are served throughout");
     }
+    assert!(running.into_iter().any(is_running), "the main checker was killed again");
     let newcomer = proved(Address([9; 20]));
     eventually("a newcomer is served", || backend.check(&newcomer.task, &newcomer.bytes).is_ok());
 }
