@@ -22,6 +22,9 @@ witnesses that make a majority with it, and goes through the whole gate if one k
 A start with a watermark does not run the whole gate while it waits for witnesses. It need not: whoever is no witness yet
 passes its own gate with this node's answers, and then is one.
 
+*A wrong step:* at first only the tables of voters that this node itself knew were believed. A seeded run then kept a wiped node
+behind its gate, since it needed the word of a voter that it knew only from the others' rosters. Those now count.
+
 **What is left.** Two keys of five that leave together and go back together are each other's witnesses. If the only other node
 that they reach heard of neither move, they serve from old disks. All three then see exactly what they would if two members had
 died and two processes had restarted, and there they must serve. To tell the two apart, a wiped node could never rejoin

@@ -83,10 +83,8 @@ impl Stamp {
     }
 }
 
-/// A node that knows less of itself than another does has gone back, and is no witness.
-pub(super) fn dismiss_superseded(round: &mut Round) {
-    let mut latest = Incarnations::default();
-    round.values().for_each(|report| _ = latest.merge(&report.incarnations));
+/// A node that knows less of itself than the `latest` merged table does has gone back, and is no witness.
+pub(super) fn dismiss_superseded(round: &mut Round, latest: &Incarnations) {
     for (id, report) in round {
         report.is_witness &= report.incarnations.of(*id) >= latest.of(*id);
     }

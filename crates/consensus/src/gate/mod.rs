@@ -38,8 +38,8 @@ use tokio::time::{Instant, sleep};
 
 use self::barrier::Barriers;
 use self::fence::PartialSurvey;
+use self::incarnation::most_others;
 pub(crate) use self::incarnation::{Incarnation, Incarnations, Stamp};
-use self::incarnation::{dismiss_superseded, most_others};
 pub(crate) use self::roster::Roster;
 pub(crate) use self::survey::{Floor, Report};
 use self::survey::{Round, conclude};
@@ -218,12 +218,7 @@ fn round_of(node: &Node, answers: Vec<Option<(NodeId, Report)>>) -> Round {
         let latest = report.vote.max(report.last.map(|last| last.leader_id));
         latest.is_none_or(|vote| node.terms.check_horizon(*id, vote).is_ok())
     });
-    for (&id, report) in &mut round {
-        report.incarnations = report.incarnations.told_by(id, node.terms.is_voter(id));
-        // A failed write raises the alarm, which stops the node.
-        _ = node.log.merge(&report.incarnations);
-    }
-    dismiss_superseded(&mut round);
+    witness::take_in(node, &mut round);
     let eras = node.peers.transport.eras();
     for roster in round.values_mut().filter_map(|report| report.roster.as_mut()) {
         roster.excuse_removed(&eras);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::incarnation::{Incarnations, is_vouched_for, most_others};
+use super::incarnation::{Incarnations, dismiss_superseded, is_vouched_for, most_others};
 use super::survey::{Report, Round, newest_roster, steady};
 use super::{
     Freshness, PROBE_PATIENCE, ROUND_PAUSE, contacts_in, counts_itself, probe, round_of,
@@ -80,6 +80,21 @@ pub(super) async fn announce(node: &Node, known: &Round) -> Result<(), Fatal> {
         }
         earlier = latest;
     }
+}
+
+/// Merges the tables in these answers. One whose table is not believed is no witness.
+pub(super) fn take_in(node: &Node, round: &mut Round) {
+    // This node may have lost the entries that made somebody a voter, and have to take another's word.
+    let known = round.iter().filter(|(id, _)| node.terms.is_voter(**id));
+    let rosters = known.filter_map(|(_, report)| report.roster.as_ref());
+    let newest = rosters.max_by_key(|roster| roster.entry).cloned();
+    for (&id, report) in round.iter_mut() {
+        let is_voter = node.terms.is_voter(id) || newest.as_ref().is_some_and(|it| it.is_voter(id));
+        report.is_witness &= is_voter;
+        // A failed write raises the alarm, which stops the node.
+        _ = node.log.merge(&report.incarnations.told_by(id, is_voter));
+    }
+    dismiss_superseded(round, &node.log.incarnations());
 }
 
 /// Tells every member of this run, and stops the node if it hears of a later one.

@@ -113,3 +113,15 @@ fn a_process_that_was_only_cut_off_while_its_key_ran_elsewhere_is_refused_and_st
         cluster.settle().await;
     });
 }
+
+#[test]
+fn a_wiped_node_takes_the_word_of_a_voter_that_it_knows_only_from_another_s_roster() {
+    simulate(async {
+        let mut cluster = Cluster::started(3).await;
+        let [wiped, stranger] = cluster.followers().await[..] else { unreachable!() };
+        cluster.network.lock().strangers.insert(NodeId(stranger));
+        cluster.wipe(wiped);
+        cluster.start(wiped).await;
+        cluster.settle().await;
+    });
+}

@@ -130,8 +130,10 @@ impl World {
             let is_witness = !node.phase.is_silent() || node.phase == Phase::Doubting;
             Report { incarnations, is_witness, ..node.answer().report(self.shape) }
         };
-        let mut round = ids(asked).map(|id| (NodeId(id as u64), report(id))).collect();
-        dismiss_superseded(&mut round);
+        let mut round: Round = ids(asked).map(|id| (NodeId(id as u64), report(id))).collect();
+        let mut latest = Incarnations::default();
+        round.values().for_each(|report| _ = latest.merge(&report.incarnations));
+        dismiss_superseded(&mut round, &latest);
         round
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct Network {
     pub(crate) round_trip: Duration,
     /// What every node knows of the members, apart from its disk.
     pub(crate) eras: Eras,
+    /// Those whom a node knows as voters only if a log says so.
+    pub(crate) strangers: BTreeSet<NodeId>,
     pub(crate) chance: ChaCha8Rng,
 }
 
@@ -36,6 +38,7 @@ impl Network {
             log_queue: Duration::ZERO,
             round_trip,
             eras: Eras::default(),
+            strangers: BTreeSet::new(),
             chance,
         }
     }
@@ -100,6 +103,10 @@ impl Transport for Socket {
             return response;
         }
         std::future::pending().await
+    }
+
+    fn is_voter(&self, peer: NodeId) -> bool {
+        !self.network.lock().strangers.contains(&peer)
     }
 
     fn eras(&self) -> Eras {
