@@ -23,6 +23,9 @@ pub enum Unavailable {
     /// A proposal may yet be applied.
     #[error("the cluster did not answer in time")]
     TimedOut,
+    /// Any part of a proposal may have been applied, or may yet be.
+    #[error("the leader changed the request on its way to the log")]
+    Altered,
     /// Only the leader changes the membership.
     #[error("this node is not the leader")]
     NotLeader,

@@ -15,12 +15,14 @@
 //! - `replica` is the handle, `node` the state that its tasks share, and `lifecycle` their order.
 //! - `propose` takes a command to the log and back, and `read` is the barrier. Both gather what is
 //!   waiting into *bundles*, with `bundler`. One bundle of commands is one entry of the log.
+//! - `censorship` finds out a leader that keeps commands out of the log.
 //! - `gate/` is the boot gate, with a model of it for the tests to explore.
 //! - `fork/` refuses every message that would replace committed history.
 //! - `peers/` is what replicas say to each other, and `membership` changes who they are.
 //! - `raft/` fits openraft to those, and to `disk/`.
 
 mod bundler;
+mod censorship;
 mod config;
 mod disk;
 mod error;

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::censorship::Suspects;
 use crate::error::Alarm;
 use crate::fork::{Forks, Lineage};
 use crate::gate::{Freshness, Report, Roster};
@@ -13,6 +14,7 @@ use crate::member::Boot;
 use crate::peers::complaints::Complaints;
 use crate::peers::terms::Terms;
 use crate::peers::wire::{Answer, Peers, Refusal};
+use crate::propose::Numbering;
 use crate::raft::ballot::Truce;
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
@@ -32,6 +34,8 @@ pub(crate) struct Node {
     pub(crate) raft: OnceLock<Raft>,
     /// While catching up, the least log that a candidate needs for this node's vote.
     pub(crate) log_floor: Mutex<Option<LogId>>,
+    pub(crate) numbering: Numbering,
+    pub(crate) suspects: Suspects,
     pub(crate) complaints: Complaints,
     pub(crate) truce: Truce,
     /// Keeps a fence from falling between a look at the vote and the change that relies on it.

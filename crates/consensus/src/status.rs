@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use crate::{LogIndex, Members, NodeId};
+use crate::{LogIndex, Member, Members, NodeId};
 
 /// A replica's own view. It needs no quorum, and may be out of date.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,10 @@ impl Status {
     /// Whether a node is a voter or a learner.
     pub fn includes(&self, id: NodeId) -> bool {
         self.contact(id).is_some()
+    }
+
+    pub(crate) fn member(&self, id: NodeId) -> Option<Member> {
+        self.contact(id).map(|contact| Member::new(id, contact))
     }
 
     pub(crate) fn contact(&self, id: NodeId) -> Option<&String> {

@@ -1,13 +1,14 @@
-//! Replacing a leader that can talk, but that a majority cannot reach.
+//! Replacing a leader that can talk, but that does not log what a majority sends it.
 //!
 //! Heartbeats show only that the leader's own calls get through. If nobody can call it, it hears no
 //! proposal, and Raft would keep it for ever. So:
 //!
 //! 1. A follower pings its leader, and *complains* while the pings go unanswered. A ping waits for
-//!    neither Raft nor the disk, so a leader that is only slow gives no ground.
+//!    neither Raft nor the disk, so a leader that is only slow gives no ground. It also complains of a
+//!    leader that it has found to [censor](crate::censorship).
 //! 2. While it complains, it asks the other voters whether they do. A minority can do nothing.
 //! 3. While a majority complains, each of them refuses that leader's appends, and an election follows.
-//!    For a minute they also vote for it only if it answers a ping.
+//!    For a minute they also vote for it only if it answers a ping, and has not censored.
 //!
 //! To refuse a message is always safe in Raft. And nothing here outlasts its ground, so a node that
 //! saw a majority which the others did not see is not left out for long.
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{join, join_all, ready};
 use futures::stream::FuturesUnordered;
@@ -37,31 +39,38 @@ const MISSED_PINGS: u32 = 2;
 /// How long a voter may take to say whether it complains, and a barred candidate to answer a ping.
 /// It is under the time for which a candidate waits for a vote.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(750);
-const BARRED_FOR: Duration = Duration::from_mins(1);
-
-/// Why a node complains of its leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Ground {
-    /// It answers no ping in this lane.
-    Deaf(Lane),
-}
+/// How long a leader that was shunned is barred, and one that censored is complained of.
+const REMEMBERED_FOR: Duration = Duration::from_mins(1);
 
 #[derive(Default)]
 pub(crate) struct Complaints(Mutex<Ledger>);
 
 #[derive(Default)]
 struct Ledger {
-    /// This node's own complaints, and whom each is of.
-    grounds: BTreeMap<Ground, LeaderId>,
+    /// The lanes in which a leader answers no ping.
+    deaf: BTreeMap<Lane, LeaderId>,
+    /// When each node last failed a trial here. A new term does not clear it, since a leader can
+    /// have one whenever it likes.
+    censors: BTreeMap<NodeId, Instant>,
     /// The leader of whom a majority complained, when they were last asked.
     shunned: Option<LeaderId>,
     /// When each node was last shunned.
     barred: BTreeMap<NodeId, Instant>,
 }
 
+fn is_recent(when: Option<&Instant>) -> bool {
+    when.is_some_and(|when| when.elapsed() < REMEMBERED_FOR)
+}
+
 impl Complaints {
     pub(crate) fn are_of(&self, leader: LeaderId) -> bool {
-        self.0.lock().grounds.values().any(|accused| *accused == leader)
+        let ledger = self.0.lock();
+        ledger.deaf.values().any(|deaf| *deaf == leader)
+            || is_recent(ledger.censors.get(&leader.node_id))
+    }
+
+    pub(crate) fn accuse_of_censoring(&self, leader: NodeId) {
+        self.0.lock().censors.insert(leader, Instant::now());
     }
 
     /// Refuses a leader of whom a majority complains.
@@ -71,13 +80,17 @@ impl Complaints {
     }
 }
 
-/// Refuses a candidate that was lately shunned, unless it can be reached again.
+/// Refuses a candidate that was lately shunned, unless it was only deaf and can be reached again.
 pub(crate) async fn check_candidate(node: &Node, id: NodeId) -> Answer<()> {
-    let barred = node.complaints.0.lock().barred.get(&id).copied();
-    if barred.is_none_or(|since| since.elapsed() >= BARRED_FOR) {
+    let (is_barred, has_censored) = {
+        let ledger = node.complaints.0.lock();
+        (is_recent(ledger.barred.get(&id)), is_recent(ledger.censors.get(&id)))
+    };
+    if !is_barred {
         return Ok(());
     }
-    let candidate = member(&node.status.borrow(), id).ok_or(Refusal::Shunned)?;
+    let candidate = node.status.borrow().member(id).filter(|_| !has_censored);
+    let candidate = candidate.ok_or(Refusal::Shunned)?;
     let pings = PING_PATIENCE.map(|(lane, _)| ping(node, &candidate, lane, ANSWER_PATIENCE));
     join_all(pings).await.into_iter().collect::<Answer<()>>().or(Err(Refusal::Shunned))
 }
@@ -87,7 +100,7 @@ pub(crate) async fn watch_leaders(node: &Node) -> Infallible {
     let leader_in = |status: &Status| Some(LeaderId { term: status.term, node_id: status.leader? });
     let (mut status, mut watched) = (node.status.subscribe(), None);
     loop {
-        let contact = watched.and_then(|it: LeaderId| member(&status.borrow(), it.node_id));
+        let contact = watched.and_then(|it: LeaderId| status.borrow().member(it.node_id));
         let watching = async {
             match watched.zip(contact).filter(|(_, contact)| contact.id != node.config.id) {
                 Some((leader, contact)) => watch(node, leader, &contact).await,
@@ -102,8 +115,9 @@ pub(crate) async fn watch_leaders(node: &Node) -> Infallible {
             never = watching => match never {},
         };
         let mut ledger = node.complaints.0.lock();
-        (ledger.grounds, ledger.shunned) = (BTreeMap::new(), None);
-        ledger.barred.retain(|_, since| since.elapsed() < BARRED_FOR);
+        (ledger.deaf, ledger.shunned) = (BTreeMap::new(), None);
+        ledger.barred.retain(|_, when| is_recent(Some(when)));
+        ledger.censors.retain(|_, when| is_recent(Some(when)));
     }
 }
 
@@ -128,12 +142,12 @@ async fn keep_pinging(
         });
         if answered.await.is_ok() {
             missed = 0;
-            node.complaints.0.lock().grounds.remove(&Ground::Deaf(lane));
+            node.complaints.0.lock().deaf.remove(&lane);
             sleep(PING_INTERVAL).await;
         } else if missed + 1 < MISSED_PINGS {
             missed += 1;
         } else {
-            node.complaints.0.lock().grounds.insert(Ground::Deaf(lane), leader);
+            node.complaints.0.lock().deaf.insert(lane, leader);
         }
     }
 }
@@ -146,7 +160,7 @@ async fn keep_polling(node: &Node, leader: LeaderId) -> Infallible {
         if is_shunned {
             if ledger.shunned.is_none() {
                 let leader = leader.node_id;
-                tracing::warn!(node = %node.config.id, %leader, "a majority cannot reach the leader");
+                tracing::warn!(node = %node.config.id, %leader, "a majority complains of the leader");
             }
             ledger.barred.insert(leader.node_id, Instant::now());
         }
@@ -168,9 +182,7 @@ async fn majority_complains(node: &Node, leader: LeaderId) -> bool {
 }
 
 async fn ping(node: &Node, to: &Member, lane: Lane, patience: Duration) -> Answer<()> {
-    node.peers.ask(to, &Request::Ping { among_proposals: lane == Lane::Log }, patience).await
-}
-
-fn member(status: &Status, id: NodeId) -> Option<Member> {
-    status.contact(id).map(|contact| Member::new(id, contact))
+    node.peers
+        .ask(to, &Request::Ping { ballast: (lane == Lane::Log).then(Bytes::new) }, patience)
+        .await
 }

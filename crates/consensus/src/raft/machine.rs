@@ -19,7 +19,7 @@ use crate::disk::SavedSnapshot;
 use crate::error::Alarm;
 use crate::fork::Lineage;
 use crate::gate::Watermark;
-use crate::propose::{Awaited, Bundle};
+use crate::propose::{Applied, Awaited, Bundle};
 use crate::{BoxError, Committed, Fatal, LogIndex, StateMachine};
 
 /// Bounds one call to the application when there is a backlog.
@@ -43,8 +43,10 @@ struct Responding<M: StateMachine> {
 #[async_trait]
 impl<M: StateMachine> Application for Responding<M> {
     async fn apply(&mut self, bundles: Vec<(LogIndex, Bundle)>) -> Result<(), BoxError> {
-        let sizes: Vec<_> =
-            bundles.iter().map(|(_, bundle)| (bundle.id, bundle.commands.len())).collect();
+        let expectation = |(_, Bundle { id, commands }): &(LogIndex, Bundle)| {
+            (self.awaited.take(*id).map(|waiting| (waiting, commands.clone())), commands.len())
+        };
+        let sizes: Vec<_> = bundles.iter().map(expectation).collect();
         let entries = bundles.into_iter().map(|(index, Bundle { id, commands })| Committed {
             index,
             origin: id.origin,
@@ -54,8 +56,11 @@ impl<M: StateMachine> Application for Responding<M> {
         if responses.len() != sizes.iter().map(|(_, size)| size).sum::<usize>() {
             return Err("it did not return one response for each command".into());
         }
-        for (id, size) in sizes {
-            self.awaited.resolve(id, responses.by_ref().take(size).collect());
+        for (waiting, size) in sizes {
+            let responses = responses.by_ref().take(size).collect();
+            if let Some((waiting, commands)) = waiting {
+                _ = waiting.send(Applied { commands, responses });
+            }
         }
         Ok(())
     }

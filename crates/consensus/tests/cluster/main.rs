@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod boot_gate;
+mod censorship;
 mod chaos;
 mod failover;
 mod files;

@@ -13,6 +13,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio_util::sync::CancellationToken;
 
+/// Says what a node gets instead of a request from another, given the two. If nothing, it is lost.
+pub(crate) type Censor = Box<dyn FnMut(NodeId, NodeId, Bytes) -> Option<Bytes> + Send>;
+
 pub(crate) struct Network {
     pub(crate) listening: BTreeMap<NodeId, (Weak<Replica<usize>>, CancellationToken)>,
     pub(crate) cut: BTreeSet<(NodeId, NodeId)>,
@@ -20,6 +23,7 @@ pub(crate) struct Network {
     pub(crate) firewalled: BTreeSet<(NodeId, NodeId, Lane)>,
     /// How long each call in the log's lane waits behind others.
     pub(crate) log_queue: Duration,
+    pub(crate) censor: Option<Censor>,
     pub(crate) round_trip: Duration,
     /// What every node knows of the members, apart from its disk.
     pub(crate) eras: Eras,
@@ -36,6 +40,7 @@ impl Network {
             cut: BTreeSet::new(),
             firewalled: BTreeSet::new(),
             log_queue: Duration::ZERO,
+            censor: None,
             round_trip,
             eras: Eras::default(),
             strangers: BTreeSet::new(),
@@ -74,6 +79,10 @@ impl Socket {
     /// Returns nothing if a message is lost.
     async fn exchange(self, to: NodeId, request: Bytes) -> Option<io::Result<Bytes>> {
         self.travel(self.owner, to, &request).await?;
+        let request = match &mut self.network.lock().censor {
+            Some(censor) => censor(self.owner, to, request)?,
+            None => request,
+        };
         let listener = self.network.lock().listening.get(&to).cloned();
         let Some((Some(replica), stopped)) =
             listener.map(|(replica, stopped)| (replica.upgrade(), stopped))

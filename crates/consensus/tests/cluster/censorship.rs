@@ -1,0 +1,84 @@
+//! A leader keeps one command out of the log, and is sound in all else.
+
+use bytes::Bytes;
+use coppice_consensus::{NodeId, Unavailable};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::journal::command;
+use crate::harness::{Cluster, LAN, SECOND, WAN, simulate};
+
+const VICTIM: u64 = u64::from_le_bytes(*b"unwanted");
+
+async fn busy(size: u64, seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(size, if seed.is_multiple_of(2) { LAN } else { WAN }, seed);
+    cluster.load_every = Some(SECOND / 5);
+    cluster.launch().await
+}
+
+/// What the `callers` propose to `leader` is altered or lost, if it holds the victim.
+fn censor(cluster: &Cluster, leader: u64, callers: Vec<u64>, alters: bool) {
+    const PROPOSE: u8 = 2;
+    cluster.network.lock().censor = Some(Box::new(move |NodeId(from), NodeId(to), request| {
+        let is_watched = to == leader && callers.contains(&from) && request[1] == PROPOSE;
+        let place = request.windows(8).position(|bytes| bytes == VICTIM.to_le_bytes());
+        let Some(place) = place.filter(|_| is_watched) else { return Some(request) };
+        let mut altered = request.to_vec();
+        altered[place] ^= 1;
+        alters.then(|| Bytes::from(altered))
+    }));
+}
+
+fn is_logged(cluster: &Cluster, node: u64) -> bool {
+    cluster.running[&node].journal.numbers.lock().contains(&VICTIM)
+}
+
+#[test]
+fn a_leader_that_alters_or_drops_one_command_is_replaced_though_only_one_node_is_sent_it() {
+    for (size, alters, seed) in [(3, true, 0), (3, false, 1), (5, true, 3), (5, false, 2)] {
+        simulate(async {
+            let cluster = busy(size, seed).await;
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            censor(&cluster, leader, followers.clone(), alters);
+            let (gateway, start) = (followers[0], Instant::now());
+            while !is_logged(&cluster, gateway) {
+                assert!(start.elapsed() < 25 * SECOND, "node {leader} still censors");
+                let answer = cluster.replica(gateway).propose(command(VICTIM)).await;
+                assert!(answer.is_err() || is_logged(&cluster, gateway), "a false answer");
+                sleep(SECOND).await;
+            }
+            assert_ne!(cluster.leader().await, leader);
+            cluster.settle().await;
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_logs_what_is_relayed_stays_whatever_a_minority_has_found() {
+    simulate(async {
+        let cluster = busy(5, 0).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        let term = cluster.status(leader).term;
+        censor(&cluster, leader, followers[..2].into(), true);
+        let answer = cluster.replica(followers[0]).propose(command(VICTIM)).await;
+        assert_eq!(answer, Err(Unavailable::Altered));
+        sleep(10 * SECOND).await;
+        assert!(is_logged(&cluster, leader));
+        assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
+    });
+}
+
+#[test]
+fn a_leader_that_takes_no_long_message_in_time_is_not_taken_for_a_censor() {
+    simulate(async {
+        let cluster = busy(3, 0).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        let term = cluster.status(leader).term;
+        let narrow = |_, _, request: Bytes| (request.len() < 50_000).then_some(request);
+        cluster.network.lock().censor = Some(Box::new(narrow));
+        for follower in followers.repeat(3) {
+            let answer = cluster.replica(follower).propose(vec![7; 100_000].into()).await;
+            assert_eq!(answer, Err(Unavailable::TimedOut));
+        }
+        assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
+    });
+}
