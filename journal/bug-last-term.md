@@ -11,6 +11,8 @@ and no term counts beyond a horizon, which a voter can move by 2^16 once a secon
 not, so the members catch up with a misled node in one election, and not in one for each step. There are two exceptions
 for learners, both within the horizon. The boot gate respects a learner's vote, since it may have been made a voter. And
 a leader gives way once a minute to a learner that is ahead of it, which could otherwise never learn.
+A learner's vote is never taken as committed, or it could lead the node that took it up
+(`a_learner_that_is_ahead_gets_one_election_and_never_leads`).
 
 **Cost.** A node whose log does not yet name a new leader follows it only when it has left service and asked the others,
 after about 3 s. A node that a removed key misled for some time takes as long again to come back, and so does every

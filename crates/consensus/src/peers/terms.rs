@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::peers::wire::{Answer, Refusal};
-use crate::raft::LeaderId;
+use crate::raft::{LeaderId, Vote};
 use crate::{NodeId, Status, Transport};
 
 /// In terms. A node that has missed more elections than this waits a second for each further step.
@@ -81,17 +81,18 @@ impl Terms {
         Err(Refusal::TooFarAhead)
     }
 
-    /// Whether a leader must give way to `peer`, which has refused it for the higher `vote`.
+    /// The vote to which a leader must give way, when `peer` has refused it for the higher `vote`.
     ///
     /// A failed election can leave a learner ahead of every voter, and then only another election
-    /// lets it learn. So it may have one now and then.
-    pub(crate) fn check_deposal(&self, peer: NodeId, vote: LeaderId) -> Answer<()> {
-        self.check_horizon(peer, vote)?;
-        if !self.is_voter(peer) {
-            let (mut turn, now) = (self.learners_turn.lock(), Instant::now());
-            (*turn <= now).then_some(()).ok_or(Refusal::NotVoter)?;
-            *turn = now + LEARNER_INTERVAL;
+    /// lets it learn. So it may have one now and then, but cannot say who has won it.
+    pub(crate) fn check_deposal(&self, peer: NodeId, vote: Vote) -> Answer<Vote> {
+        self.check_horizon(peer, vote.leader_id)?;
+        if self.is_voter(peer) {
+            return Ok(vote);
         }
-        Ok(())
+        let (mut turn, now) = (self.learners_turn.lock(), Instant::now());
+        (*turn <= now).then_some(()).ok_or(Refusal::NotVoter)?;
+        *turn = now + LEARNER_INTERVAL;
+        Ok(Vote { committed: false, ..vote })
     }
 }

@@ -137,7 +137,7 @@ impl Link {
         Ok(match answer {
             Appended::Through(last) => Ok(last),
             Appended::HigherVote(vote) => {
-                sent(self.network.terms.check_deposal(self.to.id, vote.leader_id))?;
+                let vote = sent(self.network.terms.check_deposal(self.to.id, vote))?;
                 Err(AppendError::HigherVote(vote))
             }
             Appended::Conflict { at, hint } => {
@@ -220,9 +220,9 @@ impl RaftNetworkV2<Types> for Link {
             self.share_incarnations().await.map_err(|error| Unreachable::new(&error))?;
             let saved = snapshot.read(&meta).await.map_err(|error| Unreachable::new(&error))?;
             let installed = transfer::send(&self.network.peers, &self.to, vote, saved).await;
-            let installed = installed.and_then(|response| {
+            let installed = installed.and_then(|mut response| {
                 if response.vote.leader_id > vote.leader_id {
-                    self.network.terms.check_deposal(self.to.id, response.vote.leader_id)?;
+                    response.vote = self.network.terms.check_deposal(self.to.id, response.vote)?;
                 }
                 Ok(response)
             });

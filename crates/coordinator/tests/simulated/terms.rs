@@ -65,15 +65,15 @@ async fn a_learner_s_heartbeat_moves_no_term() {
     }
 }
 
-/// Says of every append, and to every probe, that it has voted in the last term.
-struct LastVote;
+/// Says of every append, and to every probe, that it leads in this term.
+struct LeadsIn(u64);
 
-impl Tamper for LastVote {
+impl Tamper for LeadsIn {
     fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {
         const HIGHER_VOTE: u8 = 2;
-        let vote = (u64::MAX, number(LEARNER));
+        let vote = (self.0, number(LEARNER));
         match (message[33], body(message)) {
-            (0, [_, APPEND, ..]) => codec::encode(&([1, 0, HIGHER_VOTE], vote, false)),
+            (0, [_, APPEND, ..]) => codec::encode(&([1, 0, HIGHER_VOTE], vote, true)),
             (0, [_, PROBE]) => {
                 type Start = ([u8; 2], u64, Option<(u64, u64)>);
                 let ((head, boot, _), rest) = postcard::take_from_bytes::<Start>(&answer).unwrap();
@@ -88,7 +88,7 @@ impl Tamper for LastVote {
 async fn a_learner_s_answers_give_nobody_the_last_term() {
     let mut stage = Stage::with_a_learner().await;
     let before = stage.terms();
-    stage.tamper(LEARNER, Arc::new(LastVote));
+    stage.tamper(LEARNER, Arc::new(LeadsIn(u64::MAX)));
     sleep(3 * SECOND).await;
     assert_eq!(stage.terms(), before);
 
@@ -119,4 +119,24 @@ async fn a_removed_key_cannot_take_a_node_that_missed_its_removal_out_of_the_oth
     sleep(5 * SECOND).await;
     assert_eq!(stage.terms()[1], before, "the others hold no election on the way");
     stage.until_these_serve(&[0, 1, 2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_learner_that_is_ahead_gets_one_election_and_never_leads() {
+    let stage = Stage::with_a_learner().await;
+    let term = stage.terms()[0] + 10;
+    stage.tamper(LEARNER, Arc::new(LeadsIn(term)));
+    for _ in 0..100 {
+        sleep(SECOND / 20).await;
+        for member in 0..3 {
+            stage.send_heartbeat(LEARNER, member, term).await;
+            assert_ne!(stage.nodes[member].status().leader, Some(key(LEARNER).address()));
+        }
+    }
+    stage.until_these_serve(&[0, 1, 2]).await;
+    let after = stage.terms();
+    assert!(after[0] > term);
+    stage.tamper(LEARNER, Arc::new(LeadsIn(term + 10)));
+    sleep(10 * SECOND).await;
+    assert_eq!(stage.terms(), after);
 }
