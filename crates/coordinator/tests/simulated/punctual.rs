@@ -1,15 +1,17 @@
 //! Proofs that came in time and are not in the log, and proofs that came too late.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Assignment, Blob, Claim, RefusalCode, Span};
+use coppice_coordinator::machine::Lane;
+use coppice_market::{Assignment, Blob, Claim, FailureCause, GiveBack, RefusalCode, Span};
 use coppice_protocol::{Key, ProofUpload};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::guises::guise;
-use crate::network::Manner;
+use crate::network::{Manner, Tamper};
 use crate::stage::{PROOF_BYTES, Stage, proof_for};
 use crate::vetting::has_won;
 
@@ -103,4 +105,32 @@ async fn a_jam_on_a_majority_s_links_is_reported_and_one_narrow_link_is_not() {
 
         assert_eq!(delay > Span::seconds(1), is_jammed, "{delay}");
     }
+}
+
+/// Keeps every message with these bytes from a node.
+struct Drops(Bytes);
+
+impl Tamper for Drops {
+    fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
+        (!message.windows(self.0.len()).any(|window| window == self.0)).then_some(message)
+    }
+}
+
+// Known issue: coordinators name only deliveries, and not the give-backs that they had in time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a job that nobody proved cost a bond")]
+async fn a_give_back_that_is_kept_out_of_the_log_until_expiry_costs_no_bond() {
+    let (stage, prover, leases) = two_leases().await;
+    let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::Other };
+    let request = stage.sign(&prover, report);
+    (0..3).for_each(|node| stage.tamper(node, Arc::new(Drops(request.payload.clone()))));
+    sleep(Duration::from(leases[0].time_allowed) - SECOND / 2).await;
+
+    let followers = (0..3).filter(|node| *node != stage.leader());
+    let sent = followers.map(|node| stage.nodes[node].writes.send(request.clone()));
+    let _ = timeout(SECOND, join_all(sent)).await;
+    stage.network.tampers.lock().clear();
+    sleep(10 * SECOND).await;
+
+    assert!(!is_slashed(&stage, &leases[0]).await, "a job that nobody proved cost a bond");
 }
