@@ -88,3 +88,17 @@ fn jobs_far_longer_than_a_window_leave_it_the_slots_that_it_needs() {
         assert_eq!(fleet.late("short"), 0, "beside leaves of {leaf:?}");
     }
 }
+
+// Known issue: room is kept only for rollups that have had a batch lately, and jobs are not preempted.
+#[test]
+#[should_panic(expected = "waited for the long jobs")]
+fn a_rollup_that_starts_after_long_jobs_have_filled_the_fleet_is_in_time() {
+    let mut fleet = Fleet::of(40, Span(100));
+    fleet.register("short", Span::seconds(20), false);
+    fleet.register("long", Span::seconds(86_400), false);
+    fleet.submit("long", 7, Work(3_600_000), Work(1_000));
+    fleet.wait(Span::seconds(5));
+    fleet.submit("short", 2, Work(1_000), Work(1_000));
+    fleet.wait(Span::seconds(25));
+    assert_eq!(fleet.late("short"), 0, "it waited for the long jobs");
+}
