@@ -11,7 +11,7 @@ use coppice_proof::Address;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use self::vault::{Unreasonable, Vault};
+use self::vault::{Cost, Unreasonable, Vault};
 use crate::Key;
 use crate::durable::{self, Readers};
 
@@ -34,13 +34,18 @@ pub enum KeystoreError {
 
 /// Encrypts `key` into a new file that only its owner can read. Never overwrites.
 pub fn save(path: &Path, key: &Key, password: &str) -> Result<(), KeystoreError> {
-    write_new(path, key, password).map_err(|error| match error.kind() {
+    write_new(path, key, password, Cost::USUAL).map_err(|error| match error.kind() {
         io::ErrorKind::AlreadyExists if path.exists() => KeystoreError::Exists(path.into()),
         _ => KeystoreError::Io(path.into(), error),
     })
 }
 
-fn write_new(path: &Path, key: &Key, password: &str) -> io::Result<()> {
+/// Saves a key that guards nothing, such as a test's. Its password is empty, and it opens at once.
+pub fn save_unprotected(path: &Path, key: &Key) -> io::Result<()> {
+    write_new(path, key, "", Cost::NONE)
+}
+
+fn write_new(path: &Path, key: &Key, password: &str, cost: Cost) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     durable::create_folder(path.parent().ok_or(io::ErrorKind::IsADirectory)?)?;
     // Geth's optional address field lets wallets be listed without their passwords.
@@ -48,7 +53,7 @@ fn write_new(path: &Path, key: &Key, password: &str) -> io::Result<()> {
         "version": 3,
         "id": uuid::Builder::from_random_bytes(rand::random()).into_uuid().to_string(),
         "address": hex::encode(key.address().as_bytes()),
-        "crypto": Vault::lock(key.secret(), password),
+        "crypto": Vault::lock(key.secret(), password, cost),
     });
     durable::create(&path, document.to_string().as_bytes(), Readers::Owner)
 }
@@ -101,7 +106,7 @@ mod tests {
 
     #[test]
     fn a_guess_at_a_new_keystore_s_password_costs_what_owasp_asks() {
-        let crypto = serde_json::to_value(Vault::lock(&[1; 32], "sesame")).unwrap();
+        let crypto = serde_json::to_value(Vault::lock(&[1; 32], "sesame", Cost::USUAL)).unwrap();
         let [n, r, p] = ["n", "r", "p"].map(|name| crypto["kdfparams"][name].as_u64().unwrap());
         assert!(n >= 1 << 14 && r >= 8 && p >= 5, "{crypto}");
     }

@@ -54,12 +54,25 @@ enum Stretch {
 /// Costs that no wallet would ask for.
 pub(super) struct Unreasonable;
 
+/// What scrypt makes each guess at the password cost.
+#[derive(Clone, Copy)]
+pub(super) struct Cost {
+    n: u32,
+    p: u32,
+}
+
+impl Cost {
+    /// What OWASP gives for 16 MiB. Its settings with more memory are more than Python and Node.js
+    /// open by default.
+    pub(super) const USUAL: Cost = Cost { n: 16_384, p: 5 };
+    pub(super) const NONE: Cost = Cost { n: 2, p: 1 };
+}
+
 impl Vault {
-    /// Locks `secret` up at the costs that OWASP gives for scrypt in 16 MiB. Its settings with more
-    /// memory are more than Python and Node.js open by default.
-    pub(super) fn lock(secret: &[u8; 32], password: &str) -> Vault {
+    /// Locks `secret` up.
+    pub(super) fn lock(secret: &[u8; 32], password: &str, Cost { n, p }: Cost) -> Vault {
         let (salt, iv) = (rand::random::<[u8; 32]>().into(), rand::random());
-        let stretch = Stretch::Scrypt { dklen: 32, n: 16_384, r: 8, p: 5, salt };
+        let stretch = Stretch::Scrypt { dklen: 32, n, r: 8, p, salt };
         let key = stretch.apply(password).ok().expect("our own costs are reasonable");
         let ciphertext = *transform(&key, iv, secret);
         let (cipher, cipherparams) = (Cipher::Aes128Counter, CipherParameters { iv });

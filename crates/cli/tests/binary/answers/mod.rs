@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use coppice_client::{Client, Signer};
 use coppice_market::{Instruction, Signed, Span, Submission};
-use coppice_protocol::{Action, ApiError, BatchPiece, Key, SignedRequest, proto};
+use coppice_protocol::{Action, ApiError, BatchPiece, Key, SignedRequest, keystore, proto};
 use coppice_testbed::{Call, Cluster, Proxies, Reply};
 use tokio::task::spawn_blocking;
 
@@ -37,12 +37,14 @@ impl Stage {
     async fn person(&self, key: Key) -> Person {
         let mut user = User::new();
         user.export("COPPICE_RPC_URL", &self.proxies.urls()[0]);
-        let import = format!("echo {} | coppice wallet import", hex::encode(key.secret()));
+        // These tests run hundreds of commands, and a real wallet is slow to open.
+        keystore::save_unprotected(&user.path("key.json"), &key).unwrap();
+        user.export("COPPICE_KEYSTORE", "key.json");
+        user.export("COPPICE_PASSWORD", "");
+        user.write("batch.txt", "alice pays bob\n");
         let signer = Signer::new(self.onlooker.clone(), key);
         signer.order(Instruction::Faucet).await.unwrap();
-        let person = Person { user: Arc::new(user), signer };
-        person.run(&format!("seq 10 > batch.txt; {import} default")).await.succeeded();
-        person
+        Person { user: Arc::new(user), signer }
     }
 }
 
