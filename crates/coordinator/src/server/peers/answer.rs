@@ -13,7 +13,7 @@ use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::tls::{self, Certificate, Verifier};
 use http_body_util::Full;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::header::CONTENT_LENGTH;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
@@ -27,6 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::room::{Room, Rooms};
 use super::{FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, read_message};
 use crate::machine::Unreachable;
 use crate::server::door::{self, CALL, Visitor};
@@ -62,7 +63,10 @@ pub(in crate::server) async fn serve(
     let peers = node.core.peers.clone();
     let verifier = Verifier::new(move |holder| peers.may_connect(holder));
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
-    let talk = move |stream, sender, visitor| converse(stream, node.clone(), sender, visitor);
+    let rooms = Arc::new(Rooms::default());
+    let talk = move |stream, sender, visitor| {
+        converse(stream, node.clone(), sender, visitor, rooms.of(sender))
+    };
     keep_door(listener, TlsAcceptor::from(Arc::new(tls)), runtimes, talk).await
 }
 
@@ -113,8 +117,10 @@ async fn converse(
     node: Arc<Node>,
     sender: Address,
     visitor: Arc<Visitor>,
+    room: Room,
 ) -> Option<()> {
-    let service = service_fn(|call| answer(node.clone(), sender, visitor.clone(), call));
+    let service =
+        service_fn(|call| answer(node.clone(), sender, visitor.clone(), room.clone(), call));
     http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(WINDOW_BYTES)
@@ -133,6 +139,7 @@ async fn answer(
     node: Arc<Node>,
     sender: Address,
     visitor: Arc<Visitor>,
+    room: Room,
     call: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, hyper::http::Error> {
     let most = if node.core.peers.id_of(sender).is_some() {
@@ -141,15 +148,26 @@ async fn answer(
         visitor.charge(QUESTION_COST).await;
         MAX_QUESTION_BYTES
     };
-    let answer = match read_message(call.into_body(), most).await {
-        Some(message) => node.answer_peer(sender, message).await,
-        None => Err(Unreachable("the message was cut short, or is too long".into())),
-    };
+    let answer = exchange(call.into_body(), most, &room, |it| node.answer_peer(sender, it)).await;
     let (status, body) = match answer {
         Ok(answer) => (StatusCode::OK, answer),
         Err(Unreachable(reason)) => (StatusCode::SERVICE_UNAVAILABLE, reason.into()),
     };
     Response::builder().status(status).header(CONTENT_LENGTH, body.len()).body(Full::new(body))
+}
+
+/// Reads a message of at `most` so many bytes and answers it, within its sender's `room`.
+async fn exchange<Answer: Future<Output = Result<Bytes, Unreachable>>>(
+    body: impl Body<Data = Bytes> + Unpin,
+    most: usize,
+    room: &Room,
+    answer: impl FnOnce(Bytes) -> Answer,
+) -> Result<Bytes, Unreachable> {
+    let unfit = || Unreachable("the message was cut short, or is too long".into());
+    let share = room.take(body.size_hint().lower().min(most as u64))?;
+    let answer = answer(read_message(body, most).await.ok_or_else(unfit)?).await?;
+    drop(share);
+    room.keep(answer)
 }
 
 #[cfg(test)]
@@ -165,6 +183,35 @@ mod tests {
     use super::*;
     use crate::server::listen;
     use crate::server::threads::Threads;
+
+    /// A member makes call after call, and neither reads its answers nor lets the calls end.
+    #[tokio::test]
+    async fn one_member_s_calls_and_unread_answers_take_a_bounded_amount_of_memory() {
+        let (rooms, [rogue, honest]) = (Rooms::default(), [1, 2].map(|it| Address([it; 20])));
+        let (short, long) = (Bytes::from_static(b"vote"), Bytes::from(vec![0; 1 << 20]));
+        let ask = async |member, message: &Bytes, answer: Option<&Bytes>| {
+            let answer = async |_| match answer {
+                Some(answer) => Ok(answer.clone()),
+                None => std::future::pending().await,
+            };
+            exchange(Full::new(message.clone()), MAX_MESSAGE_BYTES, &rooms.of(member), answer).await
+        };
+
+        let mut unread = Vec::new();
+        while let Ok(answer) = ask(rogue, &short, Some(&long)).await {
+            unread.push(answer);
+            assert!(unread.len() <= 1_024, "over a GiB of answers waits for one member");
+        }
+        unread.pop();
+        let mut endless = Box::pin(ask(rogue, &long, None));
+        assert!(futures::poll!(&mut endless).is_pending());
+        assert!(ask(rogue, &long, Some(&short)).await.is_err());
+
+        assert!(ask(rogue, &short, Some(&short)).await.is_ok());
+        assert!(ask(honest, &long, Some(&long)).await.is_ok());
+        drop(endless);
+        assert!(ask(rogue, &long, Some(&long)).await.is_ok());
+    }
 
     /// The test's own thread stands for those of the log.
     #[tokio::test]

@@ -7,6 +7,7 @@
 
 mod answer;
 mod dial;
+mod room;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use coppice_protocol::MAX_RESPONSE_BYTES;
