@@ -138,7 +138,12 @@ impl Market {
 
     /// Every rollup, by name.
     pub fn rollups(&self) -> impl Iterator<Item = RollupView> {
-        self.rollups.iter().map(Rollup::view)
+        self.rollups_after(None)
+    }
+
+    /// The rollups whose names come after `name`.
+    pub fn rollups_after(&self, name: Option<RollupName>) -> impl Iterator<Item = RollupView> {
+        self.rollups.after(name).map(Rollup::view)
     }
 
     /// The deadline of a rollup's oldest batch that is not final, if it has one.

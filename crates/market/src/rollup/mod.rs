@@ -8,6 +8,7 @@ mod leases;
 mod risk;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use coppice_proof::{
@@ -111,6 +112,11 @@ impl Rollups {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Rollup> + Clone {
         self.by_name.values()
+    }
+
+    /// The rollups whose names come after `name`, without a walk over the earlier ones.
+    pub(crate) fn after(&self, name: Option<RollupName>) -> impl Iterator<Item = &Rollup> {
+        self.by_name.range((name.map_or(Unbounded, Excluded), Unbounded)).map(|(_, it)| it)
     }
 
     /// Every batch that has not been closed.

@@ -32,8 +32,7 @@ impl Rollups {
         scheduler: &Scheduler,
         now: Timestamp,
     ) -> AtRiskPage {
-        let is_wanted = |it: &&Rollup| it.backlog() > 0 && Some(it.registration.name) > after;
-        let mut rest = self.iter().filter(is_wanted);
+        let mut rest = self.after(after).filter(|it| it.backlog() > 0);
         let (mut page, mut batches) = (Vec::new(), 0);
         while page.len() < ROLLUPS_PER_PAGE
             && batches < BATCHES_PER_PAGE

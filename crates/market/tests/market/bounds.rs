@@ -190,3 +190,27 @@ fn a_long_forgery_is_kept_only_if_its_slash_pays_for_it() {
     world.wait(leases[1].time_allowed + Span::seconds(12));
     assert_eq!(world.outcome(&leases[1]), Some(LeaseOutcome::Expired { slashed: leases[1].bond }));
 }
+
+/// Each time is the least of many tries, so a busy machine changes neither. They differ a hundredfold.
+#[test]
+#[expect(clippy::disallowed_types, reason = "it times the market, and gives it no clock")]
+fn a_page_of_rollups_takes_no_time_for_the_pages_before_it() {
+    let (mut genesis, mut events) = (genesis(Policy::Timeout), Vec::new());
+    genesis.rules.registration_fee = Amount::ZERO;
+    let mut market = Market::new(&genesis, &mut events);
+    let name = |number: u64| format!("rollup {number:04}").parse().unwrap();
+    for nonce in 0..2_000 {
+        let order = Order { nonce, id: None, instruction: Register(registration(name(nonce), 0)) };
+        market.apply(Command::Order(signed(OPERATOR, order)), &mut events).unwrap();
+    }
+    let time = |after, length| {
+        let once = |_| {
+            let start = std::time::Instant::now();
+            let page = Vec::from_iter(market.rollups_after(after).take(1_000));
+            assert_eq!(std::hint::black_box(page).len(), length);
+            start.elapsed()
+        };
+        (0..100).map(once).min()
+    };
+    assert!(time(Some(name(1_998)), 1) <= time(None, 1_000));
+}
