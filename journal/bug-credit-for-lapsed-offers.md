@@ -14,3 +14,4 @@ lets in.
 pays for it from its allowance.
 
 **Test.** `a_long_job_s_bytes_are_paid_for_by_its_claim_and_not_by_an_offer_that_may_lapse`.
+`a_long_job_that_is_given_back_at_once_earns_no_traffic` is expected to fail.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_market::{Claim, Instruction, Order};
+use coppice_market::{Claim, FailureCause, GiveBack, Instruction, Order};
 use coppice_protocol::{Hello, Key, SignedRequest, Wire, proto};
 use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
@@ -32,6 +32,26 @@ async fn a_long_job_s_bytes_are_paid_for_by_its_claim_and_not_by_an_offer_that_m
 
     stage.lease_offers(&prover).await;
     assert!(for_the_offer + credit().await >= 8 * MIB);
+}
+
+// Known issue: a job that is claimed and given back at once earns its bytes of traffic, though none was fetched.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bytes were earned for nothing")]
+async fn a_long_job_that_is_given_back_at_once_earns_no_traffic() {
+    let stage = Stage::new(1, 0, |_| {}).await;
+    let prover = stage.hire("prover", 1).await;
+    let hello = stage.sign(&prover, Hello::default());
+    let mut letters = stage.nodes[0].work.letters(hello, stream::pending()).await.unwrap();
+    stage.submit(&stage.operator, batch_of(8 * MIB, 7)).await.unwrap();
+    let lease = stage.lease_offers(&prover).await[0].lease;
+    let report = stage.sign(&prover, GiveBack { lease, terms: None, cause: FailureCause::Other });
+    stage.nodes[0].writes.send(report).await.unwrap();
+
+    let mut credit = 0;
+    while let Ok(letters) = timeout(Duration::from_millis(100), letters.next()).await {
+        credit += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<u64>();
+    }
+    assert!(credit < MIB, "{credit} bytes were earned for nothing");
 }
 
 async fn is_closed_soon(line: &mut DuplexStream) -> bool {
