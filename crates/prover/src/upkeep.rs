@@ -155,7 +155,15 @@ impl Upkeep {
         }
         if !self.is_announced(prover.as_ref(), systems) {
             let slots = self.config.slots;
-            if !self.announce(prover.as_ref(), slots, systems.to_vec()).await? {
+            let took_effect = match self.announce(prover.as_ref(), slots, systems.to_vec()).await {
+                // A farm's names are forgotten while its stake is away.
+                Err(error) if error.is(RefusalCode::InsufficientStake) && prover.is_some() => {
+                    tracing::info!("no offers will come until there is more stake");
+                    return Ok(Some(shortfall.max(Amount(1))));
+                }
+                answer => answer?,
+            };
+            if !took_effect {
                 self.review();
                 return Ok(Some(shortfall));
             }

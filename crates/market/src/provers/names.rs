@@ -1,6 +1,6 @@
 //! When a prover's machines go out of service, or are forgotten, without a word from them.
 
-use coppice_proof::Address;
+use coppice_proof::{Address, MachineName};
 use coppice_scheduler::Scheduler;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,14 @@ impl Market {
             true => Err(Refusal::InsufficientStake { needed, available: stake }),
             false => Ok(()),
         }
+    }
+
+    /// Whether a machine of this name may have been forgotten, and could now announce itself again.
+    pub fn may_come_back(&self, account: Address, name: Option<MachineName>) -> bool {
+        let is_forgotten =
+            |prover: &Prover| prover.replaced_serial.is_some() && prover.index_of(name).is_none();
+        self.provers.find(account).is_some_and(is_forgotten)
+            && self.check_farm_is_paid_for(account).is_ok()
     }
 
     /// Forgets all but the first machine of a prover that has taken its stake away, once they hold nothing.
