@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_client::{Error, Signer, WorkStream};
 use coppice_market::{
-    Assignment, FailureCause, LeaseId, LeaseOutcome, LeaseTime, ProverView, RefusalCode, Tally,
+    Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, ProverView, RefusalCode,
+    Tally,
 };
 use coppice_protocol::{Notice, Welcome};
 use tokio::task::{AbortHandle, JoinSet};
@@ -35,6 +36,8 @@ enum Done {
     Proof(Result<Bytes, GaveUp>, Option<Duration>),
     Delivery(Result<LeaseOutcome, Error>, Duration),
     GiveBack(Result<(), Error>),
+    /// The report of a pass has been sent. If it was lost, the next pass makes another.
+    PassReported,
 }
 
 pub(crate) struct Session<'a> {
@@ -48,6 +51,9 @@ pub(crate) struct Session<'a> {
     /// Offers that came while their backend was testing itself, or before the news that frees
     /// their slot. Either may be over before they lapse.
     postponed: Vec<Assignment>,
+    /// Offers whose leases are too short. Each is reported only when it has lapsed, or a slow machine
+    /// would run through every waiting job at once.
+    too_short: Vec<Claim>,
     book: Book,
     promises: Promises,
     looks: JoinSet<Finding>,
@@ -78,6 +84,7 @@ impl<'a> Session<'a> {
             upkeep,
             slots,
             postponed: Vec::new(),
+            too_short: Vec::new(),
             book: Book::new(slots),
             promises: Promises::default(),
             looks: JoinSet::new(),
@@ -169,6 +176,12 @@ impl<'a> Session<'a> {
             Notice::Ended(record) => record.lease != offer.lease,
             Notice::Offered(_) | Notice::Slowdown(_) => true,
         });
+        if let Notice::Lapsed(lease) = notice
+            && let Some(at) = self.too_short.iter().position(|it| it.lease == lease)
+        {
+            let terms = self.too_short.remove(at);
+            self.report_pass(terms);
+        }
         match notice {
             Notice::Welcome(welcome) => self.welcome(welcome),
             Notice::Offered(_) if self.postponed.len() >= self.most_postponed() => {
@@ -239,7 +252,29 @@ impl<'a> Session<'a> {
         }
         match self.prudence.as_mut().map_or(Ok(()), |it| it.weigh(&offer, Instant::now())) {
             Ok(()) => self.book.assigned(offer),
-            Err(qualm) => self.report(offer.lease, Step::Passed(qualm)),
+            Err(qualm) => self.pass(&offer, qualm),
+        }
+    }
+
+    fn pass(&mut self, offer: &Assignment, qualm: Qualm) {
+        self.report(offer.lease, Step::Passed(qualm));
+        if self.prudence.as_ref().is_some_and(|it| it.is_worth_reporting(offer, qualm)) {
+            // Some offers end with no lapse.
+            if self.too_short.len() >= self.most_postponed() {
+                self.too_short.remove(0);
+            }
+            self.too_short.push(offer.into());
+        }
+    }
+
+    /// Says that an unclaimed offer allows too little time. That costs nothing, but ends a pause.
+    fn report_pass(&mut self, terms: Claim) {
+        if self.rests_until().is_none() && self.room() > 0 {
+            let signer = self.work.signer().clone();
+            self.tasks.spawn(async move {
+                _ = signer.give_back(terms, FailureCause::OutOfTime).await;
+                (terms.lease, Done::PassReported)
+            });
         }
     }
 
@@ -259,10 +294,13 @@ impl<'a> Session<'a> {
             Done::Forecast(_) if !self.book.is_claiming(lease) => self.upkeep.review(),
             Done::Forecast(Ok(())) => self.claim(lease),
             Done::Forecast(Err(qualm)) => {
+                let terms = self.promises.terms(lease);
                 self.report(lease, Step::Passed(qualm));
                 self.release(lease, None);
+                self.report_pass(terms);
                 self.upkeep.review();
             }
+            Done::PassReported => {}
             Done::Claim(Ok(Some(expires_at))) => {
                 self.report(lease, Step::Leased { expires_at });
                 self.book.granted(lease, expires_at);

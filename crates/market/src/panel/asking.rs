@@ -114,3 +114,43 @@ impl Panels {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use coppice_proof::{Digest, Sequence};
+    use coppice_scheduler::{Network, Scheduler};
+
+    use super::*;
+    use crate::provers::{Prover, Voice};
+    use crate::{Amount, Announcement, Rules};
+
+    /// Each woken member costs one search of its machines. The seats here have no panels and no
+    /// batches, so a look at any one of them panics.
+    #[test]
+    fn an_announcement_costs_one_search_and_no_look_at_the_seats_that_wait_for_its_prover() {
+        let (ada, system) = (Address([1; 20]), "stand-in".parse().unwrap());
+        let Rules { scheduler, policy, reading_interval: tick, lease_allowance, .. } =
+            Rules::default();
+        let network = Network { policy, tick, lease_allowance };
+        let mut scheduler = Scheduler::new(scheduler, network, [system]);
+        let (mut panels, mut provers, rollups) = <(Panels, Provers, Rollups)>::default();
+        let first: BatchId = "tern/0".parse().unwrap();
+        for number in 0..900 {
+            panels.queue.add(ada, system, BatchId { sequence: Sequence(number), ..first });
+        }
+        panels.forget_wakeups();
+
+        for serial in 0..200 {
+            let (systems, machine) = (vec![system], format!("m{serial}").parse().ok());
+            let said = Announcement { serial, slots: 0, systems, machine, instance: 0 };
+            let announce = |prover: &mut Prover, scheduler: &mut Scheduler| {
+                Some(prover.announce(said, Digest::ZERO, Voice::Owner, scheduler))
+            };
+            let prover = provers.update(ada, |_| true, &mut scheduler, announce);
+            panels.prover_changed(ada, prover, Amount(1));
+            assert_eq!((panels.queue.woken.len(), panels.queue.woken_panels.len()), (1, 0));
+            assert_eq!(panels.next_offer(&rollups, &provers, policy), None);
+            assert_eq!((panels.queue.woken.len(), panels.queue.waiting.len()), (0, 900));
+        }
+    }
+}

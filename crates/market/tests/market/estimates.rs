@@ -167,6 +167,38 @@ fn a_job_that_runs_out_of_the_longest_leases_is_failing() {
     assert!(world.story().contains(&(BatchChange::Failing, 0)) && world.slashes().is_empty());
 }
 
+/// Each prover lets its offers lapse unless they allow `needed`, and then says why, as the daemon does.
+fn pass_on_short_leases(needed: impl Fn(Span) -> Span) -> Vec<(BatchChange, u64)> {
+    let (mut world, provers) = (World::new(Policy::Race, 0), [2, 3, 4, 5].map(address));
+    provers.into_iter().for_each(|prover| world.join(prover, 1));
+    world.submit(kestrel(0)).unwrap();
+    let offers = |world: &World| provers.map(|prover| world.assignments(prover)).concat();
+    let needed = needed(offers(&world)[0].time_allowed);
+    for _ in 0..60 {
+        let offers = offers(&world);
+        if let Some(offer) = offers.iter().find(|offer| offer.time_allowed >= needed) {
+            world.claim(offer).unwrap();
+            world.deliver(offer).unwrap();
+            break;
+        }
+        world.wait(world.market.rules().offer_lifetime);
+        for offer in offers {
+            let report =
+                GiveBack { lease: offer.lease, terms: None, cause: FailureCause::OutOfTime };
+            _ = world.apply(Command::GiveBack(signed(offer.prover(), report)));
+        }
+    }
+    world.story()
+}
+
+#[test]
+fn a_job_that_all_pass_on_for_lack_of_time_gets_longer_leases_or_is_failing() {
+    let story = pass_on_short_leases(|first| first.scaled(5, 4));
+    assert_eq!(story, [(BatchChange::Admitted, 0), (BatchChange::Final, 0)]);
+    let story = pass_on_short_leases(|first| first.scaled(100, 1));
+    assert_eq!(story, [(BatchChange::Admitted, 0), (BatchChange::Failing, 0)]);
+}
+
 #[test]
 fn a_lease_has_the_allowance_for_the_network_under_every_policy() {
     for policy in [Policy::Race, Policy::Timeout, Policy::Duplicate] {

@@ -4,6 +4,9 @@
 //! on a job that would put too much at risk, or that it would not finish. The market then pauses its
 //! offers, and the daemon asks for more at once, since the next may be another rollup's. It rests
 //! first only if it has no room for any job, because each pass holds a job up for a moment.
+//!
+//! A lapse says nothing of the job. So if this very job cannot fit in its lease, the daemon also
+//! reports it as out of time. Its leases then grow, and if that is not enough its operator is told.
 
 mod speed;
 
@@ -96,6 +99,12 @@ impl Prudence {
             self.rest = LONGEST_REST.min(2 * self.rest);
         }
         verdict
+    }
+
+    /// Whether the market should hear of a pass. A guess from earlier jobs is no evidence about this
+    /// one, and is forgotten after a few passes.
+    pub(crate) fn is_worth_reporting(&self, offer: &Assignment, qualm: Qualm) -> bool {
+        matches!(qualm, Qualm::TooSlow { .. }) && self.speed.rules_out(offer)
     }
 
     /// How long the offer's inputs may take. A tenth of its lease is kept for the delivery.

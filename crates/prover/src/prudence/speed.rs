@@ -45,10 +45,9 @@ impl Speed {
         experience.passes = 0;
     }
 
-    /// A fifth of the time allowed is kept in hand, for a slow day and for the delivery.
     pub(super) fn check(&mut self, offer: &Assignment) -> Result<(), Qualm> {
         let allowed = offer.time_allowed;
-        let Some(expected) = self.expect(offer).filter(|time| *time > allowed.scaled(4, 5)) else {
+        let Some(expected) = self.expect(offer).filter(|&time| is_too_long(time, offer)) else {
             return Ok(());
         };
         if let Some(experience) = self.kinds.get_mut(&kind(offer)) {
@@ -64,11 +63,26 @@ impl Speed {
         let samples = self.kinds.get(&kind(job)).into_iter().flat_map(|it| &it.latest);
         let comparable =
             samples.filter(|(work, _)| job.work.0 <= work.0.saturating_mul(MAX_EXTRAPOLATION));
-        comparable.map(|(work, took)| took.scaled(job.work.0, work.0)).min().or_else(|| {
-            let pace = self.calibrated.get(&job.task.profile.system)?;
-            Some(Span((job.work.0 as f64 * pace) as u64))
-        })
+        comparable
+            .map(|(work, took)| took.scaled(job.work.0, work.0))
+            .min()
+            .or_else(|| self.declared_time(job))
     }
+
+    /// Whether the job's declared work rules the offer out, whatever other jobs have taken.
+    pub(super) fn rules_out(&self, offer: &Assignment) -> bool {
+        self.declared_time(offer).is_some_and(|time| is_too_long(time, offer))
+    }
+
+    fn declared_time(&self, job: &Assignment) -> Option<Span> {
+        let pace = self.calibrated.get(&job.task.profile.system)?;
+        Some(Span((job.work.0 as f64 * pace) as u64))
+    }
+}
+
+/// A fifth of the time allowed is kept in hand, for a slow day and for the delivery.
+fn is_too_long(time: Span, offer: &Assignment) -> bool {
+    time > offer.time_allowed.scaled(4, 5)
 }
 
 fn kind(job: &Assignment) -> Kind {
