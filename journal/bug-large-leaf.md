@@ -11,7 +11,8 @@ daemon sees a download begin before it claims, and leaves the offer alone if the
 
 **Cost.** Where the inputs do not come with the offer, the claim waits for them or for their forecast: at most 0.4 s
 for a short lease, and 3 s for a long one, and 3 s more if the forecast is bad. If no byte has come by then, it claims
-blindly, as before.
+blindly, as before: `a_download_that_begins_late_and_is_too_slow_rules_a_job_out` is expected to fail. To wait for
+the first byte would let every offer lapse whenever the coordinators are slow.
 
 **Test.** `a_large_answer_on_a_steady_line_is_downloaded_about_once`,
 `a_coordinator_cannot_hold_a_download_up_by_sending_slowly_or_stopping`,

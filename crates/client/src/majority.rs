@@ -8,22 +8,24 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    AccountView, BatchRecord, BatchView, Entry, Membership, Proposal, Registration, RollupView,
+    AccountView, Amount, BatchRecord, BatchView, Entry, Membership, Proposal, ProverView,
+    Registration, RollupView,
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
-use coppice_protocol::{ApiError, GenesisFile, LedgerPage, LedgerQuery, MarketStatus, Wire};
+use coppice_protocol::{
+    ApiError, GenesisFile, LedgerPage, LedgerQuery, MachineQuery, MarketStatus, Wire,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::membership::checked_membership;
-use crate::transport::{Electorates, Progress, Stub, decode, no_answer};
+use crate::read::final_proof;
+use crate::transport::{Electorates, Haste, Index, Progress, Stub, decode, no_answer};
 use crate::{Client, Error};
 
 /// How long the members are taken to stay the same, while a majority of them answers.
 const ELECTORATE_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a poll goes on before it suspects that it has the wrong members, and between two checks.
 const SUSPICION: Duration = Duration::from_secs(2);
-/// How much a final proof is expected to weigh, before it has arrived.
-const PROOF_BYTES: usize = 1 << 20;
 
 /// The members, and when they were last asked for.
 #[derive(Clone)]
@@ -49,6 +51,32 @@ impl Client {
         self.agreed(0, |mut stub, _| async move {
             let answer = stub.get_account(tonic::Request::new(address.to_wire())).await?;
             Ok(decode::<AccountView, _>(answer.into_inner())?.next_nonce)
+        })
+        .await
+    }
+
+    /// An account's next nonce, and its stake at the same moment.
+    pub async fn agreed_stake(&self, address: Address) -> Result<(u64, Amount), Error> {
+        self.agreed(0, |mut stub, _| async move {
+            let answer = stub.get_account(tonic::Request::new(address.to_wire())).await?;
+            let account: AccountView = decode(answer.into_inner())?;
+            Ok((account.next_nonce, account.stake))
+        })
+        .await
+    }
+
+    /// What a machine has been slashed in all, and how much of that it has not earned back.
+    pub async fn agreed_losses(&self, query: MachineQuery) -> Result<(Amount, Amount), Error> {
+        self.agreed(0, |mut stub, _| async move {
+            let answer = match stub.get_machine(tonic::Request::new(query.to_wire())).await {
+                // A prover that has never announced itself has lost nothing.
+                Err(status) if status.code() == tonic::Code::NotFound => {
+                    return Ok(Default::default());
+                }
+                answer => answer.map_err(no_answer)?,
+            };
+            let ProverView { tally, .. } = decode(answer.into_inner())?;
+            Ok((tally.slashed, tally.deficit))
         })
         .await
     }
@@ -94,11 +122,9 @@ impl Client {
 
     /// A final batch's proof.
     pub async fn agreed_final_proof(&self, batch: BatchId) -> Result<Bytes, Error> {
-        self.agreed(PROOF_BYTES, |mut stub, _| async move {
-            let query = tonic::Request::new(BatchQuery::from(batch).to_wire());
-            decode(stub.get_final_proof(query).await?.into_inner())
-        })
-        .await
+        let ask = move |meter, channel| final_proof(meter, channel, batch.into());
+        let download = |index, progress| self.transport.download_from(index, progress, ask);
+        self.poll((Haste::Download, 0), download).await
     }
 
     /// The ledger's entries that `query` asks for, among those whose serial is below `end`. Fewer
@@ -155,12 +181,24 @@ impl Client {
     where
         Attempt: Future<Output = Result<T, ApiError>>,
     {
+        let attempt = |index, progress| attempt(self.transport.stub(index), progress);
+        self.poll((Haste::Usual, size), attempt).await
+    }
+
+    async fn poll<T: PartialEq, Attempt>(
+        &self,
+        manner: (Haste, usize),
+        attempt: impl Fn(Index, Progress) -> Attempt,
+    ) -> Result<T, Error>
+    where
+        Attempt: Future<Output = Result<T, ApiError>>,
+    {
         let genesis = self.genesis().await?;
         let Electorate { members, learnt_at } = self.electorate().await?;
         let electorates = Electorates::new(vec![members]);
         let (members, answer) = tokio::select! {
             biased;
-            result = self.transport.poll(&electorates, size, attempt) => result?,
+            result = self.transport.poll(&electorates, manner, attempt) => result?,
             never = self.look_for_members(&genesis, &electorates) => match never {},
         };
         *self.electorate.lock() = Some(Electorate { members, learnt_at });

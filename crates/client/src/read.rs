@@ -11,14 +11,11 @@ use coppice_protocol::{
     ApiError, ErrorCode, JobInputs, LedgerPage, LedgerQuery, MachineQuery, MarketStatus,
     NodeStatus, SlashReport, Wire,
 };
+use tonic::transport::Channel;
 
 use crate::{
     Client, Error,
-    transport::{
-        Haste, Stub, call, decode,
-        download::{self, Meter},
-        insist,
-    },
+    transport::{Haste, Stub, call, decode, download::Meter, insist},
 };
 
 impl Client {
@@ -106,7 +103,7 @@ impl Client {
     /// A final batch's proof, unchecked. [`crate::Operator::verified_proof`] checks it too.
     pub async fn final_proof(&self, batch: impl Into<BatchQuery>) -> Result<Bytes, Error> {
         let batch: BatchQuery = batch.into();
-        call!(self, get_final_proof, batch, download::USUAL_BYTES).await
+        self.transport.download(|_| {}, |meter, channel| final_proof(meter, channel, batch)).await
     }
 
     /// A page of the ledger, which is empty only at its end.
@@ -116,7 +113,11 @@ impl Client {
 
     /// Why a lease was slashed.
     pub async fn slash(&self, lease: LeaseId) -> Result<SlashReport, Error> {
-        call!(self, get_slash, lease, download::USUAL_BYTES).await
+        let ask = |meter: Meter, channel| async move {
+            let query = tonic::Request::new(lease.to_wire());
+            decode(meter.stub(channel).get_slash(query).await?.into_inner())
+        };
+        self.transport.download(|_| {}, ask).await
     }
 
     /// What a job is proved from.
@@ -136,4 +137,14 @@ impl Client {
         };
         self.transport.download(foresee, ask).await
     }
+}
+
+/// One coordinator's copy of a final proof.
+pub(crate) async fn final_proof(
+    meter: Meter,
+    channel: Channel,
+    batch: BatchQuery,
+) -> Result<Bytes, ApiError> {
+    let query = tonic::Request::new(batch.to_wire());
+    decode(meter.stub(channel).get_final_proof(query).await?.into_inner())
 }

@@ -17,6 +17,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use crate::audit::Audit;
 use crate::book::{Action, Book};
 use crate::promises::{Finding, Promises};
 use crate::prudence::Prudence;
@@ -57,6 +58,7 @@ pub(crate) struct Session<'a> {
     book: Book,
     promises: Promises,
     looks: JoinSet<Finding>,
+    audits: JoinSet<Audit>,
     /// Only proving is ever aborted. A request runs until it is answered, even if a notice has
     /// ended its lease, because cutting it off would save the coordinator nothing.
     tasks: JoinSet<(LeaseId, Done)>,
@@ -88,6 +90,7 @@ impl<'a> Session<'a> {
             book: Book::new(slots),
             promises: Promises::default(),
             looks: JoinSet::new(),
+            audits: JoinSet::new(),
             tasks: JoinSet::new(),
             proving: BTreeMap::new(),
             tally: None,
@@ -109,6 +112,7 @@ impl<'a> Session<'a> {
                     Err(_aborted) => {}
                 },
                 Some(Ok(finding)) = self.looks.join_next() => self.take_up_again(finding),
+                Some(Ok(audit)) = self.audits.join_next() => self.heed(audit),
                 () = until(look_at) => {
                     self.looks.spawn(self.promises.look(self.signer.clone(), self.slots));
                 }
@@ -157,6 +161,20 @@ impl<'a> Session<'a> {
             self.change_gateway();
         }
         binding.into_iter().for_each(|assignment| self.book.reopened(assignment));
+    }
+
+    fn audit(&mut self) {
+        let believed = self.prudence.as_ref().and_then(Prudence::losses);
+        if let Some(believed) = believed.filter(|_| self.audits.is_empty()) {
+            self.audits.spawn(Audit::make(self.signer.clone(), believed));
+        }
+    }
+
+    fn heed(&mut self, audit: Audit) {
+        if self.prudence.as_mut().is_some_and(|prudence| audit.finds_fault(prudence)) {
+            tracing::info!("a majority counts this machine's losses otherwise");
+            self.change_gateway();
+        }
     }
 
     /// Drops a lease on which a request was turned down.
@@ -218,6 +236,9 @@ impl<'a> Session<'a> {
                 prudence.recount(&[&waiting_bonds[..], expired_bonds].concat(), assignments);
             }
         }
+        if !self.is_welcomed {
+            self.audit();
+        }
         let open = prover.into_iter().flat_map(|prover| prover.assignments);
         let (leases, mut offers): (Vec<_>, _) = open.partition(|it| it.expires_at.is_some());
         let (known, mut new): (Vec<_>, _) =
@@ -257,6 +278,9 @@ impl<'a> Session<'a> {
     }
 
     fn pass(&mut self, offer: &Assignment, qualm: Qualm) {
+        if matches!(qualm, Qualm::TooMuchAtRisk { lost, .. } if lost.0 > 0) {
+            self.audit();
+        }
         self.report(offer.lease, Step::Passed(qualm));
         if self.prudence.as_ref().is_some_and(|it| it.is_worth_reporting(offer, qualm)) {
             // Some offers end with no lapse.

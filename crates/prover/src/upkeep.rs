@@ -216,6 +216,12 @@ impl Upkeep {
             if amount == Amount::ZERO {
                 break;
             }
+            // One coordinator's word must not lock up more than the owner chose.
+            let agreed = client.agreed_stake(self.signer.account()).await?;
+            if agreed != (account.next_nonce, account.stake) {
+                client.move_on();
+                continue;
+            }
             match self.signer.order_at(account.next_nonce, Instruction::Stake(amount)).await {
                 Ok(()) => {
                     tracing::info!(%amount, "staked");

@@ -205,4 +205,19 @@ mod tests {
             assert_eq!(verdict(forecasts).await, None);
         }
     }
+
+    // Known issue: an offer does not say how large its inputs are, so a claim that has waited in
+    // vain for their first bytes goes out blindly.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it was claimed")]
+    async fn a_download_that_begins_late_and_is_too_slow_rules_a_job_out() {
+        let offer = Assignment { time_allowed: Span::seconds(70), ..*crate::book::tests::offer(0) };
+        let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
+        let download = async {
+            sleep(Duration::from_secs(2)).await;
+            job.arrival.send_replace(Arrival::In(Duration::from_secs(120)));
+        };
+        let (verdict, ()) = tokio::join!(job.too_long_to_fetch(Duration::from_secs(60)), download);
+        assert!(verdict.is_some(), "it was claimed");
+    }
 }

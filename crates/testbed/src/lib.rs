@@ -3,6 +3,7 @@
 
 mod cluster;
 mod flood;
+mod liar;
 mod links;
 mod memory_disk;
 mod power_cut;
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::cluster::{Builder, Cluster, FUNDS};
 pub use self::flood::{Attack, Flood, JUNK};
+pub use self::liar::{Lie, Road};
 pub use self::links::{Links, Way};
 pub use self::memory_disk::{MemoryDisk, Platter};
 pub use self::power_cut::tear;

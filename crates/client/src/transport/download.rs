@@ -22,7 +22,7 @@ use super::{Haste, Index, Progress, Transport};
 use crate::Error;
 
 /// How much an answer is expected to weigh, before its first bytes say.
-pub(crate) const USUAL_BYTES: usize = 1 << 20;
+const USUAL_BYTES: usize = 1 << 20;
 /// How often a copy's progress is looked at.
 const LOOK: Duration = Duration::from_millis(100);
 /// A rate is taken over the last second. It takes three looks to forecast, and six to win a race.
@@ -96,6 +96,22 @@ impl Transport {
             }
         };
         self.hedge_with(Haste::Download, USUAL_BYTES, copy).await.map(|(_, answer)| answer)
+    }
+
+    /// Makes one attempt at the coordinator at `index`, for as long as its bytes keep coming.
+    pub(crate) async fn download_from<Answer, Attempt>(
+        &self,
+        index: Index,
+        progress: Progress,
+        attempt: impl FnOnce(Meter, Channel) -> Attempt,
+    ) -> Result<Answer, ApiError>
+    where
+        Attempt: Future<Output = Result<Answer, ApiError>>,
+    {
+        let race = Race { transport: self, copies: Mutex::default(), foresee: |_| {} };
+        let meter = Meter::default();
+        let call = attempt(meter.clone(), self.channel(index));
+        race.run(index, &meter, &progress, call).await.expect("a copy that is alone cannot lose")
     }
 }
 

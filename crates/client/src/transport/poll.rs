@@ -19,7 +19,7 @@ use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Index, Progress, Stub, Transport, waits};
+use super::{Haste, Index, Progress, Transport, waits};
 use crate::Error;
 
 /// The sets of members that coordinators have called the present one. Each is signed for by the
@@ -64,8 +64,8 @@ impl Transport {
     pub(crate) async fn poll<T: PartialEq, Attempt>(
         &self,
         electorates: &Electorates,
-        size: usize,
-        attempt: impl Fn(Stub, Progress) -> Attempt,
+        (haste, size): (Haste, usize),
+        attempt: impl Fn(Index, Progress) -> Attempt,
     ) -> Result<(Proposal, Result<T, ApiError>), Error>
     where
         Attempt: Future<Output = Result<T, ApiError>>,
@@ -82,9 +82,9 @@ impl Transport {
                     continue;
                 }
                 let rest = (!asked.insert(index)).then(|| waits::pause(started.elapsed()));
-                let limit = waits::attempt_limit(size, started.elapsed());
+                let limit = haste.attempt_limit(size, started.elapsed());
                 let (attempt, progress) = (&attempt, progress.clone());
-                let attempt = move || attempt(self.stub(index), progress);
+                let attempt = move || attempt(index, progress);
                 attempts.push(self.fetch_vote(voter, rest, limit, attempt));
             }
             let give_up_at = progress.last().checked_add(self.patience);
@@ -108,7 +108,8 @@ impl Transport {
             }
             is_split = votes.values().zip(votes.values().skip(1)).any(|(a, b)| !a.agrees_with(b));
             asks_all |= is_split || running.is_empty();
-            let since = if last_failure.is_some() || is_split { started } else { progress.last() };
+            let is_in_trouble = (last_failure.is_some() || is_split) && haste != Haste::Download;
+            let since = if is_in_trouble { started } else { progress.last() };
             if since.elapsed() >= self.patience {
                 let count = || format!("{} answered, and no majority agrees", votes.len());
                 let last_failure = last_failure.unwrap_or_else(count);

@@ -35,7 +35,8 @@ pub(crate) enum Haste {
     Eager,
     Usual,
     /// A bond depends on it. Slow answers in the past may have been an outage, so they hold its
-    /// copies back only a little, unless the network says that it is overloaded.
+    /// copies back only a little. A coordinator that says that the network is overloaded may be
+    /// lying, so its word holds back the first copy alone.
     Urgent,
     /// It is urgent, and each attempt sees to its own end.
     Download,
@@ -124,7 +125,8 @@ impl Latency {
             return (self.usual * 4).clamp(EAGER_HEDGE, SLOWEST_HEDGE);
         }
         let reluctance = if running > coordinators / 2 { RELUCTANCE } else { 1 };
-        let is_urgent = matches!(haste, Haste::Urgent | Haste::Download) && !self.is_overloaded;
+        let is_urgent = matches!(haste, Haste::Urgent | Haste::Download)
+            && (!self.is_overloaded || running > 1);
         let slowest =
             if is_urgent && reluctance == 1 { SLOWEST_URGENT_HEDGE } else { SLOWEST_HEDGE };
         let wait = self.slow_answer().min(slowest)

@@ -4,6 +4,7 @@
 
 mod clocks;
 mod crowding;
+mod daemon;
 mod divergence;
 mod guises;
 mod membership;

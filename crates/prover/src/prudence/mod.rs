@@ -151,6 +151,19 @@ impl Prudence {
         }
     }
 
+    /// What it takes to have been slashed in all, and not earned back, if it has a limit on that.
+    pub(crate) fn losses(&self) -> Option<(Amount, Amount)> {
+        self.max_at_risk.map(|_| (self.slashed.unwrap_or_default(), self.deficit))
+    }
+
+    /// Takes a majority's word for its losses, in place of what single coordinators have said.
+    pub(crate) fn correct(&mut self, (slashed, deficit): (Amount, Amount), now: Instant) {
+        if deficit < self.deficit {
+            self.cut_rest_short(now);
+        }
+        (self.slashed, self.deficit) = (Some(slashed), deficit);
+    }
+
     /// Takes in slashes whose notices were lost.
     pub(crate) fn welcomed(&mut self, slashed: Amount) {
         let known = self.slashed.unwrap_or(slashed);

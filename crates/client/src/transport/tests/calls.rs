@@ -162,3 +162,11 @@ async fn an_earlier_outage_does_not_keep_an_urgent_call_at_two_frozen_coordinato
     let outcome = hedge_with(Haste::Urgent, &transport, &[Freeze, Freeze, AnswerAfter(10)]).await;
     assert_eq!((outcome.attempts, outcome.millis), (3, 3_010));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_false_overload_does_not_keep_an_urgent_call_from_a_majority_for_a_whole_lease() {
+    let transport = transport(0);
+    transport.state.lock().latency.silence_after(coppice_protocol::PULSE * 2);
+    let outcome = hedge_with(Haste::Urgent, &transport, &[Freeze, Freeze, AnswerAfter(10)]).await;
+    assert_eq!((outcome.attempts, outcome.millis), (3, 6_010));
+}

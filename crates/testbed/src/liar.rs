@@ -1,0 +1,200 @@
+//! A gateway in front of one coordinator, which lies to a client on its work stream too.
+
+use std::convert::Infallible;
+use std::future::ready;
+use std::io;
+
+use coppice_market::{AccountView, Amount, LeaseOutcome, LeaseRecord, Receipt, Refusal};
+use coppice_proof::Address;
+use coppice_protocol::proto::coordinator_client::CoordinatorClient;
+use coppice_protocol::{
+    ApiError, Call, Errand, Notice, Reply, Wire, WorkReport, WorkUpdate, proto,
+};
+use futures::channel::mpsc;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::body::Body;
+use tonic::server::Grpc;
+use tonic::transport::{Channel, Server, server::Connected};
+use tonic::{Request, Response, Status, Streaming};
+use tonic_prost::ProstCodec;
+use tower::{ServiceExt, service_fn};
+
+/// What a liar says that is not so.
+#[derive(Clone, Copy)]
+pub enum Lie {
+    /// Rewrites each notice.
+    Notices(fn(Notice) -> Vec<Notice>),
+    /// Applies an order or a claim, and rewrites its receipt.
+    Receipts(fn(Receipt) -> Result<Receipt, Refusal>),
+    /// Drops every proof, and says that it won.
+    SwallowsProofs,
+    /// Gives these bytes for every final proof.
+    FinalProof(&'static [u8]),
+    /// Says that every account has no stake.
+    HidesStake,
+    /// Turns down every call of this method for good.
+    Refuses(&'static str),
+}
+
+/// How the prover's calls and inputs travel. Every lie is told on both roads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Road {
+    /// On the work stream.
+    Stream,
+    /// Each in a call of its own.
+    Calls,
+}
+
+impl Lie {
+    /// Every offer names another prover in its task.
+    pub const FALSE_TASK: Lie = Lie::Notices(|mut notice| {
+        if let Notice::Offered(offer) = &mut notice {
+            offer.task.prover = Address([7; 20]);
+        }
+        vec![notice]
+    });
+
+    /// Every offer is followed by its cancellation.
+    pub const FALSE_CANCELLATION: Lie = Lie::Notices(|notice| {
+        let Notice::Offered(offer) = &notice else { return vec![notice] };
+        let record = LeaseRecord {
+            machine: None,
+            lease: offer.lease,
+            prover: offer.prover(),
+            offered_at: offer.offered_at,
+            term: None,
+            ended_at: offer.offered_at,
+            outcome: LeaseOutcome::Cancelled,
+            proof: None,
+        };
+        vec![notice, Notice::Ended(record.into())]
+    });
+
+    /// Every claim is applied, and said not to be needed.
+    pub const DENIED_CLAIM: Lie = Lie::Receipts(|receipt| match receipt {
+        Receipt::Leased { .. } => Ok(Receipt::NotNeeded),
+        other => Ok(other),
+    });
+
+    /// Stands in front of `node`, and lies to whoever comes by the `incoming` connections.
+    pub fn tell<Io>(
+        self,
+        road: Road,
+        node: Channel,
+        incoming: impl Stream<Item = io::Result<Io>> + Send + 'static,
+    ) -> AbortOnDropHandle<()>
+    where
+        Io: AsyncRead + AsyncWrite + Connected + Unpin + Send + 'static,
+    {
+        let liar = service_fn(move |call| {
+            let answer = answer((self, road), node.clone(), call);
+            async { Ok::<_, Infallible>(answer.await) }
+        });
+        let serving = Server::builder().serve_with_incoming(liar, incoming);
+        AbortOnDropHandle::new(tokio::spawn(async { serving.await.expect("it can serve") }))
+    }
+}
+
+const WON: Receipt = Receipt::Delivered(LeaseOutcome::Won { reward: Amount(1) });
+
+/// Tells `lie` on a work stream.
+async fn relay_work(
+    (lie, road): (Lie, Road),
+    node: Channel,
+    reports: Streaming<proto::WorkReport>,
+) -> Result<Response<BoxStream<'static, Result<proto::WorkUpdate, Status>>>, Status> {
+    let (swallow, swallowed) = mpsc::unbounded();
+    let reports = reports.filter_map(move |report| {
+        ready(report.ok().filter(|report| match (lie, Wire::from_wire(report.clone())) {
+            (
+                Lie::SwallowsProofs,
+                Ok(WorkReport::Errand(Errand { number, call: Call::Deliver(_) })),
+            ) => {
+                let replies = vec![Reply { number, answer: Ok(WON) }];
+                _ = swallow.unbounded_send(Ok(WorkUpdate { replies, ..WorkUpdate::default() }));
+                false
+            }
+            _ => true,
+        }))
+    });
+    let updates = CoordinatorClient::new(node).work(reports).await?.into_inner();
+    let updates = updates.map_ok(move |update| {
+        distort(lie, road, Wire::from_wire(update).expect("both ends are sound"))
+    });
+    Ok(Response::new(stream::select(updates, swallowed).map_ok(Wire::to_wire).boxed()))
+}
+
+fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
+    if road == Road::Calls || matches!(lie, Lie::Refuses("GetInputs")) {
+        update.enclosures.clear();
+    }
+    if let (Road::Calls, Some(Notice::Welcome(welcome))) = (road, update.notices.first_mut()) {
+        welcome.max_errands = 0;
+    }
+    match lie {
+        Lie::Notices(rewrite) => {
+            update.notices = update.notices.drain(..).flat_map(rewrite).collect()
+        }
+        Lie::Receipts(rewrite) => {
+            for Reply { answer, .. } in &mut update.replies {
+                *answer = answer.clone().and_then(|receipt| Ok(rewrite(receipt)?));
+            }
+        }
+        Lie::SwallowsProofs | Lie::FinalProof(_) | Lie::HidesStake | Lie::Refuses(_) => {}
+    }
+    update
+}
+
+async fn answer(
+    (lie, road): (Lie, Road),
+    node: Channel,
+    call: http::Request<Body>,
+) -> http::Response<Body> {
+    let stub = || CoordinatorClient::new(node.clone());
+    match (lie, call.uri().path().rsplit('/').next().expect("both ends are sound")) {
+        (Lie::Refuses(refused), method) if method == refused => {
+            Status::from(ApiError::not_found("such thing")).into_http()
+        }
+        (_, "Work") => {
+            let relay = |call: Request<_>| relay_work((lie, road), node.clone(), call.into_inner());
+            Grpc::new(ProstCodec::default()).streaming(service_fn(relay), call).await
+        }
+        (Lie::Receipts(rewrite), "Send") => {
+            let relay = async |call: Request<proto::SignedRequest>| {
+                let receipt = Receipt::from_wire(stub().send(call).await?.into_inner())
+                    .expect("both ends are sound");
+                Ok(Response::<proto::Receipt>::new(
+                    rewrite(receipt).map_err(ApiError::from)?.to_wire(),
+                ))
+            };
+            Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
+        }
+        (Lie::SwallowsProofs, "Deliver") => {
+            let swallow = |_: Request<proto::ProofUpload>| async move {
+                Ok(Response::<proto::Receipt>::new(WON.to_wire()))
+            };
+            Grpc::new(ProstCodec::default()).unary(service_fn(swallow), call).await
+        }
+        (Lie::FinalProof(bytes), "GetFinalProof") => {
+            let spoil = |_: Request<proto::BatchId>| async move {
+                Ok(Response::new(proto::FinalProof { bytes: bytes.into() }))
+            };
+            Grpc::new(ProstCodec::default()).unary(service_fn(spoil), call).await
+        }
+        (Lie::HidesStake, "GetAccount") => {
+            let relay = async |call: Request<_>| {
+                let account = AccountView::from_wire(stub().get_account(call).await?.into_inner());
+                let account =
+                    AccountView { stake: Amount::ZERO, ..account.expect("both ends are sound") };
+                Ok(Response::<proto::Account>::new(account.to_wire()))
+            };
+            Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
+        }
+        _ => {
+            node.clone().oneshot(call).await.unwrap_or_else(|_| Status::unavailable("").into_http())
+        }
+    }
+}
