@@ -165,7 +165,11 @@ impl Stories {
             LeaseOutcome::Excused => {
                 let bound = lease.expires_at.map(|at| at + market.rules().longest_slash_delay());
                 let is_unchecked = self.abstained_on.contains(&lease.lease);
-                (is_unchecked || bound.is_some_and(|at| at <= market.lease_time()))
+                let is_cleared = market.membership().quorum().is_met(|member| {
+                    let view = market.coordinator(member).unwrap_or_default();
+                    Some(view.workload.cleared_until) > lease.expires_at
+                });
+                (is_unchecked || !is_cleared && bound.is_some_and(|at| at <= market.lease_time()))
                     && lease.expires_at < Some(market.lease_time())
             }
             LeaseOutcome::Cancelled => {

@@ -129,7 +129,7 @@ impl<C: Cursor> Follower<C> {
         let deadline = Instant::now() + std::mem::replace(patience, PULSE / 2);
         reads
             .replica
-            .serve(async {
+            .answer(async {
                 loop {
                     news.mark_unchanged();
                     let (page, turn) = match cursor.at_hand(reads, FEW) {

@@ -9,7 +9,7 @@ use coppice_protocol::GenesisFile;
 
 use super::applier::decode_snapshot;
 use crate::machine::Workers;
-use crate::replica::{Mark, Replica};
+use crate::replica::Replica;
 
 pub(crate) struct SnapshotCheck {
     pub(crate) genesis: Arc<GenesisFile>,
@@ -21,15 +21,12 @@ pub(crate) struct SnapshotCheck {
 impl consensus::SnapshotCheck for SnapshotCheck {
     async fn continues(&self, state: Bytes) -> Result<bool, BoxError> {
         let (applied, ours) = self.replica.look(|it| (self.replica.applied(), it.clone())).await;
-        let (genesis, replica) = (self.genesis.clone(), self.replica.clone());
+        self.replica.trail.lock().note_offer();
+        let genesis = self.genesis.clone();
         let check = move || {
             let (index, _, theirs) = decode_snapshot(&state)?;
             genesis.check_membership(theirs.membership())?;
-            let continues = index >= applied && theirs.could_follow(&ours);
-            if continues {
-                replica.trail.lock().doubt(Mark::State(index));
-            }
-            Ok(continues)
+            Ok(index >= applied && theirs.could_follow(&ours))
         };
         self.workers.run(check).await
     }

@@ -4,8 +4,9 @@
 //! shows any difference that a client could have seen. A state can also differ in silence, as after
 //! a bad snapshot, so every few seconds of lease time the whole of it is digested too.
 //!
-//! Every record is signed, so one that was damaged on its way here is skipped as garbage. After that,
-//! or after a peer's snapshot, a replica is in *doubt* until a majority has shown the same digest.
+//! Every record is signed, so one that was damaged on its way here is skipped as garbage, or has too
+//! few verdicts. After that, or after a peer's snapshot, a replica is in *doubt* until a majority has
+//! shown the same digest.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -44,6 +45,8 @@ pub(crate) struct Trail {
     /// The last entry of each kind of digest that is in doubt, and the last that a majority shares.
     doubted: Places,
     confirmed: Places,
+    /// Whether a peer has offered a snapshot. Until then, any that is taken up is this node's own.
+    has_been_offered: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,6 +56,13 @@ pub(crate) struct Places {
 }
 
 impl Places {
+    fn covers(self, mark: Mark) -> bool {
+        match mark {
+            Mark::Events(index) => self.events >= index,
+            Mark::State(index) => self.state >= index,
+        }
+    }
+
     fn raise(&mut self, mark: Mark) {
         match mark {
             Mark::Events(index) => self.events = self.events.max(index),
@@ -62,10 +72,18 @@ impl Places {
 }
 
 impl Trail {
-    /// Goes on from a snapshot.
+    /// Notes that a peer has offered a snapshot. That raises no doubt, as it may never be taken up.
+    pub(crate) fn note_offer(&mut self) {
+        self.has_been_offered = true;
+    }
+
+    /// Goes on from a snapshot, and doubts it if it is a peer's.
     pub(crate) fn resume(&mut self, index: u64, running: Digest) {
-        let (doubted, confirmed) = (self.doubted, self.confirmed);
-        *self = Trail { events: [(index, running)].into(), doubted, confirmed, ..Trail::default() };
+        (self.events, self.states) = ([(index, running)].into(), BTreeMap::new());
+        self.checkpoint = None;
+        if self.has_been_offered {
+            self.doubt(Mark::State(index));
+        }
     }
 
     pub(crate) fn doubt(&mut self, mark: Mark) {
@@ -83,6 +101,17 @@ impl Trail {
 
     pub(crate) fn has_confirmed(&self, places: Places) -> bool {
         self.confirmed.events >= places.events && self.confirmed.state >= places.state
+    }
+
+    /// The newest digests that are of a kind in doubt, and have yet to be confirmed.
+    pub(crate) fn unconfirmed(&self) -> Vec<(Mark, Digest)> {
+        let is_in_doubt = |mark| match mark {
+            Mark::Events(_) => self.confirmed.events < self.doubted.events,
+            Mark::State(_) => self.confirmed.state < self.doubted.state,
+        };
+        let mut latest = self.latest();
+        latest.retain(|&(mark, _)| is_in_doubt(mark) && !self.confirmed.covers(mark));
+        latest
     }
 
     /// Commits to every event since genesis.

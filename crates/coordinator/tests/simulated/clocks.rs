@@ -172,3 +172,34 @@ async fn a_node_that_is_cut_off_gives_no_inputs() {
 
     assert!(stage.nodes[node].reads.inputs(job).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_log_or_a_restless_clock_in_a_bare_majority_starves_no_read_and_no_verdict() {
+    for (manner, step_ms) in [(Manner::Straggling, 0), (Manner::Sound, 900), (Manner::Sound, -100)]
+    {
+        let stage = Stage::new(3, 3, |_| {}).await;
+        let (prover, leases) = stage.lease_leaves("prover").await;
+        let (leader, odd) = (stage.leader(), stage.follower());
+        stage.behave((odd + 1) % 3, Manner::CutOff);
+        stage.behave(odd, manner);
+        let meddle = async {
+            for steps in 1.. {
+                sleep(SECOND / 10).await;
+                stage.clocks[odd].set_skew(steps * step_ms);
+            }
+        };
+        let work = async {
+            sleep(15 * SECOND).await;
+            for held in &leases {
+                let began = Instant::now();
+                stage.nodes[leader].reads.batch(first_batch()).await.unwrap();
+                stage.deliver(leader, &prover, held.lease, proof_for(held)).await.unwrap();
+                assert!(began.elapsed() < 10 * SECOND);
+            }
+        };
+        tokio::select! {
+            () = meddle => {}
+            () = work => {}
+        }
+    }
+}

@@ -7,12 +7,13 @@ use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
 use coppice_market::{Amount, Announcement, Instruction, Order};
 use coppice_proof::Address;
-use coppice_protocol::{Action, Key};
+use coppice_protocol::log::Record;
+use coppice_protocol::{Action, Key, LedgerQuery, SignedRequest};
 use futures::FutureExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::network::Tamper;
-use crate::stage::Stage;
+use crate::network::{Manner, Tamper};
+use crate::stage::{Stage, first_batch, proof_for};
 
 /// Damages some bytes wherever they occur in one lane, as bad memory might.
 struct Rot(Lane, Bytes);
@@ -25,6 +26,28 @@ impl Tamper for Rot {
             message[place + self.1.len() - 1] ^= 1;
         }
         Some(message.into())
+    }
+}
+
+/// Puts one record in the place of another that is as long, as a lying leader might.
+struct Swap(Bytes, Bytes);
+
+impl Tamper for Swap {
+    fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
+        let mut message = message.to_vec();
+        if let Some(place) = message.windows(self.0.len()).position(|window| window == self.0) {
+            message[place..][..self.1.len()].copy_from_slice(&self.1);
+        }
+        Some(message.into())
+    }
+}
+
+/// Takes every message and never answers, as a paused node does.
+struct Silent;
+
+impl Tamper for Silent {
+    fn message(&self, _: Lane, _: Bytes) -> Option<Bytes> {
+        None
     }
 }
 
@@ -67,18 +90,56 @@ async fn a_replica_that_misses_a_payment_stops() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replica_whose_state_differs_in_silence_stops() {
+async fn a_replica_that_misses_a_request_which_causes_no_event_stops() {
     let systems = vec![coppice_proof::StandIn::NAME.parse().unwrap()];
     let why =
         mishear(Announcement { serial: 2, slots: 2, systems, machine: None, instance: 0 }).await;
     assert!(why.contains("the events up to log entry"), "{why}");
 }
 
+/// The operator's third order.
+fn order(stage: &Stage, instruction: Instruction) -> SignedRequest {
+    stage.sign(&stage.operator, Order { nonce: 2, id: None, instruction })
+}
+
+/// Has one follower, which it gives, apply a sound record in the place of `request`.
+async fn mislead(stage: &Stage, request: SignedRequest, instead: SignedRequest) -> usize {
+    let victim = stage.follower();
+    let [told, instead] = [request.clone(), instead].map(|it| Record::Request(it).encode());
+    assert_eq!(told.len(), instead.len());
+    stage.tamper(victim, Arc::new(Swap(told, instead)));
+    stage.nodes[stage.leader()].writes.send(request).await.unwrap();
+    victim
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_state_differs_in_silence_stops() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let prover = stage.hire("prover", 1).await;
+    let [request, instead] = [2, 3].map(|slots| {
+        let systems = vec![coppice_proof::StandIn::NAME.parse().unwrap()];
+        stage.sign(&prover, Announcement { serial: 2, slots, systems, machine: None, instance: 0 })
+    });
+    let why = last_words(&stage, mislead(&stage, request, instead).await).await;
+    assert!(why.contains("the state after log entry"), "{why}");
+}
+
+// Known issue: a replica that goes wrong with no sign of damage serves until the next comparison.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a replica misstated an account")]
+async fn a_replica_whose_state_differs_in_silence_answers_no_read() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let [request, instead] =
+        [HOT_KEY, Address([8; 20])].map(|key| order(&stage, Instruction::Authorize(Some(key))));
+    let victim = mislead(&stage, request, instead).await;
+    assert_it_never_misstates_the_hot_key(&stage, victim).await;
+}
+
 /// Asks `victim` for the operator's account until it stops, and demands that no answer is wrong.
 async fn assert_it_never_misstates_the_hot_key(stage: &Stage, victim: usize) {
     while stage.nodes[victim].failed().now_or_never().is_none() {
         if let Ok(account) = stage.nodes[victim].reads.account(stage.operator.address()).await {
-            assert_eq!(account.hot_key, Some(HOT_KEY));
+            assert_eq!(account.hot_key, Some(HOT_KEY), "a replica misstated an account");
         }
         sleep(Duration::from_millis(50)).await;
     }
@@ -92,6 +153,78 @@ async fn a_replica_that_has_skipped_a_damaged_record_answers_no_read() {
     stage.tamper(victim, Arc::new(Rot(Lane::Log, request.payload.clone())));
     stage.nodes[stage.leader()].writes.send(request).await.unwrap();
     assert_it_never_misstates_the_hot_key(&stage, victim).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_skipped_a_damaged_record_gives_no_receipt_and_streams_no_entry() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let victim = &stage.nodes[stage.follower()];
+    let from = stage.nodes[stage.leader()].inspect(|market, _| market.supply().next_serial);
+    let query = LedgerQuery { from, account: None, limit: 0 };
+    let mut ledger = victim.reads.follow_ledger(query).await.unwrap();
+    let [paid, rival] =
+        [1, 2].map(|it| order(&stage, Instruction::Transfer { to: HOT_KEY, amount: Amount(it) }));
+    stage.tamper(stage.follower(), Arc::new(Rot(Lane::Log, paid.payload.clone())));
+    stage.nodes[stage.leader()].writes.send(paid).await.unwrap();
+
+    // To the others, its nonce is used up.
+    let follow = async {
+        while let Ok((page, _)) = ledger.next_page(async || ()).await {
+            assert_eq!(page.entries, [], "it streamed a payment that was never made");
+        }
+    };
+    let (receipt, ()) = tokio::join!(victim.writes.send(rival), follow);
+    assert!(receipt.is_err(), "it acknowledged a payment that was never made");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_has_got_a_damaged_finding_answers_no_read() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let (victim, task) = (stage.follower(), leases[0].task.digest());
+    stage.tamper(victim, Arc::new(Rot(Lane::Log, task.0.to_vec().into())));
+    stage.deliver(stage.leader(), &prover, leases[0].lease, proof_for(&leases[0])).await.unwrap();
+
+    while stage.nodes[victim].failed().now_or_never().is_none() {
+        if let Ok(batch) = stage.nodes[victim].reads.batch(first_batch()).await {
+            assert!(!batch.record.is_open(), "it showed a final batch as open");
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// How long the leader takes over its slowest read, of those that each follow a record of garbage.
+async fn slowest_read_after_garbage(stage: &Stage) -> Duration {
+    let mut garbage = order(stage, Instruction::Faucet);
+    garbage.payload = Bytes::new();
+    let (garbage, mut slowest) = (Record::Request(garbage), Duration::ZERO);
+    for _ in 0..5 {
+        let leader = &stage.nodes[stage.leader()];
+        assert_eq!(leader.commit(&garbage).await.unwrap(), []);
+        let began = Instant::now();
+        leader.reads.market().await.unwrap();
+        slowest = slowest.max(began.elapsed());
+    }
+    slowest
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_sends_garbage_and_then_keeps_silent_hardly_slows_reads() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    stage.tamper(stage.follower(), Arc::new(Silent));
+    let slowest = slowest_read_after_garbage(&stage).await;
+    assert!(slowest < Duration::from_millis(200), "{slowest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn doubt_ends_though_the_only_other_node_hears_the_log_late() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (absent, late) = (stage.follower(), (stage.follower() + 1) % 3);
+    stage.behave(absent, Manner::CutOff);
+    stage.behave(late, Manner::Straggling);
+    sleep(Duration::from_secs(30)).await;
+    let slowest = timeout(Duration::from_secs(100), slowest_read_after_garbage(&stage)).await;
+    assert!(matches!(slowest, Ok(it) if it < Duration::from_secs(5)), "{slowest:?}");
 }
 
 /// A follower misses so much that it gets a snapshot, in which `damaged` does not survive.

@@ -61,6 +61,34 @@ fn neither_a_minority_s_names_nor_a_different_request_at_each_coordinator_saves_
     assert!(is_slashed(&world, &ada) && is_slashed(&world, &ben));
 }
 
+// Known issue: a coordinator that is down cannot say that it did not have the proof.
+#[test]
+#[should_panic(expected = "a withheld proof cost no bond")]
+fn a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down() {
+    let (mut world, ada, ben) = two_expired_leases();
+    world.workloads.insert(COORDINATORS[4], Workload::idle(ada.offered_at));
+    name_delivery(&mut world, 2, &ada);
+    world.wait(world.market.rules().longest_slash_delay());
+    assert!(is_slashed(&world, &ben));
+    assert!(is_slashed(&world, &ada), "a withheld proof cost no bond");
+}
+
+#[test]
+fn a_staller_is_slashed_on_time_with_two_coordinators_down() {
+    let (mut world, ada, ben) = two_expired_leases();
+    world
+        .workloads
+        .extend(COORDINATORS[3..].iter().map(|&it| (it, Workload::idle(ada.offered_at))));
+    name_delivery(&mut world, 1, &ada);
+    world.wait(world.market.rules().slash_delay);
+    assert!(is_slashed(&world, &ben) && world.ended(&ada).is_none());
+
+    // The other lease's proof is ruled out as soon as enough are back.
+    world.workloads.remove(&COORDINATORS[3]);
+    world.wait(Span::seconds(2));
+    assert!(is_slashed(&world, &ada));
+}
+
 #[test]
 fn one_early_verdict_has_no_late_proof_paid_and_one_late_verdict_has_none_refused() {
     let (mut world, ada, _) = two_expired_leases();
