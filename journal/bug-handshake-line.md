@@ -8,8 +8,12 @@ first.
 
 **Fix.** Connections wait in line for a handshake, and the sources take turns at the port. A flood then gets no more
 than one turn for each connection that it holds. **Still open:** a flood from the same address that holds more
-connections than there are seats for strangers (8,192) pushes the newcomer out of the line, which must then try again.
+connections than there are seats for strangers (8,192) keeps the newcomer from the line, and it must try again.
 Nothing tells the two apart before the handshake. That would take a credential in the client's first message.
+
+At first such a flood shut the newcomer out however often it tried: whoever reached the head of the line was the oldest
+stranger, and was displaced before its handshake ended. So one that would only join a line now displaces nobody
+(`a_newcomer_that_tries_again_gets_in_though_its_own_address_overfills_the_seats`).
 
 **Cost.** During such a flood a handshake waits for up to 4 s, and the flood's connections hold strangers' seats
 meanwhile.

@@ -81,9 +81,15 @@ impl Lobby {
     }
 
     /// Seats a stranger, unless regulars have every seat.
+    ///
+    /// One that would only wait in line for a handshake displaces nobody. The oldest of its source is
+    /// the one whose turn has just come, so no handshake would ever be finished.
     pub(super) fn enter(&mut self, door: &Arc<Door>, source: IpAddr) -> Option<Arc<Visitor>> {
         while self.seats.len() >= self.limits.connections || self.strangers >= self.limits.strangers
         {
+            if self.sources.get(&source).is_some_and(|source| source.allowance.has_a_line()) {
+                return None;
+            }
             let &(_, Reverse(oldest)) = self.crowds.last()?;
             self.dismiss(oldest);
         }
@@ -263,19 +269,27 @@ mod tests {
         assert!(rush.iter().all(|visitor| stays(visitor) && goes_at_once(visitor)));
     }
 
-    /// Whether one connection gets as far as its handshake.
-    async fn knock(door: &Arc<Door>) -> bool {
-        let (visitor, mut has_turn) = (enter(door, 1).unwrap(), false);
+    /// Whether one connection gets through its handshake, which `takes` so long.
+    async fn shake_hands(door: &Arc<Door>, takes: Duration) -> bool {
+        let (Some(visitor), mut is_done) = (enter(door, 1), false) else { return false };
         let visit = async {
             visitor.turn_to_shake_hands().await;
-            has_turn = true;
+            if !takes.is_zero() {
+                tokio::time::sleep(takes).await;
+            }
+            is_done = true;
         };
         visitor.clone().stay(visit).await;
-        has_turn
+        is_done
+    }
+
+    /// Whether one connection gets as far as its handshake.
+    async fn knock(door: &Arc<Door>) -> bool {
+        shake_hands(door, Duration::ZERO).await
     }
 
     /// Each connection of a flood is made anew as soon as it ends. There are 64 seats for strangers.
-    async fn come_during_a_flood_of(connections: usize) {
+    async fn flooded_by(connections: usize) -> Arc<Door> {
         let door = door(100, 64);
         for door in vec![door.clone(); connections] {
             tokio::spawn(async move {
@@ -286,14 +300,33 @@ mod tests {
             });
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
+        door
+    }
+
+    async fn come_during_a_flood_of(connections: usize) {
+        let door = flooded_by(connections).await;
         for _ in 0..20 {
             assert!(knock(&door).await, "the newcomer is turned away");
+            // Or it would always get the seat that it has just left.
+            tokio::time::sleep(Duration::from_millis(3)).await;
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_newcomer_gets_its_turn_during_a_flood_from_its_own_address() {
         come_during_a_flood_of(60).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_that_tries_again_gets_in_though_its_own_address_overfills_the_seats() {
+        let door = flooded_by(100).await;
+        for _ in 0..500 {
+            if shake_hands(&door, Duration::from_millis(10)).await {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        panic!("no handshake is ever finished");
     }
 
     // Known issue: before its handshake, nothing tells a newcomer from a flood at the same address.

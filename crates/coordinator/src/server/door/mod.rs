@@ -108,6 +108,10 @@ impl Allowance {
         }
     }
 
+    fn has_a_line(&self) -> bool {
+        self.line.try_lock().is_err()
+    }
+
     /// Those behind go on waiting until the place at the head of the line is dropped.
     async fn take_handshake(&self) -> tokio::sync::MutexGuard<'_, ()> {
         let head = self.line.lock().await;
