@@ -15,8 +15,9 @@ A learner's vote is never taken as committed, or it could lead the node that too
 (`a_learner_that_is_ahead_gets_one_election_and_never_leads`).
 
 **Cost.** A node whose log does not yet name a new leader follows it only when it has left service and asked the others,
-after about 3 s. A node that a removed key misled for some time takes as long again to come back, and so does every
-empty disk after that. The peers' protocol has two new refusals.
+after about 3 s. A node that a removed key misled for some time takes as long again to come back, and so does one
+that was down meanwhile. An empty disk does not: it starts from the term that a majority of the other members report. The peers' protocol has two new refusals.
 
 **Test.** `a_learner_s_heartbeat_moves_no_term`, `a_learner_s_answers_give_nobody_the_last_term`,
-`a_removed_key_cannot_take_a_node_that_missed_its_removal_out_of_the_others_reach`
+`a_removed_key_cannot_take_a_node_that_missed_its_removal_out_of_the_others_reach`,
+`an_empty_disk_joins_at_once_however_far_a_removed_key_once_drove_the_term`

@@ -30,6 +30,7 @@ mod survey;
 mod watermark;
 pub(crate) mod witness;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -213,13 +214,16 @@ async fn probe(node: &Node, earlier: &Round) -> (Round, Members) {
 /// transport knows of the members.
 fn round_of(node: &Node, answers: Vec<Option<(NodeId, Report)>>) -> Round {
     let mut round: Round = answers.into_iter().flatten().collect();
+    let eras = node.peers.transport.eras();
+    if node.found_on_disk.roster.is_none() {
+        node.terms.start_from(term_of_most(node, &round, &eras.present));
+    }
     // A report that names a term beyond the horizon is no answer.
     round.retain(|id, report| {
         let latest = report.vote.max(report.last.map(|last| last.leader_id));
         latest.is_none_or(|vote| node.terms.check_horizon(*id, vote).is_ok())
     });
     witness::take_in(node, &mut round);
-    let eras = node.peers.transport.eras();
     for roster in round.values_mut().filter_map(|report| report.roster.as_mut()) {
         roster.excuse_removed(&eras);
         if !node.config.trust_disk {
@@ -227,4 +231,12 @@ fn round_of(node: &Node, answers: Vec<Option<(NodeId, Report)>>) -> Round {
         }
     }
     round
+}
+
+/// The highest term that a majority of the other `members` say they have reached.
+fn term_of_most(node: &Node, round: &Round, members: &Members) -> u64 {
+    let term = |id| round.get(id).and_then(|report| report.vote).map_or(0, |vote| vote.term);
+    let mut terms: Vec<_> = members.keys().filter(|id| **id != node.config.id).map(term).collect();
+    terms.sort_by_key(|term| Reverse(*term));
+    terms.get(terms.len() / 2).copied().unwrap_or(0)
 }

@@ -7,6 +7,7 @@
 //! - **No term counts that is beyond the *horizon*.** That starts one [`STEP`] ahead of the node's
 //!   own term. A voter that names a later term is refused, and moves the horizon by one step, at
 //!   most once a second.
+//! - **An empty disk has no term of its own,** and starts from the one that most members have reached.
 //!
 //! A node that has missed a removal still takes the removed key for a voter. That key can then raise
 //! its term, but only as fast as the others' horizons can follow. So the members always meet again,
@@ -79,6 +80,12 @@ impl Terms {
             *horizon = Horizon { term, next_step: now + STEP_INTERVAL };
         }
         Err(Refusal::TooFarAhead)
+    }
+
+    /// Puts the horizon a step beyond `term`, if it is not there yet.
+    pub(crate) fn start_from(&self, term: u64) {
+        let mut horizon = self.horizon.lock();
+        horizon.term = horizon.term.max(term.saturating_add(STEP));
     }
 
     /// The vote to which a leader must give way, when `peer` has refused it for the higher `vote`.

@@ -8,7 +8,7 @@ use coppice_coordinator::machine::Lane;
 use coppice_market::Member;
 use coppice_protocol::codec;
 use coppice_testbed::eventually;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::network::{Manner, Tamper, body};
 use crate::stage::{Stage, key};
@@ -119,6 +119,29 @@ async fn a_removed_key_cannot_take_a_node_that_missed_its_removal_out_of_the_oth
     sleep(5 * SECOND).await;
     assert_eq!(stage.terms()[1], before, "the others hold no election on the way");
     stage.until_these_serve(&[0, 1, 2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_disk_joins_at_once_however_far_a_removed_key_once_drove_the_term() {
+    let mut stage = Stage::new(5, 0, |_| {}).await;
+    stage.behave(0, Manner::CutOff);
+    stage.until_these_serve(&[1]).await;
+    stage.agree_by(&[1, 2, 3], &[0, 1, 2, 3]).await;
+    stage.nodes[4].failed().await;
+    stage.nodes[4].stop().await;
+    for _ in 0..40 {
+        stage.send_heartbeat(4, 0, u64::MAX).await;
+        stage.send_heartbeat(4, 0, stage.terms()[0] + 50_000).await;
+        sleep(SECOND / 2).await;
+    }
+    stage.behave(0, Manner::Sound);
+    stage.until_these_serve(&[0, 1, 2, 3]).await;
+    assert!(stage.terms()[1] > 1_000_000);
+
+    stage.swap_disks(1, None).await;
+    let start = Instant::now();
+    stage.until_these_serve(&[1]).await;
+    assert!(start.elapsed() < 10 * SECOND, "it took {:?}", start.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
