@@ -14,9 +14,14 @@ relay is the idea of `log/watchdog.rs` in `21b9819`, but none of its code, which
 leader that delays a command by less than 5 s, or that stalls everything while it answers pings, cannot be told from a
 slow one.
 
+A censor could at first make every trial unclear, by refusing its ping or its entry. So a bundle of up to 16 KiB also
+counts as left out if it is not logged in 5 s while one of the node's later bundles is. Such a censor lasts about 35 s.
+It can still hold back longer bundles, as a narrow link would.
+
 **Cost.** One new message between peers, and some seconds until the election. Commands that timed out may be sent once
 more, which they must bear anyway.
 
 **Test.** `a_leader_that_alters_or_drops_one_command_is_replaced_though_only_one_node_is_sent_it`,
+`a_censor_is_replaced_though_it_also_refuses_what_a_trial_asks_of_it`,
 `a_leader_that_logs_what_is_relayed_stays_whatever_a_minority_has_found`,
 `a_leader_that_takes_no_long_message_in_time_is_not_taken_for_a_censor`

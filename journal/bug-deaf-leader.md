@@ -11,9 +11,13 @@ row. While a majority complains, each refuses its appends, and for a minute vote
 ping waits for neither Raft nor the disk, so overload is no ground. The refusal lasts only as long as the majority does,
 and not for the term: otherwise a node that alone saw that majority would stay out of service.
 
+A voter that does not answer counts as complaining, if those who do answer are a majority without the leader. Otherwise a
+leader that two of five could not call stayed while a third was down, though it heard the clocks of only two.
+
 **Cost.** Two new messages between peers, and eight small calls a second from each follower. Such a leader is replaced
 in about 4 s, or 12 s if only the connections that carry proposals fail.
 
 **Test.** `a_leader_that_nobody_can_call_is_replaced_and_not_elected_again`,
+`a_leader_that_two_of_five_cannot_call_is_replaced_while_a_third_is_down`,
 `a_leader_that_can_be_called_again_may_be_elected_at_once`,
 `neither_overload_nor_a_minority_s_complaints_cause_an_election`

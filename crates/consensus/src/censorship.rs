@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::node::Node;
 use crate::peers::leader::PATIENCE;
@@ -30,6 +30,8 @@ use crate::{Member, NodeId};
 const OMISSIONS: usize = 3;
 /// Their head start over the entry that must not overtake them.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// A bundle of no more than this weight takes no longer on a link than any other does.
+const SHORT_WEIGHT: usize = 16 << 10;
 /// Between trials, so that suspicions and relays add little to a load.
 const TRIAL_PAUSE: Duration = Duration::from_millis(500);
 
@@ -100,9 +102,12 @@ async fn send_again<R>(
 ) -> Outcome {
     let bundle = Bundle { id: BundleId::next(node), commands: commands.to_vec() };
     let (id, weight, applied) = (bundle.id, bundle.weight(), awaited.expect(bundle.id));
-    // The leader's answer counts for nothing. Only the log does.
+    // A call that fails is made again. The leader's yes counts for nothing: only the log does.
     let send = async {
-        _ = node.peers.ask::<LogId>(leader, &Request::Propose(bundle), 2 * PATIENCE).await;
+        let request = Request::Propose(bundle);
+        while node.peers.ask::<LogId>(leader, &request, 2 * PATIENCE).await.is_err() {
+            sleep(HEAD_START).await;
+        }
         std::future::pending().await
     };
     let outcome = tokio::select! {
@@ -112,10 +117,15 @@ async fn send_again<R>(
             false => Outcome::Altered,
         },
         never = send => never,
-        overtaken = timeout(PATIENCE, overtake(node, leader, weight)) => match overtaken {
-            Ok(Some(())) => Outcome::Omitted,
-            _ => Outcome::Unclear,
-        },
+        Some(()) = overtake(node, leader, weight) => Outcome::Omitted,
+        // A leader may refuse all that is asked only in a trial, but not this node's other bundles.
+        () = sleep(PATIENCE) => {
+            let still_leads = node.status.borrow().leader == Some(leader.id);
+            match weight <= SHORT_WEIGHT && node.numbering.has_passed(id) && still_leads {
+                true => Outcome::Omitted,
+                false => Outcome::Unclear,
+            }
+        }
     };
     awaited.forget(id);
     outcome

@@ -6,7 +6,8 @@
 //! 1. A follower pings its leader, and *complains* while the pings go unanswered. A ping waits for
 //!    neither Raft nor the disk, so a leader that is only slow gives no ground. It also complains of a
 //!    leader that it has found to [censor](crate::censorship).
-//! 2. While it complains, it asks the other voters whether they do. A minority can do nothing.
+//! 2. While it complains, it asks the other voters whether they do. A minority can do nothing,
+//!    unless so many are down that the leader has no majority without it.
 //! 3. While a majority complains, each of them refuses that leader's appends, and an election follows.
 //!    For a minute they also vote for it only if it answers a ping, and has not censored.
 //!
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{join, join_all, ready};
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -168,17 +169,30 @@ async fn keep_polling(node: &Node, leader: LeaderId) -> Infallible {
     }
 }
 
+/// A silent voter is of no use to the leader either. So it counts as complaining, if those who do
+/// answer are a majority, and could elect another.
 async fn majority_complains(node: &Node, leader: LeaderId) -> bool {
     let voters = node.status.borrow().voters.clone();
     let (majority, question) = (voters.len() / 2 + 1, Request::Complaint(leader));
-    let complains = async |voter: Member| {
-        voter.id == node.config.id
-            || node.peers.ask(&voter, &question, ANSWER_PATIENCE).await.unwrap_or(false)
+    let complains = async |voter: Member| match voter.id == node.config.id {
+        true => Ok(true),
+        false => node.peers.ask(&voter, &question, ANSWER_PATIENCE).await,
     };
     let others = voters.iter().filter(|(id, _)| **id != leader.node_id);
-    let answers: FuturesUnordered<_> =
+    let mut answers: FuturesUnordered<_> =
         others.map(|(id, contact)| complains(Member::new(*id, contact))).collect();
-    answers.filter(|complains| ready(*complains)).take(majority).count().await == majority
+    let (mut complaining, mut content, mut silent) = (0, 0, 0);
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(true) => complaining += 1,
+            Ok(false) => content += 1,
+            Err(_) => silent += 1,
+        }
+        if complaining + content >= majority && complaining + silent >= majority {
+            return true;
+        }
+    }
+    false
 }
 
 async fn ping(node: &Node, to: &Member, lane: Lane, patience: Duration) -> Answer<()> {

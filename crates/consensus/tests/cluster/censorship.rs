@@ -53,6 +53,30 @@ fn a_leader_that_alters_or_drops_one_command_is_replaced_though_only_one_node_is
 }
 
 #[test]
+fn a_censor_is_replaced_though_it_also_refuses_what_a_trial_asks_of_it() {
+    const BARRIER: u8 = 1;
+    const PING: u8 = 12;
+    for (size, refused) in [(3, BARRIER), (5, PING)] {
+        simulate(async {
+            let cluster = busy(size, 0).await;
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            censor(&cluster, leader, followers.clone(), false);
+            let mut drop_victim = cluster.network.lock().censor.take().unwrap();
+            cluster.network.lock().censor = Some(Box::new(move |from, to, request| {
+                let is_ordinary_ping = request[1] == PING && request.len() < 16;
+                let is_refused = to == NodeId(leader) && request[1] == refused && !is_ordinary_ping;
+                drop_victim(from, to, request).filter(|_| !is_refused)
+            }));
+            let (gateway, start) = (followers[0], Instant::now());
+            while cluster.replica(gateway).propose(command(VICTIM)).await.is_err() {
+                assert!(start.elapsed() < 45 * SECOND, "node {leader} still censors");
+                sleep(SECOND).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_logs_what_is_relayed_stays_whatever_a_minority_has_found() {
     simulate(async {
         let cluster = busy(5, 0).await;

@@ -156,6 +156,23 @@ fn a_leader_that_nobody_can_call_is_replaced_and_not_elected_again() {
 }
 
 #[test]
+fn a_leader_that_two_of_five_cannot_call_is_replaced_while_a_third_is_down() {
+    simulate(async {
+        for seed in 0..tries() {
+            let mut cluster = busy(LAN, seed).await;
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            firewall(&cluster, leader, &followers[..2], &EVERY_LANE);
+            lose(&mut cluster, followers[3], seed);
+            sleep(10 * SECOND).await;
+            assert_ne!(cluster.status(followers[2]).leader, Some(NodeId(leader)), "try {seed}");
+            for &follower in &followers[..3] {
+                cluster.write(follower, 1).await;
+            }
+        }
+    });
+}
+
+#[test]
 fn a_leader_that_can_be_called_again_may_be_elected_at_once() {
     simulate(async {
         let mut cluster = Cluster::started(3).await;
