@@ -17,7 +17,8 @@ witnesses that make a majority with it, and goes through the whole gate if one k
 | a witness has gone back itself | it does not count if any answer shows a later run of it |
 | the voters change | the leader and each follower exchange tables around every membership entry, and before a snapshot |
 | the first process was only paused or cut off | requests carry both ends' incarnations. It is refused, and stops |
-| a peer lies | one that is no voter speaks only for itself. A merge raises a number by a bounded step |
+| a peer lies | [a member signs its own incarnation](bug-false-incarnation.md) |
+| two keys leave together | [neither counts the other](bug-two-keys-go-back.md) |
 
 A start with a watermark does not run the whole gate while it waits for witnesses. It need not: whoever is no witness yet
 passes its own gate with this node's answers, and then is one.
@@ -25,16 +26,11 @@ passes its own gate with this node's answers, and then is one.
 *A wrong step:* at first only the tables of voters that this node itself knew were believed. A seeded run then kept a wiped node
 behind its gate, since it needed the word of a voter that it knew only from the others' rosters. Those now count.
 
-**What is left.** Two keys of five that leave together and go back together are each other's witnesses. If the only other node
-that they reach heard of neither move, they serve from old disks. All three then see exactly what they would if two members had
-died and two processes had restarted, and there they must serve. To tell the two apart, a wiped node could never rejoin
-while one member is down. So this is a limit. A running node keeps telling every member of its incarnation, to make it narrow.
-A paused process that returns is refused only by those who have heard of the later run.
+**What is left.** A paused process that returns is refused only by those who have heard of the later run.
 
 **Cost.** A start with no watermark takes two more round trips and a sync, and must itself reach a majority of the others,
 where the leader alone would do. A restart takes one round of probes, which is a second if a member is silent. A membership
 entry takes two more round trips. There is a new request, a few more bytes on the others, and a table in the log's files.
 
 **Test.** `a_key_that_goes_back_to_its_first_machine_catches_up_before_it_votes` and the rest of `tests/cluster/moves.rs`. The model
-finds the loss in `without_incarnations_a_key_that_goes_back_loses_a_committed_entry`, and replays the limit in
-`two_keys_that_leave_and_go_back_together_beside_a_node_that_missed_both_lose_an_entry`.
+finds the loss in `without_incarnations_a_key_that_goes_back_loses_a_committed_entry`.

@@ -184,7 +184,7 @@ mod tests {
     const LONGEST: Mark = Mark {
         synced: Floor { vote: Some(LEADER), log: LAST },
         applied: LAST,
-        incarnation: u64::MAX,
+        incarnation: u32::MAX,
         witnessed: u64::MAX,
     };
 

@@ -197,7 +197,7 @@ mod tests {
     fn the_commit_point_and_the_incarnations_are_read_back() {
         let (folder, (done, synced)) = (tempfile::tempdir().unwrap(), mpsc::channel());
         let log_id = LogId::new(LeaderId { term: 1, node_id: NodeId(1) }, 0);
-        let table = Incarnations::only(NodeId(2), 3);
+        let table = Incarnations::only(NodeId(2), 3, "signature".into());
         let mut log = WriteAheadLog::open(folder.path()).unwrap();
         log.write(Change::Append(Entry { log_id, payload: EntryPayload::Blank })).unwrap();
         log.write(Change::Incarnations(table.clone())).unwrap();

@@ -5,67 +5,94 @@
 //! incarnations, on its disk. This is the crash vector of Michael et al., "Recovering Shared Objects
 //! Without Stable Storage" (2017).
 //!
-//! - **A start that has no watermark** merges the others' tables and takes a higher incarnation. A
-//!   majority of the *other* voters must sync it before this node votes or acknowledges.
+//! - **A start that has no watermark** merges the others' tables and takes a higher incarnation. It
+//!   votes and acknowledges only once enough of the *other* voters have synced that: [`is_announced`].
 //! - **A start that has one** keeps the incarnation in it, once *witnesses* that make a majority
 //!   with it know of no later one. They include one of the majority above.
 //! - **A witness** is a node that has merged the tables since it last may have lost its own.
 //! - **The table travels with every membership,** so that new voters know what the old ones did.
 //! - **Every request has a [`Stamp`],** so that a process which was only paused or cut off while
 //!   its key ran elsewhere is refused.
-//!
-//! A key that has gone back looks like a sound witness to those who know of no later run. So two that
-//! left together and go back together can pass, if nobody whom they reach heard of either later run.
+//! - **A member signs its incarnation,** so that nobody else can say that it has been superseded.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::partial;
 use super::survey::{Report, Round, newest_roster};
 use crate::NodeId;
 
-/// Far more members than a cluster has in its life. It bounds what a liar can add.
+/// Far more members than a cluster has in its life. It bounds what a liar can add with keys of its own.
 const MAX_MEMBERS: usize = 1 << 10;
-/// How far one merge raises an incarnation, so that a liar cannot use the numbers up.
-const MAX_STEP: u64 = 1 << 20;
 
 /// Counts a member's starts that had no watermark to rely on. Zero is none.
-pub(crate) type Incarnation = u64;
+pub(crate) type Incarnation = u32;
 
-/// The latest incarnation of each member that a node has heard of.
+/// An incarnation, and its member's signature of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) signature: Bytes,
+}
+
+impl Run {
+    /// What is signed.
+    pub(crate) fn statement(incarnation: Incarnation) -> [u8; 4] {
+        incarnation.to_be_bytes()
+    }
+}
+
+/// The latest run of each member that a node has heard of.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Incarnations(BTreeMap<NodeId, Incarnation>);
+pub(crate) struct Incarnations(BTreeMap<NodeId, Run>);
 
 impl Incarnations {
-    pub(crate) fn only(id: NodeId, incarnation: Incarnation) -> Self {
-        Self(BTreeMap::from([(id, incarnation)]))
+    pub(crate) fn only(id: NodeId, incarnation: Incarnation, signature: Bytes) -> Self {
+        Self(BTreeMap::from([(id, Run { incarnation, signature })]))
     }
 
     pub(crate) fn of(&self, id: NodeId) -> Incarnation {
-        self.0.get(&id).copied().unwrap_or(0)
+        self.0.get(&id).map_or(0, |run| run.incarnation)
+    }
+
+    /// The same table, without the other members.
+    pub(crate) fn about(&self, id: NodeId) -> Self {
+        Self(self.0.get(&id).map(|run| (id, run.clone())).into_iter().collect())
     }
 
     /// Rises with every change, so it tells a table from its own earlier states.
     pub(crate) fn total(&self) -> u64 {
-        self.0.values().copied().fold(0, u64::saturating_add)
+        self.0.values().map(|run| u64::from(run.incarnation)).sum()
     }
 
     /// Says whether anything has changed.
     pub(crate) fn merge(&mut self, other: &Self) -> bool {
         let mut has_changed = false;
-        for (&id, &theirs) in &other.0 {
-            let own = self.of(id);
-            if theirs > own && (own > 0 || self.0.len() < MAX_MEMBERS) {
-                self.0.insert(id, theirs.min(own.saturating_add(MAX_STEP)));
+        for (&id, run) in &other.0 {
+            if run.incarnation > self.of(id) {
+                self.0.insert(id, run.clone());
                 has_changed = true;
             }
         }
         has_changed
     }
 
-    /// What may be believed of the table of `peer`. One that is no voter speaks only for itself.
-    pub(crate) fn told_by(&self, peer: NodeId, is_voter: bool) -> Self {
-        if is_voter { self.clone() } else { Self::only(peer, self.of(peer)) }
+    /// What is new in a peer's table, and may be believed. There is always room for a known member.
+    /// No honest table holds a forgery, so the first one ends the work.
+    pub(crate) fn news_in(
+        &self,
+        told: &Self,
+        is_member: impl Fn(NodeId) -> bool,
+        is_signed: impl Fn(NodeId, &Run) -> bool,
+    ) -> Self {
+        let mut room = 0..MAX_MEMBERS.saturating_sub(self.0.len());
+        let news = told.0.iter().filter(|(id, run)| run.incarnation > self.of(**id));
+        let news =
+            news.filter(|(id, _)| self.of(**id) > 0 || is_member(**id) || room.next().is_some());
+        let news = news.take_while(|(id, run)| is_signed(**id, run));
+        Self(news.map(|(id, run)| (*id, run.clone())).collect())
     }
 }
 
@@ -95,6 +122,30 @@ pub(super) fn is_vouched_for(round: &Round) -> bool {
     newest_roster(round).is_some_and(|roster| roster.has_majority(round, |it| it.is_witness))
 }
 
+/// Whether enough of the others hold this `incarnation` of `own`.
+///
+/// A majority of them will do only if they are witnesses. One that is just starting may have moved
+/// too, and two keys that told only each other's new machines could go back and vouch for each other.
+/// Without witnesses, as in a cold start, it takes as many as a survey does.
+pub(super) fn is_announced(
+    round: &Round,
+    own: (NodeId, bool),
+    incarnation: Incarnation,
+    old_disks: Option<u8>,
+) -> bool {
+    let (id, counts_itself) = own;
+    let holds = |report: &Report| report.incarnations.of(id) == incarnation;
+    let mut holders = round.clone();
+    holders.retain(|holder, report| *holder == id || holds(report));
+    let all_hold = newest_roster(round)
+        .is_some_and(|roster| roster.voters.iter().flatten().all(|it| holders.contains_key(it)));
+    most_others(round, own, holds)
+        && (counts_itself
+            || most_others(round, own, |it| it.is_witness && holds(it))
+            || all_hold
+            || old_disks.is_some_and(|old_disks| partial::is_enough(&holders, old_disks)))
+}
+
 /// Whether a majority of the voters other than `own` answer as `counts` asks. Where the gate settles
 /// for a bare majority, so does this, and the node `counts_itself`.
 pub(super) fn most_others(
@@ -116,10 +167,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_liar_can_neither_use_up_the_numbers_nor_swell_the_table() {
-        let mut table = Incarnations::only(NodeId(0), 1);
-        table.merge(&Incarnations((0..5_000).map(|id| (NodeId(id), u64::MAX)).collect()));
-        assert_eq!((table.0.len(), table.of(NodeId(0))), (MAX_MEMBERS, 1 + MAX_STEP));
-        assert_eq!(table.told_by(NodeId(7), false), Incarnations::only(NodeId(7), MAX_STEP));
+    fn a_liar_can_neither_swell_the_table_nor_crowd_a_member_out_of_it() {
+        let run = Run { incarnation: Incarnation::MAX, signature: Bytes::new() };
+        let flood = Incarnations((1..5_000).map(|id| (NodeId(id), run.clone())).collect());
+        let mut table = Incarnations::only(NodeId(0), 1, Bytes::new());
+        let mut hear = |told: &Incarnations| {
+            let news = table.news_in(told, |id| id == NodeId(9_000), |_, _| true);
+            table.merge(&news);
+            (table.0.len(), table.total())
+        };
+        let (length, total) = hear(&flood);
+        assert_eq!((length, hear(&flood)), (MAX_MEMBERS, (length, total)));
+        let newcomer = Incarnations::only(NodeId(9_000), 1, Bytes::new());
+        assert_eq!(hear(&newcomer), (length + 1, total + 1));
+        assert_eq!(flood.about(NodeId(7)), Incarnations(BTreeMap::from([(NodeId(7), run)])));
     }
 }

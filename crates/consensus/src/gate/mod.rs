@@ -40,7 +40,7 @@ use tokio::time::{Instant, sleep};
 use self::barrier::Barriers;
 use self::fence::PartialSurvey;
 use self::incarnation::most_others;
-pub(crate) use self::incarnation::{Incarnation, Incarnations, Stamp};
+pub(crate) use self::incarnation::{Incarnation, Incarnations, Run, Stamp};
 pub(crate) use self::roster::Roster;
 pub(crate) use self::survey::{Floor, Report};
 use self::survey::{Round, conclude};

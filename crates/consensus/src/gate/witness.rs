@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use super::incarnation::{Incarnations, dismiss_superseded, is_vouched_for, most_others};
+use super::incarnation::{Incarnations, Run, dismiss_superseded, is_announced, is_vouched_for};
 use super::survey::{Report, Round, newest_roster, steady};
 use super::{
     Freshness, PROBE_PATIENCE, ROUND_PAUSE, contacts_in, counts_itself, probe, round_of,
@@ -49,25 +49,31 @@ pub(super) async fn is_latest(node: &Node) -> Result<bool, Fatal> {
 ///
 /// Each must answer twice without restarting in between. Otherwise one could lose the incarnation
 /// and merge the others' tables before it is in those.
+///
+/// An earlier start may have died while it did this, so its incarnation is announced first. Otherwise
+/// several could leave a high one with a few, who would later take the running node for superseded.
 pub(super) async fn announce(node: &Node, known: &Round) -> Result<(), Fatal> {
     let (id, mut earlier, mut has_warned) = (node.config.id, Round::new(), false);
     let mut contacts = contacts_in(node, known);
     // Those who were silent a moment ago would only hold up a first attempt.
     contacts.retain(|id, _| known.contains_key(id));
+    let is_enough = |round: &Round| {
+        let (own, highest) = ((id, counts_itself(node)), node.log.incarnation_of(id));
+        is_announced(round, own, highest, node.config.old_disks)
+    };
+    let has_latest = || node.log.watermark().incarnation() > 0 && !is_superseded(node);
+    let mut latest = known.clone();
     loop {
-        if node.log.watermark().incarnation() == 0 || is_superseded(node) {
-            let next = node.log.incarnation_of(id) + 1;
-            node.log.merge(&Incarnations::only(id, next))?;
+        if !has_latest() && is_enough(&latest) {
+            let next = node.log.incarnation_of(id).saturating_add(1);
+            let signature = node.peers.transport.sign(&Run::statement(next));
+            node.log.merge(&Incarnations::only(id, next, signature))?;
             node.log.watermark().note_incarnation(next)?;
             earlier.clear();
         }
         let asks = contacts.iter().map(|(&peer, contact)| tell(node, Member::new(peer, contact)));
-        let latest = round_of(node, join_all(asks).await);
-        let own = node.log.watermark().incarnation();
-        let is_enough = |round: &Round| {
-            most_others(round, (id, counts_itself(node)), |it| it.incarnations.of(id) == own)
-        };
-        if is_enough(&steady(&earlier, &latest)) && !is_superseded(node) {
+        latest = round_of(node, join_all(asks).await);
+        if is_enough(&steady(&earlier, &latest)) && has_latest() {
             return Ok(());
         }
         if !is_enough(&latest) || !earlier.is_empty() {
@@ -78,7 +84,7 @@ pub(super) async fn announce(node: &Node, known: &Round) -> Result<(), Fatal> {
             contacts.extend(contacts_in(node, known).into_iter().chain(contacts_in(node, &latest)));
             sleep(ROUND_PAUSE).await;
         }
-        earlier = latest;
+        earlier = latest.clone();
     }
 }
 
@@ -92,7 +98,7 @@ pub(super) fn take_in(node: &Node, round: &mut Round) {
         let is_voter = node.terms.is_voter(id) || newest.as_ref().is_some_and(|it| it.is_voter(id));
         report.is_witness &= is_voter;
         // A failed write raises the alarm, which stops the node.
-        _ = node.log.merge(&report.incarnations.told_by(id, is_voter));
+        _ = node.peers.hear(id, is_voter, &report.incarnations);
     }
     dismiss_superseded(round, &node.log.incarnations());
 }
@@ -108,7 +114,7 @@ pub(crate) async fn keep_telling(node: &Node) -> Fatal {
         let asks = due.map(|(&id, contact)| tell(node, Member::new(id, contact)));
         for (id, report) in join_all(asks).await.into_iter().flatten() {
             told.insert(id);
-            _ = node.log.merge(&report.incarnations.told_by(id, node.terms.is_voter(id)));
+            _ = node.peers.hear(id, node.terms.is_voter(id), &report.incarnations);
         }
         sleep(TELLING_PAUSE).await;
     }
@@ -118,14 +124,14 @@ pub(crate) async fn keep_telling(node: &Node) -> Fatal {
 /// Answers once what `from` has told is on disk.
 pub(crate) async fn answer(node: &Node, from: NodeId, told: &Incarnations) -> Answer<Report> {
     let knows_members = node.raft.get().is_some() || unconfirmed(node).is_none();
-    let told = told.told_by(from, knows_members && node.terms.is_voter(from));
-    node.log.merge(&told).or(Err(Refusal::Stopped))?;
+    let is_voter = knows_members && node.terms.is_voter(from);
+    node.peers.hear(from, is_voter, told).or(Err(Refusal::Stopped))?;
     node.log.sync_incarnations().await.or(Err(Refusal::Stopped))?;
     node.report().await
 }
 
 async fn tell(node: &Node, peer: Member) -> Option<(NodeId, Report)> {
-    let own = Incarnations::only(node.config.id, node.log.watermark().incarnation());
+    let own = node.log.incarnations().about(node.config.id);
     let report = match peer.id == node.config.id {
         true => answer(node, peer.id, &own).await,
         false => node.peers.ask(&peer, &Request::Witness(own), PROBE_PATIENCE).await,

@@ -62,4 +62,15 @@ pub trait Transport: Send + Sync + 'static {
     fn is_voter(&self, _peer: NodeId) -> bool {
         true
     }
+
+    /// Signs a statement of this node's, which others will pass on.
+    fn sign(&self, _statement: &[u8]) -> Bytes {
+        Bytes::new()
+    }
+
+    /// Whether `signature` is what [`sign`](Self::sign) gave on the node `signer`. A transport that
+    /// has no keys has to trust every peer.
+    fn has_signed(&self, _signer: NodeId, _statement: &[u8], signature: &[u8]) -> bool {
+        signature.is_empty()
+    }
 }

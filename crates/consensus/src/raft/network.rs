@@ -107,11 +107,11 @@ impl Link {
     /// After a new membership is sent, so that the leader knows what a majority of the old voters
     /// did by the time it is committed. And before, so that whoever holds the next knows it too.
     async fn share_incarnations(&self) -> Sent<()> {
-        let (log, peer) = (&self.network.peers.log, self.to.id);
+        let (peers, peer) = (&self.network.peers, self.to.id);
         let report: Report =
-            self.ask_as_leader(Request::Witness(log.incarnations()), APPEND_PATIENCE).await?;
-        let told = report.incarnations.told_by(peer, self.network.terms.is_voter(peer));
-        log.merge(&told).map_err(|error| Unreachable::new(&error).into())
+            self.ask_as_leader(Request::Witness(peers.log.incarnations()), APPEND_PATIENCE).await?;
+        let heard = peers.hear(peer, self.network.terms.is_voter(peer), &report.incarnations);
+        heard.map_err(|error| Unreachable::new(&error).into())
     }
 
     async fn append(

@@ -1,9 +1,20 @@
 //! Keys that move to another machine, and then go back to the first, which has stayed up.
 
 use coppice_consensus::{Fatal, Members, NodeId};
+use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, SECOND, members, simulate};
+use crate::harness::{Cluster, SECOND, members, signature, simulate};
+
+/// How a probe begins on the wire, and a request that tells of incarnations.
+const PROBE: [u8; 2] = [1, 0];
+const WITNESS: [u8; 2] = [1, 11];
+
+fn assert_none_has_stopped(cluster: &Cluster) {
+    for (id, node) in &cluster.running {
+        assert_eq!(node.replica.failed().now_or_never(), None, "node {id} has stopped");
+    }
+}
 
 /// Node 1 runs on a spare machine, and acknowledges entries that the `laggards` never get. Then it
 /// goes back, and finds only them.
@@ -122,6 +133,86 @@ fn a_wiped_node_takes_the_word_of_a_voter_that_it_knows_only_from_another_s_rost
         cluster.network.lock().strangers.insert(NodeId(stranger));
         cluster.wipe(wiped);
         cluster.start(wiped).await;
+        cluster.settle().await;
+    });
+}
+
+/// Node 5 answers their surveys, and hears nothing else.
+#[test]
+fn two_keys_that_leave_together_and_go_back_together_lose_nothing() {
+    simulate(async {
+        let mut cluster = Cluster::started(5).await;
+        let machines = [1, 2].map(|id| (id, cluster.take_machine(id)));
+        cluster.network.lock().censor = Some(Box::new(|from, to, request| {
+            let is_heard = from != NodeId(5) && (to != NodeId(5) || request.starts_with(&PROBE));
+            is_heard.then_some(request)
+        }));
+        for id in 1..=2 {
+            cluster.start(id).await;
+        }
+        sleep(20 * SECOND).await;
+        if cluster.is_open(1) {
+            cluster.write(1, 10).await;
+        }
+
+        (1..=4).for_each(|id| cluster.kill_process(id));
+        sleep(SECOND).await;
+        cluster.network.lock().censor = None;
+        for (id, machine) in machines {
+            cluster.move_to(id, machine).await;
+        }
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn a_voter_cannot_stop_the_others_by_saying_that_they_have_run_elsewhere() {
+    simulate(async {
+        let cluster = Cluster::started(3).await;
+        let (liar, later) = (NodeId(3), 9_u32);
+        let run = (later, signature(liar, &later.to_be_bytes()));
+        let say = async |told, about| {
+            let table = vec![(NodeId(about), &run)];
+            let request = postcard::to_extend(&table, WITNESS.to_vec()).unwrap();
+            cluster.replica(told).handle(liar, request.into()).await;
+            sleep(3 * SECOND).await;
+        };
+        for (told, about) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
+            say(told, about).await;
+            assert_none_has_stopped(&cluster);
+        }
+        cluster.write(1, 1).await;
+
+        // What it says of itself counts, so the requests were understood.
+        say(3, 3).await;
+        assert_eq!(cluster.replica(3).failed().now_or_never(), Some(Fatal::Superseded));
+    });
+}
+
+#[test]
+fn starts_that_died_after_telling_one_node_do_not_stop_a_later_run() {
+    simulate(async {
+        let mut cluster = Cluster::started(5).await;
+        sleep(3 * SECOND).await;
+        let [unlucky, told, ..] = cluster.followers().await[..] else { unreachable!() };
+        cluster.network.lock().censor = Some(Box::new(move |from, to, request| {
+            let is_lost = from.0 == unlucky && to.0 != told && request.starts_with(&WITNESS);
+            (!is_lost).then_some(request)
+        }));
+        for _ in 0..2 {
+            cluster.kill(unlucky);
+            cluster.start(unlucky).await;
+            sleep(3 * SECOND).await;
+        }
+        cluster.kill_process(told);
+        cluster.wipe(unlucky);
+        cluster.network.lock().censor = None;
+        cluster.start(unlucky).await;
+        cluster.settle().await;
+
+        cluster.start(told).await;
+        sleep(5 * SECOND).await;
+        assert_none_has_stopped(&cluster);
         cluster.settle().await;
     });
 }

@@ -9,7 +9,9 @@ use super::raft::{Ballot, Entry, MOST_NODES, Nodes, RaftStep, World};
 use super::recovery::{Phase, RecoveryStep};
 use super::{Budget, Cluster, Design, LOST_DISK, Model, Shape, Step, THREE, explore};
 use crate::NodeId;
-use crate::gate::incarnation::{Incarnations, dismiss_superseded, is_vouched_for, most_others};
+use crate::gate::incarnation::{
+    Incarnations, dismiss_superseded, is_announced, is_vouched_for, most_others,
+};
 use crate::gate::survey::{Report, Round};
 
 /// What one machine knows of incarnations.
@@ -109,8 +111,7 @@ impl World {
         for id in ids(to) {
             self.nodes[id].runs.table[by] = next;
         }
-        let holds = |it: &Report| it.incarnations.of(own.0) == u64::from(next);
-        most_others(&self.round_of(to), own, holds).then_some(())?;
+        is_announced(&self.round_of(to), own, next.into(), None).then_some(())?;
         (self.nodes[by].runs.own, self.nodes[by].phase) = (next, Phase::CatchingUp { floor });
         Some(())
     }
@@ -125,7 +126,7 @@ impl World {
         let report = |id: usize| {
             let (node, mut incarnations) = (&self.nodes[id], Incarnations::default());
             for (member, incarnation) in (0..).map(NodeId).zip(node.runs.table) {
-                incarnations.merge(&Incarnations::only(member, incarnation.into()));
+                incarnations.merge(&Incarnations::only(member, incarnation.into(), "".into()));
             }
             let is_witness = !node.phase.is_silent() || node.phase == Phase::Doubting;
             Report { incarnations, is_witness, ..node.answer().report(self.shape) }
@@ -212,20 +213,20 @@ fn a_key_that_is_known_to_have_gone_back_is_no_witness() {
     assert_eq!(cluster.next_state(&cluster.replay(steps.concat()), ask), None);
 }
 
-/// This is the limit. To nodes 0, 1 and 4 it is just as if two members had died and two processes
-/// had restarted, after which they must serve.
+/// If they told only each other and nodes 2 and 3, then both could go back, and to nodes 0, 1 and 4
+/// it would be just as if two members had died and two processes had restarted.
 #[test]
-fn two_keys_that_leave_and_go_back_together_beside_a_node_that_missed_both_lose_an_entry() {
-    let ask = |by| MoveStep::AskWitnesses { by, asked: 0b10011 };
+fn two_keys_that_leave_together_cannot_go_back_beside_a_node_that_missed_both() {
     let survey = |by| vec![Step::Recovery(RecoveryStep::Probe { by, answered: true }); 8];
-    let announce = |by| MoveStep::Announce { by, to: 0b01111 };
-    let steps = [
-        [MoveStep::Leave(0), MoveStep::Leave(1)].map(Step::Move).into(),
-        [survey(0), survey(1), [announce(0), announce(1)].map(Step::Move).into()].concat(),
-        write(&[0, 1, 2]),
-        [MoveStep::GoBack(0), MoveStep::GoBack(1), ask(0), ask(1)].map(Step::Move).into(),
-        elect(1, &[0, 4]),
-    ];
+    let announce = |by, to| Step::Move(MoveStep::Announce { by, to });
+    let leave = [MoveStep::Leave(0), MoveStep::Leave(1)].map(Step::Move).into();
+    let left = [leave, survey(0), survey(1)].concat();
     let cluster = Cluster { design: Design::Real, shape: Shape::Fixed(5), budget: TWO_MOVES };
-    assert!(cluster.replay(steps.concat()).violated);
+    assert_eq!(cluster.next_state(&cluster.replay(left.clone()), announce(0, 0b01111)), None);
+
+    let go_back = [MoveStep::GoBack(0), MoveStep::GoBack(1)].map(Step::Move).into();
+    let announced = vec![announce(0, 0b11101), announce(1, 0b01111)];
+    let world = cluster.replay([left, announced, write(&[0, 1, 2]), go_back].concat());
+    let ask = Step::Move(MoveStep::AskWitnesses { by: 1, asked: 0b10011 });
+    assert_eq!(cluster.next_state(&world, ask), None);
 }

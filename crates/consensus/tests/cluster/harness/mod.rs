@@ -20,6 +20,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::journal::Journal;
 use self::load::Record;
+pub(crate) use self::network::signature;
 use self::network::{Network, Socket};
 
 pub(crate) const LAN: Duration = Duration::from_millis(2);

@@ -49,6 +49,11 @@ impl Network {
     }
 }
 
+/// A stand-in, which a test makes only in the name of a node that it plays.
+pub(crate) fn signature(signer: NodeId, statement: &[u8]) -> Vec<u8> {
+    [&signer.0.to_be_bytes(), statement].concat()
+}
+
 #[derive(Clone)]
 pub(crate) struct Socket {
     pub(crate) network: Arc<Mutex<Network>>,
@@ -116,6 +121,14 @@ impl Transport for Socket {
 
     fn is_voter(&self, peer: NodeId) -> bool {
         !self.network.lock().strangers.contains(&peer)
+    }
+
+    fn sign(&self, statement: &[u8]) -> Bytes {
+        signature(self.owner, statement).into()
+    }
+
+    fn has_signed(&self, signer: NodeId, statement: &[u8], given: &[u8]) -> bool {
+        given == signature(signer, statement)
     }
 
     fn eras(&self) -> Eras {
