@@ -194,6 +194,8 @@ impl Clients {
             };
             self.referee.apply(Command::Checkup(checkup));
         }
+        // Nor does it take a stake while they say that their disks are full.
+        self.tick(Span::seconds(1));
         self.join(RESCUER, self.market().account(RESCUER).balance, 4);
         let mut idle = 0;
         while self.market().headroom().open_batches > 0 {

@@ -15,6 +15,10 @@ pub(super) struct Stories {
     abstained_on: BTreeSet<LeaseId>,
     /// For each lease that was given back, whether that was early enough to be free.
     given_back: BTreeMap<LeaseId, bool>,
+    /// Those that were given back for lack of time, which a slow winner excuses.
+    out_of_time: BTreeSet<LeaseId>,
+    /// How long each job's winner took.
+    won_after: BTreeMap<JobId, Span>,
     rollups: BTreeMap<RollupName, Stream>,
     /// The deadlines of batches that are neither final nor marked late.
     deadlines: BTreeMap<BatchId, Timestamp>,
@@ -103,6 +107,9 @@ impl Stories {
         assert!(lease.prover == report.account && lease.phase != OpenPhase::Expired);
         let (elapsed, to_due) =
             (before.lease_time() - lease.offered_at, lease.due_at - lease.offered_at);
+        if report.request.cause == FailureCause::OutOfTime && !self.given_back.contains_key(&id) {
+            self.out_of_time.insert(id);
+        }
         self.given_back.entry(id).or_insert(lease.term.is_none() || elapsed.0 <= to_due.0 / 4);
     }
 
@@ -138,16 +145,24 @@ impl Stories {
         };
         let abandoned_at = self.abandoned.get(&lease.lease.job.batch).copied();
         let is_proved = self.paid.contains(&lease.lease.job);
+        if matches!(record.outcome, LeaseOutcome::Won { .. }) {
+            self.won_after.insert(lease.lease.job, record.ended_at - record.offered_at);
+        }
         let is_deserved = match record.outcome {
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
                 let is_free = self.given_back[&lease.lease] || !is_proved || is_waived;
                 let has_expired = lease.expires_at.is_some_and(|at| at <= market.lease_time());
+                // The winner's time, unless it was given back for another cause or nobody has won.
+                let won_after = self.won_after.get(&lease.lease.job);
+                let won_after = won_after.filter(|_| self.out_of_time.contains(&lease.lease));
                 match outcome {
                     LeaseOutcome::Expired { slashed } => {
-                        !is_free && has_expired && slashed == lease.bond
+                        let was_too_short = won_after.is_some_and(|&it| it > lease.time_allowed);
+                        !is_free && !was_too_short && has_expired && slashed == lease.bond
                     }
-                    LeaseOutcome::GivenBack => is_free,
+                    // A winner in the very millisecond of its offer was not slow.
+                    LeaseOutcome::GivenBack => is_free || won_after > Some(&Span::ZERO),
                     _ => false,
                 }
             }
