@@ -21,14 +21,14 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
-use super::peers::{Neighbours, Request};
+use super::peers::{Neighbours, Reply, Request};
 
 /// How long the peers that have not answered are waited for.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A peer has failed once it has been asked again and again for this long, and never answered.
 const FAILED_AFTER: Duration = Duration::from_secs(60);
-/// With fewer than five members, one that is away leaves too few for a second opinion. To wait
-/// for it would keep a node from catching up whenever one member is down.
+/// With fewer than five members, one that is down leaves too few for a second opinion, which would
+/// hold up every repair meanwhile. There a peer that cannot even be called has failed at once.
 const PEERS_NEEDED_TO_WAIT: usize = 4;
 
 /// An answer, and how many stand behind it.
@@ -49,8 +49,8 @@ impl<T> Word<T> {
 pub(super) struct Silences(BTreeMap<Address, Range<Instant>>);
 
 impl Silences {
-    /// Notes that these `peers` did not answer, and counts those that cannot be called failed yet.
-    fn note(&mut self, peers: &BTreeSet<Address>, now: Instant) -> usize {
+    /// Notes that these `peers` did not answer, and returns those that cannot be called failed yet.
+    fn note(&mut self, peers: &BTreeSet<Address>, now: Instant) -> Vec<Address> {
         // A peer that nobody has asked for a while may have been well meanwhile.
         self.0.retain(|_, silence| now - silence.end < FAILED_AFTER / 2);
         let is_recent = |peer: &&Address| {
@@ -58,7 +58,7 @@ impl Silences {
             silence.end = now;
             now - silence.start < FAILED_AFTER
         };
-        peers.iter().filter(is_recent).count()
+        peers.iter().filter(is_recent).copied().collect()
     }
 }
 
@@ -86,21 +86,33 @@ impl Neighbours {
         let mut replies: FuturesUnordered<_> = peers.iter().map(ask).collect();
         let give_up_at = Instant::now() + PATIENCE;
         let (mut silent, mut answers) = (BTreeSet::from_iter(peers.clone()), BTreeSet::new());
+        let mut down = BTreeSet::new();
         while let Ok(Some((peer, reply))) = timeout_at(give_up_at, replies.next()).await {
-            let Some(answer) = reply else { continue };
+            let answer = match reply {
+                Reply::Has(answer) => Some(answer),
+                Reply::Lacks => None,
+                Reply::TooEarly => continue,
+                Reply::Unreachable => {
+                    down.insert(peer);
+                    continue;
+                }
+            };
             silent.remove(&peer);
             self.silences.lock().0.remove(&peer);
             if let Some(seconded) = answer.and_then(|answer| answers.replace(answer)) {
                 return Some(Some(Word::Seconded(seconded)));
             }
         }
-        let awaited = self.silences.lock().note(&silent, Instant::now());
+        let mut awaited = self.silences.lock().note(&silent, Instant::now());
+        if peers.len() < PEERS_NEEDED_TO_WAIT {
+            awaited.retain(|peer| !down.contains(peer));
+        }
         if answers.len() > 1 {
             tracing::warn!(?request, "peers contradict each other; waiting for two that agree");
             return None;
         }
-        let has_heard_enough = peers.len() - silent.len() >= self.short_of_majority()
-            && (awaited == 0 || peers.len() < PEERS_NEEDED_TO_WAIT);
+        let has_heard_enough =
+            peers.len() - silent.len() >= self.short_of_majority() && awaited.is_empty();
         has_heard_enough.then(|| answers.pop_first().map(Word::Sole))
     }
 }

@@ -73,6 +73,14 @@ pub(super) enum Request {
     Synced(Range<u64>),
 }
 
+/// What came of asking one peer.
+pub(super) enum Reply {
+    Has(Bytes),
+    Lacks,
+    TooEarly,
+    Unreachable,
+}
+
 impl Storage {
     /// Answers another node's storage. This needs neither the log nor the market, and must be
     /// served even behind the boot gate.
@@ -150,10 +158,14 @@ impl Neighbours {
         decode(&self.peers.ask(peer, encode(request)).await?)?
     }
 
-    /// What a peer says, where `Some(None)` means that it was reached and has no answer.
-    pub(super) async fn hear(&self, peer: Address, request: &Request) -> Option<Option<Bytes>> {
-        let answer = self.peers.ask(peer, encode(request)).await.filter(|it| *it != TOO_EARLY)?;
-        Some((answer != encode(&None::<()>)).then_some(answer))
+    /// What a peer says, or why it says nothing.
+    pub(super) async fn hear(&self, peer: Address, request: &Request) -> Reply {
+        match self.peers.ask(peer, encode(request)).await {
+            None => Reply::Unreachable,
+            Some(answer) if answer == TOO_EARLY => Reply::TooEarly,
+            Some(answer) if answer == encode(&None::<()>) => Reply::Lacks,
+            Some(answer) => Reply::Has(answer),
+        }
     }
 
     /// The first answer that any peer has. It is only as good as that peer.

@@ -76,17 +76,48 @@ async fn a_fresh_final_proof_is_not_copied_from_one_peer_while_its_parts_may_exi
     batch.check_on(&world, 0).await;
 }
 
-// Known issue: with fewer than five members, one peer is believed while another is merely slow.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the liar was believed")]
-async fn of_three_members_a_liar_is_not_believed_while_the_third_is_slow() {
+/// Node 0 lacks all the payments, node 1 lies about them, and node 2 does not answer.
+async fn world_of_three_with_a_liar(third: Conduct) -> World {
     let mut world = World::of(3).await;
     commit_payments(&mut world, 0..30);
     world.set_conduct(&[1], Conduct::Embezzles);
-    world.set_conduct(&[2], Conduct::Frozen);
+    world.set_conduct(&[2], third);
     world.wipe(0).await;
+    world
+}
 
+async fn assert_not_fooled(world: &World) {
     let ledger = world.node(0).ledger(0, None, 100).await;
     let is_false = ledger.is_ok_and(|entries| !entries.into_iter().eq((0..30).map(payment)));
     assert!(!is_false, "the liar was believed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_three_members_a_liar_is_not_believed_while_the_third_is_slow() {
+    let world = world_of_three_with_a_liar(Conduct::Frozen).await;
+    for _ in 0..10 {
+        assert_not_fooled(&world).await;
+        wait(2).await;
+    }
+
+    world.set_conduct(&[2], Conduct::Answers);
+    wait(120).await;
+    assert_not_fooled(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_three_members_the_last_copy_is_taken_once_the_third_has_long_been_frozen() {
+    let mut world = World::of(3).await;
+    commit_payments(&mut world, 0..30);
+    world.set_conduct(&[2], Conduct::Frozen);
+    world.wipe(0).await;
+    world.until_whole(0).await;
+    check_ledger(&world, 0, 30).await;
+}
+
+// Known issue: with fewer than five members, one peer is believed while another is down.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the liar was believed")]
+async fn of_three_members_a_liar_is_not_believed_while_the_third_is_down() {
+    assert_not_fooled(&world_of_three_with_a_liar(Conduct::Unreachable).await).await;
 }
