@@ -23,7 +23,7 @@ pub(crate) fn space(gauge: &Gauge, market: &Market) -> Space {
 
 impl Replica {
     /// The state that the market last heard of from this node.
-    pub(crate) fn reported_space(&self, market: &Market) -> Space {
+    fn reported_space(&self, market: &Market) -> Space {
         market.coordinator(self.own).unwrap_or_default().workload.space
     }
 

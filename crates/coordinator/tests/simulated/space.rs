@@ -258,6 +258,24 @@ async fn forgeries_get_no_space_that_open_batches_need() {
     finish(&stage, &forger).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_long_forgeries_takes_only_the_space_that_is_spare() {
+    let stage = on_small_disks(5).await;
+    let (forger, leases) = stage.lease_leaves("forger").await;
+    let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved());
+    leave_free(&stage, &[0, 1, 2], 4 * MIB + reserved + MIB / 4).await;
+    let before = stage.stored();
+    let forge = |(held, fill): (&Assignment, u8)| {
+        stage.deliver(0, &forger, held.lease, vec![fill; 64 << 10].into())
+    };
+    let answers = join_all(leases.iter().zip(0..).map(forge)).await;
+    let is_slash = |it: &&_| matches!(it, Ok(Receipt::Delivered(LeaseOutcome::Forged { .. })));
+    assert!((1..=4).contains(&answers.iter().filter(is_slash).count()), "{answers:?}");
+    for (after, before) in stage.stored().into_iter().zip(before) {
+        assert!(after - before <= MIB as usize / 4, "the forgeries took {}", after - before);
+    }
+}
+
 // Known issue: while disks are short a forgery gets no verdict, and so costs only its bond.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the forgery was not punished")]

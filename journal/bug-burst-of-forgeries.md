@@ -1,0 +1,16 @@
+# A burst of forgeries took the space that open batches need
+
+**How it showed.** By reading, and then in a test. With 256 KiB to spare on each disk, 32 forgeries of 64 KiB were sent
+at once, and far more of them were kept for good than could fit.
+
+**Cause.** A node stored forgeries for as long as the market believed that it had space. The market hears of that only
+with the node's next reading, and no forgery's length was counted.
+
+**Fix.** Each proof is held against the node's own gauge, which counts every write as it begins. If it would not fit
+beside what is reserved, with 32 KiB for its slash, it is checked first, and stored only if it is valid.
+
+A forgery's copy in the archive is not counted until it is written, so for one retention a burst can take twice what was spare.
+
+**Cost.** As when disks are short, a forgery that does not fit gets no verdict, and costs only its bond.
+
+**Test.** `a_burst_of_long_forgeries_takes_only_the_space_that_is_spare`
