@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use coppice_client::{Client, Connection, Dial, Signer};
 use coppice_coordinator::{Limits, Node, serve_connections};
 use coppice_market::*;
-use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, Work};
+use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, SystemName, Work};
 use coppice_protocol::{Key, Notice, Welcome};
-use coppice_prover::{Caution, Config, Daemon, HonestWorker};
-use coppice_testbed::{Lie, Road, eventually};
+use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker};
+use coppice_testbed::{FUNDS, Lie, Road, eventually};
 use futures::{StreamExt, channel::mpsc};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy, duplex, split};
@@ -204,6 +205,48 @@ async fn made_up_losses_do_not_idle_a_daemon_for_good() {
         vec![Notice::Ended(record.into()), notice]
     });
     costs_nothing_on(lie, Road::Stream).await;
+}
+
+/// Never ends a job, so each of its leases expires.
+struct Stuck(HonestWorker);
+
+#[async_trait]
+impl Worker for Stuck {
+    fn systems(&self) -> Vec<SystemName> {
+        self.0.systems()
+    }
+
+    async fn prove(&self, _: &Job) -> Result<Bytes, GaveUp> {
+        std::future::pending().await
+    }
+}
+
+// Known issue: a daemon asks a majority for its losses only when it starts, or believes them high.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it lost more than its limit")]
+async fn a_gateway_that_hides_slashes_does_not_let_a_daemon_pass_its_limit() {
+    let stage = Stage::new(NODES, 0, |_| {}).await;
+    let (key, limit) = (Key::from_seed(b"prover"), Amount(1_000));
+    let address = key.address();
+    stage.open_account(&key, Instruction::Stake(FUNDS)).await;
+    let hide = Lie::Notices(|mut notice| {
+        if let Notice::Ended(record) = &mut notice {
+            record.outcome = LeaseOutcome::Excused;
+        }
+        vec![notice]
+    });
+    let mut line = Line::to(&stage, Duration::ZERO);
+    line.doors[0] = line.doors[0].clone().behind(hide, Road::Stream);
+    let worker = Arc::new(Stuck(HonestWorker::new(stage.nodes[0].genesis().systems())));
+    let config = Config { slots: 1, stake_target: None };
+    let daemon = Daemon::new(Signer::new(line.client(), key), worker, config);
+    let caution = Caution { max_at_risk: Some(limit), ..Caution::default() };
+    tokio::spawn(daemon.with_caution(caution).run(CancellationToken::new()));
+
+    submit(&stage, 1_000).await;
+    sleep(Duration::from_secs(70)).await;
+    let slashed = stage.nodes[0].reads.prover(address).await.unwrap().tally.slashed;
+    assert!(slashed <= limit, "it lost more than its limit: {slashed}");
 }
 
 /// One copy of so many bytes takes 40 s, so copies that share the line outlast a client's patience.
