@@ -82,6 +82,8 @@ impl Replica {
     /// rounds, because a pause or a step of the time makes a right clock seem wrong in some of them.
     pub(crate) async fn measure_own_clock(self: Arc<Self>) {
         loop {
+            // Until then it may be replaying readings from its last run, which would seem fresh.
+            self.until_in_service_is(true).await;
             let mut least = i128::MAX;
             let sample = |market: &Market| {
                 let lead = lead_ms(self.wall_time(), market);
