@@ -12,3 +12,6 @@ client that leaves it out. Other clients are told to look first.
 **Cost.** That of [the look](bug-refused-then-applied.md).
 
 **Test.** `one_coordinator_cannot_get_a_signature_that_abandons_a_future_batch`.
+
+**Still open.** A client that signs without looking first can have a refused abandon sent again by whoever saw it. The
+expected-to-fail test is `a_refused_abandon_cannot_be_sent_again_by_somebody_else`.

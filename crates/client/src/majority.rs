@@ -2,6 +2,11 @@
 //!
 //! Use these for whatever ends a task or leads to a signature. Each costs a call to a majority, and
 //! holds only what changes seldom, so that honest coordinators soon agree.
+//!
+//! Signatures do not show who the members are *now*. Those who were once a majority, such as a sole
+//! founder, can say that they still are, or sign for successors of their own. So the URLs that the
+//! user gave decide. An answer stands if most of them gave it. The first time that they have not,
+//! they are asked who the members are, and from then on only those and their successors count.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -9,11 +14,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::{
     AccountView, Amount, BatchRecord, BatchView, Entry, Membership, Proposal, ProverView,
-    Registration, RollupView,
+    Registration, RollupEvent, RollupView,
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
 use coppice_protocol::{
-    ApiError, GenesisFile, LedgerPage, LedgerQuery, MachineQuery, MarketStatus, Wire,
+    ApiError, GenesisFile, LedgerPage, LedgerQuery, MachineQuery, MarketStatus, WatchQuery, Wire,
 };
 use tokio::time::{Instant, sleep};
 
@@ -32,6 +37,8 @@ const SUSPICION: Duration = Duration::from_secs(2);
 pub(crate) struct Electorate {
     members: Proposal,
     learnt_at: Instant,
+    /// Whether the user's URLs have named these, or their forerunners.
+    is_anchor: bool,
 }
 
 /// What only its operator can change of a rollup.
@@ -120,6 +127,18 @@ impl Client {
         self.agreed(0, ask).await.map(|ByRecord(view)| view)
     }
 
+    /// A rollup's event, if it has happened.
+    pub async fn agreed_event(&self, query: WatchQuery) -> Result<Option<RollupEvent>, Error> {
+        self.agreed(0, |mut stub, _| async move {
+            let mut pages = stub.watch_rollup(tonic::Request::new(query.to_wire())).await?;
+            let page = pages.get_mut().message().await?;
+            let mut page = page.ok_or_else(|| ApiError::unavailable("the stream ended"))?;
+            page.events.truncate(1);
+            Ok(decode::<Vec<RollupEvent>, _>(page)?.pop())
+        })
+        .await
+    }
+
     /// A final batch's proof.
     pub async fn agreed_final_proof(&self, batch: BatchId) -> Result<Bytes, Error> {
         let ask = move |meter, channel| final_proof(meter, channel, batch.into());
@@ -194,43 +213,73 @@ impl Client {
         Attempt: Future<Output = Result<T, ApiError>>,
     {
         let genesis = self.genesis().await?;
-        let Electorate { members, learnt_at } = self.electorate().await?;
-        let electorates = Electorates::new(vec![members]);
-        let (members, answer) = tokio::select! {
-            biased;
-            result = self.transport.poll(&electorates, manner, attempt) => result?,
-            never = self.look_for_members(&genesis, &electorates) => match never {},
-        };
-        *self.electorate.lock() = Some(Electorate { members, learnt_at });
-        Ok(answer?)
+        let known = self.electorate.lock().clone();
+        let Electorate { mut members, learnt_at, .. } = self.electorate(known.clone()).await?;
+        let mut anchor = known.filter(|it| it.is_anchor).map(|it| it.members);
+        loop {
+            let electorates = Electorates::new(vec![members.clone()]);
+            let (majority, answer) = tokio::select! {
+                biased;
+                result = self.transport.poll(&electorates, manner, &attempt) => result?,
+                never = self.look_for_members(&genesis, anchor.as_ref(), &electorates) => {
+                    match never {}
+                }
+            };
+            if anchor.is_none() && !majority.has_most_given {
+                members = self.members_named_by_the_given(&genesis).await.unwrap_or(members);
+                anchor = Some(members.clone());
+                if members != majority.of {
+                    continue;
+                }
+            }
+            let (members, is_anchor) = (majority.of, anchor.is_some());
+            *self.electorate.lock() = Some(Electorate { members, learnt_at, is_anchor });
+            return Ok(answer?);
+        }
     }
 
-    /// One coordinator's word will do. It cannot make members up, and if it names earlier or later
-    /// ones, the poll can only fail to find their majority.
-    async fn electorate(&self) -> Result<Electorate, Error> {
-        let known = self.electorate.lock().clone();
+    /// Those who were `known`, or their successors on one coordinator's word.
+    async fn electorate(&self, known: Option<Electorate>) -> Result<Electorate, Error> {
         if let Some(fresh) =
             known.as_ref().filter(|it| it.learnt_at.elapsed() < ELECTORATE_LIFETIME)
         {
             return Ok(fresh.clone());
         }
-        let told = self.local_membership().await?.present().clone();
-        let members = known.map(|it| it.members).filter(|it| it.serial > told.serial);
-        Ok(Electorate { members: members.unwrap_or(told), learnt_at: Instant::now() })
+        let told = self.local_membership().await?;
+        let kept = known.map(|it| it.members).filter(|it| !follows(&told, it));
+        let members = kept.unwrap_or_else(|| told.present().clone());
+        Ok(Electorate { members, learnt_at: Instant::now(), is_anchor: false })
     }
 
-    /// Keeps adding those whom any coordinator calls the members.
-    async fn look_for_members(&self, genesis: &GenesisFile, known: &Electorates) -> Infallible {
+    /// Those whom the most of the user's URLs call the members, and of equals the latest.
+    async fn members_named_by_the_given(&self, genesis: &GenesisFile) -> Option<Proposal> {
+        let told = self.transport.ask_the_given(|it| checked_membership(it, genesis, true)).await;
+        let named = || told.iter().map(Membership::present);
+        named().max_by_key(|it| (named().filter(|other| other == it).count(), it.serial)).cloned()
+    }
+
+    /// Keeps adding those whom any coordinator calls the members, if they follow from `anchor`.
+    async fn look_for_members(
+        &self,
+        genesis: &GenesisFile,
+        anchor: Option<&Proposal>,
+        known: &Electorates,
+    ) -> Infallible {
         loop {
             sleep(SUSPICION + self.transport.haste().leisure()).await;
             let ask = |stub| checked_membership(stub, genesis, true);
-            for (_, membership) in self.transport.ask_each(ask).await {
+            for (_, told) in self.transport.ask_each(ask).await {
                 let known = &mut *known.lock();
-                let members = membership.ok().map(|it| it.present().clone());
-                known.extend(members.filter(|it| !known.contains(it)));
+                let told = told.ok().filter(|it| anchor.is_none_or(|anchor| follows(it, anchor)));
+                known.extend(told.map(|it| it.present().clone()).filter(|it| !known.contains(it)));
             }
         }
     }
+}
+
+/// Whether the present members are `anchor`, or serve by its leave.
+fn follows(membership: &Membership, anchor: &Proposal) -> bool {
+    membership.eras.iter().any(|era| era.agreement.proposal == *anchor)
 }
 
 /// Equal to another if their records are.

@@ -22,9 +22,17 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{Haste, Index, Progress, Transport, waits};
 use crate::Error;
 
-/// The sets of members that coordinators have called the present one. Each is signed for by the
-/// members before it, so a majority of any of them will do. More may be added during a poll.
+/// The sets of members that coordinators have called the present one. A majority of any of them
+/// ends a poll. More may be added during it.
 pub(crate) type Electorates = Mutex<Vec<Proposal>>;
+
+/// Who agreed on a poll's answer.
+pub(crate) struct Majority {
+    /// The members, of whom they are a majority.
+    pub(crate) of: Proposal,
+    /// Whether more than half of the URLs that the user gave are among them.
+    pub(crate) has_most_given: bool,
+}
 
 /// Where the members are. The market knows less of URLs than we do, so some may be left out.
 pub(crate) fn urls_of(proposal: &Proposal) -> Vec<RpcUrl> {
@@ -66,7 +74,7 @@ impl Transport {
         electorates: &Electorates,
         (haste, size): (Haste, usize),
         attempt: impl Fn(Index, Progress) -> Attempt,
-    ) -> Result<(Proposal, Result<T, ApiError>), Error>
+    ) -> Result<(Majority, Result<T, ApiError>), Error>
     where
         Attempt: Future<Output = Result<T, ApiError>>,
     {
@@ -103,8 +111,8 @@ impl Transport {
                 }
                 () = sleep_until(give_up_at.map_or(slow_at, |it| it.min(slow_at))) => asks_all = true,
             }
-            if let Some((electorate, index)) = self.count(&votes, &electorates.lock()) {
-                return Ok((electorate, votes.remove(&index).expect("it has voted").answer));
+            if let Some((majority, index)) = self.count(&votes, &electorates.lock()) {
+                return Ok((majority, votes.remove(&index).expect("it has voted").answer));
             }
             is_split = votes.values().zip(votes.values().skip(1)).any(|(a, b)| !a.agrees_with(b));
             asks_all |= is_split || running.is_empty();
@@ -167,7 +175,7 @@ impl Transport {
         &self,
         votes: &BTreeMap<Index, Vote<T>>,
         electorates: &[Proposal],
-    ) -> Option<(Proposal, Index)> {
+    ) -> Option<(Majority, Index)> {
         let state = &mut *self.state.lock();
         votes.iter().find_map(|(&first, vote)| {
             let alike = || votes.iter().filter(|(_, other)| other.agrees_with(vote));
@@ -184,7 +192,9 @@ impl Transport {
             let electorate =
                 electorates.iter().filter(is_majority_of).max_by_key(|it| it.serial)?;
             state.last_majority = alike().map(|(index, _)| *index).collect();
-            Some((electorate.clone(), first))
+            let has_most_given =
+                alike().filter(|(index, _)| **index < self.given).count() > self.given / 2;
+            Some((Majority { of: electorate.clone(), has_most_given }, first))
         })
     }
 }

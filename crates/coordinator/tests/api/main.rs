@@ -13,4 +13,5 @@ mod looking_around;
 mod proving;
 mod repeats;
 mod scene;
+mod signing_blind;
 mod trickery;

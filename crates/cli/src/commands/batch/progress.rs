@@ -37,17 +37,18 @@ pub(super) async fn follow(
         ProgressBar::no_length().with_style(style)
     });
     let (mut last_line, mut next_line_at) = (String::new(), Instant::now());
-    let mut next_agreement_at = Instant::now();
+    let (mut next_agreement_at, mut failing) = (Instant::now(), None);
     loop {
-        // One coordinator's word will do for a while, but not for the start or the end.
+        // One coordinator's word will do for a while, but not for the start, the end or a failure.
         let is_due = Instant::now() >= next_agreement_at;
         let view = match client.batch(batch).await {
-            Ok(view) if view.record.is_open() && !is_due => view,
+            Ok(view) if view.record.is_open() && view.record.failing == failing && !is_due => view,
             Err(error @ Error::Unreachable { .. }) => return Err(error.into()),
             _ => {
                 let view = client.agreed_progress(batch).await?;
                 // Stay with this batch, even if another takes its number.
                 batch = view.record.admission.batch.into();
+                failing = view.record.failing;
                 next_agreement_at = Instant::now() + AGREEMENT_INTERVAL;
                 view
             }

@@ -3,6 +3,7 @@
 use coppice_client::{Client, Error};
 use coppice_market::{BatchChange, RollupEvent};
 use coppice_proof::{BatchQuery, RollupName};
+use coppice_protocol::WatchQuery;
 use futures::TryStreamExt;
 
 use super::progress;
@@ -86,7 +87,7 @@ async fn watch_rollup(
     Ok(())
 }
 
-/// Whether a majority's record of the batch has all that the event says and that can never change.
+/// Whether a majority confirms what the event says.
 async fn is_borne_out(client: &Client, event: &RollupEvent) -> Outcome<bool> {
     let then = event.batch;
     let now = match client.agreed_batch(then.admission.batch).await {
@@ -99,7 +100,16 @@ async fn is_borne_out(client: &Client, event: &RollupEvent) -> Outcome<bool> {
             now.finality.is_some() && (now.finality, now.late) == (then.finality, then.late)
         }
         BatchChange::Abandoned => now.abandonment.is_some(),
-        BatchChange::Admitted | BatchChange::Failing => true,
+        BatchChange::Admitted => true,
+        BatchChange::Failing if now.failing.is_some() && now.failing == then.failing => true,
+        // It may have been failing then, and is not now.
+        BatchChange::Failing => {
+            let query = WatchQuery { rollup: now.admission.batch.rollup, cursor: event.cursor };
+            match client.agreed_event(query).await {
+                Err(Error::Api(_)) => false,
+                agreed => agreed?.as_ref() == Some(event),
+            }
+        }
     };
     Ok(is_as_told && (now.admission, now.data) == (then.admission, then.data))
 }

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use coppice_market::{
-    Amount, BatchChange, Finality, Instruction, Pot, Reason, RollupEvent, Timestamp,
+    Amount, BatchChange, Failing, FailureCause, Finality, Instruction, Pot, Reason, RollupEvent,
+    Timestamp,
 };
-use coppice_proof::{Address, BatchQuery, Digest, ProofId};
+use coppice_proof::{Address, BatchQuery, Digest, Position, ProofId};
 use coppice_protocol::{Key, LedgerQuery, proto};
 use coppice_testbed::{Call, FUNDS, Reply};
 use futures::StreamExt;
@@ -233,6 +235,37 @@ async fn one_coordinator_cannot_tell_a_rollup_s_watcher_of_a_false_end() {
     let watcher = person.user.start("coppice batch watch x --cursor 1");
     let told = spawn_blocking(move || watcher.read_until("x/0")).await.unwrap();
     assert!(told[0].contains("ABANDONED"), "{told:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_coordinator_cannot_tell_a_watcher_that_a_batch_is_failing() {
+    let stage = Stage::set(NODES).await;
+    let person = stage.person(Key::random()).await;
+    person.run("coppice rollup register x && coppice batch submit batch.txt").await.succeeded();
+    let mut view = stage.onlooker.batch("x/0".parse::<BatchQuery>().unwrap()).await.unwrap();
+    view.record.failing = Some(Failing { position: Position::leaf(0), cause: FailureCause::Other });
+    let (change, batch) = (BatchChange::Failing, view.record);
+    let event = RollupEvent { cursor: 1, time: batch.sealed_at, change, batch };
+    stage.proxies.follow(move |call| {
+        let (events, view) = (vec![event.clone()], view.clone());
+        async move {
+            match (call.node, call.method()) {
+                (0, "WatchRollup") => call.answer::<proto::RollupEvents>(events),
+                (0, "GetBatch") => call.answer::<proto::BatchStatus>(view),
+                _ => call.forward().await,
+            }
+        }
+    });
+    let watcher = person.user.start("coppice batch watch x --cursor 1");
+    // A log gets a new line of progress after two seconds.
+    let abandon_later = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        person.run("coppice batch abandon x/0").await.succeeded();
+    };
+    let (run, ()) = tokio::join!(person.run("coppice batch watch x/0"), abandon_later);
+    run.ended_with(ABANDONED);
+    let told = spawn_blocking(move || watcher.read_until("x/0")).await.unwrap();
+    assert!(told[0].contains("ABANDONED") && !run.text.contains("FAILING"), "{told:?}\n{run:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
