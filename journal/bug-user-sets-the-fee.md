@@ -7,6 +7,7 @@ each leaf, cost 400 times the usual fee.
 
 **Fix.** `Transactions` remembers whether `with_leaf_work` made its first transaction. If it did not, and that one reads as a
 declaration, `sealed_for` puts an empty transaction before it. Submitting, quoting and checking all go through that.
+It does so even after empty ones: the first version did not, and so two lists made one batch.
 Refusing such a batch was the other choice, but then a user could stop a rollup.
 
 **Cost.** Such a batch has four more bytes. A declaration that is read from a file no longer counts: give `--work-per-leaf`.

@@ -68,7 +68,7 @@ class Puzzle:
 
 def sealed(transactions: list[bytes]) -> list[bytes]:
     """A user's transaction must not come first if it reads as a declaration, which sets the fee."""
-    is_stray = transactions and transactions[0].startswith(b"coppice stand-in leaf work\0")
+    is_stray = next(filter(None, transactions), b"").startswith(b"coppice stand-in leaf work\0")
     return [b"", *transactions] if is_stray else transactions
 
 

@@ -28,8 +28,8 @@ pub enum InvalidTransactions {
 pub struct Transactions {
     encoded: Bytes,
     count: u32,
-    /// Whether the first is the operator's own, from [`Transactions::with_leaf_work`].
-    pub(crate) has_own_declaration: bool,
+    /// Whether the first is the operator's own, and so may be taken as it reads.
+    pub(crate) first_is_own: bool,
 }
 
 impl Transactions {
@@ -56,7 +56,7 @@ impl Transactions {
         if count == 0 {
             return Err(InvalidTransactions::Empty);
         }
-        Ok(Self { encoded, count, has_own_declaration: false })
+        Ok(Self { encoded, count, first_is_own: false })
     }
 
     /// The canonical encoding.

@@ -16,27 +16,29 @@ impl Transactions {
     pub fn with_leaf_work(&self, leaves: &[Work]) -> Result<Self, InvalidTransactions> {
         let declaration = postcard::to_extend(leaves, PREFIX.to_vec());
         let declaration = declaration.expect("a list of integers has an encoding");
-        let mut batch = self.after(&declaration)?;
-        batch.has_own_declaration = true;
-        Ok(batch)
+        self.after(&declaration)
     }
 
-    /// Whether the first transaction reads as a declaration, though the operator made none.
+    /// Whether the first that is not empty reads as a declaration, though the operator made none.
     pub fn has_stray_declaration(&self) -> bool {
-        !self.has_own_declaration && self.iter().next().is_some_and(|it| it.starts_with(PREFIX))
+        let first = self.iter().find(|it| !it.is_empty());
+        !self.first_is_own && first.is_some_and(|it| it.starts_with(PREFIX))
     }
 
     /// The batch that these transactions make for `system`, as it is submitted and checked.
     ///
-    /// A declaration sets the fee, and a rollup's user can send any bytes. So a stray one is put
-    /// second, behind an empty transaction, where it declares nothing.
+    /// A declaration sets the fee, and a rollup's user can send any bytes. So a stray one gets an
+    /// empty transaction before it, and declares nothing. It does even if there are some already,
+    /// so that no two lists make one batch.
     pub fn sealed_for(&self, system: SystemName) -> Result<Self, InvalidTransactions> {
         let is_stray = system.as_str() == StandIn::NAME && self.has_stray_declaration();
         if is_stray { self.after(&[]) } else { Ok(self.clone()) }
     }
 
     fn after(&self, first: &[u8]) -> Result<Self, InvalidTransactions> {
-        Self::new([first].into_iter().chain(self.iter()))
+        let mut batch = Self::new([first].into_iter().chain(self.iter()))?;
+        batch.first_is_own = true;
+        Ok(batch)
     }
 }
 

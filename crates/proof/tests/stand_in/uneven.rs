@@ -56,3 +56,12 @@ fn the_jobs_of_a_batch_differ_in_their_leaf_work_alone() {
     );
     assert!(!profile().shares_batch_with(&profile().with_depth(Depth::FULL)));
 }
+
+#[test]
+fn a_stray_declaration_is_sealed_once_and_no_two_lists_make_one_batch() {
+    let stray = declaring(&WORK).iter().next().unwrap().to_vec();
+    let seal = |list: &[&[u8]]| Transactions::new(list).unwrap().sealed_for(profile().system);
+    let (alone, second) = (seal(&[&stray]).unwrap(), seal(&[&[], &stray]).unwrap());
+    assert_ne!(alone.bytes(), second.bytes());
+    assert_eq!(alone.sealed_for(profile().system).unwrap().bytes(), alone.bytes());
+}
