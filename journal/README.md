@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the
 wrong guesses. Each was written at the time, so later entries may overtake earlier figures.
 "The design" is the plan that came before any code. [The architecture](../docs/architecture.md) is what became of it.
-The commit beside an entry is where its code, or the chief part of it, came in.
+The commit beside an entry is where its code, or the chief part of it, came in. [The bugs](#bugs) are listed apart, at the end.
 
 ## The main job
 
@@ -93,6 +93,12 @@ The commit beside an entry is where its code, or the chief part of it, came in.
 - [Why five busy coordinators swung between saturation and a pause](swings.md) · `423a583`
 - [Twenty seconds without one node jammed the other four for good](standby-jam.md) · `d002a5d`
 - [The brief, the peer, and three flaky tests](after-the-speed-work.md) · `5f2f420`
+
+## Work that was set aside
+
+Commit `21b9819` has worker processes, zkVM backends and settlement contracts. It was unfinished, and one of its tests failed
+now and then: `lost_inputs::a_prover_whose_inputs_come_late_works_on_in_the_margin_after_expiry`. That test, and the code
+that it exercises, are not in use. The commit is merged into the history with none of its files.
 
 ## Losers that can be checked out
 
