@@ -73,6 +73,16 @@ fn a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down()
     assert!(is_slashed(&world, &ada), "a withheld proof cost no bond");
 }
 
+// Known issue: the market cannot tell that no coordinator has kept a proof that they named.
+#[test]
+#[should_panic(expected = "the bond is still locked")]
+fn a_lease_whose_named_proof_is_lost_ends_within_five_minutes() {
+    let (mut world, ada, _) = two_expired_leases();
+    name_delivery(&mut world, 5, &ada);
+    world.wait(Span::seconds(300));
+    assert!(world.ended(&ada).is_some(), "the bond is still locked");
+}
+
 #[test]
 fn a_staller_is_slashed_on_time_with_two_coordinators_down() {
     let (mut world, ada, ben) = two_expired_leases();
