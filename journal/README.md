@@ -115,3 +115,139 @@ about, and have nothing but what their entry says.
 | [Refusing readers early at a straggler's barrier](breaking-point.md) | `aa78148` | nothing: it was untried at scale, `c950662` |
 | [Capping the doubt that one outage brings](survey.md) | `7b97251` | a pardon once the prover is on time again, `ebe6fb3` |
 | [The lowest level first within a batch](survey.md) | `0edd45e` | the highest first, `9e13bb8` |
+
+# Bugs
+
+One file for each: how it showed, its cause, the fix, what that cost, and its test. What is still open of them is in
+[the known issues](../README.md#known-issues). [One table](cost-of-fixes.md) sums up the costs.
+The outside cases that they name were scripts for real processes. Commit `388aeff` has them, in `testing/outside/cases`.
+
+## Lost data, and damage that lasts
+
+- [After one power cut to all, no node had the ledger or the final proofs](bug-power-cut-loses-history.md)
+- [After one flipped bit a node left ledger entries out, or stopped at every start](bug-history-with-a-hole.md)
+- [After one flipped bit a node could serve a final proof with other bytes after it](bug-padded-final-proof.md)
+- [One member's long proposal made every node discard its log](bug-long-entry.md)
+- [A key that went back to its first machine voted on its old disk, and payments were lost](bug-stale-watermark.md)
+- [Two keys that moved together and went back together lost acknowledged writes](bug-two-keys-go-back.md)
+- [A backup from the time of one member became a network of its own](bug-old-roster.md)
+- [A node that missed a removal and the removed key acknowledge a payment that is then lost](bug-removal-reported-early.md)
+- [One message from a removed key or a newcomer crashes the members for good](bug-last-term.md)
+- [After two changes of members in a row, the members cannot be listed](bug-stale-consent.md)
+- [A refused abandon drops the batch once it exists](bug-refused-abandon.md)
+- [An old disk admits a newcomer whose change was cancelled](bug-cancelled-newcomer.md)
+- [After a reboot, one peer could overwrite committed entries](bug-commit-point.md)
+- [A failed write destroyed a good proof or configuration file](bug-files-overwritten-in-place.md)
+- [`docker compose down` and `up` lost the keys, and could found several networks](bug-compose-down.md)
+- [A restore from one backup waited for ever, and nothing said why](bug-restore-from-one-backup.md)
+- [A restarted node logged "dropped a corrupt blob" on a sound disk](bug-corrupt-blob-on-a-sound-disk.md)
+
+## Wrong answers
+
+- [Equal transfers all print "Paid", and only some are paid](bug-equal-transfers.md)
+- ["Refused; nothing changed", and then it applies](bug-refused-then-applied.md)
+- [Following the advice after status 5 pays twice](bug-wrong-nonce-advice.md)
+- [An order applies twice if a clone of the signer goes between](bug-clone-forgets-order.md)
+- [A transfer that has paid exits with 5, and gives no nonce](bug-paid-but-status-5.md)
+- [A command exits with 0 when its reader has gone](bug-closed-pipe.md)
+- [One coordinator makes the command line report what never happened](bug-one-coordinator-answers.md)
+- [After a pause, an overdue batch was reported on time](bug-late-after-a-pause.md)
+- [After all nodes restarted, rewards were dated from before the outage](bug-stale-time-after-a-restart.md)
+- [A sound job was shown as failing, so its operator abandoned it](bug-sound-job-shown-as-failing.md)
+- [A few stallers kept an unprovable job from ever being reported](bug-unprovable-job-never-reported.md)
+- [A job that every daemon passed on was never proved, and never reported](bug-job-that-all-pass-on.md)
+- [A rollup's user could set the operator's fee](bug-user-sets-the-fee.md)
+- [One answer makes the ledger's stream skip entries for good](bug-ledger-stream-gap.md)
+- [One coordinator's false ledger passes the audit](bug-false-ledger-audit.md)
+- [A repairing node took history or a final proof on one peer's word](bug-one-peers-word.md)
+- [The explorer said "On time" while a batch was expected late](bug-batch-at-risk-in-a-long-backlog.md)
+- [A node that was cut off still gave a job's inputs](bug-inputs-from-a-cut-off-node.md)
+- [A replica that had diverged went on answering for some seconds](bug-diverged-replica-serves.md)
+- [After the clocks were a year ahead, the ledger's dates stood still for a year](bug-ledger-dates-stand-still.md)
+- [Stake that was unbonded just after an outage could leave early](bug-early-unbonding.md)
+- [One coordinator made a daemon stake more than its target](bug-false-stake.md)
+- [A founder alone makes a client believe in a payment that never was](bug-former-majority.md)
+- [One coordinator makes `batch watch` say that a sound batch is failing](bug-false-failing.md)
+
+## Crashes, hangs, and resources that anybody could use up
+
+- [Free announcements stalled every replica](bug-announcements-woke-every-panel.md)
+- [A backend that was out for a moment idled its daemon for good](bug-backend-flicker.md)
+- [One job with a bad proof took its provers out of service for good](bug-bad-proof-became-the-test.md)
+- [A burst of forgeries took the space that open batches need](bug-burst-of-forgeries.md)
+- [After a power cut, sound members waited for a node that had been removed](bug-cold-start-waits-for-leaver.md)
+- [After a power cut, sound members waited for a dead newcomer](bug-cold-start-waits-for-newcomer.md)
+- [Offers that lapsed earned a connection gigabytes of free traffic](bug-credit-for-lapsed-offers.md)
+- [Small forgeries filled every disk, and single reads took gigabytes](bug-crowded-log-entry.md)
+- [A leader that cannot be dialled is never replaced](bug-deaf-leader.md)
+- [One coordinator could stop all the others by saying that their keys had run elsewhere](bug-false-incarnation.md)
+- [A daemon that was leaving made its successor exit too](bug-farewell-evicts-successor.md)
+- [Machine names stayed in every node's memory for good, for nothing](bug-free-machine-names.md)
+- [A full node could not delete what nobody needed, and never recovered](bug-full-node-stays-full.md)
+- [A flood from my own address keeps me from connecting](bug-handshake-line.md)
+- [Offers that lapse filled every disk, for nothing](bug-lapses-fill-disks.md)
+- [A large final proof or slash report could never be fetched on a slow line](bug-large-final-proof.md)
+- [A stranger's call for an empty page of rollups held the market for all of them](bug-last-page-of-rollups.md)
+- [Refused proofs took the disk space that open batches had reserved](bug-late-proofs-fill-disks.md)
+- [A lone broken prover seemed to give one job back for ever](bug-lone-broken-prover.md)
+- [One coordinator idled a daemon for good, by making losses up](bug-made-up-losses.md)
+- [One coordinator could fill the memory of all the others](bug-member-fills-memory.md)
+- [Whoever could crash a backend kept its checkers restarting with new accounts](bug-new-accounts-restart-checkers.md)
+- [A stolen key could not be revoked while the disks were full](bug-no-revocation-on-full-disks.md)
+- [One coordinator that refused twice stopped a daemon](bug-one-refusal-stops-daemon.md)
+- [A leader that reaches only one follower delays the election by seconds](bug-partly-cut-leader.md)
+- [A stranger's handshakes on the peer port slow the whole network](bug-peer-handshakes.md)
+- [A read of something that no node has took 39 s to fail](bug-read-of-what-nobody-has.md)
+- [One coordinator that refused an announcement stopped a daemon](bug-refused-announcement.md)
+- [With a large `max_slots`, two announcements crashed every node](bug-rules-that-overflow.md)
+- [A rebooted node never rejoined beside one dead member and one very slow one](bug-slow-barrier.md)
+- [A checker that was slow to die froze its coordinator](bug-slow-death.md)
+- [A slow disk can cost a leader its place (open)](bug-slow-directory-sync.md)
+- [With `old_disks`, a rebooted node stayed behind its gate for good](bug-stale-partial-survey.md)
+- [One coordinator made a daemon of two slots run 515 threads](bug-swamped-daemon.md)
+- [A thief's machines kept the owner out after its hot key was revoked](bug-thief-keeps-machines.md)
+- [A thief's connections kept a staked client's rates after its key was revoked](bug-thief-keeps-rates.md)
+- [A node stopped because its key had "been started elsewhere", though it had not](bug-unfinished-incarnation.md)
+- [The SDK fails on a value from a later version](bug-unknown-values.md)
+- [A backend's batch reserved 2 GiB for 4,990, and its forgery kept 4 MiB for 200](bug-unpriced-backend-space.md)
+- [A stranger with no key made a node hold gigabytes](bug-unread-answers.md)
+- [A stolen keystore's password was cheap to guess](bug-weak-keystores.md)
+
+## Slashes
+
+- [One prover could put off everybody's slashes](bug-slashes-put-off.md)
+- [A leader that kept a proof out of the log had its prover slashed](bug-censored-proof-slashed.md)
+- [A leader that censors one account goes on leading](bug-censoring-leader.md)
+- [An operator that paid nothing had an honest prover slashed](bug-batches-crowd-out-proofs.md)
+- [Two paused coordinators of five got an honest daemon slashed](bug-two-paused-coordinators.md)
+- [Wrong estimates of a job got honest provers slashed](bug-wrong-estimates-slashed-the-honest.md)
+- [A daemon that was restarted at once lost leases that it had time for](bug-restarted-daemon-slashed.md)
+- [One coordinator hid a lease from a restarted daemon, which was slashed](bug-hidden-lease.md)
+- [A large leaf got a daemon on a steady line slashed](bug-large-leaf.md)
+- [A job whose proof was too large slashed every daemon that tried it](bug-oversized-proof.md)
+- [A daemon lost twice its `max_at_risk`](bug-over-the-limit.md)
+- [After a false "won", a daemon took no notice of the slash that followed](bug-false-win-hid-a-slash.md)
+- [Some leases had too little time for the network](bug-leases-too-short-for-the-network.md)
+- [One coordinator's word had a late proof paid](bug-late-proof-paid.md)
+- [Provers could earn minutes of grace for late proofs by claiming slowly](bug-grace-from-slow-claims.md)
+- [A jam on the coordinators' links slowed no offers, and earned provers no grace](bug-jammed-links.md)
+- [A bond stays locked for minutes if its proof came in time and was then lost (open)](bug-bond-waits-for-a-lost-proof.md)
+
+## Late batches
+
+- [A fast minority that held its proofs back made most batches late](bug-sandbaggers-taught-longer-leases.md)
+- [One minimum stake kept every job from an idle fleet](bug-fast-record-outweighed-misses.md)
+- [An outage, or another rollup's endless job, sent idle daemons to rest for minutes](bug-idle-daemons-rest.md)
+- [Long jobs took the slots that a short window needed](bug-long-jobs-took-the-room.md)
+- [Beside 32 waiting rollups, a batch waited while the fleet was idle](bug-only-32-rollups-were-asked.md)
+- [One unprovable batch with a long window tied up the fleet's stake](bug-bonds-waited-for-the-window.md)
+- [A job that was harder than declared was given back for ever](bug-harder-job-never-got-the-time.md)
+- [Jobs started on machines that could not finish in time](bug-slow-machines-missed-deadlines.md)
+- [Stallers could hold all of a job's leases for hours](bug-leases-grew-without-limit.md)
+- [One coordinator's false hints got many jobs done twice](bug-false-hints-doubled-work.md)
+- [One rollup's tiny jobs ruined the records of honest provers](bug-tiny-jobs-ruined-records.md)
+
+## Tests and tools
+
+- [Tests could hang with no limit, or fail for starting too early](bug-tests-hang-or-race.md)
+- [The check could fail on a newer Rust](bug-unpinned-toolchain.md)
