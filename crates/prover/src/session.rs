@@ -296,7 +296,7 @@ impl<'a> Session<'a> {
         if self.rests_until().is_none() && self.room() > 0 {
             let signer = self.work.signer().clone();
             self.tasks.spawn(async move {
-                _ = signer.give_back(terms, FailureCause::OutOfTime).await;
+                _ = signer.give_back(terms.unclaimed(), FailureCause::OutOfTime).await;
                 (terms.lease, Done::PassReported)
             });
         }

@@ -199,6 +199,36 @@ fn a_job_that_all_pass_on_for_lack_of_time_gets_longer_leases_or_is_failing() {
     assert_eq!(story, [(BatchChange::Admitted, 0), (BatchChange::Failing, 0)]);
 }
 
+/// Ada's gateway keeps her report, has her take the offer after all, and sends it when it is late.
+#[test]
+fn a_pass_that_is_held_back_until_after_the_claim_costs_no_bond() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let pass = |offer: &Assignment| {
+        let Claim { lease, terms } = Claim::from(offer).unclaimed();
+        Command::GiveBack(signed(ADA, GiveBack { lease, terms, cause: FailureCause::OutOfTime }))
+    };
+    let first = world.assignments(ADA).remove(0);
+    world.apply(pass(&first)).unwrap();
+    assert_eq!(world.outcome(&first), Some(LeaseOutcome::GivenBack));
+    world.wait(Span::seconds(1));
+
+    let lease = world.take(ADA);
+    world.announce(ADA, 0).unwrap();
+    world.wait(lease.time_allowed.scaled(1, 2));
+    let answer = world.apply(pass(&lease));
+    _ = world.deliver(&lease);
+    world.join(BEN, 1);
+    for rescue in world.assignments(BEN) {
+        _ = world.claim(&rescue);
+        _ = world.deliver(&rescue);
+    }
+    world.wait(lease.time_allowed + Span::seconds(30));
+    assert!(world.slashes().is_empty(), "an honest prover was slashed");
+    assert_eq!(answer, Err(Refusal::WrongTerms(lease.lease)));
+}
+
 #[test]
 fn a_lease_has_the_allowance_for_the_network_under_every_policy() {
     for policy in [Policy::Race, Policy::Timeout, Policy::Duplicate] {
