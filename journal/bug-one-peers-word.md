@@ -15,7 +15,7 @@ We did not insist on two peers for ever. If two members are lost while two other
 still spread, or no newcomer could become whole and replace them.
 
 **Cost.** In that case the two wait a minute for their history, and fail the reads that need it. So does one of three
-members while another is frozen. Peers have one more answer.
+members while another is slow. Peers have one more answer.
 
 **Still open.**
 
@@ -23,6 +23,8 @@ members while another is frozen. Peers have one more answer.
   repairing node this looks just like an honest peer and a dead one, and then it must repair itself. A longer wait only
   moves the limit. A chain of digests over the pages, with its head in the market's state, would make history as good as
   the snapshot.
+- A frozen process soon counts as down there. A new connection to it times out after 2 s, and then a call fails at once.
+  So the minute is waited only for a peer that keeps its connection, and is slow or behind.
 - After a peer's snapshot, [reads wait](bug-diverged-replica-serves.md) until a majority has the same state. With four
   members or more, that takes a second peer. With three, the node and the snapshot's author are that majority. So damage
   on the way is caught, but a leader that lies is not, like the rest of what a leader says inside Raft.
