@@ -20,7 +20,7 @@ address takes one more call to open.
 
 **Test.** `what_is_refused_with_nothing_changed_was_never_signed`,
 `a_refusal_that_can_pass_is_no_final_answer_once_the_request_is_signed`,
-`a_request_is_lost_and_a_copy_comes_after_the_repeat`, `a_hello_opens_a_stream_only_at_the_coordinator_that_it_names`.
+`a_signed_order_that_the_faucet_refuses_may_yet_apply`, `a_request_is_lost_and_a_copy_comes_after_the_repeat`, `a_hello_opens_a_stream_only_at_the_coordinator_that_it_names`.
 
 **Still open.** A client that signs without looking first can have a refused order sent again by whoever saw it. The
 expected-to-fail test is `a_refused_order_cannot_be_sent_again_by_somebody_else`.

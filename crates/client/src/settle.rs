@@ -70,7 +70,7 @@ fn is_final(refusal: &ApiError) -> bool {
         }
         // Its chance has gone for good.
         Refused(NonceConflict | OrderAltered | BatchConflict | WrongEpoch | AlreadyFinal) => true,
-        Refused(RollupExists | NotYourRollup | NoFaucet | StaleConsent | Retired) => true,
+        Refused(RollupExists | NotYourRollup | StaleConsent | Retired) => true,
         // The reason has always held, so no look has ever let the request be signed.
         Refused(NonceGap | SequenceGap | NothingToAbandon | UnknownRollup | BadRewind) => true,
         Refused(NotCoordinator) => true,
@@ -153,5 +153,18 @@ impl Client {
             }
         };
         self.agreed(data.len(), confirm).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_market::Refusal;
+
+    use super::*;
+
+    /// A faucet that is nearly dry pays once the account lacks less than is left.
+    #[test]
+    fn a_signed_order_that_the_faucet_refuses_may_yet_apply() {
+        assert!(!is_final(&Refusal::NoFaucet.into()));
     }
 }
