@@ -233,6 +233,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A jam on the coordinators' links slowed no offers, and earned provers no grace](bug-jammed-links.md)
 - [A bond stays locked for minutes if its proof came in time and was then lost (open)](bug-bond-waits-for-a-lost-proof.md)
 - [A coordinator could keep a daemon's report of a pass, and have it slashed with that later](bug-pass-held-back.md)
+- [With a very short `slash_delay`, a staller was excused and not slashed](bug-staller-excused-early.md)
 
 ## Late batches
 

@@ -84,6 +84,23 @@ fn a_lease_whose_named_proof_is_lost_ends_within_five_minutes() {
 }
 
 #[test]
+fn however_short_the_slash_delay_a_staller_is_not_excused_before_the_coordinators_can_report() {
+    let mut genesis = genesis(Policy::Timeout);
+    genesis.rules.slash_delay = Span(1);
+    let mut world = World::starting_from(&genesis, 1);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let ada = world.take(ADA);
+
+    // A reading tells of the time at which it was signed, which is some steps before it applies.
+    world.workloads.extend(COORDINATORS.map(|it| (it, Workload::idle(ada.offered_at))));
+    world.wait(ada.time_allowed + Span::seconds(3));
+    world.workloads.clear();
+    world.wait(Span::seconds(2));
+    assert!(is_slashed(&world, &ada), "{:?}", world.outcome(&ada));
+}
+
+#[test]
 fn a_staller_is_slashed_on_time_with_two_coordinators_down() {
     let (mut world, ada, ben) = two_expired_leases();
     world
