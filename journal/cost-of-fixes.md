@@ -18,6 +18,9 @@ noise, which is a few percent. The newer one also had its layout and version rai
 | availability | A repeat with `--nonce` or `--sequence` that is refused for a reason that can pass has status 5, not 3 | [refused, then applied](bug-refused-then-applied.md) |
 | availability | A removal is not complete, and its leaver stays up, while the key could mislead an absent member | [removals](bug-removal-reported-early.md) |
 | availability | A node that hears of a later run of its key stops. A cancelled newcomer needs a new key | [old disks](bug-stale-watermark.md), [newcomers](bug-cancelled-newcomer.md) |
+| availability | A daemon that has lost its `max_at_risk` takes no job until its owner raises that, even after a restart | [the limit](bug-over-the-limit.md) |
+| availability | A repair can wait a minute for a silent peer | [one peer's word](bug-one-peers-word.md) |
+| money | A proof that only a minority had in time is not paid | [late proofs](bug-late-proof-paid.md) |
 | speed | An order takes four round trips, not two, and a batch three, not one | [one coordinator's word](bug-one-coordinator-answers.md) |
 | speed | A reboot takes two more round trips and a sync. A restart takes a second more if a member is silent | [old disks](bug-stale-watermark.md) |
 | speed | Up to ten more syncs a second, and eight pings a second from each follower | [the commit point](bug-commit-point.md), [a deaf leader](bug-deaf-leader.md) |

@@ -129,10 +129,10 @@ impl Rules {
     /// How long after expiry a lease is excused, if its proof may have come in time and is still
     /// not in the log.
     ///
-    /// The coordinators' word on an expiry takes some steps of the lease clock to reach the log.
-    /// A bound that did not outlast those would excuse stallers.
+    /// The coordinators' word on an expiry takes up to three steps of the lease clock for every two
+    /// members to reach the log. A bound that did not outlast those would excuse stallers.
     pub fn longest_slash_delay(&self) -> Span {
-        self.slash_delay.scaled(60, 1).max(self.lease_clock_step.scaled(10, 1))
+        self.slash_delay.scaled(60, 1).max(self.lease_clock_step.scaled(30, 1))
     }
 
     /// How much of the coordinators' time for checks may be offered at once.

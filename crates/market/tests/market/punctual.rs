@@ -94,7 +94,7 @@ fn however_short_the_slash_delay_a_staller_is_not_excused_before_the_coordinator
 
     // A reading tells of the time at which it was signed, which is some steps before it applies.
     world.workloads.extend(COORDINATORS.map(|it| (it, Workload::idle(ada.offered_at))));
-    world.wait(ada.time_allowed + Span::seconds(3));
+    world.wait(ada.time_allowed + Span::seconds(15));
     world.workloads.clear();
     world.wait(Span::seconds(2));
     assert!(is_slashed(&world, &ada), "{:?}", world.outcome(&ada));
