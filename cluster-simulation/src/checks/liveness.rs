@@ -45,7 +45,7 @@ impl Liveness {
 
 /// The sets of nodes that are well, have passed the boot gate since their machines last rebooted,
 /// and reach each other.
-fn sound_majorities(world: &World) -> impl Iterator<Item = Vec<usize>> {
+pub(super) fn sound_majorities(world: &World) -> impl Iterator<Item = Vec<usize>> {
     let sound: Vec<_> =
         world.hosts().filter(|host| host.should_serve()).map(|it| it.number).collect();
     let quorum = world.quorum();

@@ -12,7 +12,7 @@ use crate::plot::CHAOS;
 pub(super) async fn inflict(mut strike: Strike<'_>) {
     let (world, last_chance) = (strike.world, CHAOS - strike.length);
     // A newcomer is catching up, so it counts towards the minority like any other empty node.
-    let is_ripe = || !world.is_changing_members() && world.hosts().all(|it| it.has_everything());
+    let is_ripe = || !world.is_changing_members() && world.hosts().all(|it| it.is_reliable());
     world.until(|| is_ripe() || world.now() >= last_chance).await;
     let Some(members) = is_ripe().then(|| choose(&mut strike)).flatten() else {
         return crash::inflict(Strike { name: "crash", ..strike }).await;
@@ -35,5 +35,5 @@ fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     } else {
         newcomer?;
     }
-    Some(members)
+    super::churn::is_allowed(strike.world, &members).then_some(members)
 }

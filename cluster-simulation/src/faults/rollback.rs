@@ -20,7 +20,7 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
     let age = strike.draws.random_range(Duration::ZERO..oldest);
     world.sleep(age.min(CHAOS.saturating_sub(world.now() + strike.length))).await;
 
-    let node = strike.spare_node();
+    let Some(node) = strike.spare_node() else { return strike.crash_instead().await };
     world.host(node).swap_disks(backups.remove(&node).unwrap_or_default());
     strike.keep_down(FaultKind::Rollback, &[node]).await;
 }

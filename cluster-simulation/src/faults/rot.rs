@@ -6,7 +6,7 @@ use super::Strike;
 use super::strike::DISTURBANCE;
 
 pub(super) async fn inflict(mut strike: Strike<'_>) {
-    let node = strike.spare_node();
+    let Some(node) = strike.spare_node() else { return strike.crash_instead().await };
     let Strike { world, draws, .. } = &mut strike;
     world.host(node).has_rot = true;
     world.host(node).disks.storage.with(|disk| {

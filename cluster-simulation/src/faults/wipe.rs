@@ -14,7 +14,7 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
         let all_are_whole = || world.hosts().all(|host| host.memory == Memory::Whole);
         world.until(|| all_are_whole() || world.now() >= last_chance).await;
     }
-    let node = strike.spare_node();
+    let Some(node) = strike.spare_node() else { return strike.crash_instead().await };
     world.host(node).swap_disks(Disks::default());
     strike.keep_down(FaultKind::Wipe, &[node]).await;
 }
