@@ -38,10 +38,10 @@ fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     let members: BTreeSet<_> = stayers.chain(world.spares().into_iter().take(coming)).collect();
     let stay = members.iter().filter(|it| present.contains(it) && world.host(**it).is_reliable());
     let is_safe = 2 * stay.count() > members.len() || present.len() < 3;
-    (members != present && is_safe && is_allowed(world, &members)).then_some(members)
+    (members != present && is_safe && keeps_a_founder(world, &members)).then_some(members)
 }
 
 /// A sound founder stays, since the founders' addresses are all that a new client knows.
-pub(super) fn is_allowed(world: &World, members: &BTreeSet<usize>) -> bool {
+pub(super) fn keeps_a_founder(world: &World, members: &BTreeSet<usize>) -> bool {
     members.iter().any(|it| *it < world.plot.size() && world.host(*it).is_reliable())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 
 use super::strike::DISTURBANCE;
-use super::{Strike, crash};
+use super::{Strike, churn};
 use crate::clients::administrator::Change;
 use crate::plot::CHAOS;
 
@@ -15,7 +15,7 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
     let is_ripe = || !world.is_changing_members() && world.hosts().all(|it| it.is_reliable());
     world.until(|| is_ripe() || world.now() >= last_chance).await;
     let Some(members) = is_ripe().then(|| choose(&mut strike)).flatten() else {
-        return crash::inflict(Strike { name: "crash", ..strike }).await;
+        return strike.crash_instead().await;
     };
     let nodes = Vec::from_iter(members.iter().copied());
     world.change_members(Change { members, has_false_start: strike.draws.random_ratio(1, 4) });
@@ -35,5 +35,7 @@ fn choose(strike: &mut Strike<'_>) -> Option<BTreeSet<usize>> {
     } else {
         newcomer?;
     }
-    super::churn::is_allowed(strike.world, &members).then_some(members)
+    // Only churn and casualties can take away so many founders.
+    let world = strike.world;
+    (!world.plot.is_wide() || churn::keeps_a_founder(world, &members)).then_some(members)
 }

@@ -18,13 +18,10 @@ pub(super) async fn inflict(mut strike: Strike<'_>) {
     let stay = strike.draws.random_range(Duration::ZERO..longest);
     world.sleep(stay.min(CHAOS.saturating_sub(world.now() + strike.length))).await;
 
-    // Two keys that go back at once may vouch for each other, which the guarantees leave out.
-    let is_alone = world.hosts().all(|host| host.number == node || !host.has_gone_back);
     let is_member = world.host(node).duty == Duty::Enlisted;
-    if is_member && is_alone && world.allows_old_disk(node) && world.can_spare(node) {
+    if is_member && world.allows_old_disk(node) && world.can_spare(node) {
         tracing::info!("a key goes back to its first machine");
         world.host(node).move_to(first);
-        world.host(node).has_gone_back = true;
         strike.keep_down(FaultKind::Rollback, &[node]).await;
     }
 }
