@@ -10,6 +10,8 @@
 //!    unless so many are down that the leader has no majority without it.
 //! 3. While a majority complains, each of them refuses that leader's appends, and an election follows.
 //!    For a minute they also vote for it only if it answers a ping, and has not censored.
+//! 4. A censor is forgiven if nobody else is elected. The others may need its vote, which it gives
+//!    to no shorter log than its own, and then it is the only leader that they can have.
 //!
 //! To refuse a message is always safe in Raft. And nothing here outlasts its ground, so a node that
 //! saw a majority which the others did not see is not left out for long.
@@ -42,6 +44,8 @@ const MISSED_PINGS: u32 = 2;
 const ANSWER_PATIENCE: Duration = Duration::from_millis(750);
 /// How long a leader that was shunned is barred, and one that censored is complained of.
 const REMEMBERED_FOR: Duration = Duration::from_mins(1);
+/// How long a node does without a leader before it takes a censor. It is time for several elections.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Complaints(Mutex<Ledger>);
@@ -84,7 +88,10 @@ impl Complaints {
 /// Refuses a candidate that was lately shunned, unless it was only deaf and can be reached again.
 pub(crate) async fn check_candidate(node: &Node, id: NodeId) -> Answer<()> {
     let (is_barred, has_censored) = {
-        let ledger = node.complaints.0.lock();
+        let mut ledger = node.complaints.0.lock();
+        if node.leader_seen.lock().elapsed() > FORGIVEN_AFTER {
+            ledger.censors.remove(&id);
+        }
         (is_recent(ledger.barred.get(&id)), is_recent(ledger.censors.get(&id)))
     };
     if !is_barred {

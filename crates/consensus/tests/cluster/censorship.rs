@@ -106,3 +106,29 @@ fn a_leader_that_takes_no_long_message_in_time_is_not_taken_for_a_censor() {
         assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
     });
 }
+
+#[test]
+fn a_former_censor_leads_again_if_nobody_else_can() {
+    simulate(async {
+        let mut cluster = busy(3, 0).await;
+        let (censor_id, followers) = (cluster.leader().await, cluster.followers().await);
+        censor(&cluster, censor_id, followers.clone(), true);
+        while !is_logged(&cluster, followers[0]) {
+            _ = cluster.replica(followers[0]).propose(command(VICTIM)).await;
+            sleep(SECOND).await;
+        }
+        cluster.network.lock().censor = None;
+        let successor = cluster.leader().await;
+        let laggard = *followers.iter().find(|id| **id != successor).unwrap();
+        cluster.isolate(laggard);
+        cluster.write(successor, 1).await;
+        cluster.kill(successor);
+        cluster.heal();
+
+        let start = Instant::now();
+        while cluster.replica(laggard).propose(command(1)).await.is_err() {
+            assert!(start.elapsed() < 8 * SECOND, "a sound majority has no leader");
+            sleep(SECOND / 10).await;
+        }
+    });
+}
