@@ -9,6 +9,8 @@ use crate::{beside, cargo, plonky2, run, simulate, tidy};
 
 /// How many seeds of the simulation every check runs.
 pub(crate) const SEEDS_PER_CHECK: u32 = 200;
+/// The first seed of each other kind that it runs, and how many. See the simulation's `plot`.
+const OTHER_SEEDS: [(u32, u32); 1] = [(9_000_000, 100)];
 
 /// Programs that some tests drive if they are there, how to tell, and what those tests are about.
 const OPTIONAL_PROGRAMS: &[(&str, &[&str], &str)] = &[
@@ -27,8 +29,7 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
     beside(|| plonky2::check_alone(root), || cargo(root, clippy))?;
     // Naming no target is what makes cargo run the documentation's examples too.
     cargo(root, "test --workspace --locked --no-fail-fast")?;
-    let seeds = format!("--seeds {SEEDS_PER_CHECK}");
-    beside(|| plonky2::check_plugged_in(root), || simulate(root, &seeds))?;
+    beside(|| plonky2::check_plugged_in(root), || simulate_each_kind(root))?;
     eprintln!("==> every check passed");
     for (program, probe, subject) in OPTIONAL_PROGRAMS {
         // A variable of the same name, in capitals, may say where the program is.
@@ -38,6 +39,11 @@ pub(crate) fn everything(root: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn simulate_each_kind(root: &Path) -> Result<()> {
+    let mut kinds = [(0, SEEDS_PER_CHECK)].into_iter().chain(OTHER_SEEDS);
+    kinds.try_for_each(|(first, seeds)| simulate(root, &format!("--first {first} --seeds {seeds}")))
 }
 
 /// The real proofs alone.

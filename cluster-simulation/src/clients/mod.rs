@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use coppice_client::{Client, Dial, Error};
 use coppice_lab::drill::Auditor;
 use coppice_lab::history::{Fact, Observation};
-use coppice_lab::live::fleet::life_of;
+use coppice_lab::live::fleet::{Understatement, life_of};
 use coppice_lab::live::operator::Operator;
 use coppice_lab::live::{Clock, Recorder};
 use coppice_market::RefusalCode;
@@ -69,10 +69,13 @@ impl Play {
     /// Ends when every accepted batch is final, every lease has settled and the books are audited.
     async fn perform(&self) -> Result<()> {
         let Self { plot, recorder, .. } = self;
-        let mut provers = JoinSet::new();
+        let (mut provers, drawn) = (JoinSet::new(), plot.clone());
+        let true_work: Understatement = Arc::new(move |job| drawn.understatement(job));
+        let true_work = plot.is_hostile().then_some(true_work);
         for prover in &plot.stage.cast.provers {
             let dialer = dialer(&self.network, prover.number as usize);
-            provers.spawn(life_of(prover, &plot.stage, &plot.genesis, dialer, recorder.clone()));
+            let (stage, genesis, recorder) = (&plot.stage, &plot.genesis, recorder.clone());
+            provers.spawn(life_of(prover, stage, genesis, dialer, true_work.clone(), recorder));
         }
         let readers: Vec<_> =
             (0..plot.size()).map(|node| connect(plot, &self.network, node)).collect();

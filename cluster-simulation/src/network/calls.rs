@@ -63,7 +63,11 @@ impl Call {
         let Some(listener) = network.listener(self.link.1) else {
             return self.answer(network, Err(Unreachable("connection refused".into())));
         };
-        let network = network.clone();
+        let message = match &network.0.lock().censor {
+            Some(censor) if censor.place == self.link.1 => censor.screen(message),
+            _ => Some(message),
+        };
+        let (Some(message), network) = (message, network.clone()) else { return };
         listener.runtime.spawn(async move {
             tokio::select! {
                 biased;

@@ -3,11 +3,11 @@
 use std::time::Instant;
 
 use coppice_market::{Amount, Registration, Rules};
-use coppice_proof::{StandInConfig, calibrate};
+use coppice_proof::{Address, StandInConfig, calibrate};
 use coppice_protocol::{GenesisFile, Key};
 use serde::{Deserialize, Serialize};
 
-use crate::cast::{Cast, Rollup, Seed};
+use crate::cast::{Cast, Prover, Rollup, Seed};
 use crate::live::Backends;
 use crate::live::network::Conditions;
 use crate::scenario::{Network, Scenario};
@@ -84,6 +84,11 @@ impl Stage {
     /// The terms on which `rollup` registers.
     pub fn registration(&self, rollup: &Rollup) -> Registration {
         rollup.registration(self.pace.speedup, self.check_hashes())
+    }
+
+    /// The account for which `prover` works.
+    pub fn address_of(&self, prover: &Prover) -> Address {
+        prover_key(self.cast.seed, prover.owner).address()
     }
 
     pub(crate) fn operator_key(&self, rollup: &Rollup) -> Key {

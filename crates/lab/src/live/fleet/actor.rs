@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_backend::Purpose;
-use coppice_market::{FailureCause, LeaseId};
+use coppice_market::{Assignment, FailureCause, LeaseId};
 use coppice_proof::{Address, Digest, ProofSystem, StandIn, SystemName, Systems};
 use coppice_protocol::JobInputs;
 use coppice_prover::{GaveUp, HonestWorker, Job, Observer, Worker};
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::channel::Troupe;
+use super::life::Understatement;
 use crate::adversary::{Character, Conduct, Forgery, Opportunity, Plan};
 use crate::cast::{Prover, is_poisoned};
 use crate::history::{Fact, Step};
@@ -28,6 +29,7 @@ pub(super) struct Actor {
     speed: f64,
     burn: bool,
     expects_poison: bool,
+    understatement: Option<Understatement>,
     character: Mutex<Character>,
     honest: HonestWorker,
     stand_in: StandIn,
@@ -58,6 +60,7 @@ impl Actor {
             speed: prover.speed,
             burn: troupe.burn,
             expects_poison: troupe.has_poison,
+            understatement: None,
             character: Character::new(prover, &troupe.costs).into(),
             honest: if recorder.clock.is_simulated() { honest.inline() } else { honest },
             stand_in,
@@ -65,6 +68,15 @@ impl Actor {
             forged: Mutex::default(),
             recorder,
         }
+    }
+
+    pub(super) fn misled_by(self, understatement: Option<Understatement>) -> Self {
+        Self { understatement, ..self }
+    }
+
+    fn true_work(&self, assignment: &Assignment) -> Duration {
+        let factor = self.understatement.as_ref().map_or(1.0, |of| of(assignment.lease.job));
+        Duration::from_millis((assignment.work.0 as f64 * factor) as u64)
     }
 
     fn record(&self, lease: LeaseId, step: Step) {
@@ -143,7 +155,7 @@ impl Worker for Actor {
         let plan = self.character.lock().plan(Opportunity {
             now: start,
             level: assignment.lease.job.position.level,
-            work: Duration::from_millis(assignment.work.0),
+            work: self.true_work(assignment),
             expires_in: expires.saturating_sub(start),
             due_in: times.map_or(Duration::ZERO, |it| clock.0.length(it.due_at - it.now)),
             is_poisoned: self.expects_poison
@@ -156,7 +168,13 @@ impl Worker for Actor {
             return Err(GaveUp::failed(FailureCause::OutOfMemory, "the scenario fails this job"));
         }
 
-        let proof = self.make_proof(job, plan, start).await?;
+        // Where work is declared truly, no honest plan comes near its expiry.
+        let may_run_out = self.understatement.is_some() && plan.conduct == Conduct::Honest;
+        let proof = tokio::select! {
+            biased;
+            proof = self.make_proof(job, plan, start) => proof?,
+            out_of_time = HonestWorker::run_out_of_time(job), if may_run_out => return Err(out_of_time),
+        };
         match (plan.delivers_after, plan.silent_after) {
             (Some(delay), _) => clock.sleep_until(start + delay).await,
             (None, Some(_)) => return Err(GaveUp::because("the scenario stalls this lease")),

@@ -43,7 +43,7 @@ async fn serve() -> Result<()> {
         uplinks.extend(uplink.clone());
         let (prover, troupe, recorder) = (prover.clone(), Arc::clone(&troupe), recorder.clone());
         let dialer = uplink.clone().map_or(Arc::new(Tcp) as Arc<dyn Dial>, |it| Arc::new(it));
-        lives.spawn(Life { prover, troupe, dialer, uplink, recorder }.live());
+        lives.spawn(Life { prover, troupe, dialer, uplink, understatement: None, recorder }.live());
     }
 
     let mut ticks = tokio::time::interval(REPORT_INTERVAL);

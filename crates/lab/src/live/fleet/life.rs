@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use coppice_client::{Client, Dial, Signer};
 use coppice_market::{Amount, Instruction};
+use coppice_proof::JobId;
 use coppice_protocol::GenesisFile;
 use coppice_prover::{Config, Daemon};
 use tokio_util::sync::CancellationToken;
@@ -21,12 +22,16 @@ use crate::live::{Recorder, Stage, prover_key};
 /// How often one that has left asks again for what is still bonded or unbonding.
 const ASKING_INTERVAL: Duration = Duration::from_secs(15);
 
+/// How many times longer each job takes than its operator has declared.
+pub type Understatement = Arc<dyn Fn(JobId) -> f64 + Send + Sync>;
+
 pub(super) struct Life {
     pub(super) prover: Prover,
     pub(super) troupe: Arc<Troupe>,
     pub(super) dialer: Arc<dyn Dial>,
     /// What the dialer goes through, if that can fall silent.
     pub(super) uplink: Option<Uplink>,
+    pub(super) understatement: Option<Understatement>,
     pub(super) recorder: Recorder,
 }
 
@@ -36,10 +41,11 @@ pub fn life_of(
     stage: &Stage,
     genesis: &GenesisFile,
     dialer: Arc<dyn Dial>,
+    understatement: Option<Understatement>,
     recorder: Recorder,
 ) -> impl Future<Output = Result<()>> + use<> {
     let troupe = Arc::new(Troupe::empty(stage, genesis));
-    Life { prover: prover.clone(), troupe, dialer, uplink: None, recorder }.live()
+    Life { prover: prover.clone(), troupe, dialer, uplink: None, understatement, recorder }.live()
 }
 
 impl Life {
@@ -47,7 +53,7 @@ impl Life {
         let (clock, group) = (self.recorder.clock, &self.prover.group);
         let address = prover_key(self.troupe.seed, self.prover.owner).address();
         let actor = Actor::new(&self.prover, address, &self.troupe, self.recorder.clone());
-        let actor = Arc::new(actor);
+        let actor = Arc::new(actor.misled_by(self.understatement.clone()));
         let joined = Fact::Joined { prover: address, group: group.name.clone() };
         let mut joined = self.prover.is_first().then_some(joined);
         for visit in self.prover.visits() {

@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 
 use channel::{Cue, Receiver, Sender, Troupe};
 pub use host::host;
-pub use life::life_of;
+pub use life::{Understatement, life_of};
 
 use crate::history::Observation;
 use crate::live::process::{self, Process};

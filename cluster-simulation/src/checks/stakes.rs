@@ -1,0 +1,231 @@
+//! The guilty are slashed, on time, and nobody else is.
+//!
+//! The lab's checker asks whether each slash had grounds. This asks more, since it knows who could
+//! reach whom: a stock daemon gives no grounds, and a forger or a silent staller does not get away.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use coppice_lab::history::{Fact, Observation, Step};
+use coppice_market::{LeaseId, LeaseOutcome, LeaseTime, Market, OpenLease, OpenPhase};
+use coppice_proof::BatchId;
+
+use super::liveness::sound_majorities;
+use crate::log_watch;
+use crate::network::{Place, SITES};
+use crate::world::World;
+
+const GLANCE: Duration = Duration::from_millis(100);
+/// The cast's group of stock daemons that are never stopped.
+const HONEST: &str = "honest";
+/// What a slash may take beyond `slash_delay`: an election, and the coordinators' word on the lease.
+const TO_SLASH: Duration = Duration::from_secs(5);
+/// For a forgery to be checked and logged, with an election and a failover.
+const TO_JUDGE: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(crate) struct Stakes {
+    next_glance: Duration,
+    /// When each site could not reach a sound majority.
+    cut_off: [BTreeSet<Duration>; SITES],
+    /// When the coordinators were not all that the guarantees need to be quick.
+    troubled: BTreeSet<Duration>,
+    /// When some node was a censor.
+    censored: BTreeSet<Duration>,
+    /// Those that the market may still hold leases for.
+    batches: BTreeSet<BatchId>,
+    /// The last lease time at which each batch was known not to be abandoned, for those that were.
+    abandoned: BTreeMap<BatchId, LeaseTime>,
+    lease_time: LeaseTime,
+    leases: BTreeMap<LeaseId, Lease>,
+}
+
+/// A lease that was claimed, as the market showed it.
+struct Lease {
+    last: OpenLease,
+    /// From the first glance at it to the last.
+    open: Range<Duration>,
+    /// The last glance before its expiry or its give-back.
+    held_until: Duration,
+    /// Another's proof of the job no longer releases it.
+    is_binding: bool,
+    /// How far past its expiry it was still open, by the lease clock.
+    outlived: Duration,
+}
+
+/// What its prover did about a lease, and what came of it.
+#[derive(Default)]
+struct Deeds {
+    worked_for: Duration,
+    valid_proof: Option<Duration>,
+    forgery: Option<Duration>,
+    give_back: Option<Duration>,
+    outcome: Option<LeaseOutcome>,
+    is_slashed: bool,
+}
+
+impl Stakes {
+    pub(super) fn inspect(&mut self, world: &World) {
+        let now = world.now();
+        if !world.plot.is_hostile() || now < self.next_glance {
+            return;
+        }
+        self.next_glance = now + GLANCE;
+        let (network, censor) = (&world.network, world.network.censor());
+        let is_sound = |it: &usize| world.host(*it).is_sound() && Some(Place::Node(*it)) != censor;
+        let majorities = sound_majorities(world).filter(|nodes| nodes.iter().all(is_sound));
+        let majorities: Vec<_> = majorities.collect();
+        for (site, cut_off) in self.cut_off.iter_mut().enumerate() {
+            let is_in_reach = |node: &usize| {
+                let (a, b) = (Place::Site(site), Place::Node(*node));
+                network.is_clear((a, b)) && network.is_clear((b, a))
+            };
+            if !majorities.iter().any(|nodes| nodes.iter().all(is_in_reach)) {
+                cut_off.insert(now);
+            }
+        }
+        let is_short = world.hosts().any(|it| it.disks.storage.with(|disk| disk.size.is_some()));
+        if majorities.is_empty() || is_short {
+            self.troubled.insert(now);
+        }
+        self.censored.extend(censor.map(|_| now));
+        let nodes: Vec<_> = world.hosts().filter_map(|host| host.node()).collect();
+        if let Some(node) = nodes.iter().max_by_key(|node| node.inspect(|_, applied| applied)) {
+            node.inspect(|market, _| self.note_leases(market, now));
+        }
+    }
+
+    fn note_leases(&mut self, market: &Market, now: Duration) {
+        if market.lease_time() < self.lease_time {
+            return;
+        }
+        self.batches.extend(market.open_blobs().map(|(batch, _)| batch));
+        self.batches.retain(|batch| market.batch(*batch).is_some());
+        for &batch in &self.batches {
+            if market.batch(batch).is_some_and(|view| view.record.abandonment.is_some()) {
+                self.abandoned.entry(batch).or_insert(self.lease_time);
+            }
+            for last in market.tree(batch).into_iter().flatten().flat_map(|job| job.open) {
+                let Some(term) = last.term else { continue };
+                let outlived = (market.lease_time() - term.expires_at).into();
+                let new =
+                    Lease { last, open: now..now, held_until: now, is_binding: false, outlived };
+                let lease = self.leases.entry(last.lease).or_insert(new);
+                (lease.last, lease.open.end, lease.outlived) = (last, now, outlived);
+                lease.is_binding |= matches!(last.phase, OpenPhase::Overdue | OpenPhase::Expired);
+                if !matches!(last.phase, OpenPhase::Expired | OpenPhase::GivenBack) {
+                    lease.held_until = now;
+                }
+            }
+        }
+        self.lease_time = market.lease_time();
+    }
+
+    /// Demands that no stock daemon lost stake while it could reach a majority.
+    pub(crate) fn judge_the_honest(&self, world: &World, history: &[Observation]) -> Result<()> {
+        let (stage, deeds) = (&world.plot.stage, deeds_in(history));
+        for (id, lease) in &self.leases {
+            let mut honest = stage.cast.provers.iter().filter(|it| it.group.name == HONEST);
+            let prover = honest.find(|it| stage.address_of(it) == lease.last.prover);
+            let (Some(prover), Some(done)) = (prover, deeds.get(id).filter(|it| it.is_slashed))
+            else {
+                continue;
+            };
+            let cut_off = &self.cut_off[prover.number as usize % SITES];
+            let limit = if cut_off.range(lease.open.start..=lease.held_until).next().is_some() {
+                "was cut off"
+            } else if self.was_outdone(lease, done, &deeds) {
+                "ran out of time where another was quick"
+            } else {
+                bail!(
+                    "a stock daemon was slashed for {id}, which it claimed at {:?}",
+                    lease.open.start
+                )
+            };
+            log_watch::count(format!("stakes: a stock daemon that {limit} was slashed"));
+        }
+        Ok(())
+    }
+
+    /// Whether it gave the job back for lack of time, and the winner would have fitted in its lease.
+    fn was_outdone(&self, lease: &Lease, done: &Deeds, deeds: &BTreeMap<LeaseId, Deeds>) -> bool {
+        let Some(term) = lease.last.term else { return false };
+        let (job, allowed) =
+            (lease.last.lease.job, Duration::from(term.expires_at - term.claimed_at));
+        let rivals = deeds.iter().filter(|(id, _)| id.job == job);
+        let mut winners =
+            rivals.filter(|(_, it)| matches!(it.outcome, Some(LeaseOutcome::Won { .. })));
+        // The lease clock stands still in an outage, so a winner may then seem quicker than it was.
+        let was_quick = |(id, won): (&LeaseId, &Deeds)| {
+            won.worked_for <= allowed.mul_f64(0.9)
+                || self.leases.get(id).is_some_and(|it| !self.was_calm(it.open.clone()))
+        };
+        lease.last.phase == OpenPhase::GivenBack
+            && done.valid_proof.is_none()
+            && winners.any(was_quick)
+    }
+
+    /// Demands that each lease which brought nothing, or only a forgery, was slashed in time.
+    pub(crate) fn judge_the_guilty(&self, world: &World, history: &[Observation]) -> Result<()> {
+        let (deeds, unheard_of) = (deeds_in(history), Deeds::default());
+        let limit = Duration::from(world.plot.genesis.rules.slash_delay) + TO_SLASH;
+        let audit = history.iter().rfind(|it| it.fact == Fact::ProbeStopped);
+        for (id, lease) in &self.leases {
+            let (done, Range { start, end }) = (deeds.get(id).unwrap_or(&unheard_of), &lease.open);
+            if done.valid_proof.is_some() || done.give_back.is_some() {
+                continue;
+            }
+            ensure!(
+                lease.outlived <= limit || !self.was_calm(*start..*end),
+                "{id}, which was claimed at {start:?}, was still open {:?} after its expiry",
+                lease.outlived
+            );
+            if let Some(sent) = done.forgery.filter(|sent| *sent + TO_JUDGE < lease.held_until) {
+                let hindered = self.cut_off.iter().chain([&self.troubled]).chain([&self.censored]);
+                let mut hindered = hindered.flat_map(|times| times.range(sent..sent + TO_JUDGE));
+                ensure!(
+                    hindered.next().is_some(),
+                    "the forgery for {id} at {sent:?} was not judged"
+                );
+            }
+            let expiry = lease.last.term.map(|term| term.expires_at);
+            let is_void = self.abandoned.get(&id.job.batch).is_some_and(|at| Some(*at) < expiry);
+            // The ledger is read to its end only after this.
+            let has_ended = audit.is_some_and(|audit| *end + GLANCE < audit.at);
+            if lease.is_binding && has_ended && !is_void {
+                ensure!(done.is_slashed, "{id}, which was claimed at {start:?}, cost no stake");
+                log_watch::count("stakes: a forger or a staller was slashed".into());
+            }
+        }
+        Ok(())
+    }
+
+    fn was_calm(&self, period: Range<Duration>) -> bool {
+        self.troubled.range(period.start..=period.end).next().is_none()
+    }
+}
+
+fn deeds_in(history: &[Observation]) -> BTreeMap<LeaseId, Deeds> {
+    let (mut deeds, mut began) = (BTreeMap::<_, Deeds>::new(), BTreeMap::new());
+    for &Observation { at, ref fact } in history {
+        match *fact {
+            Fact::Slash(ref slash) => deeds.entry(slash.lease).or_default().is_slashed = true,
+            Fact::Lease { lease, step, .. } => {
+                let (done, began) =
+                    (deeds.entry(lease).or_default(), began.entry(lease).or_insert(at));
+                match step {
+                    Step::Worked { .. } => done.worked_for = at - *began,
+                    Step::Delivering { valid: true } => _ = done.valid_proof.get_or_insert(at),
+                    Step::Delivering { valid: false } => _ = done.forgery.get_or_insert(at),
+                    Step::GivingBack => _ = done.give_back.get_or_insert(at),
+                    Step::Ended(outcome) => done.outcome = Some(outcome),
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+    deeds
+}
