@@ -105,17 +105,21 @@ pub(crate) async fn check_candidate(node: &Node, id: NodeId) -> Answer<()> {
 
 /// Watches each leader in turn, until the next is heard from.
 pub(crate) async fn watch_leaders(node: &Node) -> Infallible {
-    let leader_in = |status: &Status| Some(LeaderId { term: status.term, node_id: status.leader? });
-    let (mut status, mut watched) = (node.status.subscribe(), None);
+    // A node on an empty or old disk hears from its leader before its log says where that is.
+    let leader_in = |status: &Status| {
+        let contact = status.member(status.leader?)?;
+        Some((LeaderId { term: status.term, node_id: contact.id }, contact))
+    };
+    let (mut status, mut watched) = (node.status.subscribe(), None::<(LeaderId, Member)>);
     loop {
-        let contact = watched.and_then(|it: LeaderId| status.borrow().member(it.node_id));
         let watching = async {
-            match watched.zip(contact).filter(|(_, contact)| contact.id != node.config.id) {
-                Some((leader, contact)) => watch(node, leader, &contact).await,
+            match watched.as_ref().filter(|(_, contact)| contact.id != node.config.id) {
+                Some((leader, contact)) => watch(node, *leader, contact).await,
                 None => std::future::pending().await,
             }
         };
-        let is_new = |now: &Status| leader_in(now).is_some_and(|it| Some(it) != watched);
+        let known = watched.as_ref().map(|(leader, _)| *leader);
+        let is_new = |now: &Status| leader_in(now).is_some_and(|(it, _)| Some(it) != known);
         let next = async { leader_in(&status.wait_for(is_new).await.expect("the node sends it")) };
         watched = tokio::select! {
             biased;

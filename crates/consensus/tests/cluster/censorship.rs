@@ -132,3 +132,24 @@ fn a_former_censor_leads_again_if_nobody_else_can() {
         }
     });
 }
+
+#[test]
+fn a_censor_is_replaced_by_nodes_that_heard_from_it_before_they_knew_the_members() {
+    simulate(async {
+        let mut cluster = busy(3, 1).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        for &follower in &followers {
+            cluster.wipe(follower);
+            cluster.start(follower).await;
+            cluster.settle().await;
+        }
+        assert_eq!(cluster.leader().await, leader);
+        censor(&cluster, leader, followers.clone(), true);
+        let start = Instant::now();
+        while !is_logged(&cluster, followers[0]) {
+            assert!(start.elapsed() < 25 * SECOND, "node {leader} still censors");
+            _ = cluster.replica(followers[0]).propose(command(VICTIM)).await;
+            sleep(SECOND).await;
+        }
+    });
+}
