@@ -11,7 +11,7 @@ reason. For the work it waits for the lapse, so that a slow machine does not run
 from a rollup's earlier jobs is not reported, or one endless job would have the next sound one shown as failing. The daemon
 forgets such a guess after eight passes, and tries. The scheduler counts the report on the job, and needs no live attempt.
 
-A bond that is over every daemon's `max_at_risk` is still not reported: the job can be proved, and the owners chose not to.
+[A bond that is over every daemon's limit](bug-bond-above-every-limit.md) is reported in the same way.
 
 **Cost.** One more command for each such pass.
 

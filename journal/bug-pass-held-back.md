@@ -12,4 +12,5 @@ its passes would not do: a restart forgets them, and a gateway can hold back the
 
 **Cost.** A report may state a second digest as its terms. No message or stored form changes.
 
-**Test.** `a_pass_that_is_held_back_until_after_the_claim_costs_no_bond`
+**Test.** `a_pass_that_is_held_back_until_after_the_claim_costs_no_bond`,
+`the_report_of_a_pass_cannot_be_used_once_the_offer_is_claimed`

@@ -72,18 +72,19 @@ impl Client {
         .await
     }
 
-    /// What a machine has been slashed in all, and how much of that it has not earned back.
-    pub async fn agreed_losses(&self, query: MachineQuery) -> Result<(Amount, Amount), Error> {
+    /// The `part` of a machine's view that the caller picks. It is given nothing if the prover has
+    /// never announced itself.
+    pub async fn agreed_machine<T: PartialEq>(
+        &self,
+        query: MachineQuery,
+        part: impl Fn(Option<ProverView>) -> T,
+    ) -> Result<T, Error> {
+        let part = &part;
         self.agreed(0, |mut stub, _| async move {
-            let answer = match stub.get_machine(tonic::Request::new(query.to_wire())).await {
-                // A prover that has never announced itself has lost nothing.
-                Err(status) if status.code() == tonic::Code::NotFound => {
-                    return Ok(Default::default());
-                }
-                answer => answer.map_err(no_answer)?,
-            };
-            let ProverView { tally, .. } = decode(answer.into_inner())?;
-            Ok((tally.slashed, tally.deficit))
+            match stub.get_machine(tonic::Request::new(query.to_wire())).await {
+                Err(status) if status.code() == tonic::Code::NotFound => Ok(part(None)),
+                answer => Ok(part(Some(decode(answer.map_err(no_answer)?.into_inner())?))),
+            }
         })
         .await
     }

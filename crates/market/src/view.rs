@@ -48,6 +48,8 @@ pub struct ProverView {
     pub waiting_bonds: Vec<WaitingBond>,
     /// The leases that have expired, and whose slashes have not settled.
     pub expired_bonds: Vec<WaitingBond>,
+    /// The offers that have lapsed, and that a late claim may yet make into leases.
+    pub lapsed_offers: Vec<WaitingBond>,
     /// In the view of one machine, the process that announced it last. Otherwise zero.
     pub instance: u64,
 }
@@ -61,7 +63,7 @@ pub struct FarmSize {
     pub bonded_machines: usize,
 }
 
-/// A bond that stays locked after a give-back or an expiry, until it is slashed or freed.
+/// The bond of an offer or lease that nobody works on, and that has not ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WaitingBond {
     /// Its lease.

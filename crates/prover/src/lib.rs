@@ -28,7 +28,6 @@
 //! `prudence` about which offers to leave alone, and `promises`, which takes no one coordinator's
 //! word that a lease has ended. Beside it, `upkeep` keeps the prover staked and announced.
 
-mod audit;
 mod book;
 mod calibration;
 mod daemon;

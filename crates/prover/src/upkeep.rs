@@ -122,14 +122,26 @@ impl Upkeep {
         }
     }
 
-    /// Asks the market for no more offers.
+    /// Asks the market for no more offers. That also makes a claim that a gateway has kept worthless,
+    /// so it takes a majority's word that it is done.
     pub(crate) async fn retire(&self) {
+        let serial_if_in_service = |view: Option<ProverView>| {
+            let own = view.filter(|it| it.instance == self.signer.instance() && it.slots > 0);
+            own.map(|view| view.announcement_serial)
+        };
         let farewell = async {
-            let is_ours = |view: &ProverView| view.instance == self.signer.instance();
-            while let Some(view) = self.view().await?.filter(|it| is_ours(it) && it.slots > 0)
-                && !self.announce(Some(&view), 0, self.worker.systems()).await?
-            {}
-            Ok::<_, Error>(())
+            let (client, mut serial) =
+                (self.signer.client(), serial_if_in_service(self.view().await?));
+            loop {
+                if let Some(serial) = serial {
+                    self.announce(serial, 0, self.worker.systems()).await?;
+                }
+                serial = client.agreed_machine(self.signer.machine(), serial_if_in_service).await?;
+                if serial.is_none() {
+                    return Ok::<_, Error>(());
+                }
+                client.move_on();
+            }
         };
         if timeout(FAREWELL, farewell).await != Ok(Ok(())) {
             tracing::warn!("could not tell the market that this prover is leaving");
@@ -155,7 +167,8 @@ impl Upkeep {
         }
         if !self.is_announced(prover.as_ref(), systems) {
             let slots = self.config.slots;
-            let took_effect = match self.announce(prover.as_ref(), slots, systems.to_vec()).await {
+            let latest = prover.as_ref().map_or(0, |view| view.announcement_serial);
+            let took_effect = match self.announce(latest, slots, systems.to_vec()).await {
                 // A farm's names are forgotten while its stake is away.
                 Err(error) if error.is(RefusalCode::InsufficientStake) && prover.is_some() => {
                     tracing::info!("no offers will come until there is more stake");
@@ -173,14 +186,14 @@ impl Upkeep {
         Ok(Some(shortfall))
     }
 
-    /// Says whether it took effect. It does not if the machine has announced itself since `view`.
+    /// Says whether it took effect. It does not if the machine has announced itself since `latest`.
     async fn announce(
         &self,
-        view: Option<&ProverView>,
+        latest: u64,
         slots: u32,
         systems: Vec<SystemName>,
     ) -> Result<bool, Error> {
-        let serial = view.map_or(0, |view| view.announcement_serial).saturating_add(1);
+        let serial = latest.saturating_add(1);
         let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
         let announcement = Announcement { serial, slots, systems, machine, instance };
         let (client, request) = (self.signer.client(), self.signer.sign(announcement).await?);

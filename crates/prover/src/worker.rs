@@ -11,12 +11,11 @@ use coppice_protocol::{AttemptsQuery, JobInputs};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::Qualm;
 use crate::retry::until_answered;
 
-/// How long a claim waits for the first forecast of its inputs: a fiftieth of its lease, which is
-/// longer for larger inputs, within these bounds.
-const SHORTEST_HOLD: Duration = Duration::from_millis(400);
-const LONGEST_HOLD: Duration = Duration::from_secs(3);
+/// How long a claim waits for the first bytes of its inputs. A download is given up after as long.
+const LONGEST_HOLD: Duration = Duration::from_secs(20);
 /// How long a download that is too slow gets to gather speed, or to find a quicker coordinator.
 const TIME_TO_GATHER_SPEED: Duration = Duration::from_secs(3);
 
@@ -82,6 +81,7 @@ pub struct Job {
     client: Client,
     inputs: Mutex<Option<JobInputs>>,
     arrival: watch::Sender<Arrival>,
+    taken_at: Instant,
 }
 
 /// When a job's inputs come.
@@ -100,6 +100,7 @@ impl Job {
             client,
             inputs: Mutex::new(inputs),
             arrival: watch::Sender::new(arrival),
+            taken_at: Instant::now(),
         }
     }
 
@@ -133,18 +134,37 @@ impl Job {
         if let Arrival::Came(at) = *self.arrival.borrow() { Some(at.elapsed()) } else { None }
     }
 
-    /// Watches the download for a moment. If it will take more than `most`, says how long.
-    pub(crate) async fn too_long_to_fetch(&self, most: Duration) -> Option<Duration> {
-        let excess = |arrival: &Arrival| match *arrival {
-            Arrival::In(left) if left > most => Some(left),
-            _ => None,
+    /// How much longer its inputs should take, if they are on their way.
+    pub(crate) fn download_left(&self) -> Option<Duration> {
+        if let Arrival::In(left) = *self.arrival.borrow() { Some(left) } else { None }
+    }
+
+    /// How long ago the daemon took the job up.
+    pub(crate) fn age(&self) -> Duration {
+        self.taken_at.elapsed()
+    }
+
+    /// Watches the download begin, and says whether it will end within `most`. An offer does not say
+    /// how large its inputs are, so without their first bytes the answer is no.
+    pub(crate) fn foresee(
+        &self,
+        most: Duration,
+    ) -> impl Future<Output = Result<(), Qualm>> + use<> {
+        let (mut arrival, allowed) = (self.arrival.subscribe(), self.assignment.time_allowed);
+        let judge = move |arrival: &Arrival| match *arrival {
+            Arrival::Unknown => Err(Qualm::NoInputs),
+            Arrival::In(left) if left > most => {
+                Err(Qualm::TooLargeToFetch { expected: left.into(), allowed })
+            }
+            Arrival::In(_) | Arrival::Came(_) => Ok(()),
         };
-        let mut arrival = self.arrival.subscribe();
-        let hold = Duration::from(self.assignment.time_allowed) / 50;
-        let hold = hold.clamp(SHORTEST_HOLD, LONGEST_HOLD);
-        _ = timeout(hold, arrival.wait_for(|it| *it != Arrival::Unknown)).await;
-        _ = timeout(TIME_TO_GATHER_SPEED, arrival.wait_for(|it| excess(it).is_none())).await;
-        excess(&arrival.borrow())
+        async move {
+            // Either wait also ends when the job is dropped.
+            if timeout(LONGEST_HOLD, arrival.wait_for(|it| *it != Arrival::Unknown)).await.is_ok() {
+                _ = timeout(TIME_TO_GATHER_SPEED, arrival.wait_for(|it| judge(it).is_ok())).await;
+            }
+            judge(&arrival.borrow())
+        }
     }
 
     /// The longest proof that the network takes.
@@ -185,39 +205,34 @@ mod tests {
 
     use super::*;
 
-    /// What comes of a lease of 70 s, if these forecasts of its inputs come a second apart.
-    async fn verdict(forecasts: &[u64]) -> Option<Duration> {
+    /// What comes of a lease of 70 s, if these forecasts of its inputs come so many seconds `apart`.
+    async fn verdict(forecasts: &[u64], apart: u64) -> Result<(), Qualm> {
         let offer = Assignment { time_allowed: Span::seconds(70), ..*crate::book::tests::offer(0) };
         let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
         let download = async {
             for &seconds in forecasts {
-                sleep(Duration::from_secs(1)).await;
+                sleep(Duration::from_secs(apart)).await;
                 job.arrival.send_replace(Arrival::In(Duration::from_secs(seconds)));
             }
         };
-        tokio::join!(job.too_long_to_fetch(Duration::from_secs(60)), download).0
+        tokio::join!(job.foresee(Duration::from_secs(60)), download).0
+    }
+
+    fn too_large(seconds: u64) -> Result<(), Qualm> {
+        Err(Qualm::TooLargeToFetch { expected: Span::seconds(seconds), allowed: Span::seconds(70) })
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_download_that_stays_too_slow_rules_a_job_out() {
-        assert_eq!(verdict(&[120, 119]).await, Some(Duration::from_secs(119)));
-        for forecasts in [&[15][..], &[120, 15], &[]] {
-            assert_eq!(verdict(forecasts).await, None);
+        assert_eq!(verdict(&[120, 119], 1).await, too_large(119));
+        for (forecasts, apart) in [(&[15][..], 1), (&[120, 15], 1), (&[15], 10)] {
+            assert_eq!(verdict(forecasts, apart).await, Ok(()));
         }
     }
 
-    // Known issue: an offer does not say how large its inputs are, so a claim that has waited in
-    // vain for their first bytes goes out blindly.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it was claimed")]
     async fn a_download_that_begins_late_and_is_too_slow_rules_a_job_out() {
-        let offer = Assignment { time_allowed: Span::seconds(70), ..*crate::book::tests::offer(0) };
-        let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
-        let download = async {
-            sleep(Duration::from_secs(2)).await;
-            job.arrival.send_replace(Arrival::In(Duration::from_secs(120)));
-        };
-        let (verdict, ()) = tokio::join!(job.too_long_to_fetch(Duration::from_secs(60)), download);
-        assert!(verdict.is_some(), "it was claimed");
+        assert_eq!(verdict(&[120], 2).await, too_large(120), "it was claimed");
+        assert_eq!(verdict(&[], 0).await, Err(Qualm::NoInputs), "it was claimed");
     }
 }

@@ -4,15 +4,18 @@ use std::convert::Infallible;
 use std::future::ready;
 use std::io;
 
-use coppice_market::{AccountView, Amount, LeaseOutcome, LeaseRecord, Receipt, Refusal};
+use coppice_market::{
+    AccountView, Amount, Claim, GiveBack, LeaseOutcome, LeaseRecord, Receipt, Refusal,
+};
 use coppice_proof::Address;
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{
-    ApiError, Call, Errand, Notice, Reply, Wire, WorkReport, WorkUpdate, proto,
+    ApiError, Call, Errand, Notice, Reply, SignedRequest, Wire, WorkReport, WorkUpdate, proto,
 };
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
@@ -31,6 +34,10 @@ pub enum Lie {
     Receipts(fn(Receipt) -> Result<Receipt, Refusal>),
     /// Drops every proof, and says that it won.
     SwallowsProofs,
+    /// Keeps every claim here, says that it was not needed, and tells of no lapse. Only by calls.
+    KeepsClaims(&'static Mutex<Vec<SignedRequest>>),
+    /// Keeps every give-back here, and says that it was applied. Only by calls.
+    KeepsGiveBacks(&'static Mutex<Vec<SignedRequest>>),
     /// Gives these bytes for every final proof.
     FinalProof(&'static [u8]),
     /// Says that every account has no stake.
@@ -138,12 +145,17 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
         Lie::Notices(rewrite) => {
             update.notices = update.notices.drain(..).flat_map(rewrite).collect()
         }
+        Lie::KeepsClaims(_) => update.notices.retain(|it| !matches!(it, Notice::Lapsed(_))),
         Lie::Receipts(rewrite) => {
             for Reply { answer, .. } in &mut update.replies {
                 *answer = answer.clone().and_then(|receipt| Ok(rewrite(receipt)?));
             }
         }
-        Lie::SwallowsProofs | Lie::FinalProof(_) | Lie::HidesStake | Lie::Refuses(_) => {}
+        Lie::SwallowsProofs
+        | Lie::KeepsGiveBacks(_)
+        | Lie::FinalProof(_)
+        | Lie::HidesStake
+        | Lie::Refuses(_) => {}
     }
     update
 }
@@ -171,6 +183,25 @@ async fn answer(
                 ))
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
+        }
+        (Lie::KeepsClaims(kept) | Lie::KeepsGiveBacks(kept), "Send") => {
+            let keep = async |call: Request<proto::SignedRequest>| {
+                let request =
+                    SignedRequest::from_wire(call.get_ref().clone()).expect("both ends are sound");
+                let network = request.network;
+                let receipt = match lie {
+                    Lie::KeepsClaims(_) if request.open::<Claim>(network).is_ok() => {
+                        Receipt::NotNeeded
+                    }
+                    Lie::KeepsGiveBacks(_) if request.open::<GiveBack>(network).is_ok() => {
+                        Receipt::Applied
+                    }
+                    _ => return stub().send(call).await,
+                };
+                kept.lock().push(request);
+                Ok(Response::new(receipt.to_wire()))
+            };
+            Grpc::new(ProstCodec::default()).unary(service_fn(keep), call).await
         }
         (Lie::SwallowsProofs, "Deliver") => {
             let swallow = |_: Request<proto::ProofUpload>| async move {

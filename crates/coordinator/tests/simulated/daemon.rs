@@ -9,8 +9,10 @@ use bytes::Bytes;
 use coppice_client::{Client, Connection, Dial, Signer};
 use coppice_coordinator::{Limits, Node, serve_connections};
 use coppice_market::*;
-use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, SystemName, Work};
-use coppice_protocol::{Key, Notice, Welcome};
+use coppice_proof::{
+    Address, BatchId, Depth, Digest, Sequence, StandInSettings, State, SystemName, Work,
+};
+use coppice_protocol::{Key, LedgerQuery, Notice, SignedRequest, Welcome};
 use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker};
 use coppice_testbed::{FUNDS, Lie, Road, eventually};
 use futures::{StreamExt, channel::mpsc};
@@ -19,10 +21,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy, duplex, split};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
 use tower::service_fn;
 
-use crate::stage::{Stage, first_batch, member, transactions};
+use crate::stage::{Stage, batch_of, first_batch, member, transactions};
 
 const NODES: usize = 3;
 const PACKET_BYTES: usize = 1_500;
@@ -102,19 +105,28 @@ impl Dial for Line {
 
 /// Registers a rollup and submits a batch of two leaves and a merge, each of at most a second's work.
 async fn submit(stage: &Stage, proof_bytes: u32) -> BatchId {
+    submit_to(stage, "heron", (1, proof_bytes), transactions().bytes().clone()).await
+}
+
+async fn submit_to(
+    stage: &Stage,
+    name: &str,
+    (depth, proof_bytes): (u8, u32),
+    data: Bytes,
+) -> BatchId {
     let (key, batch) =
-        (Key::from_seed(b"heron"), BatchId::new("heron".parse().unwrap(), Sequence(0)));
+        (Key::from_seed(name.as_bytes()), BatchId::new(name.parse().unwrap(), Sequence(0)));
     let settings = StandInSettings { proof_bytes, ..StandInSettings::new(Work(1_000), Work(500)) };
     let registration = Registration {
         name: batch.rollup,
-        profile: settings.profile(Depth::new(1).unwrap()),
+        profile: settings.profile(Depth::new(depth).unwrap()),
         start: State(Digest::ZERO),
         window: Span::seconds(3_600),
         backlog_limit: 1,
         thrifty: false,
     };
     stage.open_account(&key, Instruction::Register(registration)).await;
-    stage.submit_as(batch, &key, transactions().bytes().clone()).await.unwrap();
+    stage.submit_as(batch, &key, data).await.unwrap();
     batch
 }
 
@@ -221,9 +233,7 @@ impl Worker for Stuck {
     }
 }
 
-// Known issue: a daemon asks a majority for its losses only when it starts, or believes them high.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it lost more than its limit")]
 async fn a_gateway_that_hides_slashes_does_not_let_a_daemon_pass_its_limit() {
     let stage = Stage::new(NODES, 0, |_| {}).await;
     let (key, limit) = (Key::from_seed(b"prover"), Amount(1_000));
@@ -247,6 +257,173 @@ async fn a_gateway_that_hides_slashes_does_not_let_a_daemon_pass_its_limit() {
     sleep(Duration::from_secs(70)).await;
     let slashed = stage.nodes[0].reads.prover(address).await.unwrap().tally.slashed;
     assert!(slashed <= limit, "it lost more than its limit: {slashed}");
+    assert!(slashed > Amount::ZERO, "it took no job");
+}
+
+/// Runs a careful daemon of two slots, until the handle is dropped.
+fn start(stage: &Stage, line: Line, max_at_risk: Option<Amount>) -> AbortOnDropHandle<()> {
+    let worker = Arc::new(HonestWorker::new(stage.nodes[0].genesis().systems()).inline());
+    let signer = Signer::new(line.client(), Key::from_seed(b"prover"));
+    let daemon = Daemon::new(signer, worker, Config { slots: 2, stake_target: None });
+    let daemon = daemon.with_caution(Caution { max_at_risk, ..Caution::default() });
+    AbortOnDropHandle::new(tokio::spawn(async {
+        daemon.run(CancellationToken::new()).await.unwrap()
+    }))
+}
+
+async fn stage_with_a_stake() -> (Stage, Address) {
+    let (stage, key) = (Stage::new(NODES, 0, |_| {}).await, Key::from_seed(b"prover"));
+    stage.open_account(&key, Instruction::Stake(FUNDS)).await;
+    (stage, key.address())
+}
+
+type Kept = parking_lot::Mutex<Vec<SignedRequest>>;
+
+/// The gateway keeps a daemon's claims, and sends them in 20 s later. Meanwhile the daemon may be
+/// restarted behind a gateway that tells the `next` lie.
+async fn kept_claims_cost_nothing(kept: &'static Kept, next: Option<Lie>) {
+    let (stage, address) = stage_with_a_stake().await;
+    let start_behind = |lie| {
+        let mut line = Line::to(&stage, Duration::ZERO);
+        line.doors[0] = line.doors[0].clone().behind(lie, Road::Calls);
+        start(&stage, line, None)
+    };
+    let mut _daemon = start_behind(Lie::KeepsClaims(kept));
+    // The look that a daemon makes as it starts must not see the offers.
+    sleep(Duration::from_secs(3)).await;
+    submit(&stage, 1_000).await;
+    eventually("two claims", async || (kept.lock().len() == 2).then_some(())).await;
+    if let Some(lie) = next {
+        _daemon = start_behind(lie);
+    }
+    sleep(Duration::from_secs(20)).await;
+    let (claims, thief) = (kept.lock().clone(), Line::to(&stage, Duration::ZERO).client());
+    for claim in &claims {
+        _ = thief.send(claim).await;
+    }
+    sleep(Duration::from_secs(60)).await;
+    let tally = stage.nodes[0].reads.prover(address).await.unwrap().tally;
+    assert_eq!((tally.slashed, tally.won), (Amount::ZERO, 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_that_a_gateway_keeps_and_sends_in_late_costs_no_bond() {
+    static KEPT: Kept = Kept::new(Vec::new());
+    kept_claims_cost_nothing(&KEPT, None).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_claim_of_an_earlier_run_costs_no_bond() {
+    static KEPT: Kept = Kept::new(Vec::new());
+    let hide = Lie::Notices(|mut notice| match &mut notice {
+        Notice::Welcome(Welcome { prover, .. }) => {
+            prover.iter_mut().for_each(|prover| prover.assignments.clear());
+            vec![notice]
+        }
+        _ => Vec::new(),
+    });
+    kept_claims_cost_nothing(&KEPT, Some(hide)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_whose_bond_is_above_every_limit_is_shown_as_failing() {
+    let (stage, _) = stage_with_a_stake().await;
+    let _daemon = start(&stage, Line::to(&stage, Duration::ZERO), Some(Amount(1)));
+    let batch = submit(&stage, 1_000).await;
+    let failing = async || stage.nodes[0].reads.batch(batch).await.unwrap().record.failing;
+    assert_eq!(eventually("the job to be failing", failing).await.cause, FailureCause::BondTooHigh);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_report_of_a_pass_cannot_be_used_once_the_offer_is_claimed() {
+    static KEPT: Kept = Kept::new(Vec::new());
+    let (stage, _) = stage_with_a_stake().await;
+    let mut line = Line::to(&stage, Duration::ZERO);
+    line.doors[0] = line.doors[0].clone().behind(Lie::KeepsGiveBacks(&KEPT), Road::Calls);
+    let daemon = start(&stage, line, Some(Amount(1)));
+    submit(&stage, 1_000).await;
+    let report = eventually("a report", async || KEPT.lock().first().cloned()).await;
+    drop(daemon);
+
+    let lease = report.open::<GiveBack>(report.network).unwrap().request.lease;
+    let client = Line::to(&stage, Duration::ZERO).client();
+    let claim = stage.sign(&Key::from_seed(b"prover"), Claim::from(lease));
+    assert!(matches!(client.send(&claim).await, Ok(Receipt::Leased { .. })));
+    assert!(client.send(&report).await.unwrap_err().is(RefusalCode::WrongTerms));
+}
+
+/// Runs out of time on every job, and says so as late as the stock worker does.
+struct TooSlow(HonestWorker);
+
+#[async_trait]
+impl Worker for TooSlow {
+    fn systems(&self) -> Vec<SystemName> {
+        self.0.systems()
+    }
+
+    async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
+        sleep(job.assignment().time_allowed.scaled(9, 10).into()).await;
+        Err(GaveUp::failed(FailureCause::OutOfTime, "the lease is about to expire"))
+    }
+}
+
+/// It runs all along, with more slots than its limit covers. A quick rival shows each lease to have
+/// been long enough, and then leaves the next batch to it.
+#[tokio::test(start_paused = true)]
+async fn a_running_daemon_that_is_too_slow_loses_no_more_than_its_limit_and_can_read_why() {
+    let brisk =
+        |rules: &mut Rules| (rules.lease_allowance, rules.slash_delay) = (Span(2_000), Span(500));
+    let (stage, limit) = (Stage::new(NODES, 0, brisk).await, Amount(2_500));
+    let (slow, quick) = (Key::from_seed(b"slow"), Key::from_seed(b"prover"));
+    stage.open_account(&slow, Instruction::Stake(FUNDS)).await;
+    stage.open_account(&quick, Instruction::Stake(FUNDS)).await;
+    let (address, client) = (slow.address(), Line::to(&stage, Duration::ZERO).client());
+    let worker = Arc::new(TooSlow(HonestWorker::new(stage.nodes[0].genesis().systems())));
+    let config = Config { slots: 4, stake_target: None };
+    let daemon = Daemon::new(Signer::new(client.clone(), slow), worker, config);
+    let caution = Caution { max_at_risk: Some(limit), ..Caution::default() };
+    tokio::spawn(daemon.with_caution(caution).run(CancellationToken::new()));
+
+    for rollup in ["heron", "egret", "ibis"] {
+        let batch = submit_to(&stage, rollup, (2, 1_000), transactions().bytes().clone()).await;
+        sleep(Duration::from_secs(1)).await;
+        let _rival = start(&stage, Line::to(&stage, Duration::ZERO), None);
+        eventually("finality", async || client.batch(batch).await.unwrap().record.finality).await;
+        drop(_rival);
+        sleep(Duration::from_secs(60)).await;
+    }
+    assert_eq!(stage.nodes[0].reads.prover(address).await.unwrap().tally.slashed, Amount(2_000));
+    let query = LedgerQuery { account: Some(address), ..LedgerQuery::default() };
+    let entries = client.agreed_entries(query, u64::MAX).await.unwrap();
+    let slashes = entries
+        .iter()
+        .filter_map(|it| if let Reason::Slash(lease) = it.reason { Some(lease) } else { None });
+    assert_eq!(slashes.clone().count(), 2);
+    for lease in slashes {
+        assert!(matches!(
+            client.slash(lease).await.unwrap().slash.evidence,
+            Evidence::Expiry { .. }
+        ));
+    }
+}
+
+/// The first leaf needs 17 s of its lease of 23 s. The second would have time enough on half of the line.
+#[tokio::test(start_paused = true)]
+async fn a_new_job_does_not_take_the_line_from_a_download_that_needs_it() {
+    let (stage, address) = stage_with_a_stake().await;
+    let _daemon = start(&stage, Line::to(&stage, Duration::from_micros(10)), None);
+    let reads = &stage.nodes[0].reads;
+    eventually("its announcement", async || reads.prover(address).await.ok()).await;
+    for (rollup, bytes) in [("heron", 1_600_000), ("egret", 800_000)] {
+        submit_to(&stage, rollup, (0, 1_000), batch_of(bytes, 1)).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    eventually("both jobs to be won", async || {
+        let prover = reads.prover(address).await.unwrap();
+        assert_eq!(prover.waiting_bonds, [], "a job ran out of time");
+        (prover.tally.won == 2).then_some(())
+    })
+    .await;
 }
 
 /// One copy of so many bytes takes 40 s, so copies that share the line outlast a client's patience.

@@ -43,6 +43,11 @@ impl Prover {
                 expired_bonds.push(WaitingBond { lease: id, bond: lease.bond });
             }
         }
+        let lapsed = machines().flat_map(|machine| &machine.lapsed).map(|&id| {
+            let (_, offer) =
+                rollups.find_lease(id).expect("a lapsed offer is listed until it ends");
+            WaitingBond { lease: id, bond: offer.bond }
+        });
         let serials = machines().map(|machine| machine.announced.0).chain(self.replaced_serial);
         ProverView {
             announcement_serial: serials.max().unwrap_or(0),
@@ -53,6 +58,7 @@ impl Prover {
             assignments,
             waiting_bonds,
             expired_bonds,
+            lapsed_offers: lapsed.collect(),
             instance: 0,
         }
     }

@@ -150,6 +150,27 @@ fn a_late_claim_on_a_job_that_has_moved_on_only_lifts_the_pause() {
 }
 
 #[test]
+fn a_machine_is_shown_each_lapsed_offer_that_can_be_claimed_and_has_only_a_few() {
+    let mut world = World::new(Policy::Timeout, 4);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let mut offers = Vec::new();
+    for _ in 0..12 {
+        offers.push(world.offer_to(ADA));
+        world.wait(world.market.rules().offer_lifetime.scaled(2, 1));
+        world.announce(ADA, 1).unwrap();
+    }
+    let listed = world.market.prover(ADA).unwrap().lapsed_offers;
+    assert!(listed.len() <= 5);
+    assert_eq!(listed.last().map(|it| it.lease), offers.last().map(|it| it.lease));
+    for offer in offers {
+        let is_listed = listed.iter().any(|it| it.lease == offer.lease);
+        assert_eq!(world.claim(&offer) != Err(Refusal::Forgotten), is_listed);
+    }
+    assert_eq!(world.market.prover(ADA).unwrap().lapsed_offers, []);
+}
+
+#[test]
 fn only_the_holder_may_claim_or_deliver() {
     let (mut world, lease) = ada_holds_a_lease(Policy::Timeout);
     let mut stolen = lease.clone();

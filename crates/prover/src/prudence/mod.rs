@@ -5,20 +5,23 @@
 //! offers, and the daemon asks for more at once, since the next may be another rollup's. It rests
 //! first only if it has no room for any job, because each pass holds a job up for a moment.
 //!
-//! A lapse says nothing of the job. So if this very job cannot fit in its lease, the daemon also
-//! reports it as out of time. Its leases then grow, and if that is not enough its operator is told.
+//! A lapse says nothing of the job. So if this very job cannot fit in its lease, or its bond in the
+//! limit, the daemon also reports that. Its leases then grow, or else its operator is told.
 
+mod risk;
 mod speed;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use coppice_market::{Amount, Assignment, LeaseId, LeaseOutcome, Span, WaitingBond};
+use coppice_market::{Amount, Assignment, FailureCause, LeaseId, LeaseOutcome, Span};
 use coppice_proof::SystemName;
 use tokio::time::Instant;
 
+use self::risk::Risk;
+pub(crate) use self::risk::{Audit, Statement};
 use self::speed::Speed;
-use crate::Step;
+use crate::{Job, Step};
 
 const SHORTEST_REST: Duration = Duration::from_secs(10);
 /// A job with a smaller bond than any so far may be waiting.
@@ -44,45 +47,57 @@ pub enum Qualm {
     TooSlow { expected: Span, allowed: Span },
     #[error("its inputs would take about {expected} to fetch, and the lease allows {allowed}")]
     TooLargeToFetch { expected: Span, allowed: Span },
+    #[error("its inputs did not begin to come")]
+    NoInputs,
+    #[error("the inputs of another job need the whole line")]
+    LineIsBusy,
 }
 
 struct Taken {
     assignment: Assignment,
     /// Unset once the proving is over.
     proving_since: Option<Instant>,
+    /// Whether a claim exists. Whoever has seen it may use it, whatever the answer was.
+    is_signed: bool,
 }
 
 pub(crate) struct Prudence {
-    max_at_risk: Option<Amount>,
+    /// Set if there is a limit.
+    risk: Option<Risk>,
     speed: Speed,
     taken: BTreeMap<LeaseId, Taken>,
-    /// The bonds of leases that were given back or have expired, and have not ended.
-    waiting: BTreeMap<LeaseId, Amount>,
     /// The least bond that has been asked for.
     least_bond: Amount,
-    /// What has been lost, and not earned back since.
-    deficit: Amount,
-    /// The machine's lifetime slashes, as far as `deficit` has taken them in.
-    slashed: Option<Amount>,
     rest: Duration,
     rests_until: Option<Instant>,
-    is_rest_cut_short: bool,
 }
 
 impl Prudence {
     pub(crate) fn new(Caution { max_at_risk, paces }: Caution) -> Self {
         Self {
-            max_at_risk,
+            risk: max_at_risk.map(Risk::new),
             speed: Speed::new(paces),
             taken: BTreeMap::new(),
-            waiting: BTreeMap::new(),
             least_bond: Amount(u64::MAX),
-            deficit: Amount::ZERO,
-            slashed: None,
             rest: SHORTEST_REST,
             rests_until: None,
-            is_rest_cut_short: false,
         }
+    }
+
+    /// Whether the offer is too much for the limit now, but may not be after an audit.
+    pub(crate) fn must_wait(&self, offer: &Assignment, now: Instant) -> bool {
+        self.risk.as_ref().is_some_and(|risk| offer.bond <= risk.limit && risk.may_be_less(now))
+            && self.check_risk(offer.bond).is_err()
+    }
+
+    /// Begins an audit if one is due, or if one of the `postponed` offers waits for it.
+    pub(crate) fn audit(&mut self, postponed: &[Assignment], now: Instant) -> Option<Audit> {
+        let is_awaited = postponed.iter().any(|offer| self.must_wait(offer, now));
+        self.risk.as_mut()?.audit(is_awaited, now)
+    }
+
+    pub(crate) fn audited(&mut self, audit: Audit, agreed: Option<Statement>) {
+        self.risk.as_mut().expect("only a limit is audited").audited(audit, agreed);
     }
 
     /// An offer that has been taken may be listed again, and is not weighed twice.
@@ -101,10 +116,16 @@ impl Prudence {
         verdict
     }
 
-    /// Whether the market should hear of a pass. A guess from earlier jobs is no evidence about this
-    /// one, and is forgotten after a few passes.
-    pub(crate) fn is_worth_reporting(&self, offer: &Assignment, qualm: Qualm) -> bool {
-        matches!(qualm, Qualm::TooSlow { .. }) && self.speed.rules_out(offer)
+    /// What the market should hear of a pass. A guess from earlier jobs is no evidence about this
+    /// one, and neither are the bonds of other jobs.
+    pub(crate) fn report(&self, offer: &Assignment, qualm: Qualm) -> Option<FailureCause> {
+        match qualm {
+            Qualm::TooSlow { .. } if self.speed.rules_out(offer) => Some(FailureCause::OutOfTime),
+            Qualm::TooMuchAtRisk { bond, .. } if bond > self.risk.as_ref()?.limit => {
+                Some(FailureCause::BondTooHigh)
+            }
+            _ => None,
+        }
     }
 
     /// How long the offer's inputs may take. A tenth of its lease is kept for the delivery.
@@ -113,22 +134,26 @@ impl Prudence {
         Duration::from(offer.time_allowed.scaled(9, 10)).saturating_sub(proving.into())
     }
 
+    /// Whether the job's inputs would still come in time, if another download took half of the line.
+    pub(crate) fn can_share(&self, job: &Job) -> bool {
+        job.download_left().is_none_or(|left| {
+            left <= self.time_to_fetch(job.assignment()).saturating_sub(job.age()) / 2
+        })
+    }
+
     /// Whether its bonds and losses rule out even the least job, which the limit itself allows.
     fn is_full(&self) -> bool {
-        self.max_at_risk >= Some(self.least_bond) && self.check_risk(self.least_bond).is_err()
+        self.risk.as_ref().is_some_and(|risk| risk.limit >= self.least_bond)
+            && self.check_risk(self.least_bond).is_err()
     }
 
     fn check_risk(&self, bond: Amount) -> Result<(), Qualm> {
-        let in_hand = self.taken.iter().filter(|(lease, _)| !self.waiting.contains_key(lease));
-        let bonds = in_hand.map(|(_, taken)| taken.assignment.bond);
-        let bonded =
-            bonds.chain(self.waiting.values().copied()).fold(Amount::ZERO, Amount::saturating_add);
-        let lost = self.deficit;
-        match self.max_at_risk {
-            Some(most) if bond > most.saturating_sub(bonded).saturating_sub(lost) => {
-                Err(Qualm::TooMuchAtRisk { bond, bonded, lost })
-            }
-            _ => Ok(()),
+        let Some(risk) = &self.risk else { return Ok(()) };
+        let bonded = risk.bonded(self.taken.iter().map(|(&lease, it)| (lease, it.assignment.bond)));
+        if risk.allows(bonded.saturating_add(bond)) {
+            Ok(())
+        } else {
+            Err(Qualm::TooMuchAtRisk { bond, bonded, lost: risk.lost() })
         }
     }
 
@@ -137,51 +162,14 @@ impl Prudence {
         self.rests_until
     }
 
-    /// Ends the rest. Says whether to count afresh: a bond that has waited all through it may have
-    /// ended unnoticed.
-    pub(crate) fn wake(&mut self) -> bool {
+    pub(crate) fn wake(&mut self) {
         self.rests_until = None;
-        !std::mem::take(&mut self.is_rest_cut_short) && !self.waiting.is_empty()
-    }
-
-    /// Takes over what the machine's earlier runs have lost, and not earned back.
-    pub(crate) fn inherit(&mut self, deficit: Amount) {
-        if self.slashed.is_none() {
-            self.deficit = deficit;
-        }
-    }
-
-    /// What it takes to have been slashed in all, and not earned back, if it has a limit on that.
-    pub(crate) fn losses(&self) -> Option<(Amount, Amount)> {
-        self.max_at_risk.map(|_| (self.slashed.unwrap_or_default(), self.deficit))
-    }
-
-    /// Takes a majority's word for its losses, in place of what single coordinators have said.
-    pub(crate) fn correct(&mut self, (slashed, deficit): (Amount, Amount), now: Instant) {
-        if deficit < self.deficit {
-            self.cut_rest_short(now);
-        }
-        (self.slashed, self.deficit) = (Some(slashed), deficit);
-    }
-
-    /// Takes in slashes whose notices were lost.
-    pub(crate) fn welcomed(&mut self, slashed: Amount) {
-        let known = self.slashed.unwrap_or(slashed);
-        self.deficit = self.deficit.saturating_add(slashed.saturating_sub(known));
-        self.slashed = Some(slashed.max(known));
-    }
-
-    /// Takes the market's list of waiting bonds, which covers earlier runs and lost notices. A lease
-    /// that it still lists as `open` was given back after the list was made.
-    pub(crate) fn recount(&mut self, waiting: &[WaitingBond], open: &[Assignment]) {
-        self.waiting.retain(|&lease, _| open.iter().any(|it| it.lease == lease));
-        self.waiting.extend(waiting.iter().map(|it| (it.lease, it.bond)));
     }
 
     /// The proving is over. It `took` this long or longer, if its time says anything of the job.
     /// Waits for the inputs and for the claim are no part of that: they last as long as an outage.
     pub(crate) fn proved(&mut self, lease: LeaseId, took: Option<Duration>) {
-        if let Some(Taken { assignment, proving_since }) = self.taken.get_mut(&lease)
+        if let Some(Taken { assignment, proving_since, .. }) = self.taken.get_mut(&lease)
             && let Some((_, took)) = proving_since.take().zip(took)
         {
             self.speed.learn(assignment, took.into());
@@ -191,54 +179,45 @@ impl Prudence {
     pub(crate) fn follow(&mut self, lease: LeaseId, step: Step<'_>, now: Instant) {
         match step {
             Step::Offered(assignment) | Step::Resumed(assignment) => {
-                let taken = Taken { assignment: assignment.clone(), proving_since: Some(now) };
-                self.taken.insert(lease, taken);
-                self.waiting.remove(&lease);
+                let is_signed = assignment.expires_at.is_some();
+                let (assignment, proving_since) = (assignment.clone(), Some(now));
+                self.taken.insert(lease, Taken { assignment, proving_since, is_signed });
             }
-            // A refusal most likely means that the lease has expired. Its slash is still to come.
+            Step::Claiming => {
+                self.taken.get_mut(&lease).into_iter().for_each(|it| it.is_signed = true)
+            }
+            // The lease stays open, or has most likely expired. So its bond is not yet free.
             Step::GivenBack | Step::DeliveryRefused | Step::GiveBackRefused => {
-                let taken = self.taken.remove(&lease);
-                self.waiting.extend(taken.map(|taken| (lease, taken.assignment.bond)));
+                _ = self.let_go(lease)
             }
-            Step::Ended(outcome) => {
-                self.settle(lease, outcome, now);
-                if self.waiting.remove(&lease).is_some() {
-                    self.cut_rest_short(now);
+            Step::Ended(_) | Step::Passed(_) | Step::Declined | Step::Gone => {
+                if let Step::Ended(LeaseOutcome::Expired { .. } | LeaseOutcome::Forged { .. }) =
+                    step
+                {
+                    // The job takes at least this long.
+                    let since = self.taken.get(&lease).and_then(|taken| taken.proving_since);
+                    self.proved(lease, since.map(|since| now - since));
                 }
-                self.release(lease, now);
+                let is_counted = self.risk.as_mut().is_some_and(|it| it.hear_of_ending(lease));
+                // There may be room for another bond.
+                if self.let_go(lease) || is_counted {
+                    self.rests_until = self.rests_until.map(|_| now);
+                }
             }
-            Step::Passed(_) | Step::Declined | Step::Gone => self.release(lease, now),
-            Step::Claiming
-            | Step::Delivering
+            Step::Delivering
             | Step::Leased { .. }
             | Step::Delivered { .. }
             | Step::GivingBack(_) => {}
         }
     }
 
-    fn settle(&mut self, lease: LeaseId, outcome: LeaseOutcome, now: Instant) {
-        match outcome {
-            LeaseOutcome::Won { reward } => self.deficit = self.deficit.saturating_sub(reward),
-            LeaseOutcome::Expired { slashed } | LeaseOutcome::Forged { slashed } => {
-                // The job takes at least this long.
-                let since = self.taken.get(&lease).and_then(|taken| taken.proving_since);
-                self.proved(lease, since.map(|since| now - since));
-                self.welcomed(self.slashed.unwrap_or_default().saturating_add(slashed));
-            }
-            _ => {}
+    /// Says whether the lease was in hand.
+    fn let_go(&mut self, lease: LeaseId) -> bool {
+        let Some(taken) = self.taken.remove(&lease) else { return false };
+        if let Some(risk) = self.risk.as_mut().filter(|_| taken.is_signed) {
+            risk.let_go(lease, taken.assignment.bond);
         }
-    }
-
-    fn release(&mut self, lease: LeaseId, now: Instant) {
-        if self.taken.remove(&lease).is_some() {
-            self.cut_rest_short(now);
-        }
-    }
-
-    /// There may be room for another bond.
-    fn cut_rest_short(&mut self, now: Instant) {
-        self.rests_until = self.rests_until.map(|_| now);
-        self.is_rest_cut_short = self.rests_until.is_some();
+        true
     }
 }
 

@@ -12,23 +12,37 @@ fn offer(index: u16) -> Assignment {
 struct Story {
     prudence: Prudence,
     now: Instant,
+    /// What a majority would say: the losses, and the bonds that are still locked.
+    lost: u64,
+    locked: Vec<u16>,
 }
 
 impl Story {
     fn new(caution: Caution) -> Self {
-        let mut prudence = Prudence::new(caution);
-        prudence.welcomed(Amount(1_000));
-        Self { prudence, now: Instant::now() }
+        Self { prudence: Prudence::new(caution), now: Instant::now(), lost: 0, locked: Vec::new() }
     }
 
     fn risking(most: u64) -> Self {
         Self::new(Caution { max_at_risk: Some(Amount(most)), ..Caution::default() })
     }
 
+    /// Makes the audit, if any, that this offer calls for.
+    fn audit(&mut self, offered: &Assignment) -> bool {
+        let Some(audit) = self.prudence.audit(std::slice::from_ref(offered), self.now) else {
+            return false;
+        };
+        let unsettled = self.locked.iter().map(|&it| (offer(it).lease, offer(it).bond)).collect();
+        self.prudence.audited(audit, Some(Statement { lost: Amount(self.lost), unsettled }));
+        assert!(!self.prudence.must_wait(offered, self.now));
+        true
+    }
+
     fn takes(&mut self, index: u16) -> bool {
+        self.audit(&offer(index));
         let is_taken = self.prudence.weigh(&offer(index), self.now).is_ok();
         if is_taken {
             self.step(index, Step::Offered(&offer(index)));
+            self.step(index, Step::Claiming);
         }
         is_taken
     }
@@ -41,6 +55,7 @@ impl Story {
         self.now += Duration::from_millis(millis);
         self.prudence.proved(offer(index).lease, Some(Duration::from_millis(millis)));
         self.step(index, Step::Delivering);
+        self.lost = self.lost.saturating_sub(6);
         self.step(index, Step::Ended(LeaseOutcome::Won { reward: Amount(6) }));
     }
 }
@@ -50,6 +65,7 @@ fn bonds_and_losses_together_stay_within_the_limit() {
     let mut story = Story::risking(12);
     assert!(story.takes(0) && story.takes(1) && !story.takes(2));
 
+    story.lost = 6;
     story.step(0, Step::Ended(LeaseOutcome::Expired { slashed: Amount(6) }));
     assert!(!story.takes(3));
     story.wins_after(1, 5);
@@ -61,7 +77,7 @@ fn a_slash_counts_once_whether_or_not_its_notice_came() {
     let mut story = Story::risking(18);
     assert!(story.takes(0) && story.takes(1));
     story.step(0, Step::Ended(LeaseOutcome::Expired { slashed: Amount(6) }));
-    story.prudence.welcomed(Amount(1_012));
+    story.lost = 12;
     story.step(1, Step::Gone);
     assert!(story.takes(2) && !story.takes(3));
 }
@@ -124,34 +140,50 @@ fn a_gateway_that_names_impossible_sums_does_not_stop_the_daemon() {
 fn a_bond_that_waits_after_a_give_back_is_at_risk_until_its_lease_ends() {
     let mut story = Story::risking(12);
     assert!(story.takes(0) && story.takes(1));
+    story.locked.push(0);
     story.step(0, Step::GivenBack);
     assert!(!story.takes(2));
+    story.locked.clear();
     story.step(0, Step::Ended(LeaseOutcome::GivenBack));
     assert!(story.takes(3));
 }
 
 #[test]
-fn waiting_bonds_are_counted_afresh_at_each_welcome() {
+fn the_bonds_of_an_earlier_run_count_until_they_are_freed_though_no_notice_says_so() {
     let mut story = Story::risking(6);
-    story.prudence.recount(&[WaitingBond { lease: offer(0).lease, bond: Amount(6) }], &[]);
+    story.locked.push(0);
     assert!(!story.takes(1));
-    story.prudence.recount(&[], &[]);
+    story.locked.clear();
+    story.now += SHORTEST_REST;
     assert!(story.takes(2));
 }
 
 #[test]
 fn an_expired_lease_is_at_risk_until_its_slash_settles() {
-    for step in [Step::DeliveryRefused, Step::GiveBackRefused, Step::Gone] {
+    let false_win = Step::Ended(LeaseOutcome::Won { reward: Amount(6) });
+    for step in
+        [Step::DeliveryRefused, Step::GiveBackRefused, Step::Gone, Step::Declined, false_win]
+    {
         let mut story = Story::risking(6);
         assert!(story.takes(0));
-        if matches!(step, Step::Gone) {
-            story.prudence.recount(&[WaitingBond { lease: offer(0).lease, bond: Amount(6) }], &[]);
-        }
+        story.locked.push(0);
         story.step(0, step);
         assert!(!story.takes(1), "{step:?}");
+        story.locked.clear();
         story.step(0, Step::Ended(LeaseOutcome::Excused));
         assert!(story.takes(2));
     }
+}
+
+#[test]
+fn a_daemon_that_is_far_from_its_limit_seldom_asks_a_majority() {
+    let (mut story, mut audits) = (Story::risking(1_000_000), 0);
+    for index in 0..250 {
+        audits += usize::from(story.audit(&offer(index)));
+        assert!(story.takes(index));
+        story.wins_after(index, 5);
+    }
+    assert_eq!(audits, 1);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! The async shell around the [`Book`]: it feeds in what happens, and carries out what follows.
 
+mod offers;
+
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::panic::resume_unwind;
@@ -9,24 +11,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_client::{Error, Signer, WorkStream};
 use coppice_market::{
-    Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, ProverView, RefusalCode,
-    Tally,
+    Assignment, Claim, FailureCause, LeaseId, LeaseOutcome, LeaseTime, RefusalCode, Tally,
 };
 use coppice_protocol::{Notice, Welcome};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::audit::Audit;
 use crate::book::{Action, Book};
 use crate::promises::{Finding, Promises};
-use crate::prudence::Prudence;
+use crate::prudence::{Audit, Prudence, Statement};
 use crate::retry::until_answered;
 use crate::upkeep::Upkeep;
 use crate::{GaveUp, Job, Observer, Qualm, Step, Worker};
-
-/// How many offers may wait, and how many requests may be under way, beyond those for the slots.
-const SPARE: usize = 16;
 
 /// What a task brings back.
 enum Done {
@@ -49,16 +46,16 @@ pub(crate) struct Session<'a> {
     upkeep: &'a Upkeep,
     work: WorkStream,
     slots: u32,
-    /// Offers that came while their backend was testing itself, or before the news that frees
-    /// their slot. Either may be over before they lapse.
+    /// Offers that came while their backend was testing itself, before the news that frees their
+    /// slot, or before the audit that frees their bond. Each may be over before they lapse.
     postponed: Vec<Assignment>,
-    /// Offers whose leases are too short. Each is reported only when it has lapsed, or a slow machine
-    /// would run through every waiting job at once.
-    too_short: Vec<Claim>,
+    /// Offers that this machine could never take. Each is reported only when it has lapsed, or a slow
+    /// machine would run through every waiting job at once.
+    unfit: Vec<(Claim, FailureCause)>,
     book: Book,
     promises: Promises,
     looks: JoinSet<Finding>,
-    audits: JoinSet<Audit>,
+    audits: JoinSet<(Audit, Option<Statement>)>,
     /// Only proving is ever aborted. A request runs until it is answered, even if a notice has
     /// ended its lease, because cutting it off would save the coordinator nothing.
     tasks: JoinSet<(LeaseId, Done)>,
@@ -86,7 +83,7 @@ impl<'a> Session<'a> {
             upkeep,
             slots,
             postponed: Vec::new(),
-            too_short: Vec::new(),
+            unfit: Vec::new(),
             book: Book::new(slots),
             promises: Promises::default(),
             looks: JoinSet::new(),
@@ -101,8 +98,12 @@ impl<'a> Session<'a> {
     /// Works until `draining` is cancelled and nothing is left in progress.
     pub(crate) async fn run(mut self, draining: &CancellationToken) -> Result<(), Error> {
         while !(self.book.is_drained() && self.promises.are_settled()) {
+            self.audit();
             let look_at = self.promises.next_look(self.book.is_drained());
-            let (wake_at, has_room) = (self.rests_until(), self.room() > 0);
+            let wake_at = self.rests_until();
+            let may_retry = !self.postponed.is_empty()
+                && self.audits.is_empty()
+                && self.has_room_for_an_offer();
             tokio::select! {
                 biased;
                 () = draining.cancelled(), if !self.book.is_draining() => self.book.drain(),
@@ -112,12 +113,15 @@ impl<'a> Session<'a> {
                     Err(_aborted) => {}
                 },
                 Some(Ok(finding)) = self.looks.join_next() => self.take_up_again(finding),
-                Some(Ok(audit)) = self.audits.join_next() => self.heed(audit),
+                Some(Ok((audit, agreed))) = self.audits.join_next() => {
+                    self.prudence.as_mut().expect("it began the audit").audited(audit, agreed);
+                }
                 () = until(look_at) => {
-                    self.looks.spawn(self.promises.look(self.signer.clone(), self.slots));
+                    let (signer, is_leaving) = (self.signer.clone(), self.book.is_drained());
+                    self.looks.spawn(self.promises.look(signer, self.slots, is_leaving));
                 }
                 () = until(wake_at) => self.wake(),
-                () = until_any_is_fit(&*self.worker, &self.postponed), if has_room => {
+                () = until_any_is_fit(&*self.worker, &self.postponed), if may_retry => {
                     let offers = std::mem::take(&mut self.postponed);
                     offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));
                 }
@@ -139,42 +143,20 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// How many more jobs may be started on one coordinator's word.
-    fn room(&self) -> usize {
-        let capacity = self.worker.capacity(self.slots);
-        // Requests outlive their leases, so a gateway could pile them up.
-        let is_jammed = self.tasks.len() > capacity.saturating_mul(4).saturating_add(SPARE);
-        if is_jammed { 0 } else { capacity.saturating_sub(self.proving.len()) }
-    }
-
     fn change_gateway(&mut self) {
         self.signer.client().move_on();
         self.work = self.signer.work();
     }
 
     fn take_up_again(&mut self, finding: Finding) {
-        let binding = self.promises.learn(finding, self.book.is_drained());
-        if !binding.is_empty() {
+        let (binding, was_misled) = self.promises.learn(finding, self.book.is_drained());
+        if was_misled || !binding.is_empty() {
             tracing::warn!(
                 "a coordinator kept quiet about open leases, or said that they had ended"
             );
             self.change_gateway();
         }
         binding.into_iter().for_each(|assignment| self.book.reopened(assignment));
-    }
-
-    fn audit(&mut self) {
-        let believed = self.prudence.as_ref().and_then(Prudence::losses);
-        if let Some(believed) = believed.filter(|_| self.audits.is_empty()) {
-            self.audits.spawn(Audit::make(self.signer.clone(), believed));
-        }
-    }
-
-    fn heed(&mut self, audit: Audit) {
-        if self.prudence.as_mut().is_some_and(|prudence| audit.finds_fault(prudence)) {
-            tracing::info!("a majority counts this machine's losses otherwise");
-            self.change_gateway();
-        }
     }
 
     /// Drops a lease on which a request was turned down.
@@ -195,10 +177,10 @@ impl<'a> Session<'a> {
             Notice::Offered(_) | Notice::Slowdown(_) => true,
         });
         if let Notice::Lapsed(lease) = notice
-            && let Some(at) = self.too_short.iter().position(|it| it.lease == lease)
+            && let Some(at) = self.unfit.iter().position(|(terms, _)| terms.lease == lease)
         {
-            let terms = self.too_short.remove(at);
-            self.report_pass(terms);
+            let (terms, cause) = self.unfit.remove(at);
+            self.report_pass(terms, cause);
         }
         match notice {
             Notice::Welcome(welcome) => self.welcome(welcome),
@@ -229,16 +211,6 @@ impl<'a> Session<'a> {
             self.upkeep.review();
         }
         self.tally = tally;
-        if let Some(prudence) = &mut self.prudence {
-            prudence.inherit(tally.unwrap_or_default().deficit);
-            prudence.welcomed(slashed(tally).unwrap_or_default());
-            if let Some(ProverView { waiting_bonds, expired_bonds, assignments, .. }) = &prover {
-                prudence.recount(&[&waiting_bonds[..], expired_bonds].concat(), assignments);
-            }
-        }
-        if !self.is_welcomed {
-            self.audit();
-        }
         let open = prover.into_iter().flat_map(|prover| prover.assignments);
         let (leases, mut offers): (Vec<_>, _) = open.partition(|it| it.expires_at.is_some());
         let (known, mut new): (Vec<_>, _) =
@@ -253,77 +225,10 @@ impl<'a> Session<'a> {
         offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));
     }
 
-    fn most_postponed(&self) -> usize {
-        self.slots as usize + SPARE
-    }
-
-    /// Takes an offer, or leaves it to lapse, which costs no stake.
-    fn consider(&mut self, offer: Box<Assignment>) {
-        // The bonds of whatever was taken just before must count.
-        self.act();
-        if self.book.knows(offer.lease) {
-            return;
-        }
-        if self.room() == 0 {
-            return self.postponed.push(*offer);
-        }
-        if !self.worker.systems().contains(&offer.task.profile.system) {
-            self.postponed.push(*offer);
-            return self.upkeep.review();
-        }
-        match self.prudence.as_mut().map_or(Ok(()), |it| it.weigh(&offer, Instant::now())) {
-            Ok(()) => self.book.assigned(offer),
-            Err(qualm) => self.pass(&offer, qualm),
-        }
-    }
-
-    fn pass(&mut self, offer: &Assignment, qualm: Qualm) {
-        if matches!(qualm, Qualm::TooMuchAtRisk { lost, .. } if lost.0 > 0) {
-            self.audit();
-        }
-        self.report(offer.lease, Step::Passed(qualm));
-        if self.prudence.as_ref().is_some_and(|it| it.is_worth_reporting(offer, qualm)) {
-            // Some offers end with no lapse.
-            if self.too_short.len() >= self.most_postponed() {
-                self.too_short.remove(0);
-            }
-            self.too_short.push(offer.into());
-        }
-    }
-
-    /// Says that an unclaimed offer allows too little time. That costs nothing, but ends a pause.
-    fn report_pass(&mut self, terms: Claim) {
-        if self.rests_until().is_none() && self.room() > 0 {
-            let signer = self.work.signer().clone();
-            self.tasks.spawn(async move {
-                _ = signer.give_back(terms.unclaimed(), FailureCause::OutOfTime).await;
-                (terms.lease, Done::PassReported)
-            });
-        }
-    }
-
-    fn rests_until(&self) -> Option<Instant> {
-        self.prudence.as_ref()?.rests_until()
-    }
-
-    fn wake(&mut self) {
-        if self.prudence.as_mut().is_some_and(Prudence::wake) {
-            self.work = self.signer.work();
-        }
-        self.upkeep.review();
-    }
-
     fn finish(&mut self, lease: LeaseId, done: Done) {
         match done {
             Done::Forecast(_) if !self.book.is_claiming(lease) => self.upkeep.review(),
-            Done::Forecast(Ok(())) => self.claim(lease),
-            Done::Forecast(Err(qualm)) => {
-                let terms = self.promises.terms(lease);
-                self.report(lease, Step::Passed(qualm));
-                self.release(lease, None);
-                self.report_pass(terms);
-                self.upkeep.review();
-            }
+            Done::Forecast(forecast) => self.claim_or_pass(lease, forecast),
             Done::PassReported => {}
             Done::Claim(Ok(Some(expires_at))) => {
                 self.report(lease, Step::Leased { expires_at });
@@ -404,21 +309,6 @@ impl<'a> Session<'a> {
         self.proving.insert(lease, (task, kept));
     }
 
-    /// An offer does not say how large its inputs are. So a careful daemon sees the download begin.
-    fn claim_if_in_reach(&mut self, lease: LeaseId) {
-        let fetching = self.proving.get(&lease).filter(|(_, job)| job.proving_time().is_none());
-        let Some((prudence, (_, job))) = self.prudence.as_ref().zip(fetching) else {
-            return self.claim(lease);
-        };
-        let (most, job) = (prudence.time_to_fetch(job.assignment()), Arc::clone(job));
-        self.tasks.spawn(async move {
-            let (fetching, allowed) =
-                (job.too_long_to_fetch(most).await, job.assignment().time_allowed);
-            let qualm = fetching.map(|it| Qualm::TooLargeToFetch { expected: it.into(), allowed });
-            (lease, Done::Forecast(qualm.map_or(Ok(()), Err)))
-        });
-    }
-
     fn claim(&mut self, lease: LeaseId) {
         self.report(lease, Step::Claiming);
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
@@ -475,9 +365,6 @@ async fn until(moment: Option<Instant>) {
 }
 
 async fn until_any_is_fit(worker: &dyn Worker, offers: &[Assignment]) {
-    if offers.is_empty() {
-        return std::future::pending().await;
-    }
     let mut fit = worker.systems();
     while !offers.iter().any(|offer| fit.contains(&offer.task.profile.system)) {
         worker.systems_change_from(&fit).await;

@@ -1,0 +1,131 @@
+//! Which offers the session takes, puts off or passes on.
+
+use coppice_market::{Assignment, Claim, FailureCause, LeaseId};
+use tokio::time::Instant;
+
+use super::{Done, Session};
+use crate::prudence::Prudence;
+use crate::retry::until_answered;
+use crate::{Job, Qualm, Step};
+
+/// How many offers may wait, and how many requests may be under way, beyond those for the slots.
+const SPARE: usize = 16;
+
+impl Session<'_> {
+    /// How many more jobs may be started on one coordinator's word.
+    pub(super) fn room(&self) -> usize {
+        let capacity = self.worker.capacity(self.slots);
+        // Requests outlive their leases, so a gateway could pile them up.
+        let is_jammed = self.tasks.len() > capacity.saturating_mul(4).saturating_add(SPARE);
+        if is_jammed { 0 } else { capacity.saturating_sub(self.proving.len()) }
+    }
+
+    pub(super) fn has_room_for_an_offer(&self) -> bool {
+        self.room() > 0 && self.has_line_to_spare(self.jobs())
+    }
+
+    fn has_line_to_spare<'j>(&self, mut jobs: impl Iterator<Item = &'j Job>) -> bool {
+        self.prudence.as_ref().is_none_or(|prudence| jobs.all(|job| prudence.can_share(job)))
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = &Job> {
+        self.proving.values().map(|(_, job)| &**job)
+    }
+
+    pub(super) fn most_postponed(&self) -> usize {
+        self.slots as usize + SPARE
+    }
+
+    /// Takes an offer, or leaves it to lapse, which costs no stake.
+    pub(super) fn consider(&mut self, offer: Box<Assignment>) {
+        // The bonds of whatever was taken just before must count.
+        self.act();
+        if self.book.knows(offer.lease) {
+            return;
+        }
+        let now = Instant::now();
+        let must_wait = self.prudence.as_ref().is_some_and(|it| it.must_wait(&offer, now));
+        if must_wait || !self.has_room_for_an_offer() {
+            return self.postponed.push(*offer);
+        }
+        if !self.worker.systems().contains(&offer.task.profile.system) {
+            self.postponed.push(*offer);
+            return self.upkeep.review();
+        }
+        match self.prudence.as_mut().map_or(Ok(()), |it| it.weigh(&offer, now)) {
+            Ok(()) => self.book.assigned(offer),
+            Err(qualm) => self.pass(&offer, qualm),
+        }
+    }
+
+    fn pass(&mut self, offer: &Assignment, qualm: Qualm) {
+        self.report(offer.lease, Step::Passed(qualm));
+        if let Some(cause) = self.prudence.as_ref().and_then(|it| it.report(offer, qualm)) {
+            // Some offers end with no lapse.
+            if self.unfit.len() >= self.most_postponed() {
+                self.unfit.remove(0);
+            }
+            self.unfit.push((offer.into(), cause));
+        }
+    }
+
+    /// Says why an offer was not claimed. That costs nothing, but ends a pause.
+    pub(super) fn report_pass(&mut self, terms: Claim, cause: FailureCause) {
+        if self.rests_until().is_none() && self.room() > 0 {
+            let signer = self.work.signer().clone();
+            self.tasks.spawn(async move {
+                _ = signer.give_back(terms.unclaimed(), cause).await;
+                (terms.lease, Done::PassReported)
+            });
+        }
+    }
+
+    pub(super) fn rests_until(&self) -> Option<Instant> {
+        self.prudence.as_ref()?.rests_until()
+    }
+
+    pub(super) fn wake(&mut self) {
+        self.prudence.iter_mut().for_each(Prudence::wake);
+        self.upkeep.review();
+    }
+
+    pub(super) fn audit(&mut self) {
+        let prudence = self.prudence.as_mut();
+        if let Some(audit) = prudence.and_then(|it| it.audit(&self.postponed, Instant::now())) {
+            let (client, machine) = (self.signer.client().clone(), self.signer.machine());
+            self.audits.spawn(async move {
+                let ask = || client.agreed_machine(machine, |view| audit.read(view));
+                let agreed = until_answered(ask).await.ok();
+                (audit, agreed)
+            });
+        }
+    }
+
+    /// An offer does not say how large its inputs are. So a careful daemon sees the download begin.
+    pub(super) fn claim_if_in_reach(&mut self, lease: LeaseId) {
+        let fetching = self.proving.get(&lease).filter(|(_, job)| job.proving_time().is_none());
+        let Some((prudence, (_, job))) = self.prudence.as_ref().zip(fetching) else {
+            return self.claim(lease);
+        };
+        let forecast = job.foresee(prudence.time_to_fetch(job.assignment()));
+        self.tasks.spawn(async move { (lease, Done::Forecast(forecast.await)) });
+    }
+
+    pub(super) fn claim_or_pass(&mut self, lease: LeaseId, forecast: Result<(), Qualm>) {
+        let others = || self.jobs().filter(|job| job.assignment().lease != lease);
+        let is_alone = others().all(|job| job.download_left().is_none());
+        let qualm = match forecast {
+            Ok(()) if self.has_line_to_spare(others()) => return self.claim(lease),
+            Ok(()) => Qualm::LineIsBusy,
+            Err(qualm) => qualm,
+        };
+        let terms = self.promises.withdraw(lease);
+        self.report(lease, Step::Passed(qualm));
+        self.book.release(lease);
+        // A download that shared the line says nothing about the job.
+        if is_alone && matches!(qualm, Qualm::TooLargeToFetch { .. }) {
+            self.report_pass(terms, FailureCause::OutOfTime);
+        }
+        self.upkeep.review();
+    }
+}
