@@ -1,4 +1,4 @@
-# A bond stays locked for minutes if its proof came in time and was then lost (open)
+# A bond stays locked for minutes if its proof came in time and was then lost
 
 **How it showed.** A seed of the simulation broke `progress`. A prover delivered a valid proof in time, while the disks were short,
 and vanished. The proof never reached the log, and 300 s after the faults had ended its owner still could not withdraw the bond.
@@ -6,9 +6,10 @@ and vanished. The proof never reached the log, and 300 s after the faults had en
 **Cause.** Such a lease used to be slashed, [which was wrong](bug-censored-proof-slashed.md). Now it waits for its proof for 60 slash
 delays, and is then excused. The market cannot tell that no coordinator has the proof's bytes.
 
-**Fix.** None yet. Coordinators could say that they no longer have a proof that they named. The simulation's limit was first
-made longer for this case, but a second reader found that less strict, so it is as it was. A seed can still fail on it.
+**Fix.** Names keep a lease open for 150 s. A coordinator renews its name while it is checking the request, or while the request keeps
+coming: from its prover, or from any coordinator that has the bytes and sends them round. So a proof that somebody has still gets
+the whole wait, and so does one that may gain a majority from a coordinator that is down. The simulation's limit is as it was.
 
-**Cost.** Nothing is paid or lost, and the job is reissued on time.
+**Cost.** A prover whose proof no coordinator could keep, and that stays silent for 150 s, is excused and can no longer be paid.
 
-**Test.** `a_lease_whose_named_proof_is_lost_ends_within_five_minutes` is expected to fail.
+**Test.** `a_lease_whose_named_proof_is_lost_ends_within_five_minutes`, `a_lease_stays_open_while_a_coordinator_still_works_on_its_proof`

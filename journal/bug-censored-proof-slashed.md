@@ -6,7 +6,7 @@
 
 **Fix.** A lease whose delivery [a majority has named](bug-slashes-put-off.md) holds up no other, and at the bound it is excused.
 If the leader drops the names too, no majority ever passes the expiry, and the lease is excused as well.
-Give-backs are not named yet, so one that is kept out of the log until the expiry still costs the bond.
+[Give-backs are named too](bug-censored-give-back.md).
 
 **Cost.** While a leader censors a majority's names, a staller's lease can be excused with the rest.
 

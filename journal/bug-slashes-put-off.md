@@ -13,9 +13,7 @@ Coordinators deliver a request again themselves once a majority has named it, so
 One that only a minority had is not sent round. The others would get it late, so that would change nothing.
 
 **Cost.** A checkup has a list of names, and a lease keeps up to four for each coordinator. That changes the log's format and the snapshot's.
-A proof that a minority had in time is not ruled out while too many of the rest are down, and its lease is excused if they stay away:
-see `a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down`, which is expected to fail. To count the
-absent as not having had it would slash an honest prover whose proof was slow to reach one node of a bare majority.
+A proof that a minority had in time [is not ruled out](bug-withheld-proof-in-doubt.md) while too many of the rest are down.
 
 **Test.** `a_proof_in_another_guise_at_each_node_puts_off_no_slash`,
 `neither_a_minority_s_names_nor_a_different_request_at_each_coordinator_saves_a_lease`

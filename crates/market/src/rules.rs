@@ -3,6 +3,7 @@
 use coppice_proof::{Manifest, Position, Profile, StandIn, Work};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::MAX_LEAD;
 use crate::{Amount, Params, Policy, Span};
 
 /// What the genesis file fixes about the market.
@@ -126,13 +127,23 @@ impl Rules {
         }
     }
 
-    /// How long after expiry a lease is excused, if its proof may have come in time and is still
-    /// not in the log.
-    ///
-    /// The coordinators' word on an expiry takes up to three steps of the lease clock for every two
-    /// members to reach the log. A bound that did not outlast those would excuse stallers.
+    /// For how long after a give-back abstentions on its lease count. It outlasts a check that hangs.
+    pub const ABSTENTION_WAIT: Span = Span::seconds(120);
+
+    /// How long after expiry a lease is excused at the latest, if a request of its may have come in
+    /// time and is still not in the log.
     pub fn longest_slash_delay(&self) -> Span {
-        self.slash_delay.scaled(60, 1).max(self.lease_clock_step.scaled(30, 1))
+        self.slash_delay.scaled(60, 1).max(self.time_to_report())
+    }
+
+    /// Ample time for the coordinators' word on an expiry to reach the log. A lease that was excused
+    /// any sooner might be a staller's.
+    ///
+    /// That word takes a few rounds of the log. However many members there are, the lease clock moves
+    /// in one round by no more than a reading may be ahead of it.
+    pub(crate) fn time_to_report(&self) -> Span {
+        let round = MAX_LEAD + self.reading_interval.scaled(2, 1);
+        round.scaled(10, 1).max(self.lease_clock_step.scaled(30, 1))
     }
 
     /// How much of the coordinators' time for checks may be offered at once.

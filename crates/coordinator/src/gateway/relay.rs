@@ -1,10 +1,11 @@
-//! Delivers again the proofs that a majority had in time, and that the log still lacks.
+//! Sends again the deliveries and give-backs that came in time, and that the log still lacks.
 //!
 //! Their prover may have stopped, and its bond would then stay locked until the lease was excused.
 
 use std::time::Duration;
 
-use coppice_market::Span;
+use bytes::Bytes;
+use coppice_market::{Blob, Market, Span};
 use coppice_protocol::{ProofUpload, SignedRequest};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
@@ -18,20 +19,32 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const AT_ONCE: usize = 8;
 
 impl Writes {
-    /// Does that for ever.
-    pub(crate) async fn relay_punctual_proofs(&self) {
+    /// Does that for ever, beginning with what this node had in hand when it last stopped.
+    pub(crate) async fn relay_punctual_requests(&self) {
+        let mut stranded = self.witness.recall().await;
         loop {
+            let relay = |(envelope, proof)| async move { _ = self.relay(envelope, proof).await };
+            stream::iter(stranded).for_each_concurrent(AT_ONCE, relay).await;
             sleep(INTERVAL).await;
-            let stranded =
-                self.replica.look(|market| self.replica.holdings.lock().stranded(market, PATIENCE));
-            let relay = |(envelope, blob): (bytes::Bytes, _)| async move {
-                let request = SignedRequest::decode(envelope).ok();
-                if let Some((request, proof)) = request.zip(self.storage.read_own(blob).await) {
-                    // If it fails, it is still stranded the next time.
-                    let _ = self.deliver(ProofUpload { request, proof }).await;
-                }
+            let find = |market: &Market| {
+                // However short the rules make the wait for a request, most of it is left.
+                let patience = PATIENCE.min(market.rules().longest_slash_delay().scaled(1, 4));
+                self.replica.holdings.lock().stranded(market, patience)
             };
-            stream::iter(stranded.await).for_each_concurrent(AT_ONCE, relay).await;
+            stranded = self.replica.look(find).await;
         }
+    }
+
+    /// If it fails, the request is still stranded the next time.
+    async fn relay(&self, envelope: Bytes, proof: Option<Blob>) -> Option<()> {
+        let request = SignedRequest::decode(envelope).ok()?;
+        let answer = match proof {
+            Some(blob) => {
+                self.deliver(ProofUpload { request, proof: self.storage.read_own(blob).await? })
+                    .await
+            }
+            None => self.send(request).await,
+        };
+        answer.ok().map(drop)
     }
 }

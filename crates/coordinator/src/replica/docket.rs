@@ -1,7 +1,7 @@
 //! One request's check on this node, which is done once however often the request is sent.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use coppice_market::{Amount, LeaseTime};
 use coppice_protocol::log::Finding;
@@ -33,7 +33,7 @@ impl Opinion {
 #[derive(Debug, Default)]
 pub(crate) struct Docket {
     /// When it first came with its bytes, which may decide whether its lease is slashed.
-    received_at: OnceLock<LeaseTime>,
+    received_at: Mutex<Option<LeaseTime>>,
     /// Clients resend when answers are slow. If that cost another check, a network that was short
     /// of CPU would spend it all on repeats.
     opinion: Mutex<Option<Opinion>>,
@@ -50,7 +50,9 @@ pub(crate) struct Docket {
 impl Docket {
     /// Notes that the bytes were here at `time`, and says when they first were.
     pub(crate) fn receive(&self, time: LeaseTime) -> LeaseTime {
-        *self.received_at.get_or_init(|| time)
+        let mut first = self.received_at.lock();
+        let earliest = first.map_or(time, |first| first.min(time));
+        *first.insert(earliest)
     }
 
     /// The opinion, if it has been formed. This never blocks.
@@ -69,6 +71,11 @@ impl Docket {
         *opinion = opinion.take().or_else(check);
         self.has_failed.fetch_or(opinion.is_none(), Ordering::Relaxed);
         opinion.clone()
+    }
+
+    /// Whether its check is queued or running.
+    pub(super) fn is_being_checked(&self) -> bool {
+        self.turn.try_lock().is_err()
     }
 
     pub(crate) fn refer_to_backend(&self) {

@@ -29,7 +29,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::{BatchId, CheckError, Digest, Systems};
-use futures::FutureExt;
+use futures::future::ready;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
@@ -52,6 +53,8 @@ pub use self::{
 };
 use crate::machine::Workers;
 use crate::machine::disk::{Disk, DiskFailure};
+
+const READS_AT_ONCE: usize = 16;
 
 /// What storage needs to know of its network and its operator's wishes.
 #[derive(Clone, Debug)]
@@ -155,6 +158,15 @@ impl Storage {
     /// A blob's bytes, if this node has them without asking anybody.
     pub async fn read_own(&self, blob: Blob) -> Option<Bytes> {
         self.blobs.read(blob.digest, WHOLE).await
+    }
+
+    /// Reads each of this node's blobs whose length `is_wanted`.
+    pub(crate) fn read_all_of_length(
+        &self,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> impl Stream<Item = Bytes> {
+        let digests = stream::iter(self.blobs.of_length(is_wanted));
+        digests.map(|it| self.blobs.read(it, WHOLE)).buffered(READS_AT_ONCE).filter_map(ready)
     }
 
     /// Adds what the log entry at `index` caused, by the lease clock `now`, without waiting

@@ -17,7 +17,8 @@
 //! goes out by name, and its bytes follow only to a coordinator that turns out to lack them.
 //!
 //! A coordinator that is behind, overloaded or unable to check says nothing. It never says "bad".
-//! Its readings tell the market how much it can check ([`checker`]), and which slashes must wait.
+//! Its readings tell the market how much it can check ([`checker`]), and which slashes must wait
+//! ([`witness`]).
 
 mod checker;
 mod checkers;
@@ -29,6 +30,7 @@ mod queues;
 mod room;
 mod tally;
 mod vote;
+mod witness;
 
 use coppice_proof::Address;
 use coppice_protocol::SignedRequest;
@@ -40,6 +42,7 @@ pub(crate) use self::examine::Examiner;
 pub(crate) use self::gather::{Gatherer, Ruling};
 pub(crate) use self::queues::Queues;
 pub(crate) use self::room::{Rooms, Turn};
+pub(crate) use self::witness::Witness;
 use crate::replica::Opinion;
 use crate::storage::Content;
 

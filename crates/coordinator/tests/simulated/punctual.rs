@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_market::{Assignment, Blob, Claim, FailureCause, GiveBack, RefusalCode, Span};
-use coppice_protocol::{Key, ProofUpload};
+use coppice_market::*;
+use coppice_protocol::{Key, ProofUpload, SignedRequest};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -116,9 +116,7 @@ impl Tamper for Drops {
     }
 }
 
-// Known issue: coordinators name only deliveries, and not the give-backs that they had in time.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a job that nobody proved cost a bond")]
 async fn a_give_back_that_is_kept_out_of_the_log_until_expiry_costs_no_bond() {
     let (stage, prover, leases) = two_leases().await;
     let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::Other };
@@ -133,4 +131,85 @@ async fn a_give_back_that_is_kept_out_of_the_log_until_expiry_costs_no_bond() {
     sleep(10 * SECOND).await;
 
     assert!(!is_slashed(&stage, &leases[0]).await, "a job that nobody proved cost a bond");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_early_give_back_that_one_gateway_had_is_free_however_long_it_is_kept_out() {
+    /// The leader alone drops it, and only as a proposal.
+    struct Censor(Drops);
+    impl Tamper for Censor {
+        fn message(&self, lane: Lane, message: Bytes) -> Option<Bytes> {
+            if lane == Lane::Log { self.0.message(lane, message) } else { Some(message) }
+        }
+    }
+    let (stage, prover, leases) = two_leases().await;
+    let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::Other };
+    let request = stage.sign(&prover, report);
+    (0..3).for_each(|node| stage.tamper(node, Arc::new(Censor(Drops(request.payload.clone())))));
+    let _ = timeout(SECOND, stage.nodes[stage.follower()].writes.send(request)).await;
+
+    sleep(Duration::from(leases[0].time_allowed) + 2 * SECOND).await;
+    stage.network.tampers.lock().clear();
+    sleep(20 * SECOND).await;
+
+    assert_eq!(stage.nodes[0].inspect(|market, _| market.assignment(leases[0].lease)), None);
+    assert!(!is_slashed(&stage, &leases[0]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_all_had_in_time_is_paid_though_all_lose_power_at_the_expiry() {
+    let (mut stage, prover, leases) = two_leases().await;
+    sleep(Duration::from(leases[0].time_allowed) - SECOND / 2).await;
+    strand(&stage, |_| guise(&stage, &prover, &leases[0], 0)).await;
+
+    stage.cut_power(&[0, 1, 2]).await;
+    sleep(60 * SECOND).await;
+
+    let tally = stage.nodes[0].reads.prover(prover.address()).await.unwrap().tally;
+    assert_eq!(tally.won, 1);
+    assert!(is_slashed(&stage, &leases[1]).await, "the restart has let a staller off");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_is_still_being_checked_holds_up_no_other_slash() {
+    let edit = |rules: &mut Rules| (rules.speedup, rules.slash_delay) = (60, Span(1_000));
+    let stage = Stage::with_checks_of(20 * SECOND, 3, 1, edit).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let expiry = Duration::from(leases[0].time_allowed.max(leases[1].time_allowed));
+    let slow = async {
+        sleep(expiry - 2 * SECOND).await;
+        stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await
+    };
+    let other = async {
+        sleep(expiry + 4 * SECOND).await;
+        is_slashed(&stage, &leases[1]).await
+    };
+
+    let (answer, is_other_slashed) = tokio::join!(slow, other);
+
+    assert!(has_won(&answer) && is_other_slashed, "{answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delivery_whose_hot_key_is_then_revoked_saves_no_bond() {
+    for is_named_first in [false, true] {
+        let (stage, prover, leases) = two_leases().await;
+        let authorize = async |nonce, key| {
+            let order = Order { nonce, id: None, instruction: Instruction::Authorize(key) };
+            stage.nodes[0].writes.send(stage.sign(&prover, order)).await.unwrap();
+        };
+        let (hot_key, proof) = (Key::from_seed(b"hot"), proof_for(&leases[0]));
+        authorize(2, Some(hot_key.address())).await;
+        let delivery = Claim::from(&leases[0]).deliver(Blob::of(&proof));
+        let network = stage.nodes[0].genesis().id();
+        let request = SignedRequest::new(&hot_key, network, prover.address(), delivery);
+        strand(&stage, |_| ProofUpload { request: request.clone(), proof: proof.clone() }).await;
+
+        let past_expiry = Duration::from(leases[0].time_allowed) + 3 * SECOND;
+        sleep(if is_named_first { past_expiry } else { SECOND }).await;
+        authorize(3, None).await;
+        sleep(past_expiry).await;
+
+        assert!(is_slashed(&stage, &leases[0]).await);
+    }
 }

@@ -5,7 +5,7 @@ use crate::{Market, MonotonicTime, Span};
 /// The most that a coordinator may be ahead of the majority, besides two reading intervals. A lead
 /// is time that a liar could help to pass at once. The log's round trip counts as a lead too, so a
 /// log that is slower than this slows the lease clock.
-const MAX_LEAD: Span = Span::seconds(2);
+pub(crate) const MAX_LEAD: Span = Span::seconds(2);
 /// A longer lead than this, besides two reading intervals, is slewed away as NTP does, because it
 /// delays the detection of a silent coordinator.
 const USUAL_LEAD: Span = Span(300);

@@ -150,9 +150,7 @@ fn an_old_checkup_or_a_strangers_does_nothing() {
     world.take(BEN);
 }
 
-// Known issue: abstentions take a moment to reach the log, and by then the lease has ended.
 #[test]
-#[should_panic(expected = "its record is clean")]
 fn a_give_back_that_overtakes_the_abstentions_does_not_avoid_the_strike() {
     let (mut world, lease) = ada_holds_the_only_job();
     let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other };

@@ -17,7 +17,15 @@ fn two_expired_leases() -> (World, Assignment, Assignment) {
 }
 
 fn name(world: &mut World, coordinator: Address, lease: &Assignment, request: Digest) {
-    let (signed_at, punctual) = (world.market.lease_time(), vec![(lease.lease, request)]);
+    say(
+        world,
+        coordinator,
+        Name { lease: lease.lease, request, received_at: Some(lease.offered_at) },
+    );
+}
+
+fn say(world: &mut World, coordinator: Address, name: Name) {
+    let (signed_at, punctual) = (world.market.lease_time(), vec![name]);
     let (rates, abstentions) = (Vec::new(), Vec::new());
     let checkup = Checkup { coordinator, signed_at, rates, abstentions, punctual };
     world.apply(Command::Checkup(checkup)).unwrap();
@@ -61,7 +69,7 @@ fn neither_a_minority_s_names_nor_a_different_request_at_each_coordinator_saves_
     assert!(is_slashed(&world, &ada) && is_slashed(&world, &ben));
 }
 
-// Known issue: a coordinator that is down cannot say that it did not have the proof.
+// A limit: the market sees just the same when the one that is down had the proof too, so that a majority did.
 #[test]
 #[should_panic(expected = "a withheld proof cost no bond")]
 fn a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down() {
@@ -73,9 +81,7 @@ fn a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down()
     assert!(is_slashed(&world, &ada), "a withheld proof cost no bond");
 }
 
-// Known issue: the market cannot tell that no coordinator has kept a proof that they named.
 #[test]
-#[should_panic(expected = "the bond is still locked")]
 fn a_lease_whose_named_proof_is_lost_ends_within_five_minutes() {
     let (mut world, ada, _) = two_expired_leases();
     name_delivery(&mut world, 5, &ada);
@@ -141,4 +147,154 @@ fn a_proof_that_no_majority_has_stored_is_not_accepted() {
     let mut delivery = world.delivery(&ada, true);
     delivery.verdicts[0].received_at = Verdict::TOO_LATE;
     assert_eq!(refused(world.apply(Command::Deliver(delivery))), RefusalCode::TooFewVerdicts);
+}
+
+#[test]
+fn a_lease_stays_open_while_a_coordinator_still_works_on_its_proof() {
+    let (mut world, ada, _) = two_expired_leases();
+    name_delivery(&mut world, 3, &ada);
+    for _ in 0..4 {
+        world.wait(Span::seconds(140));
+        name_delivery(&mut world, 1, &ada);
+    }
+    assert!(matches!(world.deliver(&ada), Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))));
+}
+
+#[test]
+fn a_name_that_is_taken_back_saves_no_lease_though_it_is_replayed() {
+    let (mut world, ada, _) = two_expired_leases();
+    name_delivery(&mut world, 5, &ada);
+    let request = world.delivery(&ada, true).signed.digest;
+    for &by in &COORDINATORS[..3] {
+        say(&mut world, by, Name { lease: ada.lease, request, received_at: None });
+    }
+    name_delivery(&mut world, 5, &ada);
+    world.wait(world.market.rules().slash_delay);
+    assert!(is_slashed(&world, &ada));
+}
+
+#[test]
+fn a_coordinator_that_has_restarted_does_not_deny_what_others_had() {
+    let (mut world, ada, ben) = two_expired_leases();
+    name_delivery(&mut world, 2, &ada);
+    let reading = world.reading(COORDINATORS[2], world.market.now());
+    world.apply(Command::Reading(Reading { boot: BootId(2), ..reading })).unwrap();
+    world.wait(world.market.rules().longest_slash_delay());
+    assert!(is_slashed(&world, &ben));
+    assert_eq!(world.outcome(&ada), Some(LeaseOutcome::Excused));
+}
+
+/// For a minute, a third prover proves whatever it is offered.
+fn rescue(world: &mut World) {
+    world.join(address(4), 4);
+    for _ in 0..60 {
+        world.prove_everything(address(4));
+        world.wait(Span::seconds(1));
+    }
+}
+
+/// Two coordinators had Ada's proof in time, two did not, and the fifth is down.
+fn in_doubt() -> (World, Assignment) {
+    let (mut world, ada, _) = two_expired_leases();
+    world.workloads.insert(COORDINATORS[4], Workload::idle(ada.offered_at));
+    name_delivery(&mut world, 2, &ada);
+    (world, ada)
+}
+
+#[test]
+fn a_lease_in_doubt_is_paid_or_slashed_by_what_the_absent_coordinator_says_when_it_is_back() {
+    for had_it in [true, false] {
+        let (mut world, ada) = in_doubt();
+        world.wait(Span::seconds(500));
+        if had_it {
+            let request = world.delivery(&ada, true).signed.digest;
+            name(&mut world, COORDINATORS[4], &ada, request);
+        }
+        world.workloads.clear();
+        world.wait(Span::seconds(2));
+        assert_eq!(is_slashed(&world, &ada), !had_it);
+        _ = world.deliver(&ada);
+        assert_eq!(matches!(world.outcome(&ada), Some(LeaseOutcome::Won { .. })), had_it);
+    }
+}
+
+#[test]
+fn a_lease_that_is_excused_for_a_doubt_costs_its_record_and_makes_no_batch_late() {
+    let (mut world, ada) = in_doubt();
+    rescue(&mut world);
+    assert_eq!(world.story(), [(BatchChange::Admitted, 0), (BatchChange::Final, 0)]);
+
+    world.wait(world.market.rules().longest_slash_delay());
+    assert_eq!(world.outcome(&ada), Some(LeaseOutcome::Excused));
+    let (mut slashed, _, _) = two_expired_leases();
+    slashed.wait(slashed.market.rules().slash_delay);
+    let reliability = |world: &World| world.market.prover_report(ADA).performance[0].reliability;
+    assert!(reliability(&world) <= reliability(&slashed), "its record is better than a staller's");
+}
+
+/// A staller's lease expires under the shortest rules, and the coordinators' word on it is 2 s late.
+fn stall_under_short_rules(abstainers: usize) -> (World, Assignment) {
+    let mut genesis = genesis(Policy::Timeout);
+    (genesis.rules.slash_delay, genesis.rules.lease_clock_step) = (Span(1), Span(50));
+    let mut world = World::starting_from(&genesis, 1);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let ada = world.take(ADA);
+    world.report(abstainers, 1_000, &[Abstention { lease: ada.lease, proof: Digest::ZERO }]);
+    world.workloads.extend(COORDINATORS.map(|it| (it, Workload::idle(ada.offered_at))));
+    world.wait_in_steps(ada.time_allowed + Span::seconds(2), Span(50));
+    world.workloads.clear();
+    world.wait_in_steps(Span::seconds(1), Span(50));
+    (world, ada)
+}
+
+#[test]
+fn short_steps_of_the_lease_clock_excuse_no_staller() {
+    let (world, ada) = stall_under_short_rules(0);
+    assert!(is_slashed(&world, &ada), "{:?}", world.outcome(&ada));
+}
+
+#[test]
+fn one_abstention_does_not_have_a_staller_excused_before_the_others_can_report() {
+    let (world, ada) = stall_under_short_rules(1);
+    assert!(is_slashed(&world, &ada), "{:?}", world.outcome(&ada));
+}
+
+/// So many coordinators say that they had a give-back so long `after` the offer.
+fn name_give_back(world: &mut World, count: usize, lease: &Assignment, after: Span) -> Command {
+    let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other };
+    let report = signed(lease.prover(), report);
+    let received_at = Some(lease.offered_at + after);
+    let name = Name { lease: lease.lease, request: report.digest, received_at };
+    COORDINATORS[..count].iter().for_each(|&by| say(world, by, name));
+    Command::GiveBack(report)
+}
+
+#[test]
+fn a_give_back_that_reaches_the_log_after_the_expiry_counts_from_when_a_majority_had_it() {
+    let (mut world, ada, ben) = two_expired_leases();
+    let early = name_give_back(&mut world, 3, &ada, Span(1));
+    let late = name_give_back(&mut world, 3, &ben, ben.time_allowed - Span(1));
+    world.wait(Span::seconds(30));
+    world.apply(early).unwrap();
+    world.apply(late).unwrap();
+    assert_eq!((world.outcome(&ada), world.outcome(&ben)), (Some(LeaseOutcome::GivenBack), None));
+
+    rescue(&mut world);
+    assert!(is_slashed(&world, &ben), "it is a late report on a job that was proved");
+}
+
+#[test]
+fn a_give_back_that_a_minority_had_in_time_counts_only_if_it_cannot_be_ruled_out() {
+    for is_one_down in [false, true] {
+        let (mut world, ada, _) = two_expired_leases();
+        if is_one_down {
+            world.workloads.insert(COORDINATORS[4], Workload::idle(ada.offered_at));
+        }
+        let report = name_give_back(&mut world, 2, &ada, Span(1));
+        assert_eq!(refused(world.apply(report.clone())), RefusalCode::LeaseExpired);
+        world.wait(world.market.rules().slash_delay);
+        assert_eq!(world.apply(report).is_ok(), is_one_down);
+        assert_eq!(is_slashed(&world, &ada), !is_one_down);
+    }
 }

@@ -1,0 +1,139 @@
+//! Makes sure that a majority can vouch for a delivery or a give-back that came in time.
+//!
+//! A delivery reaches every coordinator by being vetted. A give-back needs no vetting, so its gateway
+//! passes it on for this purpose alone. Each coordinator then syncs a *memo* of when it had the
+//! request, beside the proof, and reads its memos back after a restart.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::{Blob, LeaseId, LeaseTime, Market, Preview};
+use coppice_proof::Digest;
+use coppice_protocol::log::Request;
+use coppice_protocol::{Opener, SignedRequest, codec};
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::log::Identity;
+use crate::machine::Tasks;
+use crate::peers::{Peers, Topic};
+use crate::replica::Replica;
+use crate::storage::{Content, Storage};
+
+/// How long a peer has to catch up with the gateway, and to answer it.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A memo is padded to a multiple of this prime, so that few other blobs are read to find the memos.
+const MEMO_UNIT_BYTES: usize = 389;
+/// Enough for the longest signed request.
+const LONGEST_MEMO_BYTES: usize = 7 * MEMO_UNIT_BYTES;
+
+#[derive(Serialize, Deserialize)]
+struct Memo {
+    lease: LeaseId,
+    envelope: Bytes,
+    received_at: LeaseTime,
+}
+
+#[derive(Clone)]
+pub(crate) struct Witness {
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) opener: Arc<Opener>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) tasks: Tasks,
+}
+
+impl Witness {
+    /// Notes a `request` that this gateway is about to propose, and passes it on, if it gives a lease back.
+    pub(crate) async fn pass_on(&self, sealed: &SignedRequest, request: &Request) {
+        let Some(now) = self.admit_give_back(request).await else { return };
+        let message = self.peers.message(Topic::GiveBack, &(self.replica.applied(), sealed));
+        let (witness, request) = (self.clone(), request.clone());
+        self.tasks.spawn(async move {
+            let told =
+                witness.peers.ask_each::<()>(witness.replica.colleagues(), message, PATIENCE);
+            futures::join!(told, witness.write_memo(&request, now));
+        });
+    }
+
+    /// Notes a give-back that another gateway has passed on.
+    pub(crate) async fn answer_give_back(&self, encoded: Bytes) -> Option<Bytes> {
+        let (applied, sealed): (u64, SignedRequest) = codec::decode(&encoded)?;
+        let request = Request::open(&sealed, &self.opener).ok()?;
+        timeout(PATIENCE, self.replica.reached(applied)).await.ok()?;
+        if let Some(now) = self.admit_give_back(&request).await {
+            self.write_memo(&request, now).await;
+        }
+        Some(codec::encode(&()))
+    }
+
+    /// Gives the lease clock at which it was held, if it was.
+    async fn admit_give_back(&self, request: &Request) -> Option<LeaseTime> {
+        let Request::GiveBack(signed) = request else { return None };
+        let admit = |market: &Market| {
+            let is_held = self.replica.is_in_service()
+                && is_wanted(request, market)
+                && self.replica.holdings.lock().admit_give_back(signed, market);
+            is_held.then(|| market.lease_time())
+        };
+        self.replica.look(admit).await
+    }
+
+    /// Syncs a memo of a request that was held at `held_at`, if it came in time and there is space.
+    pub(crate) async fn write_memo(&self, request: &Request, held_at: LeaseTime) {
+        let make = |lease, envelope: &Bytes, received_at| {
+            let content = self.encode(&Memo { lease, envelope: envelope.clone(), received_at });
+            (content.blob().digest, content)
+        };
+        let memo = self.replica.holdings.lock().keep_memo(request, make);
+        if let Some(memo) = memo {
+            let _ = self.storage.put_if_space(memo, held_at).await;
+        }
+    }
+
+    /// Holds again what came in time during an earlier run, and gives those requests with their proofs.
+    pub(crate) async fn recall(&self) -> Vec<(Bytes, Option<Blob>)> {
+        let may_be_memo =
+            |length: usize| length.is_multiple_of(MEMO_UNIT_BYTES) && length <= LONGEST_MEMO_BYTES;
+        let blobs = self.storage.read_all_of_length(may_be_memo);
+        let memos: Vec<_> = blobs.filter_map(|bytes| ready(self.decode(&bytes))).collect().await;
+        self.replica.until_in_service_is(true).await;
+        let mut recalled = Vec::new();
+        for Memo { lease, envelope, received_at } in memos {
+            let hold = |market: &Market| {
+                market.expiry(lease)?;
+                let sealed = SignedRequest::decode(envelope.clone()).ok()?;
+                let request = Request::open(&sealed, &self.opener).ok()?;
+                self.replica.holdings.lock().recall(&request, received_at, market);
+                Some((request, market.lease_time()))
+            };
+            if let Some((request, now)) = self.replica.look(hold).await {
+                self.write_memo(&request, now).await;
+                recalled.push((envelope, request.blob()));
+            }
+        }
+        self.replica.holdings.lock().finish_recall();
+        recalled
+    }
+
+    /// Clients choose the bytes of other blobs, so a memo is stamped.
+    fn encode(&self, memo: &Memo) -> Content {
+        let memo = codec::encode(memo);
+        let mut bytes = codec::encode(&(self.identity.stamp(&memo), memo)).to_vec();
+        bytes.resize(bytes.len().next_multiple_of(MEMO_UNIT_BYTES), 0);
+        Content::new(bytes.into())
+    }
+
+    fn decode(&self, bytes: &[u8]) -> Option<Memo> {
+        let ((stamp, memo), _padding) = postcard::take_from_bytes::<(Digest, &[u8])>(bytes).ok()?;
+        (stamp == self.identity.stamp(memo)).then(|| codec::decode(memo))?
+    }
+}
+
+fn is_wanted(request: &Request, market: &Market) -> bool {
+    matches!(request.preview(market), Ok(Preview::Vet(_)))
+}
