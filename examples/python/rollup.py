@@ -23,7 +23,7 @@ CHUNK_BYTES = 1 << 20
 
 async def submit(wallet: Wallet, batch: BatchId, data: bytes):
     submission = Submission(batch=batch, data=blob(data), sealed_at=int(time.time() * 1000))
-    pieces = [BatchPiece(request=wallet.sign(submit=submission))]
+    pieces = [BatchPiece(request=wallet.sign(await wallet.expiry(), submit=submission))]
     for start in range(0, len(data), CHUNK_BYTES):
         pieces.append(BatchPiece(chunk=data[start : start + CHUNK_BYTES]))
     await wallet.network.call(lambda stub: stub.SubmitBatch(iter(pieces)))

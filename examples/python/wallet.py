@@ -14,6 +14,7 @@ from coppice.v1.request_pb2 import Action, Request, SignedRequest
 from network import Network, Refused
 
 DEV_URLS = ",".join(f"http://127.0.0.1:{port}" for port in range(7400, 7405))
+LIFETIME_MS = 60_000
 
 
 class Wallet:
@@ -34,16 +35,23 @@ class Wallet:
             raise SystemExit(f"this is another network: 0x{about.id.hex()}")
         return cls(network, key, about.id, tomllib.loads(about.genesis))
 
-    def sign(self, **action) -> SignedRequest:
-        payload = Request(account=self.address, action=Action(**action)).SerializeToString()
+    async def expiry(self) -> int:
+        """A minute from now, on the lease clock. This takes one coordinator's word for that."""
+        market = await self.network.call(lambda stub: stub.GetMarket(Empty()))
+        return market.lease_time + LIFETIME_MS
+
+    def sign(self, expires_at: int | None = None, **action) -> SignedRequest:
+        request = Request(account=self.address, action=Action(**action), expires_at=expires_at)
+        payload = request.SerializeToString()
         message = encode_defunct(b"Coppice request v1\n" + self.network_id + payload)
         signature = bytes(self.key.sign_message(message).signature)
         return SignedRequest(
             network=self.network_id, payload=payload, signer=self.address, signature=signature
         )
 
-    async def send(self, **action):
-        request = self.sign(**action)  # Signed once, so that every coordinator gets the same bytes.
+    async def send(self, expires_at: int | None = None, **action):
+        # Signed once, so that every coordinator gets the same bytes.
+        request = self.sign(expires_at, **action)
         return await self.network.call(lambda stub: stub.Send(request))
 
     async def account(self):
@@ -54,7 +62,7 @@ class Wallet:
         nonce = (await self.account()).next_nonce
         # Without the id, an equal order from another process would be taken for this one.
         order = Order(nonce=nonce, id=secrets.randbits(64), instruction=Instruction(**instruction))
-        await self.send(order=order)
+        await self.send(await self.expiry(), order=order)
 
     async def fund(self):
         try:

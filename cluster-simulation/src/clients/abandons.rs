@@ -131,8 +131,12 @@ impl<'a> Operator<'a> {
     async fn abandon(&mut self) -> Result<()> {
         let from = self.draws.random_range(self.chain.len().saturating_sub(2)..self.chain.len());
         let first = self.chain[from].batch;
-        let abandon =
-            Abandon { rollup: first.rollup, from: first.sequence, epoch: self.next.epoch };
+        let abandon = Abandon {
+            rollup: first.rollup,
+            from: first.sequence,
+            epoch: self.next.epoch,
+            data: None,
+        };
         let request = self.signer().sign(abandon).await?;
         let answer = self.node().send(&request).await;
         let record = self.node().batch(first).await?.record;

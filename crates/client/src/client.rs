@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
+use coppice_market::LeaseTime;
 use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus, RpcUrl};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
@@ -22,6 +23,8 @@ pub struct Client {
     known: Arc<Known>,
     /// Those whose majority it last believed.
     pub(crate) electorate: Arc<Mutex<Option<Electorate>>>,
+    /// The last lease time on which a majority agreed, and when that was.
+    pub(crate) lease_clock: Arc<Mutex<Option<(LeaseTime, Instant)>>>,
     pub(crate) order_ids: Arc<Mutex<SmallRng>>,
 }
 
@@ -163,6 +166,7 @@ impl Builder {
         let order_ids = SmallRng::seed_from_u64(self.order_id_seed.unwrap_or_else(rand::random));
         Ok(Client {
             electorate: Arc::default(),
+            lease_clock: Arc::default(),
             order_ids: Arc::new(Mutex::new(order_ids)),
             transport: Arc::new(Transport::new(urls, self.connector, self.patience, seed)),
             known: Arc::new(Known {

@@ -38,6 +38,7 @@
 mod client;
 mod errands;
 mod error;
+mod expiry;
 mod lists;
 mod majority;
 mod membership;

@@ -150,7 +150,7 @@ impl Operator {
     /// abandons nothing. After [`Error::Unreachable`] it is safe to call it again.
     pub async fn abandon(&mut self, from: Sequence) -> Result<AbandonReceipt, Error> {
         let BatchId { rollup, epoch, .. } = self.next;
-        let receipt = self.signer.abandon(Abandon { rollup, from, epoch }).await?;
+        let receipt = self.signer.abandon(Abandon { rollup, from, epoch, data: None }).await?;
         self.next = receipt.next;
         Ok(receipt)
     }

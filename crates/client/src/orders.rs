@@ -66,7 +66,7 @@ impl Signer {
     }
 
     fn find_order(&self, is_wanted: impl Fn(&Order) -> bool) -> Option<Order> {
-        self.doubts.lock().0.iter().find_map(|action| match action {
+        self.doubts.lock().0.iter().find_map(|(action, _)| match action {
             Action::Order(order) if is_wanted(order) => Some(order.clone()),
             _ => None,
         })
@@ -85,7 +85,7 @@ impl Signer {
             }
             _ => false,
         };
-        self.doubts.lock().0.retain(|earlier| !is_undone(earlier));
+        self.doubts.lock().0.retain(|(earlier, _)| !is_undone(earlier));
         self.settle(order.into(), None).await.map(drop)
     }
 }

@@ -9,12 +9,12 @@
 //!    answer, and if the first coordinator dropped the request, it applies now.
 //!
 //! A signature cannot be taken back. So from step 2 on the request is *in doubt*, until a majority
-//! says that it has applied, or refuses it for a reason that lasts.
+//! says that it has applied, or refuses it for a reason that lasts, or says that it has expired.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use coppice_market::{Consent, Receipt, RefusalCode, Submission};
+use coppice_market::{Abandon, Consent, LeaseTime, Receipt, RefusalCode, Submission};
 use coppice_protocol::{AccountQuery, Action, ApiError, Draft, ErrorCode, SignedRequest, Wire};
 
 use crate::majority::batch_view;
@@ -24,36 +24,41 @@ use crate::{Client, Error, Signer};
 
 /// How many requests a signer keeps in doubt for a caller that may repeat them. The oldest goes first.
 const MOST_DOUBTS: usize = 1_024;
+/// How often one call signs its request again because it expired on its way.
+const MOST_RENEWALS: usize = 3;
 
-/// The requests that were signed, and have had no final answer.
+/// The requests that were signed and have had no final answer, each with its copies' latest expiry.
 #[derive(Debug, Default)]
-pub(crate) struct Doubts(pub(crate) VecDeque<Action>);
+pub(crate) struct Doubts(pub(crate) VecDeque<(Action, LeaseTime)>);
 
 impl Doubts {
-    fn has(&self, action: &Action) -> bool {
-        self.0.contains(&undated(action))
+    fn expiry(&self, action: &Action) -> Option<LeaseTime> {
+        let action = undated(action);
+        self.0.iter().find(|(other, _)| *other == action).map(|&(_, expiry)| expiry)
     }
 
-    fn add(&mut self, action: &Action) {
+    fn add(&mut self, action: &Action, expiry: LeaseTime) {
+        let expiry = self.expiry(action).map_or(expiry, |earlier| earlier.max(expiry));
         self.remove(action);
         if self.0.len() == MOST_DOUBTS {
             self.0.pop_front();
         }
-        self.0.push_back(undated(action));
+        self.0.push_back((undated(action), expiry));
     }
 
     fn remove(&mut self, action: &Action) {
         let action = undated(action);
-        self.0.retain(|other| *other != action);
+        self.0.retain(|(other, _)| *other != action);
     }
 }
 
-/// A request is the same one under another date.
+/// A request is the same one under another date, and an abandon whether or not it names its data.
 fn undated(action: &Action) -> Action {
     let (date, lease_time) = Default::default();
     match action.clone() {
         Action::Submit(submission) => Submission { sealed_at: date, ..submission }.into(),
         Action::Consent(consent) => Consent { signed_at: date, lease_time, ..consent }.into(),
+        Action::Abandon(abandon) => Abandon { data: None, ..abandon }.into(),
         other => other,
     }
 }
@@ -70,7 +75,7 @@ fn is_final(refusal: &ApiError) -> bool {
         }
         // Its chance has gone for good.
         Refused(NonceConflict | OrderAltered | BatchConflict | WrongEpoch | AlreadyFinal) => true,
-        Refused(RollupExists | NotYourRollup | StaleConsent | Retired) => true,
+        Refused(RollupExists | NotYourRollup | StaleConsent | StaleAbandon | Retired) => true,
         // The reason has always held, so no look has ever let the request be signed.
         Refused(NonceGap | SequenceGap | NothingToAbandon | UnknownRollup | BadRewind) => true,
         Refused(NotCoordinator) => true,
@@ -85,36 +90,69 @@ impl Signer {
         action: Action,
         data: Option<&Bytes>,
     ) -> Result<Receipt, Error> {
-        let steps = async {
-            let draft = Draft::new(self.key.address(), self.account(), action.clone());
-            let query = AccountQuery { address: self.account(), draft: Some(draft) };
-            self.client().agreed(0, |stub, _| look(stub, query.clone())).await?;
-
-            let request = self.sign(action.clone()).await?;
-            self.doubts.lock().add(&action);
-            match (&action, data) {
-                (Action::Submit(submission), Some(data)) => {
-                    self.client().submit_and_confirm(&request, submission, data).await
-                }
-                _ => self.client().send_and_confirm(&request).await,
+        let mut answer = Box::pin(self.look_send_and_confirm(&action, data)).await;
+        for _ in 0..MOST_RENEWALS {
+            if answer.as_ref().is_err_and(|error| error.is(RefusalCode::Expired)) {
+                answer = Box::pin(self.look_send_and_confirm(&action, data)).await;
             }
-        };
-        let answer = Box::pin(steps).await;
-        let doubts = &mut *self.doubts.lock();
+        }
         match answer {
-            Err(Error::Api(it)) if !is_final(&it) && (self.is_repeating || doubts.has(&action)) => {
-                Err(Error::Unsettled(it))
+            Err(Error::Api(it)) if !is_final(&it) => {
+                let may_apply = Box::pin(self.may_yet_apply(&action)).await;
+                Err(if may_apply { Error::Unsettled(it) } else { Error::Api(it) })
             }
             Ok(_) | Err(Error::Api(_)) => {
-                doubts.remove(&action);
+                self.doubts.lock().remove(&action);
                 answer
             }
             Err(_) => answer,
         }
     }
+
+    async fn look_send_and_confirm(
+        &self,
+        action: &Action,
+        data: Option<&Bytes>,
+    ) -> Result<Receipt, Error> {
+        let expiry = self.client().expiry(data.map_or(0, Bytes::len)).await?;
+        self.look(action, expiry).await?;
+
+        let request = self.sign_until(action.clone(), expiry).await?;
+        self.doubts.lock().add(action, expiry);
+        match (action, data) {
+            (Action::Submit(submission), Some(data)) => {
+                self.client().submit_and_confirm(&request, submission, data).await
+            }
+            _ => self.client().send_and_confirm(&request).await,
+        }
+    }
+
+    /// Whether some signed copy may apply, or may have. The doubt ends if a majority says that the
+    /// latest has expired, which it never says of a request that has applied.
+    async fn may_yet_apply(&self, action: &Action) -> bool {
+        let expiry = self.doubts.lock().expiry(action);
+        // Nothing says when an earlier process's copy expires.
+        let Some(expiry) = expiry.filter(|_| !self.is_repeating) else { return self.is_repeating };
+        let answer = self.look(action, expiry).await;
+        let doubts = &mut *self.doubts.lock();
+        // A clone may have signed it again meanwhile.
+        let is_over = answer.is_err_and(|error| error.is(RefusalCode::Expired))
+            && doubts.expiry(action) == Some(expiry);
+        if is_over {
+            doubts.remove(action);
+        }
+        !is_over
+    }
+
+    /// Fails as a majority says that `action` would, if it were signed with this `expiry`.
+    async fn look(&self, action: &Action, expiry: LeaseTime) -> Result<(), Error> {
+        let draft = Draft::new(self.key.address(), self.account(), action.clone(), expiry);
+        let query = AccountQuery { address: self.account(), draft: Some(draft) };
+        self.client().agreed(0, |stub, _| ask(stub, query.clone())).await
+    }
 }
 
-async fn look(mut stub: Stub, query: AccountQuery) -> Result<(), ApiError> {
+async fn ask(mut stub: Stub, query: AccountQuery) -> Result<(), ApiError> {
     stub.get_account(tonic::Request::new(query.to_wire())).await?;
     Ok(())
 }

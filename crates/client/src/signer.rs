@@ -7,7 +7,9 @@ use coppice_market::{
     Abandon, AbandonReceipt, Admission, Announcement, Blob, Claim, FailureCause, GiveBack,
     LeaseOutcome, LeaseTime, Receipt, RefusalCode, Rewind, Submission, Timestamp,
 };
-use coppice_proof::{Address, BatchId, MachineName, Profile, SystemName, Transactions};
+use coppice_proof::{
+    Address, BatchId, BatchQuery, Digest, MachineName, Profile, SystemName, Transactions,
+};
 use coppice_protocol::{
     Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, MachineQuery, Malformed, NetworkId,
     ProofUpload, SignedRequest,
@@ -90,13 +92,34 @@ impl Signer {
         self.key.address() == self.account
     }
 
-    /// Signs an action without sending it.
+    /// Signs an action without sending it. The signature never expires.
     pub async fn sign(&self, action: impl Into<Action>) -> Result<SignedRequest, Error> {
-        Ok(self.sign_for(self.client.network().await?, action))
+        Ok(self.sign_for(self.client.network().await?, action, None))
     }
 
-    pub(crate) fn sign_for(&self, network: NetworkId, action: impl Into<Action>) -> SignedRequest {
-        SignedRequest::new(&self.key, network, self.account, action)
+    /// Signs an action that can apply only until the [lease clock](Client::agreed_lease_time)
+    /// reaches `expires_at`.
+    pub async fn sign_until(
+        &self,
+        action: impl Into<Action>,
+        expires_at: LeaseTime,
+    ) -> Result<SignedRequest, Error> {
+        Ok(self.sign_for(self.client.network().await?, action, Some(expires_at)))
+    }
+
+    /// Signs an announcement that expires in about a minute.
+    pub async fn sign_announcement(&self, said: Announcement) -> Result<SignedRequest, Error> {
+        let network = self.client.network().await?;
+        Ok(self.sign_for(network, said, self.client.reckoned_expiry().await))
+    }
+
+    pub(crate) fn sign_for(
+        &self,
+        network: NetworkId,
+        action: impl Into<Action>,
+        expires_at: Option<LeaseTime>,
+    ) -> SignedRequest {
+        SignedRequest::expiring(&self.key, network, self.account, action, expires_at)
     }
 
     /// Says how many jobs this machine can hold, and of which systems. It also lifts a pause.
@@ -106,7 +129,12 @@ impl Signer {
             let prover = self.client.machine(self.machine()).await?;
             let serial = prover.map_or(0, |prover| prover.announcement_serial).saturating_add(1);
             let (systems, machine, instance) = (systems.clone(), self.machine, self.instance);
-            match self.send(Announcement { serial, slots, systems, machine, instance }).await {
+            let announcement = Announcement { serial, slots, systems, machine, instance };
+            match self.send_signed(self.sign_announcement(announcement).await?).await {
+                Err(error) if error.is(RefusalCode::Expired) && clashes < MAX_CLASHES => {
+                    clashes += 1;
+                    self.client.reset_lease_clock().await;
+                }
                 Err(error) if error.is(RefusalCode::StaleAnnouncement) && clashes < MAX_CLASHES => {
                     clashes += 1;
                 }
@@ -215,15 +243,35 @@ impl Signer {
     }
 
     /// Gives up a rollup's open batches from a number on. Repeating it gives the same receipt.
+    /// If `abandon` names no data, it is signed with that of the batch that has its number.
     pub async fn abandon(&self, abandon: Abandon) -> Result<AbandonReceipt, Error> {
-        match self.settle(abandon.into(), None).await? {
+        let data = match abandon.data {
+            None => self.data_meant_by(abandon).await?,
+            named => named,
+        };
+        match self.settle(Abandon { data, ..abandon }.into(), None).await? {
             Receipt::Abandoned(receipt) => Ok(receipt),
             other => Err(unexpected(other)),
         }
     }
 
+    /// Nothing unless a batch with that number is open, and is of no later epoch.
+    async fn data_meant_by(&self, abandon: Abandon) -> Result<Option<Digest>, Error> {
+        match self.client.agreed_batch(BatchQuery::latest(abandon.rollup, abandon.from)).await {
+            Ok(batch) if batch.is_open() && batch.admission.batch.epoch <= abandon.epoch => {
+                Ok(Some(batch.data.digest))
+            }
+            // The look will say what is wrong, or that this is a repeat.
+            Ok(_) | Err(Error::Api(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     async fn send(&self, action: impl Into<Action>) -> Result<Receipt, Error> {
-        let request = self.sign(action).await?;
+        self.send_signed(self.sign(action).await?).await
+    }
+
+    async fn send_signed(&self, request: SignedRequest) -> Result<Receipt, Error> {
         match &self.shortcut {
             Some(shortcut) => shortcut.call(&self.client, Call::Send(request)).await,
             None => self.client.send(&request).await,

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use coppice_market::{LeaseId, Span};
+use coppice_market::{LeaseId, RefusalCode, Span};
 use coppice_proof::JobId;
 use coppice_protocol::{
     ApiError, Enclosure, Heartbeat, Hello, JobInputs, MAX_SLOWDOWN, NetworkId, Notice, Wire,
@@ -121,10 +121,17 @@ impl Feed for Line {
         let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
         let coordinator = Some(self.signer.client().transport.address_of(index).await?);
         let hello = Hello { serial, machine, instance, coordinator };
-        let hello = self.signer.sign_for(self.network, hello);
+        let client = self.signer.client();
+        let hello = self.signer.sign_for(self.network, hello, client.reckoned_expiry().await);
         let reports = stream::iter([WorkReport::Hello(hello)]).chain(later);
         let reports = reports.map(Wire::<proto::WorkReport>::to_wire).take_until(abandoned);
-        let updates = stub.work(reports).await?.into_inner().inspect(move |_| _ = &reading);
+        let updates = match stub.work(reports).await.map_err(ApiError::from) {
+            Err(error) if error.is(RefusalCode::Expired) => {
+                client.reset_lease_clock().await;
+                return Err(ApiError::unavailable(error).into());
+            }
+            answer => answer?.into_inner().inspect(move |_| _ = &reading),
+        };
         let errands = Arc::new(Mutex::new(errands));
         Ok(updates.map_ok(move |update| (update, Arc::clone(&errands))).boxed())
     }

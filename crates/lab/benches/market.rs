@@ -227,7 +227,14 @@ impl World {
 }
 
 fn signed<T>(account: Address, request: T) -> Signed<T> {
-    Signed { account, signer: account, digest: Digest::ZERO, envelope: Bytes::new(), request }
+    Signed {
+        account,
+        signer: account,
+        digest: Digest::ZERO,
+        expires_at: None,
+        envelope: Bytes::new(),
+        request,
+    }
 }
 
 fn system() -> SystemName {

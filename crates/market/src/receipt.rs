@@ -16,6 +16,7 @@ pub enum Receipt {
         expires_at: LeaseTime,
     },
     /// The claim came after the job had stopped wanting a prover. The prover should drop the job.
+    /// Or an abandon was not made void, because its batch has come.
     NotNeeded,
     /// The batch is accepted and will be proved.
     Admitted(Admission),

@@ -16,6 +16,8 @@ pub enum Refusal {
     NotAuthorized { account: Address, signer: Address },
     #[error("a hot key can work but cannot move money or change settings; use the owner's key")]
     OwnerOnly,
+    #[error("the request has expired, and did not apply; sign it again with a later expiry")]
+    Expired,
     #[error("the account's next nonce is {expected}; sign the order again with it")]
     NonceGap { expected: u64 },
     #[error("nonce {nonce} was used by a different order; sign this one with the next nonce")]
@@ -66,6 +68,10 @@ pub enum Refusal {
     AlreadyFinal { next_final: Sequence },
     #[error("no batch from that number on is open; the rollup's next batch is number {next}")]
     NothingToAbandon { next: Sequence },
+    #[error(
+        "this abandon may have been meant for another batch; sign one that names the batch's data"
+    )]
+    StaleAbandon,
     #[error("that is not a final state of {0}; name a final batch, and the state after it")]
     BadRewind(RollupName),
     #[error(

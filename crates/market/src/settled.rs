@@ -95,7 +95,8 @@ impl Abandon {
     /// The answer to this request, given the `batches` that were abandoned at the end of its epoch,
     /// in order and as they stood then.
     pub fn answer(&self, batches: &[BatchRecord]) -> Result<Receipt, Refusal> {
-        let first = batches.first().map(|record| record.admission.batch);
+        let is_named = |it: &&BatchRecord| self.data.is_none_or(|data| data == it.data.digest);
+        let first = batches.first().filter(is_named).map(|record| record.admission.batch);
         let first = first.filter(|first| first.sequence == self.from);
         let first = first.ok_or(Refusal::WrongEpoch(self.rollup))?;
         let abandonments = || batches.iter().filter_map(|record| record.abandonment);

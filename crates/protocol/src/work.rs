@@ -13,8 +13,8 @@ pub const MAX_SLOWDOWN: u32 = 8;
 
 /// Opens the work stream of one machine of the request's account.
 ///
-/// It never expires, so that a wrong clock locks nobody out. Instead it names the coordinator that
-/// it is for, which therefore cannot use it at another.
+/// It names the coordinator that it is for, which therefore cannot use it at another. Its expiry
+/// limits when a stream may be opened, and ends none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Hello {
     /// Greater for each new stream. When a machine has too many, that with the lowest gives way.

@@ -196,12 +196,17 @@ impl Upkeep {
         let serial = latest.saturating_add(1);
         let (machine, instance) = (self.signer.machine().machine, self.signer.instance());
         let announcement = Announcement { serial, slots, systems, machine, instance };
-        let (client, request) = (self.signer.client(), self.signer.sign(announcement).await?);
+        let (client, request) =
+            (self.signer.client(), self.signer.sign_announcement(announcement).await?);
         let answer = match client.send(&request).await {
             // One coordinator's word must not stop a prover.
             Err(Error::Api(_)) => client.send_to_a_majority(&request).await,
             answer => answer,
         };
+        if answer.as_ref().is_err_and(|error| error.is(RefusalCode::Expired)) {
+            client.reset_lease_clock().await;
+            return Ok(false);
+        }
         let is_wrong_serial = match &answer {
             Err(error) if error.is(RefusalCode::OutOfRange) => {
                 slots <= client.genesis().await?.rules.max_slots

@@ -49,7 +49,18 @@ fn sign(action: impl Into<Action>) -> SignedRequest {
 }
 
 fn request(action: Action) -> Value {
-    let signed = sign(action);
+    steps(&sign(action))
+}
+
+/// An abandon that names its batch's data, and expires.
+fn expiring(batch: BatchId, data: &Transactions) -> Value {
+    let BatchId { rollup, sequence: from, epoch } = batch;
+    let abandon = Abandon { rollup, from, epoch, data: Some(data.digest()) };
+    let expires_at = Some(LeaseTime(64_000));
+    steps(&SignedRequest::expiring(&key(), NETWORK, key().address(), abandon, expires_at))
+}
+
+fn steps(signed: &SignedRequest) -> Value {
     let message = [b"Coppice request v1\n", &NETWORK.0.0[..], &signed.payload].concat();
     let prefix = format!("\x19Ethereum Signed Message:\n{}", message.len());
     json!({
@@ -146,7 +157,7 @@ fn abandoning(offer: &Assignment) -> Result<Value> {
     (offer.lease.job.batch, offer.task.statement.job.batch) = (batch, batch);
     let rewind = Some(Rewind { after: Some(Sequence(290)), state: START });
     let actions: [Action; 2] = [
-        Abandon { rollup: batch.rollup, from: batch.sequence, epoch: Epoch(11) }.into(),
+        Abandon { rollup: batch.rollup, from: batch.sequence, epoch: Epoch(11), data: None }.into(),
         Submission { batch, data: Blob::of(b"data"), sealed_at: Timestamp(1), rewind, depth: None }
             .into(),
     ];
@@ -193,6 +204,7 @@ fn vectors() -> Result<Value> {
     let assignment = shown("Assignment", &encode::<proto::Assignment>(&offer));
     Ok(json!({
         "abandoning": abandoning(&offer)?,
+        "expiring": expiring(id, &data),
         "network": NETWORK,
         "key": { "secret": hex(key().secret()), "address": key().address() },
         "requests": actions.map(request),

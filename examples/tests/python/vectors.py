@@ -34,9 +34,11 @@ genesis = {"stand_in": {"hashes_per_second": batch["hashes_per_second"]}}
 
 wallet = Wallet(None, Account.from_key(vectors["key"]["secret"]), network, genesis)
 assert wallet.address == vectors["key"]["address"]
-for request in vectors["requests"] + vectors["abandoning"]["requests"]:
-    ((field, action),) = Request.FromString(request["payload"]["protobuf"]).action.ListFields()
-    assert wallet.sign(**{field.name: action}).SerializeToString() == request["signed"]["protobuf"]
+for request in vectors["requests"] + vectors["abandoning"]["requests"] + [vectors["expiring"]]:
+    payload = Request.FromString(request["payload"]["protobuf"])
+    ((field, action),) = payload.action.ListFields()
+    signed = wallet.sign(payload.expires_at or None, **{field.name: action})
+    assert signed.SerializeToString() == request["signed"]["protobuf"]
     assert defunct_hash_message(request["message"]) == request["hash"]
 
 certificate = x509.load_pem_x509_certificate(vectors["certificate"]["pem"].encode())

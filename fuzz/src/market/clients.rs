@@ -15,7 +15,14 @@ pub(super) struct Clients {
 
 pub(super) fn signed<T: Debug>(account: Address, request: T) -> Signed<T> {
     let envelope = Bytes::from(format!("{account} {request:?}"));
-    Signed { account, signer: account, digest: Digest::of(&envelope), envelope, request }
+    Signed {
+        account,
+        signer: account,
+        digest: Digest::of(&envelope),
+        expires_at: None,
+        envelope,
+        request,
+    }
 }
 
 impl Clients {
@@ -235,7 +242,8 @@ impl Clients {
 
     fn abandon_from(&mut self, batch: BatchId) {
         let rollup = self.market().rollup(batch.rollup).expect("it has a batch");
-        let abandon = Abandon { rollup: batch.rollup, from: batch.sequence, epoch: rollup.epoch };
+        let abandon =
+            Abandon { rollup: batch.rollup, from: batch.sequence, epoch: rollup.epoch, data: None };
         self.referee.apply(Command::Abandon(signed(rollup.operator, abandon)));
         let epoch = self.market().rollup(batch.rollup).map(|it| it.epoch);
         assert!(epoch > Some(rollup.epoch), "an operator cannot abandon a failing batch");

@@ -90,7 +90,7 @@ impl Stories {
     }
 
     /// Exactly the batches from that number on were abandoned, and none of them was final.
-    fn cut(&mut self, Abandon { rollup, from, epoch }: Abandon) {
+    fn cut(&mut self, Abandon { rollup, from, epoch, .. }: Abandon) {
         let stream = self.rollups.get_mut(&rollup).expect("it had a batch");
         assert!(from.0 >= stream.finalized && epoch == stream.epoch);
         let is_abandoned = |it: &Admission| self.abandoned.contains_key(&it.batch);

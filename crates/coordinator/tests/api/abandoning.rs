@@ -37,7 +37,8 @@ async fn an_abandoned_batch_stays_readable_and_nothing_of_it_touches_its_success
     assert_eq!(client.market().await?.supply.escrowed, first.fee);
 
     // Every repeat gets its first answer.
-    let abandon = Abandon { rollup: kestrel().name, from: Sequence(0), epoch: Epoch(0) };
+    let abandon =
+        Abandon { rollup: kestrel().name, from: Sequence(0), epoch: Epoch(0), data: None };
     assert_eq!(scene.changes_nothing(scene.owner.abandon(abandon)).await?, receipt);
     assert_eq!(scene.changes_nothing(scene.owner.submit(batch(0), &data, NOW)).await?, first);
     assert_eq!(

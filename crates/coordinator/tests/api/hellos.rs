@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use coppice_client::Signer;
-use coppice_market::{Instruction, RefusalCode};
+use coppice_market::{Instruction, RefusalCode, Span};
 use coppice_protocol::{Hello, Key, Notice};
 
 use crate::errands::Line;
@@ -57,6 +57,17 @@ async fn a_hello_opens_a_stream_only_at_the_coordinator_that_it_names() -> Resul
     for (node, is_let_in) in [(0, true), (1, false)] {
         let coordinator = Some(scene.cluster.key(node).address());
         let hello = scene.prover.sign(Hello { coordinator, ..hello(1) }).await?;
+        assert_eq!(Line::greet(&scene, hello).await.is_ok(), is_let_in);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_hello_that_has_expired_opens_no_stream() -> Result<()> {
+    let scene = Scene::start().await?;
+    let now = scene.client.market().await?.lease_time;
+    for (expiry, is_let_in) in [(now + Span::seconds(3_600), true), (now, false)] {
+        let hello = scene.prover.sign_until(hello(1), expiry).await?;
         assert_eq!(Line::greet(&scene, hello).await.is_ok(), is_let_in);
     }
     Ok(())

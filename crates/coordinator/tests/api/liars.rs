@@ -1,17 +1,21 @@
 //! What the SDK makes of a coordinator that lies, or that is of a later version.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use coppice_client::{Client, Signer};
 use coppice_market::{
-    Amount, BatchChange, BatchView, Entry, Finality, Instruction, LeaseOutcome, Membership, Pot,
-    Reason, Standing, Timestamp,
+    Amount, BatchChange, BatchView, Entry, Finality, Instruction, LeaseOutcome, Membership, Order,
+    Pot, Reason, Span, Standing, Timestamp,
 };
 use coppice_proof::{Address, Digest, ProofId};
 use coppice_protocol::{
-    AccountQuery, ErrorCode, GenesisFile, Key, LedgerPage, LedgerQuery, NodeStatus, Wire, proto,
+    AccountQuery, ErrorCode, GenesisFile, Key, LedgerPage, LedgerQuery, MarketStatus, NodeStatus,
+    SignedRequest, Wire, proto,
 };
 use coppice_testbed::{Call, Cluster, Proxies, Reply, eventually};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
 use crate::scene::{NODES, NOW, batch, kestrel, transactions};
 
@@ -112,6 +116,30 @@ async fn a_false_nonce_gets_no_signature_for_the_future() -> Result<()> {
         _ => Err(call),
     })?;
     Ok(Signer::new(client, key).order(Instruction::Faucet).await?)
+}
+
+#[tokio::test]
+async fn a_false_lease_clock_gets_no_far_expiry() -> Result<()> {
+    let stage = Stage::set().await?;
+    let status = stage.payer.client().market().await?;
+    let status = MarketStatus { lease_time: status.lease_time + Span::seconds(86_400), ..status };
+    let expiries = Arc::new(Mutex::new(Vec::new()));
+    let seen = Arc::clone(&expiries);
+    let client = stage.deceived(move |call| match call.method() {
+        "GetMarket" => Ok(call.answer::<proto::MarketStatus>(status)),
+        "Send" => {
+            let request: SignedRequest = call.read::<proto::SignedRequest, _>();
+            seen.lock().push(request.open::<Order>(request.network).unwrap().expires_at);
+            Err(call)
+        }
+        _ => Err(call),
+    })?;
+    Signer::new(client, Key::random()).order(Instruction::Faucet).await?;
+
+    let soon = stage.payer.client().market().await?.lease_time + Span::seconds(70);
+    let expiries = expiries.lock();
+    assert!(!expiries.is_empty() && expiries.iter().all(|it| it.is_some_and(|it| it <= soon)));
+    Ok(())
 }
 
 #[tokio::test]

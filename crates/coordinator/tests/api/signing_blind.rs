@@ -3,10 +3,11 @@
 use anyhow::Result;
 use coppice_client::{Error, Signer};
 use coppice_market::{
-    Abandon, Amount, Blob, Instruction, Order, Receipt, RefusalCode::*, Rewind, Submission,
+    Abandon, Amount, Blob, Instruction, Order, Receipt, RefusalCode::*, Rewind, Span, Submission,
 };
 use coppice_proof::{Address, BatchId, Epoch, Sequence};
 use coppice_protocol::{Action, Key};
+use coppice_testbed::eventually;
 
 use crate::scene::{NOW, START, Scene, batch, kestrel, transactions};
 
@@ -24,7 +25,7 @@ async fn submit(signer: &Signer, batch: BatchId, rewind: Option<Rewind>) -> Resu
 }
 
 fn abandon(from: u64, epoch: u32) -> Abandon {
-    Abandon { rollup: kestrel().name, from: Sequence(from), epoch: Epoch(epoch) }
+    Abandon { rollup: kestrel().name, from: Sequence(from), epoch: Epoch(epoch), data: None }
 }
 
 #[tokio::test]
@@ -58,10 +59,10 @@ async fn what_is_refused_as_a_draft_is_refused_when_it_is_signed() -> Result<()>
     Ok(())
 }
 
-// Known issue: a signature has no expiry, so a refused order applies once the obstacle has gone.
+/// A limit: nothing tells this from the owner's own second try. See `journal/bug-refused-then-applied.md`.
 #[tokio::test]
 #[should_panic(expected = "the refused order has applied")]
-async fn a_refused_order_cannot_be_sent_again_by_somebody_else() {
+async fn a_refused_order_with_no_expiry_cannot_be_sent_again_by_somebody_else() {
     let scene = Scene::start().await.unwrap();
     let payer = Signer::new(scene.client.clone(), Key::random());
     let order = payer.sign(Order { nonce: 0, id: None, instruction: PAYMENT }).await.unwrap();
@@ -72,9 +73,24 @@ async fn a_refused_order_cannot_be_sent_again_by_somebody_else() {
     assert!(scene.client.send(&order).await.is_err(), "the refused order has applied");
 }
 
-// Known issue: an abandon names only a number, so a refused one drops the batch that gets it.
 #[tokio::test]
-#[should_panic(expected = "the refused abandon has applied")]
+async fn a_refused_order_that_has_expired_cannot_be_sent_again_by_somebody_else() -> Result<()> {
+    let scene = Scene::start().await?;
+    let payer = Signer::new(scene.client.clone(), Key::random());
+    let expiry = scene.client.agreed_lease_time().await? + Span::seconds(1);
+    let order =
+        payer.sign_until(Order { nonce: 0, id: None, instruction: PAYMENT }, expiry).await?;
+    assert!(scene.client.send(&order).await.is_err());
+    let has_expired = async || scene.client.send(&order).await.err().filter(|it| it.is(Expired));
+    eventually("the order to expire", has_expired).await;
+
+    let gift = Instruction::Transfer { to: payer.account(), amount: Amount(1_000_000) };
+    scene.owner.order(gift).await?;
+    scene.refuses(Expired, scene.client.send(&order)).await;
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_refused_abandon_cannot_be_sent_again_by_somebody_else() {
     let mut scene = Scene::start().await.unwrap();
     let request = scene.owner.sign(abandon(0, 0)).await.unwrap();
@@ -82,4 +98,19 @@ async fn a_refused_abandon_cannot_be_sent_again_by_somebody_else() {
 
     scene.operator.submit(&transactions("first")).await.unwrap();
     assert!(scene.client.send(&request).await.is_err(), "the refused abandon has applied");
+}
+
+#[tokio::test]
+async fn nor_can_one_for_a_later_epoch_and_the_operator_can_still_abandon() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    let requests = [scene.owner.sign(abandon(0, 0)).await?, scene.owner.sign(abandon(0, 1)).await?];
+    scene.refuses(NothingToAbandon, scene.client.send(&requests[0])).await;
+    scene.refuses(WrongEpoch, scene.client.send(&requests[1])).await;
+
+    for request in requests {
+        scene.operator.submit(&transactions("first")).await?;
+        scene.refuses(StaleAbandon, scene.client.send(&request)).await;
+        scene.operator.abandon(Sequence(0)).await?;
+    }
+    Ok(())
 }

@@ -130,7 +130,8 @@ async fn an_abandoned_batch_outlives_every_disk_that_first_held_it() {
     let mut operator = Operator::register(signer.clone(), registration).await.unwrap();
     let transactions = Transactions::new(["alice pays bob"]).unwrap();
     let batch = operator.submit(&transactions).await.unwrap().batch;
-    let abandon = Abandon { rollup: batch.rollup, from: batch.sequence, epoch: batch.epoch };
+    let abandon =
+        Abandon { rollup: batch.rollup, from: batch.sequence, epoch: batch.epoch, data: None };
     let receipt = signer.abandon(abandon).await.unwrap();
     let abandoned = signer.client().batch(batch).await.unwrap();
 

@@ -56,13 +56,13 @@ impl Door {
 }
 
 /// A client's way to the nodes. All their answers share it, and each byte takes `byte_time`.
-struct Line {
+pub(crate) struct Line {
     doors: Vec<Door>,
     byte_time: Arc<Mutex<Duration>>,
 }
 
 impl Line {
-    fn to(stage: &Stage, byte_time: Duration) -> Line {
+    pub(crate) fn to(stage: &Stage, byte_time: Duration) -> Line {
         Line {
             doors: stage.nodes.iter().map(Door::of).collect(),
             byte_time: Arc::new(Mutex::new(byte_time)),
@@ -70,7 +70,7 @@ impl Line {
     }
 
     /// Its home is node 0.
-    fn client(self) -> Client {
+    pub(crate) fn client(self) -> Client {
         let urls = (0..NODES).map(|node| member(node).rpc_url);
         Client::builder(urls).dialer(Arc::new(self)).seed(0).build().unwrap()
     }

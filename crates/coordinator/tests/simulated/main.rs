@@ -6,6 +6,7 @@ mod clocks;
 mod crowding;
 mod daemon;
 mod divergence;
+mod expiry;
 mod guises;
 mod membership;
 mod network;

@@ -85,7 +85,12 @@ impl Outbox {
     /// What to send ahead of any submission that has not been sent yet.
     pub(crate) fn pending_abandon(&self) -> Option<Abandon> {
         let first = self.failing.iter().find(|batch| self.chain.binary_search(batch).is_ok())?;
-        Some(Abandon { rollup: first.rollup, from: first.sequence, epoch: self.next.epoch })
+        Some(Abandon {
+            rollup: first.rollup,
+            from: first.sequence,
+            epoch: self.next.epoch,
+            data: None,
+        })
     }
 
     /// The `request` was answered at `now`. Without a receipt, its batch became final first.

@@ -156,7 +156,8 @@ impl World<'_> {
         if sent.is_some() || abandoning.is_some() {
             return;
         }
-        if let Some(request @ Abandon { rollup: name, from, epoch }) = outbox.pending_abandon() {
+        if let Some(request @ Abandon { rollup: name, from, epoch, .. }) = outbox.pending_abandon()
+        {
             *abandoning = Some((request, None));
             self.observe(Fact::Abandoning {
                 from: BatchId { rollup: name, sequence: from, epoch },

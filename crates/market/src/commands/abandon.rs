@@ -8,19 +8,41 @@
 //! slashed. So abandoning saves the operator nothing that a prover has started on. Only the slash
 //! for a later expiry is waived, because the batch no longer needs the proof. A slash that waits
 //! after a give-back is void at once, unless its job has been proved: then it counts as an expiry.
+//!
+//! An abandon that comes before its batch is refused, and whoever saw it could send it again once
+//! the batch exists. So its gateway has it made *void* before it answers. A rollup remembers only
+//! so many void ones. After that its abandons must name their batch's data.
 
 use coppice_proof::BatchId;
 
+use crate::rollup::Rollup;
 use crate::{Abandon, BatchChange, BatchRecord, Market, Preview, Receipt, Refusal, Signed};
+
+/// How many void abandons a rollup remembers. Its registration fee pays for them.
+const MAX_VOID_ABANDONS: usize = 16;
+
+impl Rollup {
+    fn has_room_for_a_void_abandon(&self) -> bool {
+        self.void_abandons.len() < MAX_VOID_ABANDONS
+    }
+
+    /// Whether this abandon is known to mean the open batch that has its number.
+    fn is_meant_by(&self, Signed { digest, request, .. }: &Signed<Abandon>) -> bool {
+        let is_named = |data| self.batches[&request.from].record.data.digest == data;
+        !self.void_abandons.contains(digest)
+            && request.data.map_or(self.has_room_for_a_void_abandon(), is_named)
+    }
+}
 
 impl Market {
     /// What applying this request would do.
     pub fn preview_abandon(&self, signed: &Signed<Abandon>) -> Result<Preview<()>, Refusal> {
-        let Abandon { rollup: name, from, epoch } = signed.request;
+        let Abandon { rollup: name, from, epoch, .. } = signed.request;
         let rollup = self.find_own_rollup(signed, name)?;
         if epoch < rollup.epoch {
             return Err(Refusal::Forgotten);
         }
+        signed.check_expiry(self.lease_time())?;
         if epoch > rollup.epoch {
             return Err(Refusal::WrongEpoch(name));
         }
@@ -31,7 +53,30 @@ impl Market {
         if from >= rollup.next_sequence {
             return Err(Refusal::NothingToAbandon { next: rollup.next_sequence });
         }
-        Ok(Preview::Vet(()))
+        if rollup.is_meant_by(signed) { Ok(Preview::Vet(())) } else { Err(Refusal::StaleAbandon) }
+    }
+
+    /// Whether this abandon might apply now or later, and the market could still make it void.
+    pub fn can_void(&self, signed: &Signed<Abandon>) -> bool {
+        self.find_own_rollup(signed, signed.request.rollup).is_ok_and(|rollup| {
+            signed.request.epoch >= rollup.epoch
+                && rollup.has_room_for_a_void_abandon()
+                && !rollup.void_abandons.contains(&signed.digest)
+        })
+    }
+
+    /// Only one that is too early becomes void, so no coordinator can do this to a good one.
+    pub(crate) fn void_abandon(&mut self, signed: Signed<Abandon>) -> Result<Receipt, Refusal> {
+        match self.preview_abandon(&signed) {
+            Ok(_) => Ok(Receipt::NotNeeded),
+            Err(Refusal::NothingToAbandon { .. } | Refusal::WrongEpoch(_)) => {
+                if self.can_void(&signed) {
+                    self.rollups.note_void_abandon(signed.request.rollup, signed.digest);
+                }
+                Ok(Receipt::Applied)
+            }
+            Err(refusal) => Err(refusal),
+        }
     }
 
     pub(crate) fn abandon(&mut self, signed: Signed<Abandon>) -> Result<Receipt, Refusal> {

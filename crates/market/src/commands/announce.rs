@@ -41,6 +41,7 @@ impl Market {
         if let Some(latest) = latest.filter(|latest| serial <= latest) {
             return Err(Refusal::StaleAnnouncement { latest });
         }
+        signed.check_expiry(self.lease_time())?;
         let reached = latest.unwrap_or(0).max(self.clock.high_water().0);
         Refusal::check_range("the serial", *serial, 0, reached.saturating_add(MAX_SERIAL_LEAP))?;
         Refusal::check_range("slots", (*slots).into(), 0, self.rules.max_slots.into())?;

@@ -31,6 +31,7 @@ impl Market {
             let batch = rollup.find_batch(id).ok_or(Refusal::Forgotten)?;
             return batch.record.answer(&signed.request).map(Preview::Answered);
         }
+        signed.check_expiry(self.lease_time())?;
         if id.epoch > rollup.epoch {
             return Err(Refusal::WrongEpoch(id.rollup));
         }

@@ -19,16 +19,17 @@ impl Membership {
         if signed.signer != signed.account {
             return Err(Refusal::OwnerOnly);
         }
-        let is_pledged = self.pledges.iter().any(|it| it.envelope == signed.envelope);
+        let earlier = self.pledges.iter().find(|it| it.coordinator == signed.signer);
+        let is_pledged = earlier.is_some_and(|it| it.consent == signed.request);
         if is_pledged || self.agreements().any(|agreed| agreed.proposal == *proposal) {
             return Ok(Preview::Answered(Receipt::Applied));
         }
         if !self.present().includes(signed.signer) {
             return Err(Refusal::NotCoordinator(signed.signer));
         }
+        signed.check_expiry(clock.lease_time())?;
         self.check_proposal(proposal)?;
 
-        let earlier = self.pledges.iter().find(|it| it.coordinator == signed.signer);
         let is_overtaken = earlier.is_some_and(|it| it.consent.signed_at >= *signed_at);
         let is_from_the_future = *signed_at > clock.now() || *lease_time > clock.lease_time();
         let has_expired = *signed_at + LIFETIME <= clock.now()

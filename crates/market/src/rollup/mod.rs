@@ -39,6 +39,8 @@ pub(crate) struct Rollup {
     pub batches: BTreeMap<Sequence, Arc<Batch>>,
     /// Abandoned batches on which a lease is still binding. They are not part of the backlog.
     pub abandoned: BTreeMap<BatchId, Arc<Batch>>,
+    /// The digests of the abandons that came before their batches.
+    pub void_abandons: BTreeSet<Digest>,
 }
 
 impl Rollup {
@@ -55,6 +57,7 @@ impl Rollup {
             recent: RecentBatches::default(),
             batches: BTreeMap::new(),
             abandoned: BTreeMap::new(),
+            void_abandons: BTreeSet::new(),
         }
     }
 
@@ -103,6 +106,10 @@ impl Rollups {
         let name = registration.name;
         self.by_look.insert(look_of(name), name);
         self.by_name.insert(name, Rollup::new(registration, operator));
+    }
+
+    pub(crate) fn note_void_abandon(&mut self, name: RollupName, abandon: Digest) {
+        self.get_mut(name).void_abandons.insert(abandon);
     }
 
     /// The registered name that is this one, or looks like it.

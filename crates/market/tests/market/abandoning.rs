@@ -9,7 +9,7 @@ use crate::world::*;
 const LONG_PAST_EXPIRY: Span = Span::seconds(400);
 
 fn request(from: u64, epoch: u32) -> Abandon {
-    Abandon { rollup: kestrel(0).rollup, from: Sequence(from), epoch: Epoch(epoch) }
+    Abandon { rollup: kestrel(0).rollup, from: Sequence(from), epoch: Epoch(epoch), data: None }
 }
 
 fn in_epoch(epoch: u32, sequence: u64) -> BatchId {

@@ -54,7 +54,9 @@ fn slow_first_proofs_do_not_shorten_the_leases_of_honest_newcomers() {
         leases.iter().for_each(|offer| fleet.claim(offer));
         announce_names(&mut fleet, round, 0);
         let BatchId { rollup, sequence: from, epoch } = batches[0];
-        fleet.apply(Command::Abandon(signed(OPERATOR, Abandon { rollup, from, epoch }))).unwrap();
+        fleet
+            .apply(Command::Abandon(signed(OPERATOR, Abandon { rollup, from, epoch, data: None })))
+            .unwrap();
         let allowed = leases.iter().map(|lease| lease.time_allowed).min().unwrap_or_default();
         fleet.wait((allowed - Span::seconds(1)).min(Span::seconds(1_800)));
         leases.iter().for_each(|lease| fleet.deliver(lease));

@@ -8,6 +8,7 @@ mod bounds;
 mod checkers;
 mod clock;
 mod estimates;
+mod expiry;
 mod farms;
 mod fees;
 mod fleet;

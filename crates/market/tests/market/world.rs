@@ -46,7 +46,14 @@ pub(crate) fn kestrel(sequence: u64) -> BatchId {
 
 pub(crate) fn signed<T: std::fmt::Debug>(account: Address, request: T) -> Signed<T> {
     let envelope = Bytes::from(format!("{account} {request:?}"));
-    Signed { account, signer: account, digest: Digest::of(&envelope), envelope, request }
+    Signed {
+        account,
+        signer: account,
+        digest: Digest::of(&envelope),
+        expires_at: None,
+        envelope,
+        request,
+    }
 }
 
 pub(crate) fn registration(name: RollupName, levels: u8) -> Registration {

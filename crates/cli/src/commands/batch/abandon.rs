@@ -42,7 +42,8 @@ pub(crate) async fn run(Arguments { batch, epoch, signing }: Arguments, output: 
         }
     }
     let advice = format!("It may yet take effect. To repeat it safely, add --epoch {epoch}.");
-    let receipt = signer.abandon(Abandon { rollup: batch.rollup, from: batch.sequence, epoch });
+    let receipt =
+        signer.abandon(Abandon { rollup: batch.rollup, from: batch.sequence, epoch, data: None });
     let receipt = receipt.await.map_err(|error| Failure::from(error).if_unanswered(&advice))?;
 
     let AbandonReceipt { next, count, refund, reserved } = receipt;

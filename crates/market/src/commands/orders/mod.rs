@@ -38,6 +38,7 @@ impl Market {
         if signed.request.nonce < expected {
             return Err(Refusal::Forgotten);
         }
+        signed.check_expiry(self.lease_time())?;
         if signed.request.nonce > expected {
             return Err(Refusal::NonceGap { expected });
         }

@@ -1,0 +1,66 @@
+//! When a signature stops being of use.
+//!
+//! An expiry is a time on the lease clock, which never goes back and stands still in an outage. The
+//! client takes that clock from a majority, since one liar could otherwise get a signature that
+//! lasts for ever.
+
+use std::time::Duration;
+
+use coppice_market::{LeaseTime, Span};
+use coppice_protocol::MarketStatus;
+use tokio::time::{Instant, timeout};
+
+use crate::transport::{decode, no_answer};
+use crate::{Client, Error};
+
+/// How long a request may take to apply, besides the time for its upload.
+const LIFETIME: Span = Span::seconds(60);
+/// The slowest upload that a coordinator waits for.
+const SLOWEST_BYTES_PER_MILLISECOND: u64 = 16;
+/// Coordinators answer at different moments. So one liar can move an expiry by this much.
+const TOLERANCE: Span = Span::seconds(10);
+/// How long a prover waits for a majority's clock. It has to work with one coordinator in reach.
+const PROVER_S_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Equal to another that is within [`TOLERANCE`].
+struct Roughly(LeaseTime);
+
+impl PartialEq for Roughly {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.max(other.0) - self.0.min(other.0) <= TOLERANCE
+    }
+}
+
+impl Client {
+    /// The lease clock, within ten seconds of what each of a majority says.
+    pub async fn agreed_lease_time(&self) -> Result<LeaseTime, Error> {
+        let Roughly(now) = self
+            .agreed(0, |mut stub, _| async move {
+                let answer = stub.get_market(()).await.map_err(no_answer)?;
+                Ok(Roughly(decode::<MarketStatus, _>(answer.into_inner())?.lease_time))
+            })
+            .await?;
+        *self.lease_clock.lock() = Some((now, Instant::now()));
+        Ok(now)
+    }
+
+    /// The expiry for a request that is signed now, and comes with `size` bytes.
+    pub(crate) async fn expiry(&self, size: usize) -> Result<LeaseTime, Error> {
+        let upload = Span(size as u64 / SLOWEST_BYTES_PER_MILLISECOND);
+        Ok(self.agreed_lease_time().await? + LIFETIME + upload)
+    }
+
+    /// The expiry for an announcement or a hello, which must not wait. It counts on from the last
+    /// agreed time, so it is later by any outage since. There is none until a majority has answered.
+    pub(crate) async fn reckoned_expiry(&self) -> Option<LeaseTime> {
+        if self.lease_clock.lock().is_none() {
+            self.reset_lease_clock().await;
+        }
+        self.lease_clock.lock().map(|(then, at)| then + Span::from(at.elapsed()) + LIFETIME)
+    }
+
+    /// Asks for the time again. Call it if an announcement has expired: this machine may have slept.
+    pub async fn reset_lease_clock(&self) {
+        _ = timeout(PROVER_S_PATIENCE, Box::pin(self.agreed_lease_time())).await;
+    }
+}
