@@ -20,7 +20,7 @@ use crate::{Fatal, Members, gate};
 const STATUS_PAUSE: Duration = Duration::from_millis(10);
 /// A leader's silence changes nothing in Raft's figures, so they are also read this often.
 const STATUS_REFRESH: Duration = Duration::from_millis(100);
-/// A reboot forgets that an entry is committed only if the node had known it for less than this.
+/// How long the commit point stays off the disk at most, if nobody asks for it to be remembered.
 const COMMIT_POINT_PAUSE: Duration = Duration::from_millis(100);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(10);
 const LIGHT_INTERVALS_KEPT: usize = 3;
@@ -62,7 +62,7 @@ async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
 async fn save_commit_point(node: &Node) -> Result<Infallible, Fatal> {
     loop {
         sleep(COMMIT_POINT_PAUSE).await;
-        node.log.sync_commit_point().await?;
+        node.log.sync_commit_point(u64::MAX).await?;
     }
 }
 

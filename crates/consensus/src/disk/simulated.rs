@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -79,6 +80,19 @@ impl SimulatedDisk {
     pub fn has_snapshot_of(&self, index: LogIndex) -> bool {
         let last = self.0.lock().snapshot.as_ref().and_then(|saved| saved.meta.last_log_id);
         last.is_some_and(|last| last.index >= index.0)
+    }
+
+    /// Whether a start after a power cut would know that the entry at `index` is committed.
+    pub fn knows_committed(&self, index: LogIndex) -> bool {
+        let committed = self.0.lock().log.summary.committed;
+        committed.is_some_and(|last| last.index >= index.0) || self.has_snapshot_of(index)
+    }
+
+    /// Changes the state in the saved snapshot, as if it had been wrong in memory when it was saved.
+    pub fn edit_snapshot(&self, edit: impl FnOnce(Bytes) -> Bytes) {
+        if let Some(saved) = &mut self.0.lock().snapshot {
+            saved.state = edit(saved.state.clone());
+        }
     }
 
     /// While the disk is full, every sync fails.

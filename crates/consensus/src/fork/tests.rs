@@ -178,6 +178,17 @@ async fn a_restarted_process_still_refuses_a_fork_of_what_the_last_one_applied()
 
 #[tokio::test(start_paused = true)]
 async fn a_rebooted_node_still_refuses_a_fork_of_what_it_had_applied() {
+    refuses_forks_after_a_power_cut(async |_| tokio::time::sleep(Duration::from_millis(200)).await)
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebooted_node_refuses_a_fork_of_what_it_had_just_been_asked_to_remember() {
+    refuses_forks_after_a_power_cut(async |node| node.remember(node.applied()).await.unwrap())
+        .await;
+}
+
+async fn refuses_forks_after_a_power_cut(before_the_cut: impl AsyncFn(&Replica<()>)) {
     for requests in [
         append(id(OWN, END - 1), &[id(LIAR, END)], None),
         snapshot(lineage(2, 100), "later"),
@@ -185,7 +196,7 @@ async fn a_rebooted_node_still_refuses_a_fork_of_what_it_had_applied() {
     ] {
         let disk = SimulatedDisk::default();
         let node = node_on(|| disk.open()).await;
-        tokio::time::sleep(Duration::from_millis(200)).await;
+        before_the_cut(&node).await;
         disk.cut_power();
         drop(node);
         let config = Config::new(OWN.node_id, own(), 1);

@@ -26,6 +26,8 @@ pub(crate) struct Log {
     store: Arc<Mutex<Option<Box<dyn LogStore>>>>,
     written: watch::Sender<Option<LogId>>,
     synced: watch::Sender<Option<LogId>>,
+    /// The last entry that a start after a power cut would know to be committed.
+    synced_commit_point: watch::Sender<Option<LogId>>,
     /// A copy of the store's, which is read for every message.
     incarnations: Arc<Mutex<Incarnations>>,
     watermark: Watermark,
@@ -42,6 +44,7 @@ impl Log {
             incarnations,
             written: Default::default(),
             synced: Default::default(),
+            synced_commit_point: Default::default(),
             watermark: Watermark::default(),
             alarm,
             lookout: None,
@@ -94,10 +97,18 @@ impl Log {
         if is_synced { Ok(()) } else { self.write_and_sync([]).await }
     }
 
-    /// Syncs the commit point, unless another sync has taken it along since it last moved.
-    pub(crate) async fn sync_commit_point(&self) -> io::Result<()> {
-        let is_saved = self.unsaved_commit_point(self.summary()?).is_none();
-        if is_saved { Ok(()) } else { self.write_and_sync([]).await }
+    /// Returns once a start after a power cut would know that the applied entries up to `index` are
+    /// committed. Another sync may have seen to that, or be about to.
+    pub(crate) async fn sync_commit_point(&self, index: u64) -> io::Result<()> {
+        let Some(applied) = self.watermark.applied() else { return Ok(()) };
+        let reaches =
+            |it: &Option<LogId>| it.is_some_and(|it| it.index >= index.min(applied.index));
+        self.written_through(Some(applied)).await;
+        if !reaches(&self.summary()?.committed) {
+            return self.write_and_sync([]).await;
+        }
+        _ = self.synced_commit_point.subscribe().wait_for(reaches).await;
+        Ok(())
     }
 
     fn unsaved_commit_point(&self, Summary { committed, last, .. }: Summary) -> Option<LogId> {
@@ -149,18 +160,19 @@ impl Log {
         when_synced: impl FnOnce(io::Result<()>) + Send + 'static,
     ) -> io::Result<()> {
         let (synced, alarm) = (self.synced.clone(), self.alarm.clone());
-        let watermark = self.watermark.clone();
+        let (watermark, commit_point) = (self.watermark.clone(), self.synced_commit_point.clone());
         self.with_store(|store| {
             changes.into_iter().try_for_each(|change| store.write(change))?;
-            let summary @ Summary { last, .. } = store.summary();
-            if let Some(committed) = self.unsaved_commit_point(summary) {
+            if let Some(committed) = self.unsaved_commit_point(store.summary()) {
                 store.write(Change::Commit(committed))?;
             }
+            let summary @ Summary { last, committed, .. } = store.summary();
             self.written.send_replace(last);
             store.sync(Box::new(move |outcome| {
                 when_synced(match outcome.and_then(|()| watermark.note_synced(summary)) {
                     Ok(()) => {
                         synced.send_replace(last);
+                        commit_point.send_replace(committed);
                         Ok(())
                     }
                     Err(error) => Err(alarm.raise(error)),

@@ -4,7 +4,8 @@
 //! places. The comparison stays out of the log, which a replica that has gone wrong may be
 //! misreading. It takes a majority to stop a node, so a liar can stop nobody.
 //!
-//! A replica in doubt keeps its clients waiting. So it also asks at once, and waits only for a majority.
+//! A state that is borrowed from a peer's snapshot is only that peer's word again. So it stops nobody,
+//! and nothing is answered from it until the others have had their say.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -18,18 +19,37 @@ use coppice_protocol::codec;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use crate::log::Log;
 use crate::machine::Workers;
 use crate::peers::{Peers, Topic};
-use crate::replica::{Mark, Replica};
+use crate::replica::{Mark, Provenance, Replica};
 
 const ROUND: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How often a replica looks for doubts, and asks a peer that has not come as far yet.
+/// How often a replica looks whether its state is borrowed, and asks a peer that has no digest yet.
 const DOUBT_INTERVAL: Duration = Duration::from_millis(50);
-/// How long it waits for that. A peer that has taken a snapshot may have gone past for good.
-const LAG_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a question about an entry waits for it to be applied here, and synced by a slow disk.
+pub(super) const WAIT_FOR_ENTRY: Duration = Duration::from_secs(5);
+
+/// What a replica says of one place in its trail.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Testimony {
+    Unknown,
+    Own(Digest),
+    Borrowed(Digest),
+}
+
+impl Testimony {
+    pub(super) fn digest(self) -> Option<Digest> {
+        match self {
+            Testimony::Unknown => None,
+            Testimony::Own(digest) | Testimony::Borrowed(digest) => Some(digest),
+        }
+    }
+}
 
 /// A majority of coordinators has another market than this one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,35 +80,73 @@ impl Comparer {
         tokio::select! {
             biased;
             divergence = self.find_divergence() => divergence,
-            never = self.dispel_doubts() => match never {},
+            never = self.judge_borrowed_states() => match never {},
         }
     }
 
-    async fn dispel_doubts(&self) -> Infallible {
+    async fn judge_borrowed_states(&self) -> Infallible {
+        // Those whose own state has differed from this one. Falling silent does not take that back.
+        let mut opponents = BTreeSet::new();
         loop {
             sleep(DOUBT_INTERVAL).await;
-            let marks = self.replica.trail.lock().unconfirmed();
-            join_all(marks.into_iter().map(|it| timeout(LAG_PATIENCE, self.confirm(it)))).await;
+            let latest = self.replica.trail.lock().latest_state();
+            if self.replica.trail.lock().provenance() == Provenance::Own {
+                opponents.clear();
+            } else if let Some((index, own)) = latest
+                && let Some(provenance) = self.hear_witnesses(index, own, &mut opponents).await
+            {
+                self.replica.trail.lock().judge(index, provenance);
+                sleep(ROUND).await;
+            }
         }
     }
 
-    /// Confirms `mark` as soon as a majority has the same digest there.
-    async fn confirm(&self, (mark, own): (Mark, Digest)) {
-        let question = self.peers.message(Topic::Digest, &mark);
-        let agrees = async |peer| loop {
-            match self.peers.ask::<Option<Digest>>(peer, question.clone(), PATIENCE).await? {
-                Some(theirs) => return (theirs == own).then_some(peer),
-                None => sleep(DOUBT_INTERVAL).await,
+    /// What the others make of the borrowed state after the entry at `index`, if enough of them say.
+    async fn hear_witnesses(
+        &self,
+        index: u64,
+        own: Digest,
+        opponents: &mut BTreeSet<Address>,
+    ) -> Option<Provenance> {
+        let (colleagues, quorum) = (self.replica.colleagues(), self.replica.membership().quorum());
+        opponents.retain(|peer| colleagues.contains(peer));
+        let ask = async |&peer| (peer, self.ask_about_state(peer, index).await);
+        let mut answers: FuturesUnordered<_> = colleagues.iter().map(&ask).collect();
+        let (mut agreed, mut witnesses) = (BTreeSet::from([self.replica.own]), 0);
+        while let Some((peer, testimony)) = answers.next().await {
+            let is_witness = matches!(testimony, Testimony::Own(_));
+            if testimony.digest() == Some(own) {
+                agreed.insert(peer);
+                opponents.remove(&peer);
+                witnesses += usize::from(is_witness);
+            } else if is_witness {
+                opponents.insert(peer);
+                self.replica.trail.lock().judge(index, Provenance::Doubted);
             }
-        };
-        let mut answers: FuturesUnordered<_> =
-            self.replica.colleagues().into_iter().map(&agrees).collect();
-        let mut agreed = BTreeSet::from([self.replica.own]);
-        while !self.replica.membership().quorum().is_met(|member| agreed.contains(&member)) {
-            let Some(answer) = answers.next().await else { return };
-            agreed.extend(answer);
+            // One witness may be the snapshot's author.
+            if witnesses >= 2 && quorum.is_met(|member| agreed.contains(&member)) {
+                return Some(Provenance::Own);
+            }
         }
-        self.replica.trail.lock().confirm(mark);
+        if agreed.len() > colleagues.len() {
+            Some(Provenance::Own)
+        } else if !opponents.is_empty() {
+            Some(Provenance::Doubted)
+        } else {
+            quorum.is_met(|member| agreed.contains(&member)).then_some(Provenance::Unopposed)
+        }
+    }
+
+    /// Asks until the peer knows, or falls silent, or there is a later state to ask about.
+    async fn ask_about_state(&self, peer: Address, index: u64) -> Testimony {
+        let question = self.peers.message(Topic::Digest, &Mark::State(index));
+        let is_latest = || self.replica.trail.lock().latest_state().is_some_and(|it| it.0 == index);
+        loop {
+            match self.peers.ask(peer, question.clone(), PATIENCE).await {
+                Some(Testimony::Unknown) if is_latest() => sleep(DOUBT_INTERVAL).await,
+                answer => return answer.unwrap_or(Testimony::Unknown),
+            }
+        }
     }
 
     async fn find_divergence(&self) -> Divergence {
@@ -122,16 +180,25 @@ impl Comparer {
 
     async fn compare(&self, (mark, own): (Mark, Digest)) -> Divergence {
         let question = self.peers.message(Topic::Digest, &mark);
-        let answers: Vec<(_, Option<Digest>)> =
+        let answers: Vec<(_, Testimony)> =
             self.peers.ask_each(self.replica.colleagues(), question, PATIENCE).await;
-        let dissent =
-            |(peer, theirs): (_, Option<_>)| Some((peer, theirs.filter(|it| *it != own)?));
+        let dissent = |(peer, testimony)| match testimony {
+            Testimony::Own(theirs) if theirs != own => Some((peer, theirs)),
+            _ => None,
+        };
         Divergence { mark, own, dissenters: answers.into_iter().filter_map(dissent).collect() }
     }
 }
 
-/// Tells a peer this node's digest at the place that it asks about, if it has one.
-pub(crate) fn answer_digest(replica: &Replica, question: &[u8]) -> Option<Bytes> {
-    let digest = replica.trail.lock().at(codec::decode(question)?);
-    Some(codec::encode(&digest))
+/// Tells a peer this node's digest at the place that it asks about, if it has one. For an entry, that
+/// is also a [confirmation](super::confirmation).
+pub(crate) async fn answer_digest(log: &Log, replica: &Replica, question: &[u8]) -> Option<Bytes> {
+    let mark = codec::decode(question)?;
+    if let Mark::Events(index) = mark {
+        timeout(WAIT_FOR_ENTRY, log.remember(index)).await.ok()?.ok()?;
+    }
+    let trail = replica.trail.lock();
+    let is_own = trail.provenance() == Provenance::Own;
+    let testimony = trail.at(mark).map(if is_own { Testimony::Own } else { Testimony::Borrowed });
+    Some(codec::encode(&testimony.unwrap_or(Testimony::Unknown)))
 }

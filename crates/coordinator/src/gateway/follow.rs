@@ -100,7 +100,7 @@ impl Reads {
         self: &Arc<Self>,
         query: LedgerQuery,
     ) -> Result<Follower<LedgerQuery>, ApiError> {
-        self.log.catch_up().await?;
+        self.log.consult(|_| ()).await?;
         Ok(self.follow(query, self.replica.next_serial.subscribe()))
     }
 

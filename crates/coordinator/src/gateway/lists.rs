@@ -18,12 +18,15 @@ impl Reads {
     pub async fn recent_batches(&self, query: BatchesQuery) -> Result<Vec<BatchView>, ApiError> {
         let rollup = self.rollup(query.rollup).await?;
         let end = rollup.next_sequence.min(query.before.unwrap_or(rollup.next_sequence));
-        let mut batches = Vec::new();
-        for sequence in (0..end.0).rev().take(query.page_size()).map(Sequence) {
-            let batch = BatchQuery::latest(query.rollup, sequence);
-            batches.push(self.accepted_batch(batch).await?);
-        }
-        Ok(batches)
+        let page = async {
+            let mut batches = Vec::new();
+            for sequence in (0..end.0).rev().take(query.page_size()).map(Sequence) {
+                let batch = BatchQuery::latest(query.rollup, sequence);
+                batches.push(self.accepted_batch(batch).await?);
+            }
+            Ok(batches)
+        };
+        self.replica.answer(page).await
     }
 
     /// A page of the batches that are late, or expected to be.
@@ -53,8 +56,7 @@ impl Reads {
     }
 
     async fn end_of(&self, query: RecentQuery) -> Result<u64, ApiError> {
-        self.log.catch_up().await?;
-        let end = *self.replica.next_serial.borrow();
+        let end = self.log.consult(|market| market.supply().next_serial).await?;
         Ok(end.min(query.before.unwrap_or(end)))
     }
 }

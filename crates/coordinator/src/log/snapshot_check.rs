@@ -9,7 +9,7 @@ use coppice_protocol::GenesisFile;
 
 use super::applier::decode_snapshot;
 use crate::machine::Workers;
-use crate::replica::Replica;
+use crate::replica::{Replica, Snapshot};
 
 pub(crate) struct SnapshotCheck {
     pub(crate) genesis: Arc<GenesisFile>,
@@ -24,7 +24,7 @@ impl consensus::SnapshotCheck for SnapshotCheck {
         self.replica.trail.lock().note_offer();
         let genesis = self.genesis.clone();
         let check = move || {
-            let (index, _, theirs) = decode_snapshot(&state)?;
+            let Snapshot { index, market: theirs, .. } = decode_snapshot(&state)?;
             genesis.check_membership(theirs.membership())?;
             Ok(index >= applied && theirs.could_follow(&ours))
         };

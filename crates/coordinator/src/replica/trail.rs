@@ -1,17 +1,13 @@
 //! The digests that a replica leaves behind it.
 //!
-//! Every log entry extends a running digest with the events that it caused, which costs little and
-//! shows any difference that a client could have seen. A state can also differ in silence, as after
-//! a bad snapshot, so every few seconds of lease time the whole of it is digested too.
-//!
-//! Every record is signed, so one that was damaged on its way here is skipped as garbage, or has too
-//! few verdicts. After that, or after a peer's snapshot, a replica is in *doubt* until a majority has
-//! shown the same digest.
+//! Every log entry extends a running digest with its records, their receipts and their events. That
+//! costs little, and no answer leaves until a majority has the same. A state can also differ in
+//! silence, as after a bad snapshot, so every few seconds of lease time the whole of it is digested too.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-use coppice_market::{Event, LeaseTime, Market, Span};
+use coppice_market::{LeaseTime, Market, Span};
 use coppice_proof::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -36,39 +32,29 @@ impl fmt::Display for Mark {
     }
 }
 
+/// On whose word a replica has its state. A *borrowed* state comes from one peer's snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Provenance {
+    /// It has been worked out here, or others have confirmed it.
+    #[default]
+    Own,
+    /// It is borrowed, and nothing is answered from it.
+    Doubted,
+    /// It is borrowed. A majority has the same, and the members that could tell more are silent.
+    Unopposed,
+}
+
 #[derive(Default)]
 pub(crate) struct Trail {
     events: BTreeMap<u64, Digest>,
     states: BTreeMap<u64, Digest>,
     /// A copy of the market, waiting to be digested where that holds up nobody.
     checkpoint: Option<(u64, Market)>,
-    /// The last entry of each kind of digest that is in doubt, and the last that a majority shares.
-    doubted: Places,
-    confirmed: Places,
-    /// Whether a peer has offered a snapshot. Until then, any that is taken up is this node's own.
+    provenance: Provenance,
+    /// The index of the last snapshot that was taken up.
+    resumed_at: u64,
+    /// Whether a peer has offered a snapshot. Until then, any that is taken up is from this disk.
     has_been_offered: bool,
-}
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Places {
-    events: u64,
-    state: u64,
-}
-
-impl Places {
-    fn covers(self, mark: Mark) -> bool {
-        match mark {
-            Mark::Events(index) => self.events >= index,
-            Mark::State(index) => self.state >= index,
-        }
-    }
-
-    fn raise(&mut self, mark: Mark) {
-        match mark {
-            Mark::Events(index) => self.events = self.events.max(index),
-            Mark::State(index) => self.state = self.state.max(index),
-        }
-    }
 }
 
 impl Trail {
@@ -77,60 +63,42 @@ impl Trail {
         self.has_been_offered = true;
     }
 
-    /// Goes on from a snapshot, and doubts it if it is a peer's.
-    pub(crate) fn resume(&mut self, index: u64, running: Digest) {
+    /// Goes on from a snapshot, and doubts it unless it says that it `is_own` and no peer can have sent it.
+    pub(crate) fn resume(&mut self, index: u64, running: Digest, is_own: bool) {
         (self.events, self.states) = ([(index, running)].into(), BTreeMap::new());
-        self.checkpoint = None;
-        if self.has_been_offered {
-            self.doubt(Mark::State(index));
+        (self.checkpoint, self.resumed_at) = (None, index);
+        if self.has_been_offered || !is_own {
+            self.provenance = Provenance::Doubted;
         }
     }
 
-    pub(crate) fn doubt(&mut self, mark: Mark) {
-        self.doubted.raise(mark);
+    pub(crate) fn provenance(&self) -> Provenance {
+        self.provenance
     }
 
-    /// Notes that a majority has the same digest at `mark`.
-    pub(crate) fn confirm(&mut self, mark: Mark) {
-        self.confirmed.raise(mark);
+    /// Notes what came of comparing the state at `index`, unless a snapshot has replaced it since.
+    pub(crate) fn judge(&mut self, index: u64, provenance: Provenance) {
+        if index > self.resumed_at {
+            self.provenance = provenance;
+        }
     }
 
-    pub(crate) fn doubted(&self) -> Places {
-        self.doubted
-    }
-
-    pub(crate) fn has_confirmed(&self, places: Places) -> bool {
-        self.confirmed.events >= places.events && self.confirmed.state >= places.state
-    }
-
-    /// The newest digests that are of a kind in doubt, and have yet to be confirmed.
-    pub(crate) fn unconfirmed(&self) -> Vec<(Mark, Digest)> {
-        let is_in_doubt = |mark| match mark {
-            Mark::Events(_) => self.confirmed.events < self.doubted.events,
-            Mark::State(_) => self.confirmed.state < self.doubted.state,
-        };
-        let mut latest = self.latest();
-        latest.retain(|&(mark, _)| is_in_doubt(mark) && !self.confirmed.covers(mark));
-        latest
-    }
-
-    /// Commits to every event since genesis.
+    /// Commits to every record and event since genesis.
     pub(crate) fn running(&self) -> Digest {
-        self.events.values().next_back().copied().unwrap_or(Digest::ZERO)
+        self.latest_events().map_or(Digest::ZERO, |(_, digest)| digest)
     }
 
-    /// Notes the entry at `index`, which caused `events` and moved the time on from `before`. Its
-    /// records at the places `skipped` were garbage.
+    /// Notes the entry at `index`, which moved the time on from `before`. Its `deeds` are its records
+    /// and all that came of them.
     pub(crate) fn extend(
         &mut self,
         index: u64,
         before: LeaseTime,
         market: &Market,
-        events: &[Event],
-        skipped: &[usize],
+        deeds: impl Serialize,
     ) {
         // With the time in it, replicas that agree here also agree where the checkpoints fall.
-        let step = (self.running(), index, market.now(), market.lease_time(), events, skipped);
+        let step = (self.running(), index, market.now(), market.lease_time(), deeds);
         keep(&mut self.events, ENTRIES_KEPT, index, Digest::of_value("events", &step));
         let period = |time: LeaseTime| time.0 / CHECKPOINT_INTERVAL.0;
         if period(before) != period(market.lease_time()) {
@@ -146,10 +114,18 @@ impl Trail {
         keep(&mut self.states, CHECKPOINTS_KEPT, index, digest);
     }
 
+    pub(crate) fn latest_events(&self) -> Option<(u64, Digest)> {
+        self.events.last_key_value().map(|(&at, &digest)| (at, digest))
+    }
+
+    pub(crate) fn latest_state(&self) -> Option<(u64, Digest)> {
+        self.states.last_key_value().map(|(&at, &digest)| (at, digest))
+    }
+
     /// The newest digest of each kind.
     pub(crate) fn latest(&self) -> Vec<(Mark, Digest)> {
-        let events = self.events.last_key_value().map(|(&at, &digest)| (Mark::Events(at), digest));
-        let state = self.states.last_key_value().map(|(&at, &digest)| (Mark::State(at), digest));
+        let events = self.latest_events().map(|(at, digest)| (Mark::Events(at), digest));
+        let state = self.latest_state().map(|(at, digest)| (Mark::State(at), digest));
         events.into_iter().chain(state).collect()
     }
 

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coppice_coordinator::Node;
 use coppice_coordinator::machine::Lane;
-use coppice_market::{Amount, Announcement, Instruction, Order};
+use coppice_market::{Amount, Announcement, Instruction, Market, Order};
 use coppice_proof::Address;
 use coppice_protocol::log::Record;
 use coppice_protocol::{Action, Key, LedgerQuery, SignedRequest};
+use coppice_testbed::eventually;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::network::{Manner, Tamper};
+use crate::network::{Manner, Tamper, body};
 use crate::stage::{Stage, first_batch, proof_for};
 
 /// Damages some bytes wherever they occur in one lane, as bad memory might.
@@ -113,7 +115,7 @@ async fn mislead(stage: &Stage, request: SignedRequest, instead: SignedRequest) 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replica_whose_state_differs_in_silence_stops() {
+async fn a_replica_that_is_given_another_record_which_causes_no_event_stops() {
     let stage = Stage::new(3, 0, |_| {}).await;
     let prover = stage.hire("prover", 1).await;
     let [request, instead] = [2, 3].map(|slots| {
@@ -121,12 +123,84 @@ async fn a_replica_whose_state_differs_in_silence_stops() {
         stage.sign(&prover, Announcement { serial: 2, slots, systems, machine: None, instance: 0 })
     });
     let why = last_words(&stage, mislead(&stage, request, instead).await).await;
+    assert!(why.contains("the events up to log entry"), "{why}");
+}
+
+/// A follower's market has a wrong hot key, though every record that it has applied was sound.
+async fn damage_memory() -> (Stage, usize) {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let (victim, request) =
+        (stage.follower(), order(&stage, Instruction::Authorize(Some(HOT_KEY))));
+    stage.nodes[stage.leader()].writes.send(request).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    let rot = Rot(Lane::Bulk, HOT_KEY.as_bytes().to_vec().into());
+    stage.log_disks[victim].edit_snapshot(|state| rot.message(Lane::Bulk, state).unwrap());
+    stage.cut_power(&[victim]).await;
+    (stage, victim)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_state_differs_in_silence_stops() {
+    let (stage, victim) = damage_memory().await;
+    let why = last_words(&stage, victim).await;
     assert!(why.contains("the state after log entry"), "{why}");
 }
 
-// Known issue: a replica that goes wrong with no sign of damage serves until the next comparison.
+/// A limit: memory can change after whichever check a node makes last.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a replica misstated an account")]
+async fn a_bare_look_at_damaged_memory_is_answered_until_the_next_comparison_of_states() {
+    let (stage, victim) = damage_memory().await;
+    let account = async || stage.nodes[victim].reads.account(stage.operator.address()).await.ok();
+    assert_ne!(eventually("it to serve", account).await.hot_key, Some(HOT_KEY));
+    timeout(Duration::from_secs(7), stage.nodes[victim].failed()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_given_another_payment_gives_no_receipt_for_it_and_streams_no_entry() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let victim = &stage.nodes[stage.follower()];
+    let from = stage.nodes[stage.leader()].inspect(|market, _| market.supply().next_serial);
+    let query = LedgerQuery { from, account: None, limit: 0 };
+    let mut ledger = victim.reads.follow_ledger(query).await.unwrap();
+    let [paid, rival] =
+        [1, 2].map(|it| order(&stage, Instruction::Transfer { to: HOT_KEY, amount: Amount(it) }));
+    mislead(&stage, paid, rival.clone()).await;
+
+    let follow = async {
+        while let Ok((page, _)) = ledger.next_page(async || ()).await {
+            assert_eq!(page.entries, [], "it streamed a payment that was never made");
+        }
+    };
+    let (receipt, ()) = tokio::join!(victim.writes.send(rival), follow);
+    assert!(receipt.is_err(), "it acknowledged a payment that was never made");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_receipt_is_given_until_a_majority_would_remember_its_commit_after_a_power_cut() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    for (nonce, gateway) in (2..).zip(&stage.nodes) {
+        let instruction = Instruction::Authorize(Some(Address([nonce as u8; 20])));
+        let request = stage.sign(&stage.operator, Order { nonce, id: None, instruction });
+        let applied = async {
+            loop {
+                let look =
+                    |market: &Market, index| (market.account(stage.operator.address()), index);
+                match gateway.inspect(look) {
+                    (account, index) if account.hot_key == Some(Address([nonce as u8; 20])) => {
+                        break index;
+                    }
+                    _ => sleep(Duration::from_millis(1)).await,
+                }
+            }
+        };
+        let (receipt, index) = tokio::join!(gateway.writes.send(request), applied);
+        receipt.unwrap();
+        let remembering = stage.log_disks.iter().filter(|disk| disk.knows_committed(index));
+        assert!(remembering.count() >= 3, "a power cut would let one member undo the order");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_whose_state_differs_in_silence_answers_no_read() {
     let stage = Stage::new(3, 0, |_| {}).await;
     let [request, instead] =
@@ -260,4 +334,69 @@ async fn a_replica_that_takes_up_a_good_snapshot_serves() {
     let (stage, _) = catch_up_by_snapshot(Key::from_seed(b"nobody").address()).await;
     sleep(Duration::from_secs(30)).await;
     assert!(stage.nodes.iter().all(|node| node.status().ready));
+}
+
+/// Says of every state that it has the same as its `dupe`, to whom it gave a false one.
+struct Echo {
+    liar: Address,
+    dupe: Arc<Node>,
+}
+
+impl Tamper for Echo {
+    fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {
+        // Nothing else is so short a question with a digest for an answer.
+        let is_about_state = body(message).len() < 8 && body(message).first() == Some(&1);
+        let dupe_s = || self.dupe.answer_peer(self.liar, message.clone()).now_or_never()?.ok();
+        match (is_about_state && answer.len() == 33).then(dupe_s).flatten() {
+            Some(theirs) if theirs.len() == 33 => [&answer[..1], &theirs[1..]].concat().into(),
+            _ => answer,
+        }
+    }
+}
+
+/// The leader of three gives a follower a false snapshot, and vouches for it. Also gives the third.
+async fn dupe_by_snapshot() -> (Stage, usize, usize) {
+    let (stage, victim) = catch_up_by_snapshot(HOT_KEY).await;
+    let leader = stage.leader();
+    let echo = Echo { liar: stage.nodes[leader].address(), dupe: stage.nodes[victim].clone() };
+    stage.tamper(leader, Arc::new(echo));
+    (stage, victim, 3 - leader - victim)
+}
+
+/// The hot keys that `node` states over half a minute.
+async fn hot_keys_stated(stage: &Stage, node: usize) -> Vec<Option<Address>> {
+    let mut keys = Vec::new();
+    for _ in 0..30 {
+        let account = stage.nodes[node].reads.account(stage.operator.address());
+        let (account, ()) =
+            tokio::join!(timeout(Duration::from_secs(1), account), sleep(Duration::from_secs(1)));
+        keys.extend(account.into_iter().flatten().map(|account| account.hot_key));
+    }
+    keys
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_three_members_a_leader_s_false_snapshot_is_not_served_and_stops_no_honest_node() {
+    let (mut stage, victim, third) = dupe_by_snapshot().await;
+    assert_eq!(hot_keys_stated(&stage, victim).await, [], "it served a false snapshot");
+    assert_eq!(hot_keys_stated(&stage, third).await, [Some(HOT_KEY); 30]);
+
+    // A restart does not make the state its own.
+    let leader = stage.leader();
+    stage.cut_power(&[victim]).await;
+    let echo = Echo { liar: stage.nodes[leader].address(), dupe: stage.nodes[victim].clone() };
+    stage.tamper(leader, Arc::new(echo));
+    assert_eq!(hot_keys_stated(&stage, victim).await, [], "it served a false snapshot");
+}
+
+/// A limit: to the follower this is just like an honest leader and a third member that is gone for good.
+#[tokio::test(start_paused = true)]
+async fn of_three_members_a_false_snapshot_is_served_only_until_the_third_is_heard_again() {
+    let (stage, victim, third) = dupe_by_snapshot().await;
+    stage.behave(third, Manner::CutOff);
+    assert_ne!(hot_keys_stated(&stage, victim).await, []);
+
+    stage.behave(third, Manner::Sound);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(hot_keys_stated(&stage, victim).await, [], "it served a false snapshot");
 }

@@ -63,7 +63,7 @@ pub(crate) struct Stage {
     /// Whether they are told to trust their disks.
     pub(crate) trusts_disks: bool,
     genesis: GenesisFile,
-    log_disks: Vec<SimulatedDisk>,
+    pub(crate) log_disks: Vec<SimulatedDisk>,
     /// They hold the watermarks.
     memories: Vec<SimulatedMemory>,
     anchors: Vec<Arc<dyn AnchorStore>>,

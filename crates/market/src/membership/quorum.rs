@@ -48,7 +48,7 @@ impl Quorum {
     }
 
     /// The highest value that enough members have reached.
-    pub(crate) fn reached<T: Ord + Copy>(&self, value: impl Fn(Address) -> T) -> T {
+    pub fn reached<T: Ord + Copy>(&self, value: impl Fn(Address) -> T) -> T {
         let reached = |set: &BTreeSet<Address>| {
             let mut values: Vec<T> = set.iter().copied().map(&value).collect();
             values.sort_unstable();

@@ -165,7 +165,7 @@ impl TreeWatch {
         let (reads, batch) = (self.reads.clone(), self.batch);
         reads
             .replica
-            .serve(async {
+            .answer(async {
                 let (status, tree, time, lease_time) = {
                     let market = reads.replica.market();
                     (market.batch(batch), market.tree(batch), market.now(), market.lease_time())
