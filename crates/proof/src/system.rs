@@ -61,6 +61,12 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         0
     }
 
+    /// The `length` bytes that follow the seal in the proof with this `id`, if they depend on nothing
+    /// else. With them, a copy of a final proof can be checked against the digests of its parts.
+    fn padding(&self, _id: ProofId, _length: usize) -> Option<Vec<u8>> {
+        None
+    }
+
     /// What a batch's final proof needs of its accepted proofs.
     fn parts(&self, profile: &Profile) -> Vec<Part> {
         let depth = profile.depth;

@@ -57,7 +57,7 @@ async fn open(disk: Disk, peer: Option<Arc<Storage>>) -> Option<Arc<Storage>> {
     let settings = Settings { systems, retention: span };
     let opened = Storage::open(disk, settings, Arc::new(Neighbour(peer)), Workers::inline()).await;
     let (storage, upkeep) = opened.ok()?;
-    storage.skip_to(RECORDING.story.applied, LeaseTime::default());
+    storage.skip_to(RECORDING.story.applied, LeaseTime::default(), RECORDING.story.head);
     let needs = Needs {
         now: LeaseTime(NOON.0),
         blobs: blobs().map(Blob::of).collect(),

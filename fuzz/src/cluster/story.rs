@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::Node;
+use coppice_coordinator::storage::Link;
 use coppice_market::*;
 use coppice_proof::*;
 use coppice_protocol::*;
@@ -27,6 +28,7 @@ pub(crate) struct Story {
     pub(crate) final_proof: Bytes,
     pub(super) slash: Option<SlashReport>,
     pub(super) applied: u64,
+    pub(super) head: Link,
 }
 
 pub(super) fn batch() -> BatchId {
@@ -73,7 +75,7 @@ impl Story {
         _ = wiped.reads.ledger(LedgerQuery::default()).await;
         _ = wiped.reads.slash(forged).await;
         _ = wiped.reads.final_proof(batch()).await;
-        story.applied = node.status().applied;
+        (story.applied, story.head) = (node.status().applied, node.history_head());
         story
     }
 

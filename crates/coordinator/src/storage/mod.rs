@@ -11,8 +11,8 @@
 //!
 //! Four rules hold throughout. Nothing is confirmed before it has been synced.
 //! Nothing is served that fails its checksum. A node that lacks something asks its peers, or says
-//! that it cannot tell, but never answers as if the thing did not exist. What has no digest to
-//! check it by is not taken on one peer's word (`corroborate`).
+//! that it cannot tell, but never answers as if the thing did not exist. Nothing is taken on
+//! one peer's word: it is checked by a digest in the replicated state, or two must agree (`corroborate`).
 
 mod archive;
 mod blobs;
@@ -47,7 +47,7 @@ use self::{
 };
 pub use self::{
     blobs::Content,
-    history::{Chapter, SlashRecord},
+    history::{Chapter, Link, SlashRecord},
     peers::Peers,
     repair::{Health, Needs, Upkeep},
 };
@@ -182,11 +182,16 @@ impl Storage {
         self.history.append(index, chapter);
     }
 
-    /// Leaves history up to the entry at `index`, whose time is `now`, to repair: the market's state
-    /// has come from a snapshot, or the disk has no space. Call it before anyone can see that state,
-    /// whether the snapshot is this node's own or a peer's.
-    pub fn skip_to(&self, index: u64, now: LeaseTime) {
-        self.history.skip(index + 1);
+    /// Stands for all of history so far. It is the same on every replica, and part of a snapshot.
+    pub fn head(&self) -> Link {
+        self.history.head()
+    }
+
+    /// Leaves history up to the entry at `index`, whose time is `now` and whose [head](Self::head) is
+    /// `head`, to repair: the market's state has come from a snapshot, or the disk has no space. Call
+    /// it before anyone can see that state, whether the snapshot is this node's own or a peer's.
+    pub fn skip_to(&self, index: u64, now: LeaseTime, head: Link) {
+        self.history.skip(index + 1, head);
         self.lose_track(now);
     }
 

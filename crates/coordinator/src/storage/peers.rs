@@ -14,11 +14,10 @@ use bytes::Bytes;
 use coppice_proof::{Address, Digest};
 use coppice_protocol::codec::{decode, encode};
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 
-use super::{Storage, blobs::WHOLE, corroborate::Silences, history::Search, keepsake::Keepsake};
+use super::{Storage, blobs::WHOLE, history::Search, keepsake::Keepsake};
 
 /// A peer that has not answered a short request by now may be frozen, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -30,9 +29,6 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_PATIENCE: Duration = Duration::from_secs(4);
 /// What a healthy link carries at the least: 20 MB a second.
 const BYTES_PER_MILLISECOND: u64 = 20_000;
-
-/// The answer of a node that has not applied enough of the log to say whether it lacks something.
-const TOO_EARLY: Bytes = Bytes::new();
 
 /// The way to the other coordinators.
 #[async_trait]
@@ -61,24 +57,14 @@ pub(super) enum Request {
     Holdings(Vec<Keepsake>),
     /// The hits of a search, if the peer covers this range of pages.
     Search(Search, Range<u64>),
-    /// An excerpt from these pages.
+    /// The last few of these pages, newest first. The range ends with a page that is not empty.
     Pages(Range<u64>),
-    /// The digest of that excerpt.
-    PagesDigest(Range<u64>),
     /// One keepsake's digest.
     KeepsakeDigest(Keepsake),
     /// Nothing, if the peer has all the pages before this one, and their keepsakes, intact.
     WholeBefore(u64),
     /// Nothing, if the peer has these pages and has synced them.
     Synced(Range<u64>),
-}
-
-/// What came of asking one peer.
-pub(super) enum Reply {
-    Has(Bytes),
-    Lacks,
-    TooEarly,
-    Unreachable,
 }
 
 impl Storage {
@@ -95,24 +81,16 @@ impl Storage {
             Request::Holdings(keepsakes) => encode(&self.holdings(&keepsakes).await),
             Request::Search(search, range) => {
                 let view = self.history.view().await.ok()?;
-                if view.coverage.next < range.end {
-                    return Some(TOO_EARLY);
-                }
                 view.coverage.covers(&range).then_some(())?;
                 let mut hits = view.search(search).await?;
                 // Peers must be able to agree, however far beyond the range each has come.
                 hits.retain(|number, _| range.contains(number));
                 encode(&Some(hits))
             }
-            Request::Pages(range) => encode(&self.history.view().await.ok()?.excerpt(&range).await),
-            Request::Synced(range) => encode(&self.has_synced(&range).await.ok()?.then_some(())),
-            Request::PagesDigest(range) => {
-                let view = self.history.view().await.ok()?;
-                if view.coverage.next < range.end {
-                    return Some(TOO_EARLY);
-                }
-                encode(&view.excerpt(&range).await.map(|excerpt| excerpt.digest()))
+            Request::Pages(range) => {
+                encode(&Some(self.history.view().await.ok()?.pages_back(&range).await))
             }
+            Request::Synced(range) => encode(&self.has_synced(&range).await.ok()?.then_some(())),
             Request::KeepsakeDigest(keepsake) => encode(&self.holdings(&[keepsake]).await?.pop()?),
             Request::WholeBefore(end) => {
                 let covers = self.history.coverage().await.ok()?.covers(&(0..end));
@@ -125,15 +103,14 @@ impl Storage {
 
 /// The other coordinators, any of which may be slow, gone or missing what is wanted.
 pub(super) struct Neighbours {
-    peers: Arc<dyn Peers>,
+    pub(super) peers: Arc<dyn Peers>,
     /// Spreads the first attempts over all of them.
     turn: AtomicUsize,
-    pub(super) silences: Mutex<Silences>,
 }
 
 impl Neighbours {
     pub(super) fn new(peers: Arc<dyn Peers>) -> Self {
-        Self { peers, turn: AtomicUsize::new(0), silences: Mutex::default() }
+        Self { peers, turn: AtomicUsize::new(0) }
     }
 
     /// How many others make a majority together with this node.
@@ -156,16 +133,6 @@ impl Neighbours {
         request: &Request,
     ) -> Option<T> {
         decode(&self.peers.ask(peer, encode(request)).await?)?
-    }
-
-    /// What a peer says, or why it says nothing.
-    pub(super) async fn hear(&self, peer: Address, request: &Request) -> Reply {
-        match self.peers.ask(peer, encode(request)).await {
-            None => Reply::Unreachable,
-            Some(answer) if answer == TOO_EARLY => Reply::TooEarly,
-            Some(answer) if answer == encode(&None::<()>) => Reply::Lacks,
-            Some(answer) => Reply::Has(answer),
-        }
     }
 
     /// The first answer that any peer has. It is only as good as that peer.

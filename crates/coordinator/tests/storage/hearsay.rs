@@ -6,7 +6,7 @@ use crate::{
     full::fill,
     history::check_ledger,
     story::{Batch, commit_payments, payment},
-    world::{Conduct, World, wait},
+    world::{Conduct, RETENTION, World, wait},
 };
 
 /// Nodes 0 and 1 took up a snapshot while they could reach nobody, so they lack all the payments.
@@ -115,9 +115,32 @@ async fn of_three_members_the_last_copy_is_taken_once_the_third_has_long_been_fr
     check_ledger(&world, 0, 30).await;
 }
 
-// Known issue: with fewer than five members, one peer is believed while another is down.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the liar was believed")]
 async fn of_three_members_a_liar_is_not_believed_while_the_third_is_down() {
-    assert_not_fooled(&world_of_three_with_a_liar(Conduct::Unreachable).await).await;
+    let world = world_of_three_with_a_liar(Conduct::Unreachable).await;
+    for _ in 0..100 {
+        assert_not_fooled(&world).await;
+        wait(2).await;
+    }
+
+    world.set_conduct(&[2], Conduct::Answers);
+    world.until_whole(0).await;
+    check_ledger(&world, 0, 30).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_copy_of_a_final_proof_whose_parts_are_gone_is_taken_only_if_it_is_true() {
+    let (mut world, batch) = (World::of(3).await, Batch::prove(0));
+    batch.vet(&world, &[0, 1, 2]).await;
+    world.commit(batch.finality());
+    wait(2 * RETENTION).await;
+    world.set_conduct(&[2], Conduct::Unreachable);
+    world.set_conduct(&[1], Conduct::GarblesFinalProofs);
+    world.wipe(0).await;
+    wait(120).await;
+    assert!(world.node(0).final_proof(batch.id).await.is_err(), "the liar was believed");
+
+    world.set_conduct(&[1], Conduct::Answers);
+    world.until_whole(0).await;
+    batch.check_on(&world, 0).await;
 }

@@ -107,9 +107,11 @@ async fn a_node_alone_with_gaps_answers_only_what_they_cannot_affect() {
 #[tokio::test(start_paused = true)]
 async fn peers_answer_for_the_gaps_until_they_are_filled() {
     let world = world_with_two_gaps().await;
-    // Reads take no time here, so between two rounds of repair they are all answered by the peer.
+    // Reads take no time here, so between two rounds of repair they are all answered by the peers.
     tokio::time::sleep(Duration::from_millis(250)).await;
     world.set_conduct(&[0], Conduct::Answers);
+    assert_eq!(world.node(2).ledger(30, None, 20).await, Err(Unavailable::History));
+    world.set_conduct(&[1], Conduct::Answers);
     check_ledger(&world, 2, 200).await;
     assert_eq!(world.node(2).order(address(1), 0).await, Ok(None));
     assert_eq!(world.node(2).health().missing_chapters, 80);
@@ -121,7 +123,7 @@ async fn peers_answer_for_the_gaps_until_they_are_filled() {
     }
     assert_eq!(world.node(2).health().missing_chapters, 0);
     world.until_whole(2).await;
-    world.set_conduct(&[0], Conduct::Unreachable);
+    world.set_conduct(&[0, 1], Conduct::Unreachable);
     check_ledger(&world, 2, 200).await;
 }
 
@@ -132,12 +134,34 @@ async fn a_peer_with_gaps_gives_what_it_has_and_vouches_for_no_more() {
     world.set_conduct(&[0], Conduct::Unreachable);
 
     wait(5).await;
-    assert_eq!(world.node(1).health().missing_chapters, 80);
+    // What lies before the peer's last gap cannot be checked yet.
+    assert_eq!(world.node(1).health().missing_chapters, 159);
+    assert_eq!(world.node(1).ledger(170, None, 100).await, payments(170..200));
     assert_eq!(world.node(1).ledger(30, None, 20).await, Err(Unavailable::History));
 
     world.set_conduct(&[0], Conduct::Answers);
     world.until_whole(1).await;
     check_ledger(&world, 1, 200).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_nodes_whose_gaps_differ_make_each_other_whole_and_a_wiped_one_too() {
+    let mut world = World::of(4).await;
+    for (start, absent) in [(0, 1), (80, 2), (160, 1)] {
+        commit_payments(&mut world, start..start + 40);
+        world.node(absent).flush().await.expect("it is running");
+        world.cut_power(absent).await;
+        commit_payments(&mut world, start + 40..start + 80);
+        world.start(absent).await;
+        world.set_conduct(&[0, 1, 2, 3], Conduct::Unreachable);
+        world.install_snapshot(absent);
+    }
+    world.wipe(3).await;
+    world.set_conduct(&[1, 2], Conduct::Answers);
+    for node in 1..4 {
+        world.until_whole(node).await;
+        check_ledger(&world, node, 240).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

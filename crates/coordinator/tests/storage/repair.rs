@@ -111,9 +111,12 @@ async fn a_damaged_history_is_replaced_only_once_a_peer_has_all_of_it() {
     assert!(world.node(0).health().is_damaged);
     assert!(world.node(0).ledger(0, None, 1).await.is_err());
 
-    world.set_conduct(&[1], Conduct::Answers);
+    // Two peers can answer for it, and one is enough to repair it.
+    world.set_conduct(&[1, 2], Conduct::Answers);
     check_ledger(&world, 0, 50).await;
     batch.check_on(&world, 0).await;
+    assert!(world.node(0).health().is_damaged);
+    world.set_conduct(&[2], Conduct::Unreachable);
     while_not(|| !world.node(0).health().is_damaged).await;
     world.until_whole(0).await;
 

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::{
     machine::{Disk, Workers, disk::DiskFailure},
-    storage::{Chapter, Content, Needs, Peers, Settings, Storage},
+    storage::{Chapter, Content, Link as Head, Needs, Peers, Settings, Storage},
 };
 use coppice_market::{Blob, Event, LeaseTime, Span};
 use coppice_proof::{Address, Digest, StandIn, Systems};
@@ -31,6 +31,8 @@ pub(crate) enum Conduct {
     LosesBlobs,
     /// Changes the last byte of every answer.
     Garbles,
+    /// Changes the last byte of every final proof, and gives the digest of that.
+    GarblesFinalProofs,
     /// Has every payment to the third account go to another.
     Embezzles,
     /// Says at once that it holds every final proof, and hands out a false one.
@@ -119,7 +121,10 @@ impl World {
     }
 
     pub(crate) fn install_snapshot(&self, node: usize) {
-        self.node(node).skip_to(self.log.len().saturating_sub(1) as u64, time_since(self.began));
+        let after = |head: Head, index| head.after(index as u64, self.chapter(index));
+        let head = (0..self.log.len()).fold(Head::default(), after);
+        let last = self.log.len().saturating_sub(1) as u64;
+        self.node(node).skip_to(last, time_since(self.began), head);
     }
 
     pub(crate) async fn failure(&mut self, node: usize) -> String {
@@ -142,10 +147,13 @@ impl World {
     }
 
     fn record(&self, storage: &Storage, index: usize) {
+        storage.record(index as u64, self.log[index].0, self.chapter(index));
+    }
+
+    fn chapter(&self, index: usize) -> Chapter {
         let mut chapter = Chapter::default();
-        let (time, events) = &self.log[index];
-        events.iter().for_each(|event| chapter.note(event, &COMMAND));
-        storage.record(index as u64, *time, chapter);
+        self.log[index].1.iter().for_each(|event| chapter.note(event, &COMMAND));
+        chapter
     }
 
     /// Stores bytes on some nodes, as vetting does.
@@ -223,9 +231,6 @@ impl Peers for Link {
             Conduct::Frozen => pending().await,
             Conduct::LosesFinalProofs if request[0] == 1 => pending().await,
             Conduct::LosesBlobs if request[0] == 0 => pending().await,
-            Conduct::LosesFinalProofs | Conduct::LosesBlobs => {
-                Some(storage.answer_peer(request).await)
-            }
             Conduct::Embezzles => {
                 let mut answer = storage.answer_peer(request).await.to_vec();
                 while let Some(place) = answer.windows(20).position(|it| it == address(2).0) {
@@ -239,10 +244,23 @@ impl Peers for Link {
                 let answer = match request[0] {
                     1 => postcard::to_stdvec(&Some(proof)),
                     2 => postcard::to_stdvec(&Some(vec![Some(digest)])),
-                    6 => postcard::to_stdvec(&Some(digest)),
+                    5 => postcard::to_stdvec(&Some(digest)),
                     _ => return Some(storage.answer_peer(request).await),
                 };
                 Some(answer.ok()?.into())
+            }
+            Conduct::GarblesFinalProofs if matches!(request[0], 1 | 5) => {
+                let answer = storage.answer_peer([&[1], &request[1..]].concat().into()).await;
+                let mut proof = postcard::from_bytes::<Option<Vec<u8>>>(&answer).ok()??;
+                *proof.last_mut()? ^= 2;
+                let answer = match request[0] {
+                    1 => postcard::to_stdvec(&Some(proof)),
+                    _ => postcard::to_stdvec(&Some(Digest::of(&proof))),
+                };
+                Some(answer.ok()?.into())
+            }
+            Conduct::LosesFinalProofs | Conduct::LosesBlobs | Conduct::GarblesFinalProofs => {
+                Some(storage.answer_peer(request).await)
             }
             Conduct::Garbles => {
                 let mut answer = storage.answer_peer(request).await.to_vec();

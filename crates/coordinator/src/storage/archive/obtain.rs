@@ -1,14 +1,15 @@
 //! Coming by a keepsake: from its blobs, or from the peers that already have it.
 
-use bytes::Bytes;
-use coppice_market::{BatchRecord, Blob, ProvedBatch};
-use coppice_proof::{BatchId, CheckError, Part, Transactions};
-use futures::{StreamExt, TryStreamExt, stream};
+use std::sync::Arc;
 
-use super::Keepsake;
-use crate::storage::{
-    Content, Storage, Unavailable, corroborate::Word, history::blobs_of, peers::Request,
-};
+use bytes::Bytes;
+use coppice_market::{AcceptedProof, BatchRecord, Blob, ProvedBatch};
+use coppice_proof::{BatchId, CheckError, Digest, Part, ProofSystem, Transactions};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
+
+use super::{Keepsake, POLL_PATIENCE};
+use crate::storage::{Content, Storage, Unavailable, history::blobs_of, peers::Request};
 
 const PARTS_READ_AT_ONCE: usize = 32;
 
@@ -49,27 +50,18 @@ impl Storage {
         // A few missing blobs are still on their way. If most are missing, they have been pruned.
         let blobs = blobs_of(&proved);
         let lacks_most = self.blobs.doubtful(&blobs).len() > blobs.len() / 2;
-        let keepsake = Keepsake::FinalProof(batch);
-        let (request, size) = (Request::KeepsakeDigest(keepsake), self.final_proof_bytes(&proved));
-        // The first peer to hold a fresh proof may have made it up, so assembly beats a sole copy.
+        let request = Request::KeepsakeDigest(Keepsake::FinalProof(batch));
         if lacks_most
-            && let Some(Word::Seconded(digest)) = self.peers.corroborate(&request).await
-            && let Some(copy) = self.copy(keepsake, Blob { digest, size }).await
+            && let Ok(Some(_)) =
+                timeout(POLL_PATIENCE, self.peers.ask_any::<Digest>(&request)).await
+            && let Some(copy) = self.copy(&proved).await
         {
             return Ok(Some(copy));
         }
-        let failure = match self.assemble(proved, record).await {
-            Ok(proof) => return Ok(Some(proof)),
-            Err(failure) => failure,
-        };
-        // Parts go only once a majority holds the proof. Until then a sole copy proves nothing.
-        let is_gone = async |part| self.peers.all_lack(&Request::Blob(part)).await;
-        let digest = match (self.peers.corroborate(&request).await, &failure) {
-            (Some(Word::Seconded(digest)), _) => digest,
-            (Some(Word::Sole(digest)), Unavailable::Blob(part)) if is_gone(*part).await => digest,
-            _ => return Err(failure),
-        };
-        self.copy(keepsake, Blob { digest, size }).await.ok_or(failure).map(Some)
+        match self.assemble(proved.clone(), record).await {
+            Ok(proof) => Ok(Some(proof)),
+            Err(failure) => self.copy(&proved).await.ok_or(failure).map(Some),
+        }
     }
 
     /// The length of a batch's final proof, if the batch is final. The proof is not read.
@@ -91,11 +83,23 @@ impl Storage {
         parts.iter().map(bytes).sum()
     }
 
-    /// The batch's data may be gone, and with it the means to check a proof. Assembly is a pure
-    /// function though, so the peers can vouch for its digest.
-    async fn copy(&self, keepsake: Keepsake, expected: Blob) -> Option<Bytes> {
-        let request = Request::Keepsake(keepsake);
-        self.download(self.peers.all(), &request, expected).await.map(Content::into_bytes)
+    /// A peer's copy of a final proof. The batch's data may be gone, and with it the means to check it
+    /// as its reader will. But history has the digest of each part.
+    async fn copy(&self, proved: &ProvedBatch) -> Option<Bytes> {
+        let system = self.settings.systems.get(proved.profile.system).ok()?.clone();
+        let (keepsake, size) = (Keepsake::FinalProof(proved.batch), self.final_proof_bytes(proved));
+        let (peers, request) = (self.peers.all(), Request::Keepsake(keepsake));
+        if system.seal_bytes() > 0 && system.padding(proved.proofs.first()?.id, 0).is_none() {
+            // The digest of a proof says nothing of its seal alone.
+            let digest = self.peers.corroborate(&Request::KeepsakeDigest(keepsake)).await?;
+            return self
+                .download(peers, &request, Blob { digest, size })
+                .await
+                .map(Content::into_bytes);
+        }
+        let proved = Arc::new(proved.clone());
+        let check = move |copy: Bytes| is_made_of(&copy, &proved, &*system).then_some(copy);
+        self.download_if(peers, &request, size, check).await
     }
 
     /// Builds a final proof, and checks it as its reader will if that takes no backend.
@@ -128,4 +132,19 @@ impl Storage {
         });
         assembled.await.map_err(failed)
     }
+}
+
+/// Whether `copy` is the final proof that the accepted proofs make.
+fn is_made_of(copy: &[u8], proved: &ProvedBatch, system: &dyn ProofSystem) -> bool {
+    let seal_bytes = system.seal_bytes() as usize;
+    if seal_bytes == 0 {
+        return proved.proofs.last().is_some_and(|root| root.blob == Blob::of(copy));
+    }
+    let is_its_seal = |(proof, seal): (&AcceptedProof, &[u8])| {
+        let padding =
+            system.padding(proof.id, (proof.blob.size as usize).saturating_sub(seal_bytes));
+        padding.is_some_and(|padding| Blob::of(&[seal, &padding].concat()) == proof.blob)
+    };
+    copy.len() == seal_bytes * proved.proofs.len()
+        && proved.proofs.iter().zip(copy.chunks(seal_bytes)).all(is_its_seal)
 }

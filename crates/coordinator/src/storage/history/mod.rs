@@ -10,8 +10,10 @@
 //!
 //! A node that installs a snapshot never sees the chapters before it. Its [`Coverage`] records the
 //! gap, in the same writes as the rows. A [`Search`] that a gap could affect asks the peers about
-//! that gap, and fails if none can tell, while repair copies the pages across.
+//! that gap, and fails unless two agree, while repair copies the pages across and checks them by
+//! their [`chain`].
 
+mod chain;
 mod chapter;
 mod copies;
 mod coverage;
@@ -26,32 +28,27 @@ mod writer;
 
 use std::{
     io,
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
-use coppice_proof::Digest;
-use coppice_protocol::codec::decode;
-use serde::{Deserialize, Serialize};
+use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, mpsc, oneshot};
 
-use self::page::Page;
 pub(crate) use self::recall::missing_from_history;
 use self::writer::{Step, Writer};
-pub use self::{chapter::Chapter, queries::SlashRecord};
 pub(super) use self::{
-    coverage::Coverage, keys::Key, page::first_page, record::blobs_of, search::Search,
+    chain::Excerpt, coverage::Coverage, keys::Key, page::first_page, record::blobs_of,
+    search::Search,
 };
+pub use self::{chain::Link, chapter::Chapter, queries::SlashRecord};
 use super::Stopped;
 use crate::machine::disk::{Change, Table, is_damage};
 
 /// The apply path waits for the writer once it may be this many chapters ahead.
 const UNCONFIRMED_CHAPTERS: usize = 1024;
-const EXCERPT_BYTES: usize = 1 << 20;
-const PAGES_PER_SCAN: usize = 16;
 
 /// This node's own history.
 pub(super) struct History {
@@ -59,6 +56,8 @@ pub(super) struct History {
     /// Bounded by [`History::room`], since every other sender waits for its step.
     steps: mpsc::UnboundedSender<Step>,
     unconfirmed: AtomicUsize,
+    /// As of the last entry that the market has applied. After a restart the table is further on.
+    head: Mutex<Link>,
     /// Starting afresh takes this exclusively, so that no view outlives the rows it speaks for.
     replacement: RwLock<()>,
     is_damaged: Arc<AtomicBool>,
@@ -71,35 +70,29 @@ pub(super) struct View<'a> {
     _steady: RwLockReadGuard<'a, ()>,
 }
 
-/// Every page in a range that is not empty.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Excerpt {
-    pub(super) range: Range<u64>,
-    pages: Vec<(u64, Page)>,
-}
-
-impl Excerpt {
-    pub(super) fn digest(&self) -> Digest {
-        Digest::of_value("excerpt", self)
-    }
-}
-
 impl History {
     /// Nothing is written or read unless the writer runs.
     pub(super) fn new(table: Arc<dyn Table>) -> (Self, Writer) {
         let (steps, queue) = mpsc::unbounded_channel();
-        let (unconfirmed, replacement, is_damaged) = Default::default();
+        let (unconfirmed, head, replacement, is_damaged) = Default::default();
         let writer = Writer::new(table.clone(), queue, Arc::clone(&is_damaged));
-        (Self { table, steps, unconfirmed, replacement, is_damaged }, writer)
+        (Self { table, steps, unconfirmed, head, replacement, is_damaged }, writer)
     }
 
     pub(super) fn append(&self, index: u64, chapter: Chapter) {
         self.unconfirmed.fetch_add(1, Relaxed);
-        self.queue(Step::Append(index, chapter));
+        let mut head = self.head.lock();
+        let pages = head.extend(index, chapter);
+        self.queue(Step::Append(index, pages, *head));
     }
 
-    pub(super) fn skip(&self, end: u64) {
-        self.queue(Step::Skip(first_page(end)));
+    pub(super) fn head(&self) -> Link {
+        *self.head.lock()
+    }
+
+    pub(super) fn skip(&self, end: u64, head: Link) {
+        *self.head.lock() = head;
+        self.queue(Step::Skip(first_page(end), head));
     }
 
     pub(super) async fn room(&self) -> Result<(), Stopped> {
@@ -178,29 +171,6 @@ impl View<'_> {
     /// Changes rows that are no part of a page.
     pub(super) async fn change(&self, changes: Vec<Change>) -> Result<(), Stopped> {
         self.history.perform(Step::Change(changes)).await
-    }
-
-    /// The start of as much of `wanted` as is here.
-    pub(super) async fn excerpt(&self, wanted: &Range<u64>) -> Option<Excerpt> {
-        let mut range = self.coverage.first_run_in(wanted)?;
-        let (mut pages, mut bytes, mut next) = (Vec::new(), 0, range.start);
-        while next < range.end {
-            let keys = Key::Page(next).encode()..Key::Page(range.end).encode();
-            let rows = self.read(|table| table.scan(keys, PAGES_PER_SCAN)).await?;
-            if rows.is_empty() {
-                break;
-            }
-            for (key, value) in rows {
-                let Key::Page(number) = decode(&key)? else { return None };
-                pages.push((number, decode(&value)?));
-                (bytes, next) = (bytes + value.len(), number + 1);
-                if bytes >= EXCERPT_BYTES {
-                    range.end = next;
-                    break;
-                }
-            }
-        }
-        Some(Excerpt { range, pages })
     }
 }
 

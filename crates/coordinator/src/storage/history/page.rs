@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coppice_protocol::codec::encode;
 use serde::{Deserialize, Serialize};
 
-use super::{Chapter, keys::Key, record::Record};
+use super::{Chapter, Link, keys::Key, record::Record};
 use crate::machine::disk::Change;
 
 const MOST_RECORDS: usize = 64;
@@ -26,6 +26,7 @@ pub(in crate::storage) fn first_page(index: u64) -> u64 {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(in crate::storage) struct Page {
     pub(super) records: Vec<Record>,
+    pub(super) previous: Link,
 }
 
 /// Leads from a topic to a page.
@@ -47,7 +48,7 @@ impl Chapter {
                     page.records.push(record);
                 }
                 _ => {
-                    pages.push(Page { records: vec![record] });
+                    pages.push(Page { records: vec![record], ..Page::default() });
                     bytes = length;
                 }
             }

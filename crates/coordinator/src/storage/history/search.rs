@@ -61,7 +61,7 @@ impl Storage {
         drop(view);
         for gap in gaps {
             let found = self.peers.corroborate::<Hits>(&Request::Search(search, gap)).await;
-            hits.extend(found.ok_or(Unavailable::History)?.into_inner());
+            hits.extend(found.ok_or(Unavailable::History)?);
         }
         // Beyond the view, a peer or this node itself may have a gap that was not asked about.
         let hits = hits.into_iter().take_while(|(number, _)| *number < next).take(search.limit());

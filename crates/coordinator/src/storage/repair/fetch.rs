@@ -71,16 +71,31 @@ impl Storage {
         request: &Request,
         expected: Blob,
     ) -> Option<Content> {
-        let share = expected.size.min(DOWNLOAD_BUDGET.into()) as u32;
+        let check =
+            move |bytes| Some(Content::new(bytes)).filter(|it| it.blob().digest == expected.digest);
+        self.download_if(peers, request, expected.size, check).await
+    }
+
+    /// The first answer from `peers`, of about this `size`, that passes the `check`.
+    pub(in crate::storage) async fn download_if<T: Send + 'static>(
+        &self,
+        peers: Vec<Address>,
+        request: &Request,
+        size: u64,
+        check: impl FnOnce(Bytes) -> Option<T> + Clone + Send + 'static,
+    ) -> Option<T> {
+        let share = size.min(DOWNLOAD_BUDGET.into()) as u32;
         let _budget = self.downloads.acquire_many(share).await.ok()?;
-        let attempt = |peer| async move {
-            let bytes = self.peers.ask(peer, request).await?;
-            let content = self.workers.run(|| Content::new(bytes)).await;
-            if content.blob().digest != expected.digest {
-                tracing::warn!(%peer, digest = %expected.digest, "a peer sent the wrong bytes");
-                return None;
+        let attempt = |peer| {
+            let check = check.clone();
+            async move {
+                let bytes = self.peers.ask(peer, request).await?;
+                let checked = self.workers.run(|| check(bytes)).await;
+                if checked.is_none() {
+                    tracing::warn!(%peer, ?request, "a peer sent the wrong bytes");
+                }
+                checked
             }
-            Some(content)
         };
         // An answer may have to queue behind all the others, and a hedge would only add to them.
         let on_the_way = DOWNLOAD_BUDGET as usize - self.downloads.available_permits();

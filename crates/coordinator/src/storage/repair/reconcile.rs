@@ -3,7 +3,6 @@
 use std::{ops::Range, time::Duration};
 
 use coppice_market::LeaseTime;
-use coppice_proof::Digest;
 use tokio::time::sleep;
 
 use super::Stage;
@@ -48,14 +47,10 @@ impl Storage {
                 return Ok(coverage.gaps.is_empty());
             }
             let mut has_progressed = false;
-            for gap in &coverage.gaps {
-                // Each try starts with another peer.
-                for _ in self.peers.all() {
-                    if let Some(excerpt) = self.fetch_excerpt(gap).await {
-                        self.history.fill(excerpt).await?;
-                        has_progressed = true;
-                        break;
-                    }
+            for gap in coverage.gaps.iter().rev() {
+                if let Some(excerpt) = self.fetch_excerpt(gap).await {
+                    self.history.fill(excerpt).await?;
+                    has_progressed = true;
                 }
             }
             // A damaged table may be dropping what it is given.
@@ -65,12 +60,18 @@ impl Storage {
         }
     }
 
+    /// The end of a `gap`, from the first peer that has the true pages.
     async fn fetch_excerpt(&self, gap: &Range<u64>) -> Option<Excerpt> {
-        let excerpt: Excerpt = self.peers.ask_any(&Request::Pages(gap.clone())).await?;
-        let Range { start, end } = excerpt.range;
-        (gap.start <= start && start < end && end <= gap.end).then_some(())?;
-        let vouched = self.peers.corroborate::<Digest>(&Request::PagesDigest(start..end)).await?;
-        (vouched.into_inner() == excerpt.digest()).then_some(excerpt)
+        let link = self.history.view().await.ok()?.link_into(gap).await?;
+        if let Some(nothing) = Excerpt::check(gap, link, Vec::new()) {
+            return Some(nothing);
+        }
+        let request = &Request::Pages(gap.start..link.end());
+        let attempt = |peer| async move {
+            let (gap, pages) = (gap.clone(), self.peers.ask(peer, request).await?);
+            self.workers.run(move || Excerpt::check(&gap, link, pages)).await
+        };
+        self.peers.hedge(self.peers.all(), 0, attempt).await
     }
 
     /// Most of a damaged table can still be read, so it is given up only if a peer has it all.

@@ -1,0 +1,101 @@
+//! Each page names the one before it by its digest, and the replicated state names the last.
+//!
+//! So a node knows what must be at the end of each of its gaps. It copies a gap from there backwards,
+//! and checks every page by the one after it. Any one peer will do, and none can lie.
+
+use std::ops::Range;
+
+use coppice_proof::Digest;
+use coppice_protocol::codec::decode;
+use serde::{Deserialize, Serialize};
+
+use super::page::{Page, first_page};
+use super::{Chapter, View, keys::Key};
+
+const EXCERPT_BYTES: usize = 1 << 20;
+
+/// Stands for all of history up to the end of some page. The default stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link(Option<(u64, Digest)>);
+
+impl Link {
+    /// What this becomes with the `chapter` of the log entry at `index`.
+    pub fn after(mut self, index: u64, chapter: Chapter) -> Link {
+        self.extend(index, chapter);
+        self
+    }
+
+    /// Moves on in the same way, and gives the chapter's pages with their numbers.
+    pub(super) fn extend(&mut self, index: u64, chapter: Chapter) -> Vec<(u64, Page)> {
+        let mut pages = Vec::from_iter((first_page(index)..).zip(chapter.into_pages()));
+        for (number, page) in &mut pages {
+            page.previous = *self;
+            *self = Link(Some((*number, page.digest())));
+        }
+        pages
+    }
+
+    /// The number after that of its page.
+    pub(in crate::storage) fn end(self) -> u64 {
+        self.0.map_or(0, |(number, _)| number.saturating_add(1))
+    }
+}
+
+impl Page {
+    fn digest(&self) -> Digest {
+        Digest::of_value("page", self)
+    }
+}
+
+/// Every page in a range that is not empty.
+pub(in crate::storage) struct Excerpt {
+    pub(super) range: Range<u64>,
+    pub(super) pages: Vec<(u64, Page)>,
+}
+
+impl Excerpt {
+    /// The end of a `gap` that `link` leads into, if that is what `pages` are, newest first. It takes
+    /// no pages to fill a gap that has none.
+    pub(in crate::storage) fn check(
+        gap: &Range<u64>,
+        mut link: Link,
+        pages: Vec<Page>,
+    ) -> Option<Excerpt> {
+        let mut checked = Vec::new();
+        for page in pages {
+            let (number, digest) = link.0.filter(|(number, _)| gap.contains(number))?;
+            (page.digest() == digest).then_some(())?;
+            link = page.previous;
+            checked.push((number, page));
+        }
+        let is_progress = !checked.is_empty() || link.end() <= gap.start;
+        let range = link.end().max(gap.start)..gap.end;
+        is_progress.then_some(Excerpt { range, pages: checked })
+    }
+}
+
+impl View<'_> {
+    /// What stands for all the pages before the end of `gap`, unless that is in a later gap.
+    pub(in crate::storage) async fn link_into(&self, gap: &Range<u64>) -> Option<Link> {
+        let run = self.coverage.run_after(gap);
+        let keys = Key::Page(run.start).encode()..Key::Page(run.end).encode();
+        match self.read(|table| table.scan(keys, 1)).await?.pop() {
+            Some((_, page)) => Some(decode::<Page>(&page)?.previous),
+            None => (self.coverage.gaps.last() == Some(gap)).then_some(self.coverage.head),
+        }
+    }
+
+    /// The last few pages of `wanted`, newest first, for as long as they are here.
+    pub(in crate::storage) async fn pages_back(&self, wanted: &Range<u64>) -> Vec<Page> {
+        let (mut pages, mut bytes, mut end) = (Vec::new(), 0, wanted.end);
+        while end > wanted.start
+            && bytes < EXCERPT_BYTES
+            && let Some(Some(row)) = self.read(|table| table.get(Key::Page(end - 1).encode())).await
+            && let Some(page) = decode::<Page>(&row).filter(|page| page.previous.end() < end)
+        {
+            (bytes, end) = (bytes + row.len(), page.previous.end());
+            pages.push(page);
+        }
+        pages
+    }
+}
