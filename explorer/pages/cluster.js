@@ -33,7 +33,7 @@ export async function clusterPage(_, { signal, draw }) {
         ['Leader', leader ? hex(leader.member.address) : 'None', [leader && `${explorerOf(leader.member).host}, `, `term ${count(highest('term'))}`]],
         ['Serving', `${serving} of ${voters.length}`, `a majority is ${majority}`],
         ['Log', count(highest('applied')), 'entries applied'],
-        ['Members', transition ? 'Changing' : 'Settled', transition ? STAGES[variant(transition.stage, 'STAGE')] : eras.length > 1 ? `since ${moment(eras.at(-1).since)}` : 'as at the founding']),
+        ['Members', transition ? 'Changing' : 'Settled', transition ? STAGES[variant(transition.stage, 'STAGE')] : eras.length > 1 ? `since ${moment(eras.at(-1).corrected_since ?? eras.at(-1).since)}` : 'as at the founding']),
       card('Coordinators', 'As this one hears from them', list(members, seen_by, role)));
   });
 }

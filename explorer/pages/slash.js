@@ -27,7 +27,7 @@ export async function slashPage({ rollup, sequence, epoch, level, index, attempt
     }),
     card('Evidence', null, h('div.ruled', {}, facts(
       ['Job', [jobLink(slash.lease.job), `, attempt ${slash.lease.attempt}`]],
-      ['Settled', moment(slash.time)],
+      ['Settled', moment(slash.corrected_time ?? slash.time)],
       ...evidence))),
     card('Check it yourself', null,
       h('p.nothing', {}, 'This recovers every signature and repeats the check, on your own machine.'),

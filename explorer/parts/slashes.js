@@ -15,6 +15,6 @@ export function slashTable(slashes, now, { ofOneProver } = {}) {
     ...(ofOneProver ? [] : [prover]),
     ['Job', slash => jobLink(slash.lease.job), 'wide'],
     ['Burnt', slash => count(slash.amount), 'number'],
-    ['When', slash => muted(ago(slash.time, now)), ofOneProver ? 'number' : 'number wide'],
+    ['When', slash => muted(ago(slash.corrected_time ?? slash.time, now)), ofOneProver ? 'number' : 'number wide'],
   ]);
 }

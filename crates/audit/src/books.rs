@@ -20,7 +20,7 @@ pub(crate) struct Burn {
 
 impl Burn {
     pub(crate) fn of(slash: &Slash) -> Burn {
-        Burn { prover: slash.prover, amount: slash.amount, time: slash.time }
+        Burn { prover: slash.prover, amount: slash.amount, time: slash.made_at() }
     }
 }
 
@@ -140,7 +140,7 @@ impl Books {
                 let spills = from == Unbonding(prover)
                     && previous.is_some_and(|it| (it.reason, it.from) == (reason, Stake(prover)));
                 let is_new = !self.burns.contains_key(&lease);
-                let burn = Burn { prover, amount: Amount::ZERO, time: entry.time };
+                let burn = Burn { prover, amount: Amount::ZERO, time: entry.made_at() };
                 let burn = self.burns.entry(lease).or_insert(burn);
                 burn.amount = Amount(burn.amount.0.saturating_add(amount.0));
                 require(is_new || spills, "slashes a lease again")?;

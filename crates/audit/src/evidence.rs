@@ -42,6 +42,12 @@ pub fn check_slash(
     membership: &Membership,
 ) -> Result<Grounds> {
     let (SlashReport { slash, proof, .. }, rules) = (report, &genesis.rules);
+    ensure!(
+        slash.made_at() == slash.time
+            || slash.made_at() < slash.time
+                && membership.eras.iter().any(|era| era.since == slash.time),
+        "it has two dates for no reason"
+    );
     let largest_bond = rules.working_stake();
     match &slash.evidence {
         Evidence::Expiry { claim, term, settled_at } => {

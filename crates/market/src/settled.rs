@@ -171,10 +171,19 @@ pub struct Slash {
     pub prover: Address,
     /// How much was burnt.
     pub amount: Amount,
-    /// When.
+    /// When, and never before its era began.
     pub time: Timestamp,
+    /// The market's time when it was made, if that was earlier: see [`Slash::made_at`].
+    pub corrected_time: Option<Timestamp>,
     /// What anyone needs to check that it was deserved.
     pub evidence: Evidence,
+}
+
+impl Slash {
+    /// When it was made. That is `time`, unless its era was dated by clocks that were ahead.
+    pub fn made_at(&self) -> Timestamp {
+        self.corrected_time.unwrap_or(self.time)
+    }
 }
 
 /// The grounds for a [`Slash`].

@@ -29,7 +29,12 @@ fn each_era_needs_the_signatures_of_a_majority_of_the_one_before() {
             |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
         let consents = signers.iter().map(|signer| sign(key(*signer)).encode()).collect();
         let agreement = Agreement { proposal, consents };
-        membership.eras.push(Era { since: Timestamp(2), agreement, given_up: Vec::new() });
+        membership.eras.push(Era {
+            since: Timestamp(2),
+            corrected_since: None,
+            agreement,
+            given_up: Vec::new(),
+        });
         membership
     };
     let founded = || Membership::founded_by(genesis.coordinators.clone());

@@ -139,6 +139,7 @@ fn slash(offer: &Assignment) -> Value {
         prover: task.prover,
         amount: Amount(50_000),
         time: Timestamp(1_800_000_000_000),
+        corrected_time: None,
         evidence: Evidence::Forgery { delivery: delivery.encode(), task: task.into(), proof },
     };
     let verdicts = Record::Vetted { findings, attestations: attestations.into() }.encode();

@@ -138,6 +138,7 @@ impl Batch {
             prover: address(9),
             amount: Amount(1),
             time: Timestamp(0),
+            corrected_time: None,
             evidence: Evidence::Forgery { delivery: Bytes::new(), task, proof },
         }
     }

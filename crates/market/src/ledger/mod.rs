@@ -80,7 +80,7 @@ impl Ledger {
         let serial = self.supply.next_serial;
         self.supply.next_serial += 1;
         let time = clock.high_water();
-        let corrected_time = Some(clock.now()).filter(|now| *now < time);
+        let corrected_time = clock.correction_of(time);
         Entry { serial, time, corrected_time, from, to, amount, reason }
     }
 

@@ -34,8 +34,9 @@ impl Membership {
         let is_from_the_future = *signed_at > clock.now() || *lease_time > clock.lease_time();
         let has_expired = *signed_at + LIFETIME <= clock.now()
             || clock.stepped_back_since(*signed_at, *lease_time);
-        // An era is dated by the latest time that there has been, which the time may now be behind.
-        let since = self.eras.last().map(|era| era.since).filter(|since| *since <= clock.now());
+        // An era may have been dated by clocks that were ahead.
+        let since =
+            self.eras.last().map(|era| era.began_at()).filter(|since| *since <= clock.now());
         let is_of_another_era = since.is_some_and(|since| *signed_at < since);
         if is_overtaken || is_from_the_future || has_expired || is_of_another_era {
             return Err(Refusal::StaleConsent);

@@ -285,10 +285,66 @@ fn once_clocks_that_were_a_year_ahead_are_corrected_each_entry_says_when_it_was_
     assert!(burn.unwrap().made_at().distance(hosts.truth) <= SECOND);
 }
 
-// Known issue: a slash's date, an era's and an entry's `time` never go back, so they stand still.
 #[test]
-#[should_panic(expected = "the slash is misdated")]
 fn once_clocks_that_were_a_year_ahead_are_corrected_a_slash_has_its_true_date() {
     let hosts = slash_after_a_year_s_error();
     assert!(hosts.world.slashes()[0].time.distance(hosts.truth) <= SECOND, "the slash is misdated");
+}
+
+/// Begins an era with the same members, and gives it.
+fn begin_era(hosts: &mut Hosts) -> Era {
+    let (world, truth) = (&mut hosts.world, hosts.truth);
+    let mut members = world.market.membership().present().members.clone();
+    members[0].peer = format!("moved-at-{}:2", truth.0);
+    let proposal = world.market.membership().propose(members);
+    for coordinator in &COORDINATORS[..3] {
+        let (signed_at, lease_time) = (world.market.now(), world.market.lease_time());
+        let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
+        world.apply(Command::Consent(signed(*coordinator, consent))).unwrap();
+    }
+    while let Some(stage) = world.market.membership().stage() {
+        for &coordinator in &COORDINATORS[..3] {
+            let (serial, time) = (proposal.serial, world.market.lease_time());
+            world.apply(Command::Ready(Readiness { coordinator, serial, stage, time })).unwrap();
+        }
+    }
+    world.market.membership().eras.last().unwrap().clone()
+}
+
+#[test]
+fn once_clocks_that_were_a_year_ahead_are_corrected_an_era_has_its_true_date() {
+    let mut hosts = slash_after_a_year_s_error();
+    hosts.run(SECOND);
+    let era = begin_era(&mut hosts);
+    assert!(era.since.distance(hosts.truth) <= SECOND, "the era is misdated");
+}
+
+#[test]
+fn after_an_era_that_wrong_clocks_dated_slashes_and_eras_stay_in_order_and_say_when_they_were_made()
+{
+    let mut hosts = Hosts::new();
+    hosts.world.join(ADA, 1);
+    hosts.skew_majority(YEAR_MS);
+    let misdated = begin_era(&mut hosts);
+    hosts.world.submit(kestrel(0)).unwrap();
+    let lease = hosts.world.take(ADA);
+    hosts.skew_majority(0);
+    hosts.world.forge(&lease).unwrap();
+    hosts.run(SECOND);
+    let (slash, era) = (hosts.world.slashes()[0].clone(), begin_era(&mut hosts));
+
+    assert!([misdated.since, slash.time, era.since].is_sorted());
+    assert!(slash.made_at().distance(hosts.truth) <= Span::seconds(2));
+    assert!(era.began_at().distance(hosts.truth) <= SECOND);
+}
+
+/// A limit: the dates of entries never go back, so only `corrected_time` can be true.
+#[test]
+fn once_clocks_that_were_a_year_ahead_are_corrected_an_entry_s_time_stands_still() {
+    let hosts = slash_after_a_year_s_error();
+    let mut latest = hosts.world.events.iter().rev().filter_map(|event| match event {
+        Event::Entry(entry) => Some(entry.time),
+        _ => None,
+    });
+    assert!(latest.next().unwrap() > hosts.truth + Span::seconds(86_400));
 }

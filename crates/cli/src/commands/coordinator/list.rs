@@ -75,8 +75,8 @@ impl<'a> Row<'a> {
             (false, false) => "leaving",
         };
         let mut eras = membership.eras.iter();
-        let since = eras.find(|era| serves(&era.agreement.proposal)).map(|era| era.since);
-        let until = eras.find(|era| !serves(&era.agreement.proposal)).map(|era| era.since);
+        let since = eras.find(|era| serves(&era.agreement.proposal)).map(|era| era.began_at());
+        let until = eras.find(|era| !serves(&era.agreement.proposal)).map(|era| era.began_at());
         Row { member, role, since, until }
     }
 }

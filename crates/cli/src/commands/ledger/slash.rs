@@ -38,7 +38,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
             Failure::new(Exit::Failed, "bad_evidence", message)
         })?;
 
-    let Slash { prover, amount, time, .. } = report.slash;
+    let (Slash { prover, amount, .. }, time) = (&report.slash, report.slash.made_at());
     let mut table = Table::default();
     table.field("lease", lease).field("prover", prover).field("burnt", amount);
     table.field("when", date(time)).field("why", &grounds);

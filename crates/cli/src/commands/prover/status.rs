@@ -119,12 +119,12 @@ fn record(Performance { system, pace, reliability, .. }: &Performance) -> String
     format!("{system}: {speed}, {reliability}% reliable")
 }
 
-fn reason(Slash { lease, amount, time, evidence, .. }: &Slash) -> String {
+fn reason(slash @ Slash { lease, amount, evidence, .. }: &Slash) -> String {
     let why = match evidence {
         Evidence::Expiry { term, .. } => {
             format!("no proof in the {} allowed", length(term.expires_at - term.claimed_at))
         }
         Evidence::Forgery { .. } => "a bad proof".into(),
     };
-    format!("{amount} at {}, for {why}: coppice ledger slash {lease}", date(*time))
+    format!("{amount} at {}, for {why}: coppice ledger slash {lease}", date(slash.made_at()))
 }
