@@ -1,28 +1,30 @@
 # A replica that had diverged went on answering for some seconds
 
-**How it showed.** A follower that got a damaged record, or a damaged snapshot, gave a wrong account until the next
-comparison of digests stopped it.
+**How it showed.** A follower that got a damaged record, another record than the rest, or a damaged snapshot gave a wrong account
+until the next comparison of digests stopped it.
 
-**Cause.** Reads did not wait for any comparison. A skipped record that causes no event showed only in the digest of the whole state.
+**Cause.** Answers did not wait for any comparison. A first fix made them wait after signs of damage, such as a record that was
+garbage. But a sound record in the wrong place gives no sign, and the running digest covered only events.
 
-**Fix.** The running digest covers which records were skipped. A replica is in doubt after it has skipped one, after an upload
-has come to it without its verdicts, and after it has taken up a peer's snapshot. Reads, receipts and the pages of streams then wait until a
-majority has shown the same digest from then or later.
+**Fix.** The running digest covers each entry's records, receipts and events. Every read, receipt, notice and page of a stream waits, once
+it is made, until a majority has shown the same digest for all that the node had applied by then (`chores/confirmation.rs`). One question to each
+member serves all who are waiting, and a silent member holds up nobody. The signs of damage are no longer looked for.
+After a [peer's snapshot](bug-one-peers-word.md), answers also wait for a comparison of the whole state.
 
-The first form of this fix had three faults.
+**Cost.** Each answer takes one more round trip between coordinators, and [one sync](bug-commit-point.md). Under load each node keeps one question to
+each peer on its way. After a peer's snapshot, answers wait for up to 6 s.
 
-- Damage to a finding leaves its record readable, so it raised no doubt. Receipts and open streams did not wait at all.
-- A snapshot raised the doubt when it was offered, at a place of its sender's choosing. So one member could stop a node's reads
-  for good, with a snapshot that was never taken up.
-- The doubt lasted until the next comparison, which waits for every peer. A member that sent garbage and kept silent made every
-  read take 5 s. A replica in doubt now asks at once, and waits only for a majority.
+**What has no fix.**
 
-Damage to the market in memory gives no sign, and nor does a leader that gives one follower other records. Only a digest of the whole state for
-every read would catch those, and so they can still be served for about 5 s. A restart also forgets a doubt.
+- Memory that is damaged. Whatever the damage does to a record's receipt or events is caught before anybody hears of it. A read that only looks
+  at the damaged part is wrong until the next comparison of states, about 5 s later. Comparing more often, or comparing each answer, would
+  shorten that and never end it: a bit can flip after the node's last check, in the answer itself. The client can close the gap, and the SDK does for
+  writes, a batch's end and the audit, by asking a majority.
+- A leader that gives two halves of the others different records, and confirms both. Each half sees a majority that agrees and a minority that is
+  silent, as after two crashes of five, when it must serve. One follower alone cannot be misled like this, unless there are only three members.
 
-**Cost.** Answers wait for about 100 ms after a record that is garbage, and up to 6 s after a peer's snapshot.
-
-**Test.** `a_replica_that_has_skipped_a_damaged_record_answers_no_read`, `a_replica_that_takes_up_a_bad_snapshot_stops`,
-`a_replica_that_has_skipped_a_damaged_record_gives_no_receipt_and_streams_no_entry`, `a_replica_that_has_got_a_damaged_finding_answers_no_read`,
-`a_snapshot_that_is_offered_and_never_taken_up_holds_up_no_read`, `a_member_that_sends_garbage_and_then_keeps_silent_hardly_slows_reads`.
-What is left is shown by `a_replica_whose_state_differs_in_silence_answers_no_read`, which is expected to fail.
+**Test.** `a_replica_whose_state_differs_in_silence_answers_no_read`,
+`a_replica_that_is_given_another_payment_gives_no_receipt_for_it_and_streams_no_entry`,
+`a_replica_that_has_skipped_a_damaged_record_answers_no_read`, `a_replica_that_has_got_a_damaged_finding_answers_no_read`,
+`a_replica_that_takes_up_a_bad_snapshot_stops`, `a_member_that_sends_garbage_and_then_keeps_silent_hardly_slows_reads`.
+The limit is shown by `a_bare_look_at_damaged_memory_is_answered_until_the_next_comparison_of_states`.

@@ -1,37 +1,37 @@
-# A repairing node took history or a final proof on one peer's word
+# A repairing node took history, a final proof or a snapshot on one peer's word
 
-**How it showed.** By reading, and then in tests: a node served a false ledger, or kept a false final proof for good.
+**How it showed.** By reading, and then in tests: a node served a false ledger, kept a false final proof for good, or served a false
+account from its leader's snapshot.
 
-**Cause.** A sole answer was believed once a majority had been heard, on the ground that so many can lack a thing only
-if a minority has failed. That was wrong in three ways. A peer that was slow for 2 s counted as failed. A peer that had
-yet to apply an entry counted as lacking it. And everybody lacks a final proof while it is fresh, so any failure to fetch
-a part let a liar supply the proof.
+**Cause.** Nothing could be checked, so peers voted, and the last copy of something had to be believed without a second vote. A first
+fix waited longer for silent peers, which only moved the limit. Of three members, a node counted itself as a witness of a snapshot that it had
+only copied. With its author it could then even outvote the honest third, and stop it.
 
-**Fix.** A sole answer is believed only when every other peer lacks the thing, or has been silent for a minute. A peer that
-is behind says so, and counts as silent. With three or four members, a peer that cannot even be called is not waited for. A sole copy of a final proof is taken only if one of its parts is gone from every
-peer, which happens only after a majority has held the proof.
+**Fix.** The replicated state now vouches for history.
 
-We did not insist on two peers for ever. If two members are lost while two others are catching up, the last copy must
-still spread, or no newcomer could become whole and replace them.
+- Each page names the one before it by its digest, and the last is named in snapshots and in the running digest. A gap is copied from its
+  end backwards, from any one peer, and each page is checked by the one after it.
+- A copy of a final proof is checked against the digests of its parts, which history has. A recursive system's is its root's proof. A
+  stand-in's seal and id give back the whole proof.
+- What cannot be checked takes two peers, always: a read through a gap that is not yet filled, and the final proof of a backend that has seals.
+- A state from a peer's snapshot is *borrowed*, also across a restart. It stops no other node. It becomes the node's own when two
+  peers that have not borrowed theirs agree with it, or all members do. Until then it is served only if a majority agrees, every other
+  peer has been asked, and none has ever differed.
 
-**Cost.** In that case the two wait a minute for their history, and fail the reads that need it. So does one of three
-members while another is slow. Peers have one more answer.
+The rules about sole answers, silent peers and peers that are too early are deleted.
 
-**Still open.**
+**Cost.** 40 bytes or so for each page, a hash of each page as it is applied, and new formats for history, snapshots and two messages
+between peers. While only one peer has a part of history, reads of that part fail until repair has copied it. What lies before a part that no
+peer has cannot be copied. The last copy of a final proof from a backend with seals does not spread once its parts are gone. Of three members, a
+node that has taken a snapshot waits 2 s more for a frozen third, and answers nothing while a liar says that its state differs.
 
-- With three or four members, a liar is believed while one other peer is down, or has been silent for a minute. To the
-  repairing node this looks just like an honest peer and a dead one, and then it must repair itself. A longer wait only
-  moves the limit. A chain of digests over the pages, with its head in the market's state, would make history as good as
-  the snapshot.
-- A frozen process soon counts as down there. A new connection to it times out after 2 s, and then a call fails at once.
-  So the minute is waited only for a peer that keeps its connection, and is slow or behind.
-- After a peer's snapshot, [reads wait](bug-diverged-replica-serves.md) until a majority has the same state. With four
-  members or more, that takes a second peer. With three, the node and the snapshot's author are that majority. So damage
-  on the way is caught, but a leader that lies is not, like the rest of what a leader says inside Raft.
+**What has no fix.** Of three members A, B and C, let B be far behind and C silent, and let A lead and send B a snapshot.
+In one run A is honest and C is gone for good. Any majority must serve, and clients take a write as done only on the word of both, so B must
+answer. In the other A lies and C is only slow. B gets the same messages in both, so it answers in both. Signatures would not
+help: A can show B a true, signed state and leave out whatever A and C committed afterwards. B stops answering as soon as it hears C.
+`of_three_members_a_false_snapshot_is_served_only_until_the_third_is_heard_again` shows that.
 
-**Test.** `a_liar_is_not_believed_while_the_peers_that_know_better_are_slow`,
-`a_liar_is_not_believed_about_entries_that_the_others_have_yet_to_apply`,
-`a_fresh_final_proof_is_not_copied_from_one_peer_while_its_parts_may_exist`,
-`of_three_members_a_liar_is_not_believed_while_the_third_is_slow`. Expected to fail:
-`of_three_members_a_liar_is_not_believed_while_the_third_is_down`. The tests' embezzler used to give answers that could not
-be decoded, so it had fooled nobody.
+**Test.** `of_three_members_a_liar_is_not_believed_while_the_third_is_down`,
+`a_sole_copy_of_a_final_proof_whose_parts_are_gone_is_taken_only_if_it_is_true`,
+`of_three_members_a_leader_s_false_snapshot_is_not_served_and_stops_no_honest_node`,
+`two_nodes_whose_gaps_differ_make_each_other_whole_and_a_wiped_one_too`, and the others in `tests/storage/hearsay.rs`.

@@ -207,9 +207,7 @@ async fn space_is_reserved_for_the_proofs_of_every_batch_that_is_accepted() {
     let prover = stage.hire("prover", 32).await;
     stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
     // An offer would lapse while the others submit.
-    for offer in stage.assignments(&prover).await {
-        stage.nodes[0].writes.send(stage.sign(&prover, Claim::from(offer.lease))).await.unwrap();
-    }
+    stage.lease_offers(&prover).await;
     for number in 0..40 {
         let mut rich = Operator::register(&stage, &format!("rich-{number}")).await;
         let _ = rich.submit(&stage, batch_of(MIB >> (number / 10), number)).await;
