@@ -16,7 +16,7 @@ slow one.
 
 A censor could at first make every trial unclear, by refusing its ping or its entry. So a bundle of up to 16 KiB also
 counts as left out if it is not logged in 5 s while one of the node's later bundles is. Such a censor lasts about 35 s.
-It can still hold back longer bundles, as a narrow link would.
+[Longer bundles](bug-censor-of-long-records.md) came later.
 
 **Cost.** One new message between peers, and some seconds until the election. Commands that timed out may be sent once
 more, which they must bear anyway.

@@ -7,17 +7,19 @@
 //! commands are relayed to the other voters, who each hold a trial of their own.
 //!
 //! Nobody takes another's word, so a minority cannot depose an honest leader. And a leader can pass
-//! a trial only by logging the commands, or by seeming to do no work at all.
+//! a trial only by logging the commands, or by seeming too slow to take them at all.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join, join_all, ready};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::node::Node;
 use crate::peers::leader::PATIENCE;
@@ -32,6 +34,13 @@ const OMISSIONS: usize = 3;
 const HEAD_START: Duration = Duration::from_secs(1);
 /// A bundle of no more than this weight takes no longer on a link than any other does.
 const SHORT_WEIGHT: usize = 16 << 10;
+/// The shortest of the pings by which a trial measures the link.
+const LEAST_BALLAST: usize = 1 << 10;
+/// How many times longer than the last a ping of twice the length may take, besides the usual patience.
+const SLOWDOWN: u32 = 4;
+/// The longest that the commands are waited for. A whole trial must fit in the life of a complaint.
+const LONGEST_WAIT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Between trials, so that suspicions and relays add little to a load.
 const TRIAL_PAUSE: Duration = Duration::from_millis(500);
 
@@ -105,7 +114,7 @@ async fn send_again<R>(
     // A call that fails is made again. The leader's yes counts for nothing: only the log does.
     let send = async {
         let request = Request::Propose(bundle);
-        while node.peers.ask::<LogId>(leader, &request, 2 * PATIENCE).await.is_err() {
+        while node.peers.ask::<LogId>(leader, &request, LONGEST_WAIT).await.is_err() {
             sleep(HEAD_START).await;
         }
         std::future::pending().await
@@ -119,13 +128,8 @@ async fn send_again<R>(
         never = send => never,
         Some(()) = overtake(node, leader, weight) => Outcome::Omitted,
         // A leader may refuse all that is asked only in a trial, but not this node's other bundles.
-        () = sleep(PATIENCE) => {
-            let still_leads = node.status.borrow().leader == Some(leader.id);
-            match weight <= SHORT_WEIGHT && node.numbering.has_passed(id) && still_leads {
-                true => Outcome::Omitted,
-                false => Outcome::Unclear,
-            }
-        }
+        Some(()) = outlast(node, leader, weight) => Outcome::Omitted,
+        () = sleep(LONGEST_WAIT) => Outcome::Unclear,
     };
     awaited.forget(id);
     outcome
@@ -134,21 +138,61 @@ async fn send_again<R>(
 /// Sends as many bytes behind the bundle, in its lane. When those have arrived, it has the leader
 /// log a fresh entry, and waits until that is applied here.
 async fn overtake(node: &Node, leader: &Member, weight: usize) -> Option<()> {
-    let ping = Request::Ping { ballast: Some(vec![0; weight].into()) };
-    node.peers.ask::<()>(leader, &ping, PATIENCE).await.ok()?;
+    ping(node, leader, weight, PATIENCE).await?;
     sleep(HEAD_START).await;
     let entry: LogId = node.peers.ask(leader, &Request::Barrier, PATIENCE).await.ok()?;
     node.applied_through(entry).await;
     Some(())
 }
 
+/// Waits for as long as the link could need for the bundle, and then until one that this node has
+/// sent since is applied here. It gives nothing if the bundle is too long for other links as well.
+async fn outlast(node: &Node, leader: &Member, weight: usize) -> Option<()> {
+    join(measure_link(node, leader, weight), sleep(PATIENCE)).await;
+    sleep(HEAD_START).await;
+    let mark = BundleId::next(node);
+    while !node.numbering.has_passed(mark) {
+        sleep(POLL_INTERVAL).await;
+    }
+    if weight > SHORT_WEIGHT {
+        let pings = other_voters(node, leader.id).into_iter();
+        let pings = pings.map(async |voter| ping(node, &voter, weight, PATIENCE).await);
+        FuturesUnordered::from_iter(pings).filter_map(ready).next().await?;
+    }
+    (node.status.borrow().leader == Some(leader.id)).then_some(())
+}
+
+/// Sends pings of doubling length behind the bundle, until one is as long. However slow a link is, it
+/// takes each in about twice the time of the last. So one that takes far longer was refused.
+async fn measure_link(node: &Node, leader: &Member, weight: usize) {
+    let (mut length, mut patience) = (LEAST_BALLAST, PATIENCE);
+    loop {
+        let sent = Instant::now();
+        if ping(node, leader, length.min(weight), patience).await.is_none() {
+            // A call can also fail at once, which shows nothing about the bundle.
+            return sleep_until(sent + patience).await;
+        } else if length >= weight {
+            return;
+        }
+        (length, patience) = (2 * length, PATIENCE + SLOWDOWN * sent.elapsed());
+    }
+}
+
+async fn ping(node: &Node, to: &Member, length: usize, patience: Duration) -> Option<()> {
+    let ping = Request::Ping { ballast: Some(vec![0; length].into()) };
+    node.peers.ask(to, &ping, patience).await.ok()
+}
+
+fn other_voters(node: &Node, leader: NodeId) -> Vec<Member> {
+    let status = node.status.borrow();
+    let others = status.voters.iter().filter(|(id, _)| ![leader, node.config.id].contains(id));
+    others.map(|(id, contact)| Member::new(*id, contact)).collect()
+}
+
 async fn relay(node: &Node, leader: NodeId, commands: Vec<Bytes>) {
     tracing::warn!(node = %node.config.id, %leader, "the leader keeps commands out of the log");
-    let voters = node.status.borrow().voters.clone();
     let request = Request::Relay(Bundle { id: BundleId::next(node), commands });
-    let others = voters.iter().filter(|(id, _)| ![leader, node.config.id].contains(id));
-    let calls = others.map(async |(id, contact)| {
-        node.peers.ask::<()>(&Member::new(*id, contact), &request, PATIENCE / 2).await
-    });
+    let calls = other_voters(node, leader).into_iter();
+    let calls = calls.map(async |voter| node.peers.ask::<()>(&voter, &request, PATIENCE).await);
     join_all(calls).await;
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use coppice_consensus::{NodeId, Unavailable};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::harness::journal::command;
@@ -152,4 +153,64 @@ fn a_censor_is_replaced_by_nodes_that_heard_from_it_before_they_knew_the_members
             sleep(SECOND).await;
         }
     });
+}
+
+fn long_command(number: u64, length: usize) -> Bytes {
+    let mut long = command(number).to_vec();
+    long.resize(length, 0xc0);
+    long.into()
+}
+
+#[test]
+fn a_censor_of_a_long_command_is_replaced_though_it_refuses_every_check_on_it() {
+    const BARRIER: u8 = 1;
+    const PING: u8 = 12;
+    for (size, length, longest_ping) in [(3, 20_000, 16), (5, 500_000, 16), (3, 100_000, 40_000)] {
+        simulate(async {
+            let cluster = busy(size, 0).await;
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            censor(&cluster, leader, followers.clone(), false);
+            let mut drop_victim = cluster.network.lock().censor.take().unwrap();
+            cluster.network.lock().censor = Some(Box::new(move |from, to, request| {
+                let is_check =
+                    request[1] == BARRIER || request[1] == PING && request.len() >= longest_ping;
+                drop_victim(from, to, request).filter(|_| to != NodeId(leader) || !is_check)
+            }));
+            let (gateway, start) = (followers[0], Instant::now());
+            while cluster.replica(gateway).propose(long_command(VICTIM, length)).await.is_err() {
+                assert!(start.elapsed() < 60 * SECOND, "node {leader} still censors");
+                sleep(SECOND).await;
+            }
+        });
+    }
+}
+
+/// Long commands come many times faster than the leader's link can carry them. They time out while
+/// short ones overtake them, and while every other link is idle, which is just how censorship looks.
+#[test]
+fn a_leader_whose_link_is_saturated_stays() {
+    for (size, rate, length) in [(3, 100_000, 20_000), (5, 400_000, 60_000), (5, 1 << 20, 300_000)]
+    {
+        simulate(async {
+            let cluster = busy(size, size).await;
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            let term = cluster.status(leader).term;
+            cluster.network.lock().bytes_per_second = Some(rate);
+            let callers = followers.iter().cycle().take(48).zip(0..).map(|(&follower, place)| {
+                let replica = cluster.replica(follower);
+                async move {
+                    sleep(SECOND / 10 * place).await;
+                    let (start, mut timeouts) = (Instant::now(), 0);
+                    while start.elapsed() < 90 * SECOND {
+                        let answer = replica.propose(long_command(VICTIM, length)).await;
+                        timeouts += usize::from(answer == Err(Unavailable::TimedOut));
+                    }
+                    timeouts
+                }
+            });
+            let timeouts: usize = join_all(callers).await.into_iter().sum();
+            assert!(timeouts > 100, "only {timeouts} commands timed out");
+            assert_eq!((cluster.leader().await, cluster.status(leader).term), (leader, term));
+        });
+    }
 }

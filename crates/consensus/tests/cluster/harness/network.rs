@@ -23,6 +23,9 @@ pub(crate) struct Network {
     pub(crate) firewalled: BTreeSet<(NodeId, NodeId, Lane)>,
     /// How long each call in the log's lane waits behind others.
     pub(crate) log_queue: Duration,
+    /// What each node can take in through the log's lane in a second. Calls share that equally.
+    pub(crate) bytes_per_second: Option<u32>,
+    inlets: BTreeMap<NodeId, Arc<tokio::sync::Mutex<()>>>,
     pub(crate) censor: Option<Censor>,
     pub(crate) round_trip: Duration,
     /// What every node knows of the members, apart from its disk.
@@ -40,6 +43,8 @@ impl Network {
             cut: BTreeSet::new(),
             firewalled: BTreeSet::new(),
             log_queue: Duration::ZERO,
+            bytes_per_second: None,
+            inlets: BTreeMap::new(),
             censor: None,
             round_trip,
             eras: Eras::default(),
@@ -72,6 +77,16 @@ impl Socket {
             tokio::time::sleep(delay).await;
         }
         (!self.network.lock().cut.contains(&(from, to))).then_some(())
+    }
+
+    /// Takes turns with the other calls to that node, a packet at a time.
+    async fn squeeze(&self, to: NodeId, request: &Bytes) {
+        let Some(rate) = self.network.lock().bytes_per_second else { return };
+        let inlet = self.network.lock().inlets.entry(to).or_default().clone();
+        for packet in request.chunks(4 << 10) {
+            let _turn = inlet.lock().await;
+            tokio::time::sleep(Duration::from_secs(1) * packet.len() as u32 / rate).await;
+        }
     }
 
     /// Not if its process has died, or its machine has been set aside.
@@ -107,6 +122,9 @@ impl Transport for Socket {
         let queue = self.network.lock().log_queue;
         if lane == Lane::Log && !queue.is_zero() {
             tokio::time::sleep(queue).await;
+        }
+        if lane == Lane::Log {
+            self.squeeze(to.id, &request).await;
         }
         let is_firewalled = self.network.lock().firewalled.contains(&(self.owner, to.id, lane));
         // A request already on its way arrives even if its sender has given up or died.
