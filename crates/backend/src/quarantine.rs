@@ -6,10 +6,11 @@
 //! that only the second, with a longer rest each time.
 //!
 //! A poisoner can change its account. So once poison has come from two, a prover's proofs reach
-//! the main process only after one of them has passed its check. A new account then kills only
-//! the second process.
+//! the main process only after more of them have passed their checks than twice as many as theirs
+//! had. A new account then kills only the second process, and each further restart of the main one
+//! takes twice the honest work of the last.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use coppice_proof::{CheckError, Digest, ProveError};
@@ -26,6 +27,9 @@ const MOST_SUSPECTS: usize = 4_096;
 const MOST_PROVEN: usize = 65_536;
 /// So many accounts that have each made the second process fail put all newcomers under suspicion.
 const SIEGE: usize = 2;
+/// A prover with so many good proofs is never held for what others have done. Otherwise a real
+/// outage, which makes honest provers fail alone, would have all checks made one at a time.
+const TRUSTED_AFTER: u32 = 256;
 const LEAST_REST: Duration = Duration::from_millis(500);
 const MOST_REST: Duration = Duration::from_mins(1);
 /// How long a call waits for its turn, and then for the process. Its sender will try again.
@@ -36,8 +40,8 @@ pub(crate) struct Quarantine {
     supervisor: Supervisor,
     turn: Mutex<()>,
     suspects: Mutex<BTreeMap<Digest, Suspicion>>,
-    /// The provers that have had a proof pass its check.
-    proven: Mutex<BTreeSet<Digest>>,
+    /// How many of each prover's proofs have passed their checks.
+    proven: Mutex<BTreeMap<Digest, u32>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -67,22 +71,28 @@ impl Quarantine {
         let suspects = self.suspects.lock();
         let is_suspect =
             || suspects.get(&sender(call)).is_some_and(|it| it.failed_at.elapsed() < MEMORY);
-        let is_newcomer =
-            || matches!(call, call::Kind::Check(_)) && !self.proven.lock().contains(&sender(call));
-        let mut guilty = suspects.values().filter(|it| it.has_failed_alone());
+        let is_newcomer = || {
+            let proven = self.proven.lock();
+            let record = |sender: &Digest| proven.get(sender).copied().unwrap_or(0);
+            let guilty = suspects.iter().filter(|(_, it)| it.has_failed_alone());
+            let records = Vec::from_iter(guilty.map(|(sender, _)| record(sender)));
+            let best = records.iter().max().filter(|_| records.len() >= SIEGE);
+            best.is_some_and(|best| record(&sender(call)) < TRUSTED_AFTER.min(2 * best + 1))
+        };
         matches!(call, call::Kind::Validate(_))
             || (!suspects.is_empty()
-                && (is_suspect() || (is_newcomer() && guilty.nth(SIEGE - 1).is_some())))
+                && (is_suspect() || (matches!(call, call::Kind::Check(_)) && is_newcomer())))
     }
 
     /// Notes that `call` was answered, and not rejected.
     pub(crate) fn note_success(&self, call: &call::Kind) {
         if matches!(call, call::Kind::Check(_)) {
             let mut proven = self.proven.lock();
-            if proven.len() == MOST_PROVEN {
+            let record = proven.entry(sender(call)).or_default();
+            *record = TRUSTED_AFTER.min(*record + 1);
+            if proven.len() > MOST_PROVEN {
                 proven.pop_first();
             }
-            proven.insert(sender(call));
         }
     }
 

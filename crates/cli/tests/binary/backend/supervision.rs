@@ -232,3 +232,27 @@ fn new_accounts_cannot_keep_the_main_checker_restarting() {
     let newcomer = proved(Address([9; 20]));
     eventually("a newcomer is served", || backend.check(&newcomer.task, &newcomer.bytes).is_ok());
 }
+
+#[test]
+fn accounts_with_one_good_proof_each_cannot_keep_the_main_checker_restarting() {
+    let bench = Bench::new("dies-of-poison");
+    let backend = bench.patient_backend(Purpose::Check);
+    let check = |account| {
+        let good = proved(Address([account; 20]));
+        backend.check(&good.task, &good.bytes)
+    };
+    (2..8).for_each(|account| _ = check(account).unwrap());
+    let poison = |account| backend.check(&leaf(Address([account; 20])).0, b"poison");
+    for account in [2, 3] {
+        let starts = bench.starts().len();
+        eventually("it has killed the second process too", || {
+            assert!(is_unavailable(poison(account)));
+            bench.starts().len() >= starts + 3
+        });
+        eventually("it is back", || backend.outage().is_none());
+    }
+    let running = Vec::from_iter(bench.starts().into_iter().filter(|&it| is_running(it)));
+    (4..8).for_each(|account| assert!(is_unavailable(poison(account))));
+    assert!(running.into_iter().any(is_running), "the main checker was killed again");
+    eventually("an honest prover is served", || check(9).is_ok());
+}
