@@ -10,4 +10,5 @@ forgery does. No honest prover gives back a job that it has delivered.
 
 **Cost.** A few dozen bytes in the market for each give-back of a claimed lease, for two minutes. That changes the snapshot's format.
 
-**Test.** `a_give_back_that_overtakes_the_abstentions_does_not_avoid_the_strike`
+**Test.** `a_give_back_that_overtakes_the_abstentions_does_not_avoid_the_strike`,
+`a_check_that_fails_after_its_lease_was_given_back_is_still_an_abstention`

@@ -1,6 +1,6 @@
 # One lease's slash waited while another's proof was being checked
 
-**How it showed.** Found by reading, and then shown by the test: a check of 20 s held up a staller's slash for as long.
+**How it showed.** Found by reading, and then shown by the test: a proof that queued for its check held up a staller's slash for as long.
 
 **Cause.** A coordinator named only proofs that it had found valid, and could not clear an expiry until then. That mark is one number for all leases.
 

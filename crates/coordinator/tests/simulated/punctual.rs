@@ -173,19 +173,22 @@ async fn a_proof_that_all_had_in_time_is_paid_though_all_lose_power_at_the_expir
 #[tokio::test(start_paused = true)]
 async fn a_proof_that_is_still_being_checked_holds_up_no_other_slash() {
     let edit = |rules: &mut Rules| (rules.speedup, rules.slash_delay) = (60, Span(1_000));
-    let stage = Stage::with_checks_of(20 * SECOND, 3, 1, edit).await;
-    let (prover, leases) = stage.lease_leaves("prover").await;
+    let stage = Stage::with_checks_of(12 * SECOND, 3, 2, edit).await;
+    let (prover, mut leases) = stage.lease_leaves("prover").await;
+    leases.sort_by_key(|it| it.expires_at);
     let expiry = Duration::from(leases[0].time_allowed.max(leases[1].time_allowed));
-    let slow = async {
-        sleep(expiry - 2 * SECOND).await;
-        stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await
+    let deliver = async |held: &Assignment, ahead| {
+        sleep(expiry - ahead).await;
+        stage.deliver(0, &prover, held.lease, proof_for(held)).await
     };
+    // The second has to wait for the first one's check.
+    let (first, slow) = (deliver(&leases[2], 3 * SECOND), deliver(&leases[0], 2 * SECOND));
     let other = async {
         sleep(expiry + 4 * SECOND).await;
         is_slashed(&stage, &leases[1]).await
     };
 
-    let (answer, is_other_slashed) = tokio::join!(slow, other);
+    let (_, answer, is_other_slashed) = tokio::join!(first, slow, other);
 
     assert!(has_won(&answer) && is_other_slashed, "{answer:?}");
 }

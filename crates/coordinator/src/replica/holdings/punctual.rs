@@ -206,3 +206,35 @@ impl Holdings {
         self.orphans.extend(requests.filter_map(|it| account.holdings.get(it)).filter_map(orphan));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_check_that_fails_after_its_lease_was_given_back_is_still_an_abstention() {
+        let (prover, lease) = (Address([1; 20]), "kestrel/0/0.0/0".parse().unwrap());
+        let mut holdings = Holdings::with_limit(1);
+        let account = holdings.accounts.entry(prover).or_default();
+        let held = Holding { arrived: Some(Digest::ZERO), ..Holding::new(1, LeaseTime(60)) };
+        let docket = account.add(Digest::ZERO, held, 1).unwrap();
+        account.deliveries.entry(lease).or_default().all.push(Digest::ZERO);
+        docket.refer_to_backend();
+
+        let now = LeaseTime(1);
+        holdings.keep_orphans(&LeaseRecord {
+            lease,
+            prover,
+            machine: None,
+            offered_at: now,
+            term: None,
+            ended_at: now,
+            outcome: LeaseOutcome::GivenBack,
+            proof: None,
+        });
+        holdings.release_lease(prover, lease);
+        assert_eq!(holdings.unchecked(now).count(), 0, "its check may yet succeed");
+        docket.form_opinion(|| None);
+        assert!(holdings.unchecked(now).eq([Abstention { lease, proof: Digest::ZERO }]));
+    }
+}
