@@ -10,6 +10,7 @@
 
 mod process;
 mod scrape;
+mod scraper;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 pub use crate::scrape::Scrape;
+use crate::scraper::Scraper;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MAX_CONNECTIONS: usize = 32;
@@ -52,7 +54,7 @@ pub fn routes(program: Arc<dyn Monitored>) -> Router {
     Router::new()
         .route("/healthz", get(async || "alive\n"))
         .route("/readyz", get(readiness))
-        .route("/metrics", get(metrics))
+        .route("/metrics", get(metrics).with_state(Arc::new(Scraper::new(program.clone()))))
         .with_state(program)
 }
 
@@ -82,9 +84,6 @@ async fn readiness(State(program): State<Arc<dyn Monitored>>) -> impl IntoRespon
     }
 }
 
-async fn metrics(State(program): State<Arc<dyn Monitored>>) -> impl IntoResponse {
-    let mut scrape = Scrape::default();
-    process::measure(&mut scrape);
-    program.measure(&mut scrape);
-    ([(CONTENT_TYPE, OPEN_METRICS)], scrape.text())
+async fn metrics(State(scraper): State<Arc<Scraper>>) -> impl IntoResponse {
+    ([(CONTENT_TYPE, OPEN_METRICS)], scraper.text().await)
 }

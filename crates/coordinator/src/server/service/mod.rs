@@ -85,7 +85,16 @@ mod tests {
         let topics = variants(include_str!("../../peers/mod.rs"), "enum Topic {");
         let commands =
             variants(include_str!("../../../../market/src/command.rs"), "enum Command {");
+        // Those that are routed by their names: gRPC's standard services, and the probes.
+        let quoted = |source: &'static str, start| {
+            let lines = source.lines().filter(move |line| line.trim_start().starts_with(start));
+            lines.flat_map(|line| line.split('"').skip(1).step_by(2))
+        };
+        let standard = quoted(include_str!("../clients/call.rs"), "Some(\"");
+        let probes = quoted(include_str!("../../../../telemetry/src/lib.rs"), ".route(");
         for (heading, names) in [
+            ("The public port", standard.collect()),
+            ("The public port", probes.collect()),
             ("The public port", methods.iter().map(|method| method.name()).collect()),
             ("The peer port", topics),
             ("The market", commands),
