@@ -130,6 +130,37 @@ mod tests {
         }
     }
 
+    /// A node that has had 1,000 units a second for 210 s and so many more.
+    fn busy_for(seconds: u32) -> Model {
+        let (governor, proving) = (Governor::default(), [0.0; 100].into());
+        let mut model = Model { governor, now: Instant::now(), offers: 0.0, proving, backlog: 0.0 };
+        model.run(210 + seconds, 1_000.0);
+        model
+    }
+
+    /// The seconds that 50 units a second take over the offers that have been made already.
+    fn seconds_owed(model: &Model) -> f64 {
+        (model.backlog + model.proving.iter().sum::<f64>() / 2.0) / 50.0
+    }
+
+    #[test]
+    fn whenever_a_steep_fall_comes_queues_are_short_soon_after_the_proofs_from_before_it() {
+        for moment in 0..60 {
+            let mut model = busy_for(moment);
+            model.run(seconds_owed(&model) as u32 + 9, 50.0);
+            let (used, longest) = model.run(120, 50.0);
+            assert!(used > 0.94 && longest < TARGET * 5, "{moment}: {used} used, {longest:?}");
+        }
+    }
+
+    /// A limit: see `journal/bug-steep-fall.md`. No governor has fewer offers under way at its worst
+    /// moment than one that never swings, and none does better after a fall than to offer nothing.
+    #[test]
+    fn no_governor_that_keeps_a_node_busy_has_short_queues_90_seconds_after_a_steep_fall() {
+        let steadiest = Model { proving: [94.0; 100].into(), backlog: 0.0, ..busy_for(0) };
+        assert!(seconds_owed(&steadiest) - 90.0 > (TARGET * 5).as_secs_f64());
+    }
+
     /// Gives a node each capacity in turn, and judges it once it has had so many seconds to settle.
     fn follows(capacities: impl IntoIterator<Item = (f64, u32)>) {
         let (governor, proving) = (Governor::default(), [0.0; 100].into());

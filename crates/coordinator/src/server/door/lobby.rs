@@ -323,13 +323,15 @@ mod tests {
         panic!("no handshake is ever finished");
     }
 
-    // Known issue: before its handshake, nothing tells a newcomer from a flood at the same address.
+    /// A limit: see `journal/bug-handshake-line.md`. Whichever of these is the newcomer, the door sees the same.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the newcomer is turned away")]
-    async fn a_newcomer_gets_its_turn_though_its_own_address_overfills_the_seats() {
+    async fn of_more_connections_from_one_address_than_there_are_seats_some_must_try_again() {
         let door = flooded_by(100).await;
-        let _just_before_it: Vec<_> = (0..64).filter_map(|_| enter(&door, 1)).collect();
-        assert!(knock(&door).await, "the newcomer is turned away");
+        let just_before_it: Vec<_> = (0..64).filter_map(|_| enter(&door, 1)).collect();
+        assert!(!knock(&door).await);
+        let outsider = enter(&door, 2).unwrap();
+        outsider.turn_to_shake_hands().await;
+        assert!(stays(&outsider) && just_before_it.len() < 64);
     }
 
     #[tokio::test(start_paused = true)]
