@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use coppice_market::{Claim, FailureCause, GiveBack, Instruction, Order};
-use coppice_protocol::{Hello, Key, SignedRequest, Wire, proto};
+use coppice_protocol::{Hello, Key, SignedRequest, WatchQuery, Wire, proto};
 use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{sleep, timeout};
 
-use crate::stage::{Stage, batch_of};
+use crate::stage::{Stage, batch_of, first_batch};
 use crate::unread_answers::{Port, call, calls};
 
 const MIB: u64 = 1 << 20;
@@ -22,21 +22,19 @@ async fn a_long_job_s_bytes_are_paid_for_by_its_claim_and_not_by_an_offer_that_m
     let mut credit = async || {
         let mut sum = 0;
         while let Ok(letters) = timeout(Duration::from_millis(100), letters.next()).await {
-            sum += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<u64>();
+            sum += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<i64>();
         }
         sum
     };
     stage.submit(&stage.operator, batch_of(8 * MIB, 7)).await.unwrap();
     let for_the_offer = credit().await;
-    assert!(for_the_offer < MIB, "{for_the_offer}");
+    assert!(for_the_offer < MIB as i64, "{for_the_offer}");
 
     stage.lease_offers(&prover).await;
-    assert!(for_the_offer + credit().await >= 8 * MIB);
+    assert!(for_the_offer + credit().await >= 8 * MIB as i64);
 }
 
-// Known issue: a job that is claimed and given back at once earns its bytes of traffic, though none was fetched.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "bytes were earned for nothing")]
 async fn a_long_job_that_is_given_back_at_once_earns_no_traffic() {
     let stage = Stage::new(1, 0, |_| {}).await;
     let prover = stage.hire("prover", 1).await;
@@ -49,9 +47,9 @@ async fn a_long_job_that_is_given_back_at_once_earns_no_traffic() {
 
     let mut credit = 0;
     while let Ok(letters) = timeout(Duration::from_millis(100), letters.next()).await {
-        credit += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<u64>();
+        credit += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<i64>();
     }
-    assert!(credit < MIB, "{credit} bytes were earned for nothing");
+    assert!(credit < MIB as i64, "{credit} bytes were earned for nothing");
 }
 
 async fn is_closed_soon(line: &mut DuplexStream) -> bool {
@@ -84,4 +82,27 @@ async fn a_connection_is_a_stranger_again_once_its_key_is_revoked() {
     authorize(3, None).await;
     line.write_all(&call(11, "GetMarket", &())).await.unwrap();
     assert!(is_closed_soon(&mut line).await);
+}
+
+/// A thread's queue holds only tasks, and a call's task counts as 12 KiB of its class's memory.
+#[tokio::test(start_paused = true)]
+async fn calls_that_never_end_leave_a_bounded_number_of_tasks_for_the_client_threads() {
+    const MEMORY: u64 = 24 * MIB;
+    let stage = Stage::new(1, 0, |_| {}).await;
+    let tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();
+    let (port, at_rest) = (Port::open(&stage, MEMORY), tasks());
+    let watch: proto::WatchQuery = WatchQuery { rollup: first_batch().rollup, cursor: 0 }.to_wire();
+    let (mut lines, mut most) = (Vec::new(), 0);
+    for _ in 0..40 {
+        let mut line = port.say(&calls("WatchRollup", &watch)).await;
+        for stream in (9..800).step_by(2) {
+            line.write_all(&call(stream, "WatchRollup", &watch)).await.unwrap();
+        }
+        lines.push(line);
+        sleep(Duration::from_millis(250)).await;
+        most = most.max(tasks() - at_rest);
+    }
+    // Each has a second task for its next page, and one connection's calls come between two sweeps.
+    let bound = 2 * (MEMORY as usize / (12 << 10) + 400);
+    assert!((bound / 4..bound).contains(&most), "{most} tasks for 16,000 calls");
 }

@@ -99,6 +99,10 @@ impl Tab {
         self.paid = (self.paid + amount).min(limit).max(self.paid);
     }
 
+    pub(super) fn take_back(&mut self, amount: u64) {
+        self.paid -= self.paid.saturating_sub(self.charged).min(amount);
+    }
+
     /// Pays what it can. Unless that covers `total`, it says when to ask again.
     pub(super) fn wait(
         &mut self,
@@ -187,6 +191,15 @@ mod tests {
             tab.credit(32 * CALL);
             assert!(time_to_pay(&mut tab, 32, &source, &port).is_zero());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn credit_that_is_taken_back_cannot_be_spent_and_leaves_no_debt() {
+        let (source, port, mut tab) = (Purses::of_source(), Purses::of_port(), Tab::new());
+        tab.credit(20_000 * CALL);
+        tab.take_back(40_000 * CALL);
+        assert!(time_to_pay(&mut tab, 20, &source, &port).is_zero());
+        assert!(time_to_pay(&mut tab, 20_000, &source, &port) > Duration::from_secs(2));
     }
 
     #[tokio::test(start_paused = true)]

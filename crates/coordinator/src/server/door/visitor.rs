@@ -130,6 +130,11 @@ impl Visitor {
         self.tab.lock().credit(amount);
     }
 
+    /// Takes back at most this `amount` of the credit that it has not spent.
+    pub(in crate::server) fn take_back(&self, amount: u64) {
+        self.tab.lock().take_back(amount);
+    }
+
     /// Counts `bytes` of memory against it. While anything is held, it is not idle.
     pub(in crate::server) fn hold(self: &Arc<Self>, bytes: u64) -> Hold {
         let mut hold = Hold { visitor: self.clone(), bytes: 0 };
