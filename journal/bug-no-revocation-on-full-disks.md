@@ -6,9 +6,7 @@ revocation got `out_of_space`.
 **Cause.** Every order needed at least the space that open batches need.
 
 **Fix.** Revoking a hot key needs no space. Naming one does, so there is at most one such order for each account, and the
-last margin holds it.  Still open: when other programs take the space that was reserved on a majority's disks, open batches
-wait until somebody frees it. And a node stops if its log cannot be written, since it could keep no promise. Only space that
-is allocated in advance would mend the first.
+last margin holds it. [Ballast](bug-others-fill-disks.md) keeps room for the log when other programs fill the disk.
 
 **Cost.** None.
 

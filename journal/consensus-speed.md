@@ -53,8 +53,8 @@ a busy machine:
 | the leader | deposed after 11 s, and applied nothing until its disk was quick again | stayed leader, and kept up |
 | a follower | its own writes waited 2.7 s longer than usual, and it left service once | 0.4 s longer |
 
-We first suspected the sync of the directory for each new file, which is on Raft's thread. That remains: it costs
-one sync in 1,024 records, and a disk that takes a second for it can still cost a leader its place.
+We first suspected the sync of the directory for each new file, which was on Raft's thread too.
+It [no longer is](bug-slow-directory-sync.md).
 
 ## Failover
 

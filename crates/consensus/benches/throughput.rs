@@ -72,7 +72,7 @@ async fn measure(size: u64, clients: usize, snapshot_mb: usize) -> Result<(), Bo
             owner: id.to_string(),
             is_enabled: std::env::var_os("NO_WATERMARK").is_none(),
         };
-        let disk = Disk::open_with_watermark(&directory, place).await?;
+        let disk = Disk::open_with_watermark(&directory, place, std::sync::Arc::new(())).await?;
         let config = Config::new(id, members.clone(), id.0);
         let transport = Arc::new(Direct { owner: id, replicas: replicas.clone() });
         let replica = Replica::start(config, disk, transport, Ballast(snapshot_mb << 20)).await?;

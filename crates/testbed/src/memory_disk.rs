@@ -25,6 +25,8 @@ pub struct Platter {
     pub size: Option<u64>,
     /// How much of that size other programs' files take.
     pub foreign_bytes: u64,
+    /// How much of the free space the node keeps from them.
+    ballast: u64,
     /// Every write fails, with no warning from the free space.
     pub is_full: bool,
     /// Every sync fails.
@@ -114,17 +116,25 @@ impl Platter {
         (self.segment_bytes() + rows) as u64
     }
 
-    /// Makes it a disk of `size` bytes, on which other programs' files leave only `free`.
+    /// Other programs' files take all that they can, but for `rest`.
+    pub fn fill(&mut self, rest: u64) {
+        let Capacity { size, ballast, .. } = self.capacity();
+        self.leave_free(ballast + rest, size);
+    }
+
+    /// Makes it a disk of `size` bytes, on which other programs' files leave only `free`, even if
+    /// the node had more ballast than that.
     pub fn leave_free(&mut self, free: u64, size: u64) {
         self.size = Some(size);
+        self.ballast = self.ballast.min(free);
         self.foreign_bytes = size.saturating_sub(self.used_bytes() + free);
     }
 
     fn capacity(&self) -> Capacity {
-        self.size.map_or(Capacity { size: u64::MAX, free: u64::MAX / 2 }, |size| Capacity {
-            size,
-            free: size.saturating_sub(self.used_bytes() + self.foreign_bytes),
-        })
+        let (size, free) = self.size.map_or((u64::MAX, u64::MAX / 2), |size| {
+            (size, size.saturating_sub(self.used_bytes() + self.foreign_bytes))
+        });
+        Capacity { size, free, ballast: self.ballast.min(free) }
     }
 
     fn check_room_for(&self, bytes: usize) -> io::Result<()> {
@@ -149,6 +159,11 @@ impl Segments for MemoryDisk {
 
     async fn capacity(&self) -> io::Result<Capacity> {
         Ok(self.0.lock().capacity())
+    }
+
+    async fn set_ballast(&self, bytes: u64) -> io::Result<()> {
+        self.0.lock().ballast = bytes;
+        Ok(())
     }
 
     async fn append(&self, segment: SegmentId, pieces: Vec<Bytes>) -> io::Result<()> {

@@ -12,35 +12,36 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::Arc;
 
 use super::snapshot_file::SnapshotFile;
 use super::write_ahead_log::WriteAheadLog;
-use super::{Disk, LogStore, Summary, damaged};
+use super::{Disk, Headroom, LogStore, Summary, damaged};
 use crate::Fatal;
 use crate::raft::LogId;
 
 const FORMAT_PREFIX: &str = "format-";
 const FORMAT: &str = "format-1";
 
-pub(super) fn open(directory: &Path) -> Result<Disk, Fatal> {
+pub(super) fn open(directory: &Path, headroom: &Arc<dyn Headroom>) -> Result<Disk, Fatal> {
     let fatal = |error: io::Error| match error.kind() {
         ErrorKind::WouldBlock => Fatal::InUse(directory.display().to_string()),
         ErrorKind::Unsupported => Fatal::UnknownFormat(directory.display().to_string()),
         _ => Fatal::Disk(format!("{}: {error}", directory.display())),
     };
-    match open_as_found(directory) {
+    match open_as_found(directory, headroom) {
         Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
             tracing::error!(
                 "{} is damaged ({error}); setting it aside and starting with an empty disk",
                 directory.display()
             );
-            set_aside(directory).and_then(|()| open_as_found(directory)).map_err(fatal)
+            set_aside(directory).and_then(|()| open_as_found(directory, headroom)).map_err(fatal)
         }
         opened => opened.map_err(fatal),
     }
 }
 
-fn open_as_found(directory: &Path) -> io::Result<Disk> {
+fn open_as_found(directory: &Path, headroom: &Arc<dyn Headroom>) -> io::Result<Disk> {
     fs::create_dir_all(directory)?;
     for entry in fs::read_dir(directory)? {
         let name = entry?.file_name();
@@ -53,8 +54,8 @@ fn open_as_found(directory: &Path) -> io::Result<Disk> {
     // A directory just created is durable only once the directory above it is synced.
     contents.canonicalize()?.ancestors().take(4).try_for_each(sync_directory)?;
 
-    let log = WriteAheadLog::open(&contents.join("log"))?;
-    let file = SnapshotFile(contents.join("snapshot"));
+    let log = WriteAheadLog::with_headroom(&contents.join("log"), headroom.clone())?;
+    let file = SnapshotFile { path: contents.join("snapshot"), headroom: headroom.clone() };
     let snapshot = match file.read() {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         read => Some(read?),

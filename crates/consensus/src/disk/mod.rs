@@ -1,6 +1,9 @@
 //! Where a replica keeps its log and snapshot: in files, or on a simulated disk.
 
+mod contents;
 mod directory;
+mod headroom;
+mod log_files;
 mod simulated;
 mod snapshot_file;
 mod torn_tail;
@@ -10,11 +13,13 @@ mod write_ahead_log;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use openraft::{EntryPayload, Membership};
 
+pub use self::headroom::Headroom;
 pub use self::simulated::{SimulatedDisk, SimulatedMemory};
 use self::watermark_file::WatermarkFile;
 pub use self::watermark_file::{WatermarkPlace, sweep_watermarks};
@@ -38,8 +43,15 @@ impl Disk {
     /// Opens a directory of the replica's own, creating it if need be, and checks all that is in it.
     /// Damaged contents are set aside, and the replica fetches them again from its peers.
     pub async fn open(directory: &Path) -> Result<Self, Fatal> {
+        Self::open_with_headroom(directory, Arc::new(())).await
+    }
+
+    async fn open_with_headroom(
+        directory: &Path,
+        headroom: Arc<dyn Headroom>,
+    ) -> Result<Self, Fatal> {
         let directory = directory.to_owned();
-        blocking(move || directory::open(&directory)).await
+        blocking(move || directory::open(&directory, &headroom)).await
     }
 
     /// The same, with a watermark in the machine's memory, by which the next process can tell that
@@ -47,8 +59,9 @@ impl Disk {
     pub async fn open_with_watermark(
         directory: &Path,
         place: WatermarkPlace,
+        headroom: Arc<dyn Headroom>,
     ) -> Result<Self, Fatal> {
-        let disk = Self::open(directory).await?;
+        let disk = Self::open_with_headroom(directory, headroom).await?;
         let watermark = WatermarkFile::new(place, directory.canonicalize()?);
         Ok(Self { watermark: Some(Box::new(watermark)), ..disk })
     }
@@ -78,12 +91,17 @@ impl Disk {
 pub(crate) trait LogStore: Send {
     fn summary(&self) -> Summary;
     fn incarnations(&self) -> Incarnations;
-    fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_>;
+    fn read(&self, indexes: Range<u64>) -> Entries<'_>;
+    /// The same, unless it would have to wait for a write.
+    fn try_read(&self, indexes: Range<u64>) -> Option<Entries<'_>> {
+        Some(self.read(indexes))
+    }
     fn write(&mut self, change: Change) -> io::Result<()>;
     /// Returns at once, and reports later. Syncs finish in the order in which they began.
     fn sync(&mut self, done: Synced) -> io::Result<()>;
 }
 
+pub(crate) type Entries<'a> = Box<dyn Iterator<Item = io::Result<Entry>> + 'a>;
 pub(crate) type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 #[derive(Clone)]

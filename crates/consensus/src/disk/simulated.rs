@@ -1,6 +1,5 @@
 //! A disk in memory, on tokio's clock, that keeps only what was synced.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::contents::Contents;
 use super::{
     Change, Disk, LogStore, SavedSnapshot, SnapshotStore, Summary, Synced, WatermarkStore,
 };
@@ -216,38 +216,5 @@ impl LogStore for CachedLog {
         let changes = std::mem::take(&mut self.unsynced);
         _ = self.syncs.send(Sync { begun: Instant::now(), changes, done });
         Ok(())
-    }
-}
-
-#[derive(Clone, Default)]
-struct Contents {
-    summary: Summary,
-    entries: BTreeMap<u64, Entry>,
-    incarnations: Incarnations,
-}
-
-impl Contents {
-    fn apply(&mut self, change: Change) {
-        let summary = &mut self.summary;
-        match change {
-            Change::Vote(vote) => summary.vote = Some(vote),
-            Change::Append(entry) => {
-                summary.last = Some(entry.log_id);
-                self.entries.insert(entry.log_id.index, entry);
-            }
-            Change::TruncateAfter(last) => {
-                summary.last = summary.last.min(last).max(summary.purged);
-                self.entries.split_off(&last.map_or(0, |last| last.index + 1));
-            }
-            Change::Commit(through) => summary.committed = Some(through),
-            Change::Incarnations(table) => {
-                (summary.witnessed, self.incarnations) = (table.total(), table);
-            }
-            Change::Purge(through) => {
-                summary.purged = summary.purged.max(Some(through));
-                summary.last = summary.last.max(summary.purged);
-                self.entries = self.entries.split_off(&(through.index + 1));
-            }
-        }
     }
 }

@@ -4,23 +4,27 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 
 use super::directory::sync_directory;
-use super::{SavedSnapshot, SnapshotStore, blocking, damaged};
+use super::{Headroom, SavedSnapshot, SnapshotStore, blocking, damaged};
 
 const VERSION: u8 = 1;
 /// Syncing as we go keeps the log's own syncs from queueing behind one enormous write.
 const SYNC_EVERY_BYTES: usize = 4 << 20;
 
 #[derive(Clone)]
-pub(super) struct SnapshotFile(pub(super) PathBuf);
+pub(super) struct SnapshotFile {
+    pub(super) path: PathBuf,
+    pub(super) headroom: Arc<dyn Headroom>,
+}
 
 impl SnapshotFile {
     pub(super) fn read(&self) -> io::Result<SavedSnapshot> {
-        let bytes = Bytes::from(fs::read(&self.0)?);
+        let bytes = Bytes::from(fs::read(&self.path)?);
         let checked = bytes.split_first_chunk().filter(|(hash, rest)| blake3::hash(rest) == **hash);
         let (_, contents) = checked.ok_or_else(|| damaged("the snapshot fails its checksum"))?;
         let Some((&VERSION, contents)) = contents.split_first() else {
@@ -34,7 +38,8 @@ impl SnapshotFile {
         let header = postcard::to_extend(&(&snapshot.meta, &snapshot.lineage), vec![VERSION])
             .map_err(io::Error::other)?;
         let hash = blake3::Hasher::new().update(&header).update(&snapshot.state).finalize();
-        let draft = self.0.with_extension("draft");
+        let _room = self.headroom.make((header.len() + snapshot.state.len()) as u64);
+        let draft = self.path.with_extension("draft");
         let mut file = File::create(&draft)?;
         file.write_all(hash.as_bytes())?;
         file.write_all(&header)?;
@@ -43,8 +48,8 @@ impl SnapshotFile {
             file.sync_data()?;
         }
         file.sync_all()?;
-        fs::rename(&draft, &self.0)?;
-        sync_directory(self.0.parent().expect("the file is in a directory"))
+        fs::rename(&draft, &self.path)?;
+        sync_directory(self.path.parent().expect("the file is in a directory"))
     }
 }
 

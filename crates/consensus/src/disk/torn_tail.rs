@@ -12,7 +12,7 @@ use std::sync::Arc;
 use raft_log::codeq::Span;
 use raft_log::{Config, Dump, DumpApi};
 
-use super::write_ahead_log::Records;
+use super::log_files::Records;
 
 const SECTOR_BYTES: usize = 512;
 /// Every sound record begins with this many zeros of its own.

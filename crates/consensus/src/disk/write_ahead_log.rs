@@ -1,197 +1,214 @@
-//! The log in files, kept by raft-log, which checksums each record and syncs on its own thread.
+//! The log as Raft sees it: the newest entries in memory, and a thread that takes them to the files.
+//!
+//! Raft's task sends no heartbeat while it waits, so it never touches the disk. A change shows at once,
+//! and reaches the files in order with the next sync, which is confirmed only when it is over.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::thread;
-use std::time::Duration;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::{io, iter, mem};
 
-use bytes::Bytes;
-use raft_log::RaftLog;
-use raft_log::api::raft_log_writer::RaftLogWriter;
-use raft_log::codeq::{Decode, Encode};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{Change, LogStore, Summary, Synced, damaged, torn_tail};
-use crate::MAX_MESSAGE_BYTES;
+use super::contents::Contents;
+use super::log_files::LogFiles;
+use super::{Change, Entries, Headroom, LogStore, Summary, Synced};
 use crate::gate::Incarnations;
-use crate::raft::{Entry, LogId, Vote};
+use crate::raft::weigh;
 
-/// Space is given back a whole file at a time.
-const FILE_BYTES: usize = 8 << 20;
-/// The newest file is held in memory and read at each start. An idle log would take a quarter of an
-/// hour to fill it with bytes, and until then would keep its last busy spell.
-const FILE_RECORDS: usize = 1 << 10;
-const CACHE_BYTES: usize = 16 << 20;
-/// Just long enough to take in the writes that queued during the last sync. With no time at all,
-/// raft-log syncs each by itself, so a slow disk falls ever further behind and then blocks Raft.
-const GATHERING: Duration = Duration::from_micros(50);
-const MOST_FILES_FREED: usize = 16;
-const FREEING_PAUSE: Duration = Duration::from_millis(100);
+/// So many entries stay in memory after they are written, since they are soon read.
+const RECENT_ENTRIES: usize = 32;
+/// Raft waits for a disk that is so many bytes behind. At saturation that takes several seconds.
+const MOST_UNWRITTEN_BYTES: u64 = 64 << 20;
+/// At least what a record takes beside an entry's weight.
+const RECORD_BYTES: u64 = 256;
 
 pub(super) struct WriteAheadLog {
-    log: RaftLog<Records>,
-    directory: PathBuf,
+    /// Its entries are the newest, and include all that the files lack.
+    recent: Contents,
+    /// No entry has a lower index.
+    first_index: u64,
+    unsynced: Vec<Change>,
+    shared: Arc<Shared>,
+    writer: Option<(mpsc::Sender<Commit>, JoinHandle<()>)>,
+}
+
+struct Shared {
+    /// The writer holds it while a new file is made, and not during a sync.
+    files: Mutex<LogFiles>,
+    unwritten: Mutex<Load>,
+    progress: Condvar,
+}
+
+/// Changes, and who waits for them to be synced.
+struct Commit {
+    changes: Vec<Change>,
+    load: Load,
+    done: Synced,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    entries: usize,
+    bytes: u64,
+}
+
+impl Load {
+    fn of(changes: &[Change]) -> Load {
+        let mut load = Load { entries: 0, bytes: RECORD_BYTES * (1 + changes.len() as u64) };
+        for change in changes {
+            if let Change::Append(entry) = change {
+                load.entries += 1;
+                load.bytes += weigh(entry) as u64;
+            }
+        }
+        load
+    }
 }
 
 impl WriteAheadLog {
+    #[cfg(test)]
     pub(super) fn open(directory: &Path) -> io::Result<Self> {
-        let mut config = raft_log::Config::new(directory.display());
-        config.log_cache_capacity = Some(CACHE_BYTES);
-        config.wal.chunk_max_size = Some(FILE_BYTES);
-        config.wal.chunk_max_records = Some(FILE_RECORDS);
-        config.wal.read_buffer_size = Some(FILE_BYTES);
-        config.wal.flush_batch_wait = Some(GATHERING);
-        let config = Arc::new(config);
-        let log = match RaftLog::open(config.clone()) {
-            Err(error)
-                if error.kind() == io::ErrorKind::InvalidData && torn_tail::cut(&config)? =>
-            {
-                RaftLog::open(config)
-            }
-            opened => opened,
-        };
-        Ok(Self { log: log?, directory: directory.into() })
+        Self::with_headroom(directory, Arc::new(()))
     }
 
-    /// Keeps the oldest files open for a moment, so that deleting them only removes their names.
-    ///
-    /// raft-log deletes on the thread that syncs, and freeing the blocks can take tens of
-    /// milliseconds, on every node at once. This way it is done by whoever closes them last.
-    fn free_space_elsewhere(&self) -> io::Result<()> {
-        let mut paths =
-            Vec::from_iter(fs::read_dir(&self.directory)?.flatten().map(|it| it.path()));
-        paths.sort_unstable();
-        let files = Vec::from_iter(paths.iter().take(MOST_FILES_FREED).flat_map(File::open));
-        let close = move || files.into_iter().for_each(|_file| thread::sleep(FREEING_PAUSE));
-        thread::Builder::new().name("log-freeing".into()).spawn(close).map(drop)
+    pub(super) fn with_headroom(directory: &Path, headroom: Arc<dyn Headroom>) -> io::Result<Self> {
+        let files = LogFiles::open(directory)?;
+        let (recent, first_index) = (files.contents(), files.first_index()?.unwrap_or(u64::MAX));
+        let (files, (unwritten, progress)) = (Mutex::new(files), Default::default());
+        let shared = Arc::new(Shared { files, unwritten, progress });
+        let ((commits, queue), theirs) = (mpsc::channel(), shared.clone());
+        let write = move || theirs.write_all(&queue, &*headroom);
+        let writer =
+            Some((commits, thread::Builder::new().name("log-writer".into()).spawn(write)?));
+        Ok(Self { recent, first_index, unsynced: Vec::new(), shared, writer })
+    }
+
+    /// Those of `indexes` that only the files have.
+    fn in_files(&self, indexes: &Range<u64>) -> Range<u64> {
+        let Contents { summary: Summary { purged, last, .. }, entries, .. } = &self.recent;
+        let start = purged.map_or(0, |purged| purged.index + 1).max(self.first_index);
+        let end = entries.keys().next().copied().or(last.map(|last| last.index + 1)).unwrap_or(0);
+        indexes.start.max(start)..indexes.end.min(end)
+    }
+
+    fn read_with<'a>(
+        &'a self,
+        indexes: Range<u64>,
+        lock: impl FnOnce(&'a Mutex<LogFiles>) -> Option<MutexGuard<'a, LogFiles>>,
+    ) -> Option<Entries<'a>> {
+        let old = self.in_files(&indexes);
+        let recent = self.recent.entries.range(indexes).map(|(_, entry)| Ok(entry.clone()));
+        if old.is_empty() {
+            return Some(Box::new(recent));
+        }
+        let files = lock(&self.shared.files)?;
+        Some(Box::new(old.filter_map(move |index| files.read(index)).chain(recent)))
     }
 }
 
 impl LogStore for WriteAheadLog {
     fn summary(&self) -> Summary {
-        let state = self.log.log_state();
-        Summary {
-            vote: state.vote().map(|vote| vote.0),
-            purged: state.purged().map(|id| id.0),
-            last: state.last().map(|id| id.0),
-            committed: state.committed().map(|id| id.0),
-            witnessed: state.user_data.as_ref().map_or(0, |table| table.0.total()),
-        }
+        self.recent.summary
     }
 
     fn incarnations(&self) -> Incarnations {
-        self.log.log_state().user_data.clone().map(|table| table.0).unwrap_or_default()
+        self.recent.incarnations.clone()
     }
 
-    fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_> {
-        Box::new(self.log.read(indexes.start, indexes.end).map(|record| {
-            let (Field(log_id), Field(payload)) = record?;
-            Ok(Entry { log_id, payload: postcard::from_bytes(&payload).map_err(damaged)? })
-        }))
+    fn read(&self, indexes: Range<u64>) -> Entries<'_> {
+        self.read_with(indexes, |files| Some(files.lock())).expect("it waits for the lock")
+    }
+
+    fn try_read(&self, indexes: Range<u64>) -> Option<Entries<'_>> {
+        self.read_with(indexes, Mutex::try_lock)
     }
 
     fn write(&mut self, change: Change) -> io::Result<()> {
-        match change {
-            Change::Vote(vote) => self.log.save_vote(Field(vote))?,
-            Change::Append(entry) => {
-                let payload = postcard::to_stdvec(&entry.payload).map_err(io::Error::other)?;
-                self.log.append([(Field(entry.log_id), Field(payload.into()))])?
-            }
-            Change::TruncateAfter(last) if last >= self.summary().last => return Ok(()),
-            Change::TruncateAfter(last) => {
-                self.log.truncate(last.map_or(0, |last| last.index + 1))?
-            }
-            Change::Commit(through) => self.log.commit(Field(through))?,
-            Change::Incarnations(table) => self.log.save_user_data(Some(Field(table)))?,
-            Change::Purge(through) => {
-                // It only saves time, so a failure costs no more than that.
-                _ = self.free_space_elsewhere();
-                self.log.purge(Field(through))?
-            }
-        };
+        if let Change::Append(entry) = &change {
+            self.first_index = self.first_index.min(entry.log_id.index);
+        }
+        self.recent.apply(change.clone());
+        self.unsynced.push(change);
         Ok(())
     }
 
     fn sync(&mut self, done: Synced) -> io::Result<()> {
-        self.log.flush(true, Some(WhenSynced(Some(done))))
+        let changes = mem::take(&mut self.unsynced);
+        let load = Load::of(&changes);
+        let mut unwritten = self.shared.unwritten.lock();
+        self.shared.progress.wait_while(&mut unwritten, |it| it.bytes > MOST_UNWRITTEN_BYTES);
+        unwritten.entries += load.entries;
+        unwritten.bytes += load.bytes;
+        while self.recent.entries.len() > unwritten.entries + RECENT_ENTRIES {
+            self.recent.entries.pop_first();
+        }
+        drop(unwritten);
+        let (commits, _) = self.writer.as_ref().expect("it is taken only when dropped");
+        commits.send(Commit { changes, load, done }).map_err(|_| writer_has_stopped())
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Records;
-
-impl raft_log::Types for Records {
-    type LogId = Field<LogId>;
-    type LogPayload = Field<Bytes>;
-    type Vote = Field<Vote>;
-    type Callback = WhenSynced;
-    type UserData = Field<Incarnations>;
-
-    fn log_index(log_id: &Self::LogId) -> u64 {
-        log_id.0.index
-    }
-
-    fn payload_size(payload: &Self::LogPayload) -> u64 {
-        payload.0.len() as u64
-    }
-}
-
-/// Reports a failure even if the syncing thread dies without calling it.
-pub(super) struct WhenSynced(Option<Synced>);
-
-impl raft_log::Callback for WhenSynced {
-    fn send(mut self, outcome: io::Result<()>) {
-        self.0.take().expect("a callback is called once")(outcome);
-    }
-}
-
-impl Drop for WhenSynced {
+/// Waits for the syncs that have begun, so that the directory can be opened again.
+impl Drop for WriteAheadLog {
     fn drop(&mut self) {
-        if let Some(done) = self.0.take() {
-            done(Err(io::Error::other("the log could not be written")));
+        if let Some((commits, writer)) = self.writer.take() {
+            drop(commits);
+            _ = writer.join();
         }
     }
 }
 
-/// Part of a record: a length, then postcard.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Field<T>(T);
+impl Shared {
+    /// Whatever comes during one sync shares the next. Nothing is written after a failure, since
+    /// that would leave a hole in the log.
+    fn write_all(&self, queue: &mpsc::Receiver<Commit>, headroom: &dyn Headroom) {
+        let mut outcome = Ok(());
+        while let Ok(first) = queue.recv() {
+            let mut group = Vec::from_iter(iter::once(first).chain(queue.try_iter()));
+            outcome = outcome.and_then(|()| self.write(&mut group, headroom));
+            for Commit { load, done, .. } in group {
+                let mut unwritten = self.unwritten.lock();
+                unwritten.entries -= if outcome.is_ok() { load.entries } else { 0 };
+                unwritten.bytes -= load.bytes;
+                drop(unwritten);
+                self.progress.notify_all();
+                done(
+                    outcome
+                        .as_ref()
+                        .copied()
+                        .map_err(|it| io::Error::new(it.kind(), it.to_string())),
+                );
+            }
+        }
+    }
 
-impl<T: Serialize> Encode for Field<T> {
-    fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {
-        let bytes = postcard::to_stdvec(&self.0).map_err(io::Error::other)?;
-        let prefix = (bytes.len() as u32).encode(&mut writer)?;
-        writer.write_all(&bytes)?;
-        Ok(prefix + bytes.len())
+    fn write(&self, group: &mut [Commit], headroom: &dyn Headroom) -> io::Result<()> {
+        let _room = headroom.make(group.iter().map(|commit| commit.load.bytes).sum());
+        let (mut files, (done, synced)) = (self.files.lock(), mpsc::channel());
+        let mut changes = group.iter_mut().flat_map(|commit| mem::take(&mut commit.changes));
+        changes.try_for_each(|change| files.write(change))?;
+        files.sync(Box::new(move |outcome| _ = done.send(outcome)))?;
+        drop(files);
+        synced.recv().map_err(|_| writer_has_stopped())?
     }
 }
 
-impl<T: DeserializeOwned> Decode for Field<T> {
-    fn decode<R: Read>(mut reader: R) -> io::Result<Self> {
-        // The record's checksum comes last, so this length is not yet to be trusted.
-        let length = u32::decode(&mut reader)? as usize;
-        if length > MAX_MESSAGE_BYTES {
-            return Err(damaged("a record of the log is impossibly long"));
-        }
-        let mut bytes = vec![0; length];
-        reader.read_exact(&mut bytes)?;
-        postcard::from_bytes(&bytes).map(Self).map_err(damaged)
-    }
+fn writer_has_stopped() -> io::Error {
+    io::Error::other("the log's writer has stopped")
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
+    use std::fs;
 
     use openraft::EntryPayload;
 
+    use super::super::log_files;
     use super::*;
     use crate::NodeId;
-    use crate::raft::LeaderId;
+    use crate::raft::{Entry, LeaderId, LogId, Vote};
 
     #[test]
     fn the_commit_point_and_the_incarnations_are_read_back() {
@@ -224,14 +241,11 @@ mod tests {
         drop(release);
 
         assert_eq!(outcomes.iter().filter(Result::is_ok).count(), 500);
-        let syncs = log.log.stat().flush_metrics.sync_batch_count;
+        let syncs = log.shared.files.lock().syncs();
         assert!(syncs < 250, "{syncs} syncs");
     }
 
-    // Known issue: raft-log makes each new file, and syncs the directory, inside the write that
-    // fills the last. That is on Raft's task, so a disk that takes a second for it deposes a leader.
     #[test]
-    #[should_panic(expected = "the writer made a file")]
     fn no_write_waits_for_the_directory() {
         let folder = tempfile::tempdir().unwrap();
         let mut log = WriteAheadLog::open(folder.path()).unwrap();
@@ -240,9 +254,64 @@ mod tests {
         let (_release, held) = mpsc::channel::<()>();
         log.sync(Box::new(move |_| _ = held.recv())).unwrap();
         let before = files();
-        for term in 1..=FILE_RECORDS as u64 {
+        for term in 1..=log_files::FILE_RECORDS as u64 {
             log.write(Change::Vote(Vote::new(term, crate::NodeId(1)))).unwrap();
         }
         assert_eq!(files(), before, "the writer made a file");
+    }
+
+    fn id(term: u64, index: u64) -> LogId {
+        LogId::new(LeaderId { term, node_id: NodeId(1) }, index)
+    }
+
+    fn append(log: &mut WriteAheadLog, term: u64, indexes: Range<u64>) {
+        let blank = |index| Entry { log_id: id(term, index), payload: EntryPayload::Blank };
+        indexes.for_each(|index| log.write(Change::Append(blank(index))).unwrap());
+    }
+
+    fn sync(log: &mut WriteAheadLog) -> mpsc::Receiver<io::Result<()>> {
+        let (done, synced) = mpsc::channel();
+        log.sync(Box::new(move |outcome| _ = done.send(outcome))).unwrap();
+        synced
+    }
+
+    fn ids(entries: Entries) -> Vec<LogId> {
+        entries.map(|entry| entry.unwrap().log_id).collect()
+    }
+
+    #[test]
+    fn while_a_file_is_made_the_log_takes_and_gives_new_entries_and_confirms_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = WriteAheadLog::open(folder.path()).unwrap();
+        append(&mut log, 1, 0..100);
+        (0..2).for_each(|_| sync(&mut log).recv().unwrap().unwrap());
+
+        let shared = log.shared.clone();
+        let slow_directory = shared.files.lock();
+        append(&mut log, 1, 100..200);
+        log.write(Change::TruncateAfter(Some(id(1, 149)))).unwrap();
+        append(&mut log, 2, 150..300);
+        log.write(Change::Purge(id(1, 9))).unwrap();
+        let synced = sync(&mut log);
+        let all = Vec::from_iter((10..300).map(|index| id(1 + index / 150, index)));
+        assert_eq!(ids(log.try_read(90..u64::MAX).unwrap()), all[80..]);
+        assert!(log.try_read(10..20).is_none() && synced.try_recv().is_err());
+
+        drop(slow_directory);
+        synced.recv().unwrap().unwrap();
+        assert_eq!(ids(log.read(0..u64::MAX)), all);
+        let summary = log.summary();
+        drop((log, shared));
+        let log = WriteAheadLog::open(folder.path()).unwrap();
+        assert!(log.summary() == summary && ids(log.read(0..u64::MAX)) == all);
+    }
+
+    #[test]
+    fn nothing_is_confirmed_after_a_write_has_failed() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = WriteAheadLog::open(folder.path()).unwrap();
+        append(&mut log, 2, 0..2);
+        append(&mut log, 1, 2..3);
+        (0..2).for_each(|_| assert!(sync(&mut log).recv().unwrap().is_err()));
     }
 }

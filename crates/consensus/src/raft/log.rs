@@ -4,14 +4,16 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
+use tokio::time::sleep;
 
 use super::{Entry, LogId, Types, Vote, weigh};
-use crate::disk::{Change, LogStore, Summary};
+use crate::disk::{Change, Entries, LogStore, Summary};
 use crate::error::Alarm;
 use crate::gate::{Incarnation, Incarnations, Watermark};
 use crate::{LogIndex, Lookout, NodeId};
@@ -19,6 +21,8 @@ use crate::{LogIndex, Lookout, NodeId};
 /// An append is closed by the entry that takes it to this weight.
 const FULL_APPEND_WEIGHT: usize = 1 << 20;
 const _: () = assert!(FULL_APPEND_WEIGHT + super::MAX_ENTRY_WEIGHT < crate::MAX_MESSAGE_BYTES);
+/// The files are mostly busy for less than this.
+const BUSY_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone)]
 pub(crate) struct Log {
@@ -129,18 +133,20 @@ impl Log {
 
     /// The entries from `start`, until `end` or until they weigh `limit`.
     pub(crate) fn read(&self, start: u64, end: u64, limit: usize) -> io::Result<Vec<Entry>> {
-        self.with_store(|store| {
-            let (mut entries, mut weight) = (Vec::new(), 0);
-            for entry in store.read(start..end.max(start)) {
-                let entry = entry?;
-                weight += weigh(&entry);
-                entries.push(entry);
-                if weight >= limit {
-                    break;
-                }
+        self.with_store(|store| gather(store.read(start..end.max(start)), limit))
+    }
+
+    /// The same, but while the files are busy it holds up neither its thread nor Raft's writes.
+    async fn read_when_free(&self, start: u64, end: u64, limit: usize) -> io::Result<Vec<Entry>> {
+        loop {
+            let read = self.with_store(|store| {
+                store.try_read(start..end.max(start)).map(|it| gather(it, limit)).transpose()
+            });
+            match read? {
+                Some(entries) => return Ok(entries),
+                None => sleep(BUSY_PAUSE).await,
             }
-            Ok(entries)
-        })
+        }
     }
 
     pub(crate) async fn write_and_sync(
@@ -188,6 +194,19 @@ impl Log {
     }
 }
 
+fn gather(all: Entries, limit: usize) -> io::Result<Vec<Entry>> {
+    let (mut entries, mut weight) = (Vec::new(), 0);
+    for entry in all {
+        let entry = entry?;
+        weight += weigh(&entry);
+        entries.push(entry);
+        if weight >= limit {
+            break;
+        }
+    }
+    Ok(entries)
+}
+
 impl RaftLogReader<Types> for Log {
     async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
     where
@@ -203,11 +222,11 @@ impl RaftLogReader<Types> for Log {
             Bound::Excluded(index) => *index,
             Bound::Unbounded => u64::MAX,
         };
-        self.read(start, end, usize::MAX)
+        self.read_when_free(start, end, usize::MAX).await
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        self.read(start, end, FULL_APPEND_WEIGHT)
+        self.read_when_free(start, end, FULL_APPEND_WEIGHT).await
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

@@ -72,6 +72,10 @@ pub enum NodeError {
 }
 
 impl NodeError {
+    pub(crate) fn is_disk_failure(&self) -> bool {
+        matches!(self, Self::Storage(_) | Self::DataDirectory(_) | Self::Consensus(Fatal::Disk(_)))
+    }
+
     /// Whether the config, the key or the genesis file is at fault, rather than the machine.
     pub fn is_bad_input(&self) -> bool {
         matches!(

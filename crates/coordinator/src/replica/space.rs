@@ -3,15 +3,17 @@
 use coppice_market::{Market, Space};
 
 use super::Replica;
-use crate::storage::{Gauge, Watermark};
+use crate::storage::{Duty, Gauge, Watermark};
 
 /// The bytes that are left for new batches and orders.
 pub(crate) fn spare_bytes(gauge: &Gauge, market: &Market) -> u64 {
     gauge.free_above(Watermark::NewWork).saturating_sub(market.space_reserved())
 }
 
-/// The state that this node reports to the market.
+/// Tells the gauge what the market expects, and gives the state that this node reports in return.
 pub(crate) fn space(gauge: &Gauge, market: &Market) -> Space {
+    let is_majority_short = market.space() < Space::Ample;
+    gauge.note_duty(Duty { reserved: market.space_reserved(), is_majority_short });
     if gauge.is_below(Watermark::Blobs) {
         Space::Full
     } else if spare_bytes(gauge, market) == 0 {

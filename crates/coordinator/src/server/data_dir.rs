@@ -1,17 +1,19 @@
 //! The data directory: `log/`, `blobs/`, `history/`, a note of whose they are and in which layout,
-//! and a certificate.
+//! a certificate, and the `ballast`.
 
 use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Arc;
 
-use coppice_consensus::WatermarkPlace;
+use coppice_consensus::{Headroom, WatermarkPlace};
 use coppice_proof::{Address, Digest};
 use coppice_protocol::NetworkId;
 use coppice_protocol::tls::Certificate;
 
 use crate::layout::LAYOUT;
 use crate::machine::Disk;
+use crate::machine::disk::Ballast;
 use crate::{Config, NodeError};
 
 /// Opens the log's part of the directory, which also locks out a second process.
@@ -19,23 +21,32 @@ pub(super) async fn open_log(
     config: &Config,
     network: NetworkId,
     coordinator: Address,
+    headroom: Arc<dyn Headroom>,
 ) -> Result<coppice_consensus::Disk, NodeError> {
     let owner = format!("coordinator {coordinator} of network {network}");
     let (data_dir, directory) = (&config.data_dir, config.watermark_dir.clone());
     let place = WatermarkPlace { directory, owner: owner.clone(), is_enabled: config.watermark };
+    // A start writes a few small files.
+    drop(headroom.make(0));
     let layout = format!("layout {LAYOUT}");
     let note = claim(data_dir, &format!("{owner}\n{layout}")).map_err(NodeError::DataDirectory)?;
     let mut lines = note.lines();
     match (lines.next().unwrap_or_default(), lines.next().unwrap_or("an unnumbered layout")) {
         (_, found) if found != layout => Err(NodeError::ForeignLayout(found.into())),
         (found, _) if found != owner => Err(NodeError::ForeignData(found.into())),
-        _ => Ok(coppice_consensus::Disk::open_with_watermark(&data_dir.join("log"), place).await?),
+        _ => {
+            Ok(coppice_consensus::Disk::open_with_watermark(&data_dir.join("log"), place, headroom)
+                .await?)
+        }
     }
 }
 
-pub(super) async fn open_storage(data_dir: &Path) -> Result<Disk, NodeError> {
+pub(super) async fn open_storage(
+    data_dir: &Path,
+    ballast: Arc<Ballast>,
+) -> Result<Disk, NodeError> {
     let data_dir = data_dir.to_owned();
-    let opening = tokio::task::spawn_blocking(move || Disk::open_lazily(&data_dir));
+    let opening = tokio::task::spawn_blocking(move || Disk::open_lazily(&data_dir, ballast));
     Ok(opening.await.map_err(|panic| NodeError::DataDirectory(panic.into()))??)
 }
 
@@ -78,7 +89,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let unused = "127.0.0.1:0".parse().unwrap();
         let config = Config::new(folder.path().into(), "".into(), "".into(), unused, unused);
-        let open = || open_log(&config, NetworkId(Digest::ZERO), Address::from([1; 20]));
+        let open =
+            || open_log(&config, NetworkId(Digest::ZERO), Address::from([1; 20]), Arc::new(()));
         drop(open().await.unwrap());
         let note = folder.path().join("owner");
         let ours = fs::read_to_string(&note).unwrap();
@@ -96,7 +108,9 @@ mod tests {
     async fn open_as(folder: &Path, number: u8) -> Result<(), NodeError> {
         let unused = "127.0.0.1:0".parse().unwrap();
         let config = Config::new(folder.into(), "".into(), "".into(), unused, unused);
-        open_log(&config, NetworkId(Digest::ZERO), Address::from([number; 20])).await.map(drop)
+        open_log(&config, NetworkId(Digest::ZERO), Address::from([number; 20]), Arc::new(()))
+            .await
+            .map(drop)
     }
 
     #[tokio::test]

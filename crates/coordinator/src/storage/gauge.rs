@@ -9,8 +9,13 @@
 //! | 1 margin | repair, the archive and, if a majority has space, history |
 //!
 //! The last margin is for the log, its snapshots and the table's compaction, which cannot wait.
+//!
+//! Other programs may fill the disk. So the node keeps *ballast*, which counts as free: what is
+//! reserved for the open batches, and three *small* margins of 16 MiB at most. While a majority is
+//! short, the two lower watermarks go by small margins, and so the ballast is enough to finish those
+//! batches. No new work comes then, and there is nobody to leave them to.
 
-use std::{sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -19,6 +24,10 @@ use crate::machine::disk::{Capacity, DiskFailure, Segments};
 
 /// It holds 30 s of the log at saturation, and two snapshots of 20,000 provers.
 const MOST_MARGIN_BYTES: u64 = 256 << 20;
+/// It holds a memtable of the history, or two files of the log.
+const MOST_SMALL_MARGIN_BYTES: u64 = 16 << 20;
+/// Two lie under the watermark for blobs. The third is for races, forgeries and rounding.
+const SMALL_MARGINS_OF_BALLAST: u64 = 3;
 const MARGINS_PER_DISK: u64 = 16;
 /// Blobs are counted as they are written, so only the log, history and other programs can surprise
 /// a node between two measurements.
@@ -41,12 +50,42 @@ struct State {
     measured: Capacity,
     /// The bytes of writes that are under way, which a measurement may or may not include.
     claimed: u64,
+    /// Until the market has said, the ballast stays as the last run left it.
+    duty: Option<Duty>,
+}
+
+/// What the market expects of this disk.
+#[derive(Clone, Copy)]
+pub(crate) struct Duty {
+    /// The bytes that the open batches have yet to store.
+    pub(crate) reserved: u64,
+    pub(crate) is_majority_short: bool,
 }
 
 impl State {
+    fn margin(&self, at_most: u64) -> u64 {
+        (self.measured.size / MARGINS_PER_DISK).min(at_most)
+    }
+
     fn free_above(&self, watermark: Watermark) -> u64 {
-        let margin = (self.measured.size / MARGINS_PER_DISK).min(MOST_MARGIN_BYTES);
-        self.measured.free.saturating_sub(self.claimed + margin * watermark as u64)
+        let is_needed = self.duty.is_some_and(|duty| duty.is_majority_short);
+        let margin = match watermark {
+            Watermark::History | Watermark::Blobs if is_needed => MOST_SMALL_MARGIN_BYTES,
+            _ => MOST_MARGIN_BYTES,
+        };
+        self.measured.free.saturating_sub(self.claimed + self.margin(margin) * watermark as u64)
+    }
+
+    /// What the ballast should be. It never shrinks because the disk is filling, and it grows only
+    /// while it leaves others a margin, and either as much as it takes or a sixteenth of the disk.
+    fn ballast(&self) -> Option<u64> {
+        let (Capacity { size, free, ballast }, step) =
+            (self.measured, self.margin(MOST_SMALL_MARGIN_BYTES).max(1));
+        // In whole steps, so that it seldom changes.
+        let steps = self.duty?.reserved.saturating_add(step / 2) / step + SMALL_MARGINS_OF_BALLAST;
+        let wanted = steps.saturating_mul(step);
+        let left = (free / 2).clamp(self.margin(MOST_MARGIN_BYTES), size / MARGINS_PER_DISK);
+        Some(wanted.min(free.saturating_sub(left).max(ballast)))
     }
 }
 
@@ -67,18 +106,30 @@ impl Drop for Claim<'_> {
 impl Gauge {
     pub(super) async fn new(disk: Arc<dyn Segments>) -> Result<Gauge, DiskFailure> {
         let measured = disk.capacity().await.map_err(DiskFailure::during("measure the disk"))?;
-        Ok(Gauge { disk, state: Mutex::new(State { measured, claimed: 0 }) })
+        Ok(Gauge { disk, state: Mutex::new(State { measured, claimed: 0, duty: None }) })
     }
 
-    /// Measures the disk for ever.
+    /// Measures the disk, and trims the ballast, for ever.
     pub(super) async fn run(&self) {
+        let mut has_warned = false;
         loop {
             sleep(INTERVAL).await;
             match self.disk.capacity().await {
                 Ok(measured) => self.state.lock().measured = measured,
                 Err(error) => tracing::warn!(%error, "could not measure the disk"),
             }
+            let wanted = self.state.lock().ballast();
+            if let Some(bytes) = wanted.filter(|bytes| *bytes != self.capacity().ballast)
+                && let Err(error) = self.disk.set_ballast(bytes).await
+                && !mem::replace(&mut has_warned, true)
+            {
+                tracing::warn!(%error, "could not keep the open batches' space from other programs");
+            }
         }
+    }
+
+    pub(crate) fn note_duty(&self, duty: Duty) {
+        self.state.lock().duty = Some(duty);
     }
 
     pub(crate) fn capacity(&self) -> Capacity {
@@ -101,5 +152,32 @@ impl Gauge {
             state.claimed += bytes;
             Claim { gauge: self, bytes }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// A disk of 1 TiB, of which open batches have reserved 160 MiB.
+    fn disk(free: u64, ballast: u64, is_majority_short: bool) -> State {
+        let measured = Capacity { size: 1 << 40, free: free * MIB, ballast: ballast * MIB };
+        State { measured, claimed: 0, duty: Some(Duty { reserved: 160 * MIB, is_majority_short }) }
+    }
+
+    #[test]
+    fn the_ballast_alone_holds_the_open_batches_once_a_majority_is_short() {
+        let ballast = disk(500_000, 0, false).ballast().unwrap() / MIB;
+        assert_eq!(ballast, 160 + 48);
+        assert!(disk(ballast, ballast, true).free_above(Watermark::Blobs) >= 160 * MIB);
+        assert_eq!(disk(ballast, ballast, false).free_above(Watermark::Blobs), 0);
+    }
+
+    #[test]
+    fn the_ballast_neither_fills_a_disk_nor_gives_way_to_what_does() {
+        assert_eq!(disk(300, 0, false).ballast(), Some(44 * MIB));
+        assert_eq!(disk(200, 200, true).ballast(), Some(200 * MIB));
     }
 }

@@ -34,7 +34,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-pub(crate) use self::gauge::{Gauge, Watermark};
+pub(crate) use self::gauge::{Duty, Gauge, Watermark};
 pub(crate) use self::history::missing_from_history;
 use self::{
     archive::Pin,

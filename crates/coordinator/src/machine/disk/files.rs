@@ -7,15 +7,16 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use coppice_consensus::Headroom;
 use lru::LruCache;
-use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 
-use super::{Capacity, SegmentId, Segments, blocking};
+use super::{Ballast, Capacity, SegmentId, Segments, blocking};
 
 const SUFFIX: &str = ".segment";
 
@@ -26,6 +27,7 @@ const OPEN_SEGMENTS: NonZero<usize> = NonZero::new(8).expect("eight is not zero"
 
 pub(super) struct SegmentFiles {
     directory: PathBuf,
+    ballast: Arc<Ballast>,
     /// The segments written last. Only the descriptor that wrote is sure to hear of a failure.
     /// They are also the only ones left in the page cache.
     open: Mutex<LruCache<SegmentId, OpenSegment>>,
@@ -37,9 +39,9 @@ struct OpenSegment {
 }
 
 impl SegmentFiles {
-    pub(super) fn open(directory: PathBuf) -> io::Result<Self> {
+    pub(super) fn open(directory: PathBuf, ballast: Arc<Ballast>) -> io::Result<Self> {
         fs::create_dir_all(&directory)?;
-        Ok(Self { directory, open: Mutex::new(LruCache::new(OPEN_SEGMENTS)) })
+        Ok(Self { directory, ballast, open: Mutex::new(LruCache::new(OPEN_SEGMENTS)) })
     }
 
     fn path(&self, segment: SegmentId) -> PathBuf {
@@ -49,10 +51,13 @@ impl SegmentFiles {
     async fn with_open(
         &self,
         segment: SegmentId,
+        new_bytes: u64,
         work: impl FnOnce(&mut OpenSegment) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let (path, open) = (self.path(segment), self.open.lock().pop(&segment));
+        let ballast = self.ballast.clone();
         let open = blocking(move || {
+            let _room = ballast.make(new_bytes);
             let mut open = match open {
                 Some(open) => open,
                 None => {
@@ -92,17 +97,17 @@ impl Segments for SegmentFiles {
     }
 
     async fn capacity(&self) -> io::Result<Capacity> {
-        let directory = self.directory.clone();
-        blocking(move || {
-            let disk = statvfs(&directory)?;
-            let bytes = |blocks| (blocks as u128 * disk.fragment_size() as u128) as u64;
-            Ok(Capacity { size: bytes(disk.blocks()), free: bytes(disk.blocks_available()) })
-        })
-        .await
+        let ballast = self.ballast.clone();
+        blocking(move || ballast.capacity()).await
+    }
+
+    async fn set_ballast(&self, bytes: u64) -> io::Result<()> {
+        let ballast = self.ballast.clone();
+        blocking(move || ballast.resize(bytes)).await
     }
 
     async fn append(&self, segment: SegmentId, pieces: Vec<Bytes>) -> io::Result<()> {
-        self.with_open(segment, move |open| {
+        self.with_open(segment, pieces.iter().map(|it| it.len() as u64).sum(), move |open| {
             let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &open.file);
             pieces.iter().try_for_each(|piece| writer.write_all(piece))?;
             writer.flush()
@@ -112,7 +117,7 @@ impl Segments for SegmentFiles {
 
     async fn sync(&self, segment: SegmentId) -> io::Result<()> {
         let directory = self.directory.clone();
-        self.with_open(segment, move |open| {
+        self.with_open(segment, 0, move |open| {
             open.file.sync_data()?;
             if !open.is_name_synced {
                 sync_directory(&directory)?;
@@ -143,7 +148,7 @@ impl Segments for SegmentFiles {
     }
 
     async fn truncate(&self, segment: SegmentId, length: u64) -> io::Result<()> {
-        self.with_open(segment, move |open| open.file.set_len(length)).await
+        self.with_open(segment, 0, move |open| open.file.set_len(length)).await
     }
 
     async fn remove(&self, segment: SegmentId) -> io::Result<()> {

@@ -44,7 +44,7 @@ impl Monitored for Node {
 impl Node {
     fn measure_disk(&self, scrape: &mut Scrape) {
         let Core { storage, replica, .. } = &self.core;
-        let Capacity { size, free } = storage.gauge.capacity();
+        let Capacity { size, free, .. } = storage.gauge.capacity();
         let (reserved, spare) = {
             let market = replica.market();
             (market.space_reserved(), spare_bytes(&storage.gauge, &market))

@@ -1,0 +1,193 @@
+//! The log in files, kept by raft-log, which checksums each record and syncs on its own thread.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft_log::RaftLog;
+use raft_log::api::raft_log_writer::RaftLogWriter;
+use raft_log::codeq::{Decode, Encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::contents::Contents;
+use super::{Change, Summary, Synced, damaged, torn_tail};
+use crate::MAX_MESSAGE_BYTES;
+use crate::gate::Incarnations;
+use crate::raft::{Entry, LogId, Vote};
+
+/// Space is given back a whole file at a time.
+const FILE_BYTES: usize = 8 << 20;
+/// The newest file is held in memory and read at each start. An idle log would take a quarter of an
+/// hour to fill it with bytes, and until then would keep its last busy spell.
+pub(super) const FILE_RECORDS: usize = 1 << 10;
+const CACHE_BYTES: usize = 16 << 20;
+const MOST_FILES_FREED: usize = 16;
+const FREEING_PAUSE: Duration = Duration::from_millis(100);
+
+pub(super) struct LogFiles {
+    log: RaftLog<Records>,
+    directory: PathBuf,
+}
+
+impl LogFiles {
+    pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        let mut config = raft_log::Config::new(directory.display());
+        config.log_cache_capacity = Some(CACHE_BYTES);
+        config.wal.chunk_max_size = Some(FILE_BYTES);
+        config.wal.chunk_max_records = Some(FILE_RECORDS);
+        config.wal.read_buffer_size = Some(FILE_BYTES);
+        // Our own writer has gathered all that can share a sync.
+        config.wal.flush_batch_wait = Some(Duration::ZERO);
+        let config = Arc::new(config);
+        let log = match RaftLog::open(config.clone()) {
+            Err(error)
+                if error.kind() == io::ErrorKind::InvalidData && torn_tail::cut(&config)? =>
+            {
+                RaftLog::open(config)
+            }
+            opened => opened,
+        };
+        Ok(Self { log: log?, directory: directory.into() })
+    }
+
+    /// Keeps the oldest files open for a moment, so that deleting them only removes their names.
+    ///
+    /// raft-log deletes on the thread that syncs, and freeing the blocks can take tens of
+    /// milliseconds, on every node at once. This way it is done by whoever closes them last.
+    fn free_space_elsewhere(&self) -> io::Result<()> {
+        let mut paths =
+            Vec::from_iter(fs::read_dir(&self.directory)?.flatten().map(|it| it.path()));
+        paths.sort_unstable();
+        let files = Vec::from_iter(paths.iter().take(MOST_FILES_FREED).flat_map(File::open));
+        let close = move || files.into_iter().for_each(|_file| thread::sleep(FREEING_PAUSE));
+        thread::Builder::new().name("log-freeing".into()).spawn(close).map(drop)
+    }
+
+    /// All but the entries.
+    pub(super) fn contents(&self) -> Contents {
+        let state = self.log.log_state();
+        let incarnations = state.user_data.clone().map(|table| table.0).unwrap_or_default();
+        let summary = Summary {
+            vote: state.vote().map(|vote| vote.0),
+            purged: state.purged().map(|id| id.0),
+            last: state.last().map(|id| id.0),
+            committed: state.committed().map(|id| id.0),
+            witnessed: incarnations.total(),
+        };
+        Contents { summary, incarnations, entries: Default::default() }
+    }
+
+    pub(super) fn read(&self, index: u64) -> Option<io::Result<Entry>> {
+        self.log.read(index, index + 1).next().map(|record| {
+            let (Field(log_id), Field(payload)) = record?;
+            Ok(Entry { log_id, payload: postcard::from_bytes(&payload).map_err(damaged)? })
+        })
+    }
+
+    /// The index of the oldest entry.
+    pub(super) fn first_index(&self) -> io::Result<Option<u64>> {
+        let first = self.log.read(0, u64::MAX).next().transpose()?;
+        Ok(first.map(|(Field(log_id), _)| log_id.index))
+    }
+
+    #[cfg(test)]
+    pub(super) fn syncs(&self) -> u64 {
+        self.log.stat().flush_metrics.sync_batch_count
+    }
+
+    /// The write that fills a file makes the next one, and waits until the directory is synced.
+    pub(super) fn write(&mut self, change: Change) -> io::Result<()> {
+        match change {
+            Change::Vote(vote) => self.log.save_vote(Field(vote))?,
+            Change::Append(entry) => {
+                let payload = postcard::to_stdvec(&entry.payload).map_err(io::Error::other)?;
+                self.log.append([(Field(entry.log_id), Field(payload.into()))])?
+            }
+            Change::TruncateAfter(last) if last >= self.log.log_state().last().map(|id| id.0) => {
+                return Ok(());
+            }
+            Change::TruncateAfter(last) => {
+                self.log.truncate(last.map_or(0, |last| last.index + 1))?
+            }
+            Change::Commit(through) => self.log.commit(Field(through))?,
+            Change::Incarnations(table) => self.log.save_user_data(Some(Field(table)))?,
+            Change::Purge(through) => {
+                // It only saves time, so a failure costs no more than that.
+                _ = self.free_space_elsewhere();
+                self.log.purge(Field(through))?
+            }
+        };
+        Ok(())
+    }
+
+    pub(super) fn sync(&mut self, done: Synced) -> io::Result<()> {
+        self.log.flush(true, Some(WhenSynced(Some(done))))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Records;
+
+impl raft_log::Types for Records {
+    type LogId = Field<LogId>;
+    type LogPayload = Field<Bytes>;
+    type Vote = Field<Vote>;
+    type Callback = WhenSynced;
+    type UserData = Field<Incarnations>;
+
+    fn log_index(log_id: &Self::LogId) -> u64 {
+        log_id.0.index
+    }
+
+    fn payload_size(payload: &Self::LogPayload) -> u64 {
+        payload.0.len() as u64
+    }
+}
+
+/// Reports a failure even if the syncing thread dies without calling it.
+pub(super) struct WhenSynced(Option<Synced>);
+
+impl raft_log::Callback for WhenSynced {
+    fn send(mut self, outcome: io::Result<()>) {
+        self.0.take().expect("a callback is called once")(outcome);
+    }
+}
+
+impl Drop for WhenSynced {
+    fn drop(&mut self) {
+        if let Some(done) = self.0.take() {
+            done(Err(io::Error::other("the log could not be written")));
+        }
+    }
+}
+
+/// Part of a record: a length, then postcard.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Field<T>(T);
+
+impl<T: Serialize> Encode for Field<T> {
+    fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {
+        let bytes = postcard::to_stdvec(&self.0).map_err(io::Error::other)?;
+        let prefix = (bytes.len() as u32).encode(&mut writer)?;
+        writer.write_all(&bytes)?;
+        Ok(prefix + bytes.len())
+    }
+}
+
+impl<T: DeserializeOwned> Decode for Field<T> {
+    fn decode<R: Read>(mut reader: R) -> io::Result<Self> {
+        // The record's checksum comes last, so this length is not yet to be trusted.
+        let length = u32::decode(&mut reader)? as usize;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(damaged("a record of the log is impossibly long"));
+        }
+        let mut bytes = vec![0; length];
+        reader.read_exact(&mut bytes)?;
+        postcard::from_bytes(&bytes).map(Self).map_err(damaged)
+    }
+}

@@ -1,0 +1,69 @@
+"""Each node's data is on its own 512 MiB tmpfs. With three batches open, another program takes the last byte of every disk, and goes on
+taking whatever comes free: for a second at once, and then twice a second. One node is then killed and started again.
+
+Must hold (docs/guarantees.md): the nodes stay up, a hot key can be revoked, and the open batches finish. Once there is space, all is whole.
+It needs root, for tmpfs, and 3 GiB of memory.
+"""
+
+import math
+
+from storage_lab import *
+
+own_mounts()
+L = DiskLab("others_fill_disks", 21900, disks={n: 512 for n in NODES})
+
+
+def fill(n, for_seconds):
+    """Writes until the disk is full, and then tries again without a pause for so long."""
+    with open(L.folder / f"n{n}/data/filler", "ab", buffering=0) as filler:
+        zeros, until = bytes(1 << 20), math.inf
+        while time.time() < until:
+            try:
+                filler.write(zeros)
+            except OSError:
+                until = min(until, time.time() + for_seconds)
+
+
+async def keep_filling(n):
+    await asyncio.to_thread(fill, n, 1)
+    while True:
+        await asyncio.sleep(0.5)
+        await asyncio.to_thread(fill, n, 0)
+
+
+async def main():
+    op, honest, thief = map(L.client, ["kestrel", "honest/0", "thief"])
+    assert await L.up() is not None
+    assert (await op.order(register=actors.registration("kestrel", 3, 200_000, 600_000, 20, 200))).answer
+    assert (await op.order(authorize=dict(address=thief.address))).answer
+    for sequence in range(3):
+        assert (await actors.submit(op, "kestrel", sequence, [os.urandom(1 << 16)] * 8)).answer
+    await asyncio.sleep(1)
+    filling = [L.create_task(keep_filling(n)) for n in NODES]
+    await L.until(lambda: max(map(L.free, NODES)) < 1 << 20, 30)
+    await asyncio.sleep(5)
+    say("MiB of ballast:", L.mib("ballast"), "free:", [L.free(n) for n in NODES], "exited:", L.dead())
+    if L.dead():
+        return [f"{L.dead()} stopped: {L.last_words(int(min(L.dead())[1]))}"]
+    L.kill(0)
+    L.start(0)
+    if not (await asyncio.wait_for(op.order(authorize={}), 30)).answer:
+        return ["the hot key could not be revoked"]
+    L.prover(honest)
+
+    async def are_final():
+        return await next_final(op, "kestrel") == 3
+
+    is_done = await L.until(are_final, 60)
+    say("MiB of ballast:", L.mib("ballast"), "exited:", L.dead())
+    say("fresh starts:", [(L.folder / f"n{n}.log").read_text().count("starting again") for n in NODES])
+    for task in filling:
+        task.cancel()
+    await asyncio.sleep(1)
+    for n in NODES:
+        os.remove(L.folder / f"n{n}/data/filler")
+    breaches = ["the open batches were not finished"] * (not is_done) + [f"{name} stopped: {L.last_words(int(name[1]))}" for name in L.dead()]
+    return breaches or ["a node is not whole"] * (await L.healthy(60) is None)
+
+
+L.run(main)
