@@ -8,8 +8,7 @@ handling fee counts 1 KiB. And a prover's first forgery takes all its free stake
 
 **Fix.** A backend's batch escrows the price of the space that it reserves, and gets it back (`Rules::deposit`). To burn it
 would charge an honest rollup for proofs far longer than its own. A backend's forgery is judged only if the stake within
-reach could pay for its bytes. Otherwise it is refused and not kept, and the lease expires.  Still open: many accounts can
-hold half of the spare space for a minute, with batches that get a vote and miss the log.
+reach could pay for its bytes. Otherwise it is refused and not kept, and the lease expires.
 
 **Cost.** At the default rules a backend's operator needs 40,000 more in its balance for each job of an open batch: 20.4
 million at depth 8. A network can lower that with `max_proof_bytes`. The stand-in's fees do not change. A forger with no

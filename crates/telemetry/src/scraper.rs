@@ -70,8 +70,8 @@ mod tests {
     #[tokio::test]
     async fn a_flood_shares_a_few_scrapes_and_nobody_gets_an_old_one() {
         let scrapes = Arc::new(AtomicUsize::new(0));
-        let flood = vec![Arc::new(Scraper::new(scrapes.clone())); 1_000];
-        let scraper = flood[0].clone();
+        let scraper = Arc::new(Scraper::new(scrapes.clone()));
+        let flood = vec![scraper.clone(); 1_000];
         JoinSet::from_iter(flood.into_iter().map(async |it| it.text().await)).join_all().await;
         let before = scrapes.load(Relaxed);
         assert!(before < 500, "{before} scrapes");

@@ -31,5 +31,6 @@ pub(crate) async fn expire_holdings(replica: Arc<Replica>, verdict_lifetime: Spa
         let market = replica.market();
         replica.holdings.lock().expire(market.lease_time(), |it| market.expiry(it).is_some());
         replica.reservations.lock().expire(market.lease_time());
+        replica.forgeries.lock().expire(market.lease_time());
     }
 }

@@ -21,6 +21,8 @@ pub(crate) enum Opinion {
     /// The disk has no space for the batch.
     NoSpace,
     Abstain,
+    /// The batch would get a vote if it came again, at the cost of its operator's one pass.
+    TryAgain,
 }
 
 impl Opinion {

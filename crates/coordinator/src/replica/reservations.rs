@@ -13,8 +13,13 @@
 //! Names are cheap, so many accounts may reach the last limit together. The other half of `capacity`
 //! is therefore for accounts with *credit*, which only a batch that was paid for gives, and a batch
 //! that was not takes away.
+//!
+//! A new rollup has no credit, but it has paid to register. That buys its operator one *pass* to the
+//! first half of that other half. A pass is spent only on a second try, which a gateway makes once it has
+//! seen that a majority would then vote. So to take that space with batches that miss the log costs
+//! a registration fee for each, every time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_market::LeaseTime;
 use coppice_proof::{Address, BatchId, Digest};
@@ -27,6 +32,7 @@ pub(crate) struct Reservations {
     /// By the digest of the request.
     votes: BTreeMap<Digest, Reservation>,
     credits: BTreeMap<Address, u64>,
+    spent_passes: BTreeSet<Address>,
 }
 
 pub(crate) struct Reservation {
@@ -46,6 +52,8 @@ pub(crate) enum Denial {
     NoSpace,
     /// It has to wait for other uncommitted batches.
     AtCap,
+    /// The same, but a second try would get it in on its operator's pass.
+    TryAgain,
 }
 
 impl Reservations {
@@ -57,6 +65,7 @@ impl Reservations {
         new: Reservation,
         spare: u64,
         taken: u64,
+        is_second_try: bool,
     ) -> Result<(), Denial> {
         if let Some(earlier) = self.votes.get_mut(&request) {
             earlier.expires_at = new.expires_at;
@@ -72,7 +81,11 @@ impl Reservations {
         let has_credit = self.credits.get(&new.account).is_some_and(|credit| own <= *credit);
         let is_within_shares = (own == new.bytes || own <= capacity / 4) && all <= capacity / 2;
         if !(is_within_shares || has_credit && all <= capacity) {
-            return Err(Denial::AtCap);
+            if self.spent_passes.contains(&new.account) || all > capacity / 4 * 3 {
+                return Err(Denial::AtCap);
+            }
+            is_second_try.then_some(()).ok_or(Denial::TryAgain)?;
+            self.spent_passes.insert(new.account);
         }
         self.votes.insert(request, new);
         Ok(())

@@ -24,6 +24,8 @@ pub(super) enum Agreement {
     Unpaid(Amount),
     /// Some have no space for it, and the others who reported are no majority.
     NoSpace,
+    /// Those who ask for a second try make a majority with those who have voted.
+    TryAgain,
     Undecided,
 }
 
@@ -53,9 +55,20 @@ impl Tally {
             Some(Opinion::Found(finding)) => Agreement::Found(finding.clone()),
             Some(Opinion::Unprovable(reason)) => Agreement::Unprovable(reason.clone()),
             Some(Opinion::Unpaid(needed)) => Agreement::Unpaid(*needed),
+            _ if self.would_pass_again(case) => Agreement::TryAgain,
             _ if self.lacks_space(case) => Agreement::NoSpace,
-            Some(Opinion::NoSpace | Opinion::Abstain) | None => Agreement::Undecided,
+            Some(Opinion::NoSpace | Opinion::Abstain | Opinion::TryAgain) | None => {
+                Agreement::Undecided
+            }
         }
+    }
+
+    fn would_pass_again(&self, case: usize) -> bool {
+        let said = |member| self.reports.get(&member)?.opinions.get(case);
+        self.opinions(case).any(|opinion| *opinion == Opinion::TryAgain)
+            && self
+                .quorum
+                .is_met(|it| matches!(said(it), Some(Opinion::Found(_) | Opinion::TryAgain)))
     }
 
     fn lacks_space(&self, case: usize) -> bool {

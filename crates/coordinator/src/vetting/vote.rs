@@ -58,9 +58,12 @@ impl Examiner {
             expires_at: market.lease_time() + rules.verdict_lifetime,
         };
         let taken = market.space_taken_by(signed.account);
+        let pledged = self.replica.forgeries.lock().bytes();
+        let is_second_try = self.replica.holdings.lock().has_spread(&case.request, 1);
         let mut reservations = self.replica.reservations.lock();
-        let spare = spare_bytes(&self.storage.gauge, market);
-        let reserved = reservations.reserve(signed.digest, reservation, spare, taken);
+        let spare = spare_bytes(&self.storage.gauge, market).saturating_sub(pledged);
+        let reserved =
+            reservations.reserve(signed.digest, reservation, spare, taken, is_second_try);
         drop(reservations);
         match reserved {
             Ok(()) => {
@@ -72,6 +75,7 @@ impl Examiner {
                 Some(Opinion::NoSpace)
             }
             Err(Denial::AtCap) => None,
+            Err(Denial::TryAgain) => Some(Opinion::TryAgain),
         }
     }
 }

@@ -17,6 +17,8 @@ use crate::vetting::has_won;
 
 const MIB: u64 = 1 << 20;
 const DISK: u64 = 16 * MIB;
+/// That of a leaf of the stage's rollup.
+const BOND: u64 = 60_000;
 /// Long enough for every node to measure its disk, and to tell the market.
 const MOMENT: Duration = Duration::from_secs(1);
 
@@ -250,7 +252,9 @@ async fn a_short_node_and_a_dead_one_make_a_short_majority() {
 async fn forgeries_get_no_space_that_open_batches_need() {
     let stage = on_small_disks(3).await;
     let (forger, leases) = stage.lease_leaves("forger").await;
-    leave_free(&stage, &[0, 1, 2], 3 * MIB).await;
+    // That leaves the open batch what it has reserved, and less than a forgery needs.
+    let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved());
+    leave_free(&stage, &[0, 1, 2], 2 * MIB + reserved + MIB / 16).await;
     let before = stage.stored();
     let forge = |(held, fill): (&Assignment, u8)| {
         stage.deliver(0, &forger, held.lease, vec![fill; PROOF_BYTES as usize].into())
@@ -265,7 +269,7 @@ async fn a_burst_of_long_forgeries_takes_only_the_space_that_is_spare() {
     let stage = on_small_disks(5).await;
     let (forger, leases) = stage.lease_leaves("forger").await;
     let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved());
-    leave_free(&stage, &[0, 1, 2], 4 * MIB + reserved + MIB / 4).await;
+    leave_free(&stage, &[0, 1, 2], 2 * MIB + reserved + MIB / 4).await;
     let before = stage.stored();
     let forge = |(held, fill): (&Assignment, u8)| {
         stage.deliver(0, &forger, held.lease, vec![fill; 64 << 10].into())
@@ -278,9 +282,49 @@ async fn a_burst_of_long_forgeries_takes_only_the_space_that_is_spare() {
     }
 }
 
-// Known issue: while disks are short a forgery gets no verdict, and so costs only its bond.
+/// Three minimum stakes beyond its bonds answer all 32 leaves with 64 KiB of junk, while the disks have
+/// `free` bytes beside what is reserved. Gives the slashes, and the most that a disk has grown.
+async fn burst_of_a_small_stake(free: u64) -> (Vec<Amount>, u64) {
+    let (stage, forger) = (on_small_disks(5).await, Key::from_seed(b"forger"));
+    stage.open_account(&forger, Instruction::Stake(Amount(32 * BOND + 3_000_000))).await;
+    let systems = stage.nodes[0].genesis().market().systems.into_iter().collect();
+    let machine = Announcement { serial: 1, slots: 32, systems, machine: None, instance: 0 };
+    stage.nodes[0].writes.send(stage.sign(&forger, machine)).await.unwrap();
+    stage.submit(&stage.operator, transactions().bytes().clone()).await.unwrap();
+    let leases = stage.lease_offers(&forger).await;
+    assert_eq!(stage.nodes[0].reads.account(forger.address()).await.unwrap().bonded.0, 32 * BOND);
+
+    let reserved = stage.nodes[0].inspect(|market, _| market.space_reserved());
+    leave_free(&stage, &[0, 1, 2], reserved + free).await;
+    let used = || stage.disks.iter().map(|disk| disk.with(|it| it.used_bytes())).max().unwrap();
+    let before = used();
+    let forge = |(held, fill): (&Assignment, u8)| {
+        stage.deliver(0, &forger, held.lease, vec![fill; 64 << 10].into())
+    };
+    let mut slashes = Vec::new();
+    for answer in join_all(leases.iter().zip(0..).map(forge)).await {
+        if let Ok(Receipt::Delivered(LeaseOutcome::Forged { slashed })) = answer {
+            slashes.push(slashed);
+        }
+    }
+    sleep(MOMENT).await;
+    (slashes, used() - before)
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the forgery was not punished")]
+async fn a_burst_of_long_forgeries_and_their_copies_in_the_archive_fit_the_spare_space() {
+    let (slashes, growth) = burst_of_a_small_stake(4 * MIB + 2 * MIB).await;
+    assert!(!slashes.is_empty() && growth <= 2 * MIB + 4 * (160 << 10), "they took {growth}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_disks_keep_the_forgeries_that_take_all_of_a_stake_and_no_more() {
+    let (slashes, _) = burst_of_a_small_stake(7 * MIB / 2).await;
+    let beyond_bonds: u64 = slashes.iter().map(|slash| slash.0 - BOND).sum();
+    assert_eq!((slashes.len(), beyond_bonds), (4, 3_000_000));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_forgery_is_slashed_in_full_while_disks_are_short() {
     let stage = on_small_disks(3).await;
     let (forger, leases) = stage.lease_leaves("forger").await;
@@ -330,20 +374,34 @@ async fn a_majority_that_cannot_store_proofs_offers_no_job_and_slashes_no_punctu
     assert_all_up(&stage);
 }
 
-// Known issue: space is reserved but not allocated, so other programs can take it from open batches.
+/// Other programs take all of these disks that they can, but for `rest`.
+async fn fill(stage: &Stage, nodes: &[usize], rest: u64) {
+    sleep(MOMENT).await;
+    nodes.iter().for_each(|node| stage.disks[*node].with(|it| it.fill(rest)));
+    sleep(MOMENT).await;
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the open batch has stopped")]
 async fn an_open_batch_finishes_though_other_programs_fill_a_majority_of_the_disks() {
     let stage = on_small_disks(0).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
-    leave_free(&stage, &[1, 2], 3 * MIB / 2).await;
+    fill(&stage, &[1, 2], 3 * MIB / 2).await;
     let answer = stage.deliver(0, &prover, leases[0].lease, proof_for(&leases[0])).await;
     assert!(has_won(&answer), "the open batch has stopped: {answer:?}");
 }
 
-// Known issue: batches that get a vote and miss the log are not paid for, and keep a new rollup waiting.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the newcomer is kept out")]
+async fn a_whole_tree_is_proved_on_large_disks_of_which_other_programs_take_the_last_byte() {
+    let stage = Stage::new(3, 5, |_| {}).await;
+    stage.disks.iter().for_each(|disk| disk.with(|platter| platter.size = Some(1 << 40)));
+    let (prover, _) = stage.lease_leaves("prover").await;
+    fill(&stage, &[0, 1, 2], 0).await;
+    assert!(is_out_of_space(transfer(&stage).await));
+    finish(&stage, &prover).await;
+    assert_all_up(&stage);
+}
+
+#[tokio::test(start_paused = true)]
 async fn uncommitted_bytes_under_many_names_leave_room_for_a_rollup_s_first_batch() {
     let stage = on_small_disks(0).await;
     let mut newcomer = Operator::register(&stage, "newcomer").await;
@@ -354,4 +412,28 @@ async fn uncommitted_bytes_under_many_names_leave_room_for_a_rollup_s_first_batc
     stage.behave(2, Manner::MissesBatches);
     let answer = newcomer.submit(&stage, batch_of(MIB, 101)).await;
     assert!(answer.is_ok(), "the newcomer is kept out: {answer:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_registration_buys_one_way_past_a_majority_s_cap_and_leaves_room_for_rollups_that_pay() {
+    let stage = on_small_disks(0).await;
+    let mut honest = Operator::register(&stage, "honest").await;
+    honest.submit(&stage, batch_of(MIB / 2, 100)).await.unwrap();
+    let mut newcomer = Operator::register(&stage, "newcomer").await;
+    // Each name is tried again and again, as is one that misses the log by moving its money.
+    let crowd = async |names: std::ops::Range<u8>, tries| {
+        for (number, node) in names.flat_map(|number| [(number, 0), (number, 1)]) {
+            let sybil = Operator::register(&stage, &format!("sybil-{number}-{node}")).await;
+            let data = batch_of(MIB / 2, number);
+            for _ in 0..tries {
+                stage.strand(&[node], sybil.batch, &sybil.key, &data).await;
+            }
+        }
+    };
+    crowd(0..12, 1).await;
+    newcomer.submit(&stage, batch_of(MIB / 2, 101)).await.unwrap();
+
+    crowd(12..24, 2).await;
+    stage.behave(2, Manner::MissesBatches);
+    honest.submit(&stage, batch_of(MIB / 2, 102)).await.unwrap();
 }
