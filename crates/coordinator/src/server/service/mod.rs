@@ -94,7 +94,7 @@ mod tests {
         let probes = quoted(include_str!("../../../../telemetry/src/lib.rs"), ".route(");
         for (heading, names) in [
             ("The public port", standard.collect()),
-            ("The public port", probes.collect()),
+            ("The public port", probes.filter(|it| it.starts_with('/')).collect()),
             ("The public port", methods.iter().map(|method| method.name()).collect()),
             ("The peer port", topics),
             ("The market", commands),
