@@ -104,7 +104,12 @@ impl Stories {
         let id = report.request.lease;
         let open = before.attempts(id.job).unwrap_or_default().open;
         let lease = open.iter().find(|open| open.lease == id).expect("the lease was open");
-        assert!(lease.prover == report.account && lease.phase != OpenPhase::Expired);
+        let settles_at = lease.term.map(|term| term.expires_at + before.rules().slash_delay);
+        let is_in_grace = report.request.cause == FailureCause::OutOfTime
+            && Some(before.lease_time()) < settles_at;
+        assert!(
+            lease.prover == report.account && (lease.phase != OpenPhase::Expired || is_in_grace)
+        );
         let (elapsed, to_due) =
             (before.lease_time() - lease.offered_at, lease.due_at - lease.offered_at);
         if report.request.cause == FailureCause::OutOfTime && !self.given_back.contains_key(&id) {

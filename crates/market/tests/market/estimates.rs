@@ -148,6 +148,31 @@ fn running_out_of_time_is_slashed_only_if_the_winner_shows_that_there_was_enough
 }
 
 #[test]
+fn a_report_of_running_out_of_time_that_an_election_held_up_counts_like_one_in_time() {
+    for (slowdown, is_slashed) in [(1, true), (3, false)] {
+        let mut world = World::new(Policy::Race, 0);
+        world.join(ADA, 1);
+        world.submit(kestrel(0)).unwrap();
+        let lease = world.take(ADA);
+        world.announce(ADA, 0).unwrap();
+        world.wait(lease.time_allowed + Span::seconds(2));
+        let mut report = |cause| {
+            let report = GiveBack { lease: lease.lease, terms: None, cause };
+            world.apply(Command::GiveBack(signed(ADA, report)))
+        };
+        assert!(report(FailureCause::Other).is_err(), "no other report comes at the last moment");
+        report(FailureCause::OutOfTime).unwrap();
+        world.join(BEN, 1);
+        let rescue = world.take(BEN);
+        world.wait(Span(slowdown * lease.work.0));
+        world.deliver(&rescue).unwrap();
+        world.wait(Span::seconds(30));
+        let outcome = world.outcome(&lease).unwrap();
+        assert_eq!(matches!(outcome, LeaseOutcome::Expired { .. }), is_slashed, "{outcome:?}");
+    }
+}
+
+#[test]
 fn a_job_that_runs_out_of_the_longest_leases_is_failing() {
     let (mut world, provers) = (World::new(Policy::Race, 0), [2, 3, 4, 5].map(address));
     provers.into_iter().for_each(|prover| world.join(prover, 1));

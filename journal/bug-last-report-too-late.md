@@ -1,0 +1,16 @@
+# A daemon that runs out of time during an election is slashed, though nobody else is quick
+
+**How it showed.** In 5 of 320 seeds of the simulation with misdeclared work, a stock daemon that could reach a majority
+throughout was slashed as a staller. Its report that it had run out of time came 0.2 to 3.3 s after the expiry.
+
+**Cause.** The daemon reports a tenth of the lease before the expiry, which is about a second for a short one. The lease
+clock leaps by more than that after an election. And it takes longer than that to get past a gateway that has gone silent.
+
+**Fix.** The market takes that one kind of report until `slash_delay` after the expiry (`market/src/commands/give_back.rs`).
+It is judged like one in time, so it is still slashed if the winner is quick. A staller could have sent it sooner, and
+the job is offered again at the expiry all the same. A wider margin in the daemon would have cut up to half off each
+short lease, and a daemon cannot tell a silent gateway from an outage, in which it should go on proving.
+
+**Cost.** A rule of the market.
+
+**Test.** `a_report_of_running_out_of_time_that_an_election_held_up_counts_like_one_in_time`
