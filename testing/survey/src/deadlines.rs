@@ -1,4 +1,4 @@
-//! The survey itself: how many feasible scenarios have a late batch or a refusal.
+//! The survey itself: how many feasible scenarios have a batch that is late, refused or abandoned.
 
 use std::path::Path;
 
@@ -31,11 +31,12 @@ pub(crate) fn survey(binary: &Path, cases: &[Case]) -> Result<()> {
         }
         if report.all.misses() > 0 {
             println!(
-                "{label} worst rollup {:5.1}% on time, {:3} late, {:3} refused; \
+                "{label} worst rollup {:5.1}% on time, {:3} late, {:3} refused, {:3} abandoned; \
                  the reference used {:.0}% of a window",
                 100.0 * report.on_time_worst,
                 report.all.late,
                 report.all.refused,
+                report.all.abandoned,
                 100.0 * case.reference.window_used,
             );
         }
@@ -43,7 +44,7 @@ pub(crate) fn survey(binary: &Path, cases: &[Case]) -> Result<()> {
     }
     println!("\ntheme           seeds feasible   with a miss  extra work  reference's   p99 (s)");
     for &theme in Theme::value_variants() {
-        summarise(&theme.name(), cases, &played, |case| case.theme() == theme);
+        summarise(&theme.name(), cases, &played, |case| case.theme == Some(theme));
     }
     summarise("all", cases, &played, |_| true);
     ensure!(failures == 0, "{failures} runs failed or broke a promise");

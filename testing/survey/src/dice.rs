@@ -13,6 +13,7 @@ pub(crate) enum Purpose {
     NewKeys,
     Reference,
     Variant,
+    Gangs,
 }
 
 pub(crate) struct Dice(ChaCha8Rng);

@@ -36,6 +36,9 @@ struct Options {
     /// Also draw the keys `leaf_spread`, `hurry` and `machines`
     #[arg(long)]
     new_keys: bool,
+    /// Draw the brief's network, with a minority of gangs, in place of the themes
+    #[arg(long, conflicts_with_all = ["new_keys", "theme", "properties"])]
+    gangs: bool,
     /// Take only the seeds of these themes
     #[arg(long, value_delimiter = ',')]
     theme: Vec<Theme>,
@@ -57,8 +60,10 @@ struct Options {
     jobs: Option<usize>,
 }
 
-/// A scenario, and how the reference scheduler did on it.
+/// A scenario, and how the reference scheduler did on it without its gangs.
 struct Case {
+    /// There is none with `--gangs`.
+    theme: Option<Theme>,
     scenario: Scenario,
     reference: reference::Outcome,
 }
@@ -66,8 +71,12 @@ struct Case {
 fn main() -> Result<()> {
     let options = Options::parse();
     rayon::ThreadPoolBuilder::new().num_threads(options.jobs.unwrap_or(0)).build_global()?;
+    let draw = |seed| match options.gangs {
+        true => draw::gangs::scenario(seed),
+        false => draw::scenario(seed, options.new_keys),
+    };
     if let Some(seed) = options.print {
-        let scenario = draw::scenario(seed, options.new_keys);
+        let scenario = draw(seed);
         let variant = options.properties.iter().fold(scenario, |it, change| change.variant(&it));
         print!("{}", Case::new(variant).file());
         return Ok(());
@@ -75,7 +84,7 @@ fn main() -> Result<()> {
     let cases: Vec<_> = (options.first..=options.last)
         .into_par_iter()
         .filter(|&seed| options.theme.is_empty() || options.theme.contains(&Theme::of(seed)))
-        .map(|seed| Case::new(draw::scenario(seed, options.new_keys)))
+        .map(|seed| Case::new(draw(seed)))
         .collect();
     match &options.write {
         Some(directory) => write(directory, &cases),
@@ -89,7 +98,7 @@ fn write(directory: &Path, cases: &[Case]) -> Result<()> {
     let (feasible, others): (Vec<_>, Vec<_>) =
         cases.iter().partition(|case| case.reference.is_feasible());
     for case in &feasible {
-        let name = format!("{}-{}.toml", case.scenario.seed, case.theme().name());
+        let name = format!("{}-{}.toml", case.scenario.seed, case.theme_name());
         std::fs::write(directory.join(name), case.file())?;
     }
     for case in others {
@@ -102,21 +111,24 @@ fn write(directory: &Path, cases: &[Case]) -> Result<()> {
 
 impl Case {
     fn new(scenario: Scenario) -> Case {
-        Case { reference: reference::play(&scenario), scenario }
+        let honest = scenario.without_gangs();
+        let has_gangs = honest.provers.len() < scenario.provers.len();
+        let theme = (!has_gangs).then(|| Theme::of(scenario.seed));
+        Case { theme, reference: reference::play(&honest), scenario }
     }
 
-    fn theme(&self) -> Theme {
-        Theme::of(self.scenario.seed)
+    fn theme_name(&self) -> String {
+        self.theme.map_or_else(|| "gangs".to_owned(), Theme::name)
     }
 
     fn label(&self) -> String {
-        format!("{:6} {:15}", self.scenario.seed, self.theme().name())
+        format!("{:6} {:15}", self.scenario.seed, self.theme_name())
     }
 
     fn file(&self) -> String {
         format!(
             "# Theme: {}. The reference scheduler used {:.0}% of a window, at {:.1}% extra work.\n{}",
-            self.theme().name(),
+            self.theme_name(),
             100.0 * self.reference.window_used,
             100.0 * self.reference.extra_work,
             self.scenario.file(),

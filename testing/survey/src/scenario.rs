@@ -86,6 +86,20 @@ pub(crate) struct Provers {
     pub(crate) uptime: Option<Seconds>,
     #[serde(serialize_with = "optional_time", skip_serializing_if = "Option::is_none")]
     pub(crate) downtime: Option<Seconds>,
+    /// Only a gang has any.
+    #[serde(flatten)]
+    pub(crate) misconduct: Option<Misconduct>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Misconduct {
+    pub(crate) sandbag: f64,
+    pub(crate) give_back: f64,
+    pub(crate) forge: f64,
+    #[serde(serialize_with = "time")]
+    pub(crate) from: Seconds,
+    pub(crate) min_level: u32,
+    pub(crate) max_level: u32,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -104,6 +118,11 @@ pub(crate) struct Fault {
 impl Scenario {
     pub(crate) fn file(&self) -> String {
         toml::to_string(self).expect("a scenario is a TOML table")
+    }
+
+    pub(crate) fn without_gangs(&self) -> Scenario {
+        let honest = self.provers.iter().filter(|group| group.misconduct.is_none());
+        Scenario { provers: honest.cloned().collect(), ..self.clone() }
     }
 
     /// The time that a job spends outside its prover: five round trips, and three transfers of a

@@ -24,6 +24,8 @@ pub(crate) struct Report {
 pub(crate) struct Service {
     pub(crate) late: u32,
     pub(crate) refused: u32,
+    /// No scenario of the survey has a batch that cannot be proved.
+    pub(crate) abandoned: u32,
     seal_to_final_s: Percentiles,
 }
 
@@ -34,7 +36,7 @@ struct Percentiles {
 
 impl Service {
     pub(crate) fn misses(&self) -> u32 {
-        self.late + self.refused
+        self.late + self.refused + self.abandoned
     }
 
     pub(crate) fn p99(&self) -> Seconds {

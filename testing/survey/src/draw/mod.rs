@@ -4,6 +4,7 @@
 //! the time needed. A [`Theme`] changes the plan, and the plan then fixes every time and count.
 //! No scheduler is consulted, so some scenarios are infeasible.
 
+pub(crate) mod gangs;
 mod sizing;
 mod themes;
 
