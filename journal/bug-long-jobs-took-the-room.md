@@ -11,7 +11,6 @@ which a queue never drains. And a machine with a few misses counted as too slow 
 what a rollup can outwait always leaves it headroom, up to its fair share. A machine is kept by its pace, and not its
 score.
 
-**Cost.** Long jobs leave a little more idle. A rollup that starts after long jobs have filled the fleet still waits for
-them, since jobs are not preempted.
+**Cost.** Long jobs leave a little more idle. For a rollup that starts later, see [the reserve](bug-no-slot-for-a-first-batch.md).
 
 **Test.** `jobs_far_longer_than_a_window_leave_it_the_slots_that_it_needs`, `sim::tests::late::short_window_*`.

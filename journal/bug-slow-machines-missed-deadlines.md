@@ -4,12 +4,17 @@
 `scenarios/late/gpus-and-cpus-*.toml`.
 
 **Cause.** Placement did not look at the deadline. A job took a slow machine whenever the fast ones seemed busy, and so
-did a trial. One job took four fast copies before the next got one.
+did a trial. One job took four fast copies before the next got one. The pace of a rescue was taken from the idle
+machines, which are the slow ones just when it matters, so last calls came after the deadline. And a new machine that
+turned out to be slow kept its job until the last call, when hundreds of such jobs wanted a rescue at once.
 
-**Fix.** While far faster machines are at work, no job starts on one that would make its batch late. No trial is made
-that the deadline cannot afford. Every job on a slow machine gets one fast copy before any gets a second. This is a
-partial cure: see the tests that are expected to fail.
+**Fix.** *Slow* is now measured against the machines that have most of the fleet's capacity, busy or idle
+(`Fleet::main_score`), and a rescue is expected to be that fast. No job counts on a slow machine unless there is time
+for it to fail and for a fresh start (`Forecast::is_too_slow`). It waits for a faster one if any will come free, even
+one that has failed it before. If it is on such a machine already, it gets a fast copy at once. No trial is made that the
+deadline cannot afford, and every job gets one fast copy before any gets a second.
+The other half of the cure is that [fast machines no longer stay idle](bug-fast-machines-stayed-idle.md).
 
 **Cost.** Slow machines get less work from tight windows.
 
-**Test.** `sim::tests::late::gpus_and_cpus_*`.
+**Test.** `sim::tests::late::gpus_and_cpus_*`. Four of them run on 21 seeds.

@@ -24,9 +24,20 @@ impl Fleet {
     }
 
     pub(crate) fn with_stake(provers: u8, extra: Span, stake: Amount) -> Fleet {
+        Fleet::in_world(World::starting_from(&Fleet::genesis(), 8), provers, extra, stake)
+    }
+
+    fn genesis() -> Genesis {
         let mut genesis = genesis(Policy::Race);
         genesis.balances = (1..=200).map(|number| (address(number), FUNDS)).collect();
-        let world = World::starting_from(&genesis, 8);
+        genesis
+    }
+
+    pub(crate) fn without_rollups(provers: u8, extra: Span) -> Fleet {
+        Fleet::in_world(World::without_rollups(&Fleet::genesis()), provers, extra, STAKE)
+    }
+
+    fn in_world(world: World, provers: u8, extra: Span, stake: Amount) -> Fleet {
         let mut fleet = Fleet {
             world,
             honest: BTreeSet::new(),

@@ -89,9 +89,7 @@ fn jobs_far_longer_than_a_window_leave_it_the_slots_that_it_needs() {
     }
 }
 
-// Known issue: room is kept only for rollups that have had a batch lately, and jobs are not preempted.
 #[test]
-#[should_panic(expected = "waited for the long jobs")]
 fn a_rollup_that_starts_after_long_jobs_have_filled_the_fleet_is_in_time() {
     let mut fleet = Fleet::of(40, Span(100));
     fleet.register("short", Span::seconds(20), false);
@@ -101,4 +99,43 @@ fn a_rollup_that_starts_after_long_jobs_have_filled_the_fleet_is_in_time() {
     fleet.submit("short", 2, Work(1_000), Work(1_000));
     fleet.wait(Span::seconds(25));
     assert_eq!(fleet.late("short"), 0, "it waited for the long jobs");
+}
+
+/// The long jobs need the whole fleet, or more, or cannot be in time at all.
+#[test]
+fn long_jobs_that_cannot_wait_leave_slots_for_a_rollup_that_is_idle() {
+    for hours in [1, 2, 5] {
+        let mut fleet = Fleet::of(40, Span(100));
+        fleet.register("short", Span::seconds(20), false);
+        fleet.register("long", Span::seconds(hours * 3_600), false);
+        fleet.submit("long", 7, Work(3_600_000), Work(1_000));
+        for _ in 0..10 {
+            fleet.wait(Span::seconds(5));
+            fleet.submit("short", 2, Work(1_000), Work(1_000));
+        }
+        fleet.wait(Span::seconds(25));
+        assert_eq!(fleet.late("short"), 0, "beside a window of {hours} hours");
+    }
+}
+
+#[test]
+fn a_rollup_that_registers_after_very_long_jobs_have_started_is_in_time() {
+    let mut fleet = Fleet::without_rollups(40, Span(100));
+    fleet.register("long", Span::seconds(86_400), false);
+    fleet.submit("long", 7, Work(3_600_000), Work(1_000));
+    fleet.wait(Span::seconds(5));
+    fleet.register("short", Span::seconds(20), false);
+    fleet.submit("short", 2, Work(1_000), Work(1_000));
+    fleet.wait(Span::seconds(25));
+    assert_eq!(fleet.late("short"), 0);
+}
+
+/// The limit of the reserve. Nobody knows yet whether another rollup will come, and if none does,
+/// one idle slot would make this batch late.
+#[test]
+fn very_long_jobs_that_need_the_whole_fleet_get_it_while_no_window_is_shorter() {
+    let mut fleet = Fleet::without_rollups(32, Span(100));
+    fleet.register("long", Span::seconds(1_000), false);
+    let time = fleet.prove("long", 5, Work(700_000), Work(1_000));
+    assert!(time < Span::seconds(1_000), "it took {time:?}");
 }

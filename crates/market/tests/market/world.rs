@@ -93,12 +93,17 @@ impl World {
     }
 
     pub(crate) fn starting_from(genesis: &Genesis, levels: u8) -> World {
+        let mut world = World::without_rollups(genesis);
+        let terms = registration(kestrel(0).rollup, levels);
+        world.order(OPERATOR, Instruction::Register(terms)).expect("the name is free");
+        world
+    }
+
+    pub(crate) fn without_rollups(genesis: &Genesis) -> World {
         let mut events = Vec::new();
         let mut world =
             World { market: Market::new(genesis, &mut events), events, workloads: BTreeMap::new() };
         world.clocks_read(Timestamp(1_000_000));
-        let terms = registration(kestrel(0).rollup, levels);
-        world.order(OPERATOR, Instruction::Register(terms)).expect("the name is free");
         world
     }
 

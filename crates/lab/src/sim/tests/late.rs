@@ -1,6 +1,8 @@
 //! The scenarios of `scenarios/late/`. Each has an honest majority and capacity to spare, and each
 //! once had batches that were late or abandoned.
 
+use rayon::prelude::*;
+
 use super::*;
 use crate::scenario::tests::shipped;
 
@@ -30,26 +32,25 @@ are_on_time! {
     gang_sandbags_merges,
     gang_stalls_after_a_fast_start,
     gpus_and_cpus_leaf_too_slow,
+    gpus_and_cpus_one_owner,
+    gpus_and_cpus_outages,
     rich_gang_cries_failing,
     short_window_beside_long_jobs,
     short_window_just_started,
 }
 
-macro_rules! are_still_late_on_some_seed {
+macro_rules! are_on_time_on_many_seeds {
     ($($test:ident),* $(,)?) => {$(
         #[test]
-        #[should_panic(expected = "missed its expectations")]
         fn $test() {
             let scenario = late(stringify!($test));
-            for seed in [scenario.seed].into_iter().chain(1..=20) {
-                is_on_time(&Scenario { seed, ..scenario.clone() });
-            }
+            let seeds = [scenario.seed].into_par_iter().chain(1..=20);
+            seeds.for_each(|seed| is_on_time(&Scenario { seed, ..scenario.clone() }));
         }
     )*};
 }
 
-// Known issue: with a few fast machines among many slow ones, a tight window is sometimes missed.
-are_still_late_on_some_seed! {
+are_on_time_on_many_seeds! {
     gpus_and_cpus_four_rollups,
     gpus_and_cpus_long_leaves,
     gpus_and_cpus_thrifty,

@@ -7,10 +7,14 @@
 //! | except | its machine |
 //! |---|---|
 //! | a batch's first few merges, which have the most slack | one that is owed a trial |
+//! | a job that finds only slow machines idle | one that is owed a trial, and may be fast |
+//! | a job that the trusted machines would make late | a far faster one, whatever its misses |
 //! | a job that has failed three times | that of any prover with few misses and time for it, by lot |
 //! | a thrifty batch's job | any that has time for it, by lot |
 //! | a merge with time to spare | one of about the usual pace, by lot |
 //! | a job's third offer, and later ones | the best of a few by lot, so that no owner holds every copy |
+
+mod trials;
 
 use coppice_proof::{JobId, Span};
 
@@ -18,6 +22,7 @@ use crate::batch::{Batch, Job, Need, Place};
 use crate::calendar::Calendar;
 use crate::fleet::Scored;
 use crate::forecast::Forecast;
+use crate::reserve::Reserve;
 use crate::shares::Shares;
 use crate::{MachineId, Purpose, Ratio, race};
 
@@ -31,12 +36,13 @@ pub(crate) enum Decision {
 pub(crate) fn decide(
     forecast: Forecast<'_>,
     shares: &Shares,
+    reserve: &Reserve,
     calendar: &Calendar,
     mut ahead: u64,
 ) -> Option<Decision> {
     let untouched = Job::default();
     for id in forecast.rollup.waiting.iter().take(forecast.params.search_limit) {
-        let batch = &*forecast.rollup.batches[id];
+        let (batch, demand) = (&*forecast.rollup.batches[id], shares.get(id.rollup).demand);
         let decide = |Place { position, need, .. }, rank| {
             let is_race = need != Need::Machine;
             let (id, job) = (id.job(position), batch.jobs.get(&position).unwrap_or(&untouched));
@@ -50,7 +56,8 @@ pub(crate) fn decide(
             let params = forecast.params;
             let growth = job.growth(params).min(params.most_expiry).max(Ratio::ONE);
             let room = shares.room(id.batch.rollup, work * growth, params);
-            Candidate { forecast, batch, id, job, is_race, work, slack, room }
+            let reserve = reserve.against(forecast, work * growth, demand);
+            Candidate { forecast, batch, id, job, is_race, work, slack, room, reserve }
                 .decide(calendar, rank)
         };
         let first = *batch.queue.first().expect("a waiting batch has a job in its queue");
@@ -82,6 +89,8 @@ struct Candidate<'a> {
     slack: Span,
     /// The capacity that it has to leave idle.
     room: Ratio,
+    /// The capacity that has to be idle before it starts. So a fleet of a few slots keeps none.
+    reserve: Ratio,
 }
 
 impl Candidate<'_> {
@@ -110,12 +119,23 @@ impl Candidate<'_> {
         let pace =
             fleet.get(machine).record.pace.get().unwrap_or(score).max(score / params.far_slower);
         let should_wait = match self.is_race {
-            true => !self.is_useful(score),
+            true => !self.is_useful(score) || self.is_too_slow(machine),
+            // Whatever the queue, a machine that is too slow is the last resort.
             false => {
+                let rank = if self.is_too_slow(machine) { 1 } else { rank };
                 calendar.is_sooner(forecast, self.work, pace, rank)
-                    || self.is_too_slow(calendar, pace)
             }
         };
+        let has_room =
+            |&machine: &MachineId| self.leaves_room((fleet.score(machine, params), machine));
+        if let Some(machine) = self.last_hope(score).filter(has_room) {
+            return Some(Decision::Offer(self.id, machine, purpose));
+        }
+        if forecast.is_slow(score)
+            && let Some(machine) = self.trial_for_speed(calendar, rank).filter(has_room)
+        {
+            return Some(Decision::Offer(self.id, machine, Purpose::Trial));
+        }
         (!should_wait && self.leaves_room(best)).then(|| match self.job.offers {
             0 => offer(self.spare(best).unwrap_or(best)),
             1 => offer(best),
@@ -123,20 +143,9 @@ impl Candidate<'_> {
         })
     }
 
-    /// Whether a machine of this `pace` would make the batch late, while far faster ones are at work.
-    fn is_too_slow(&self, calendar: &Calendar, pace: Ratio) -> bool {
-        let forecast @ Forecast { params, now, .. } = self.forecast;
-        now.time < self.batch.deadline
-            && calendar.best().is_some_and(|best| best * params.far_slower < pace)
-            && forecast.expected(self.work, pace) > forecast.time_left(self.batch, self.id.position)
-    }
-
-    /// Whether the deadline leaves time for a trial to fail, and for the job to start afresh.
-    fn can_afford_a_trial(&self) -> bool {
-        let (forecast, position) = (self.forecast, self.id.position);
-        let trial = forecast.due_at_pace(self.work, forecast.usual_pace(), Ratio::ONE);
-        trial + forecast.fresh_start(self.batch, position)
-            < forecast.time_left(self.batch, position)
+    fn is_too_slow(&self, machine: MachineId) -> bool {
+        let due = self.forecast.due_on(self.work, machine);
+        due.is_some_and(|due| self.forecast.is_too_slow(self.batch, self.id.position, machine, due))
     }
 
     /// Its own work, and that of the merges above it.
@@ -161,9 +170,18 @@ impl Candidate<'_> {
         // A few misses pass, so they do not make a machine useless.
         let own = fleet.get(machine).record.pace.get().unwrap_or(score);
         let [busy, free] = fleet.capacity(params);
-        self.room.min(busy) == Ratio::ZERO
+        self.room.max(self.reserve).min(busy) == Ratio::ZERO
             || fleet.usual_pace.get().is_some_and(|pace| own > pace * params.far_slower)
-            || free >= self.room + Ratio::ONE / score
+            || free > self.reserve
+                && (self.room == Ratio::ZERO || free >= self.room + Ratio::ONE / score)
+    }
+
+    fn is_free(&self, machine: MachineId) -> bool {
+        self.job.holders().all(|holder| holder != machine)
+    }
+
+    fn is_fresh(&self, machine: MachineId) -> bool {
+        self.is_free(machine) && !self.job.failed_by.contains(&machine)
     }
 
     fn is_other_owner(&self, machine: MachineId) -> bool {
@@ -176,27 +194,19 @@ impl Candidate<'_> {
         drawn.filter(|&(_, machine)| self.is_other_owner(machine))
     }
 
-    fn trial(&self) -> Option<MachineId> {
-        let (forecast, level) = (self.forecast, self.id.position.level);
-        let lowest = self.batch.depth().min(1);
-        let margin = if level == lowest { Ratio::ONE } else { forecast.params.slack_margin };
-        let is_fit = self.job.offers == 0 && self.batch.trials_left > 0 && level >= lowest;
-        let is_fit = is_fit && self.has_slack_on(forecast.usual_pace() * margin);
-        forecast
-            .fleet
-            .owed_a_trial(forecast.now.lease)
-            .filter(|_| is_fit && self.can_afford_a_trial())
-    }
-
     /// The best machine of another owner, unless one of the same owner is far better. A machine that
-    /// has failed the job is the last resort, once other jobs have had a turn at it.
+    /// has failed the job is the last resort, once other jobs have had a turn at it, or if the
+    /// rest are too slow.
     fn best(&self) -> Option<Scored> {
         let (Forecast { params, fleet, .. }, job) = (self.forecast, self.job);
-        let is_free = |machine| job.holders().all(|holder| holder != machine);
-        let fresh = fleet.best(params, |it| is_free(it) && !job.failed_by.contains(&it));
+        let fresh = fleet.best(params, |it| self.is_fresh(it));
+        let any = || fleet.best(params, |it| self.is_free(it));
         let Some((score, machine)) = fresh else {
-            return fleet.best(params, is_free).filter(|_| job.was_deferred);
+            return any().filter(|_| job.was_deferred);
         };
+        if !job.failed_by.is_empty() && self.is_too_slow(machine) {
+            return any().filter(|it| it.0 * params.far_slower < score).or(fresh);
+        }
         let other = || fleet.best(params, |it| self.is_other_owner(it));
         let other = if self.is_other_owner(machine) { None } else { other() };
         other.filter(|other| other.0 <= score * params.far_slower).or(fresh)
@@ -227,7 +237,7 @@ impl Candidate<'_> {
             return None;
         }
         let path = self.path();
-        let time = forecast.time_until(self.batch, params.finish_by);
+        let time = forecast.time_until(self.batch, Ratio::ONE);
         let has_time = |score| self.batch.deadline <= now.time || path * score <= time;
         fleet
             .by_head(params)

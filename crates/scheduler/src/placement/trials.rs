@@ -1,0 +1,62 @@
+//! The jobs that go to a machine against its score, which may be out of date or a mere guess.
+//!
+//! Only a job can improve a score. So a fast machine that is new, or has had a bad spell, would
+//! stay idle just when the fleet is short of fast machines, since no batch has slack then.
+
+use super::Candidate;
+use crate::calendar::Calendar;
+use crate::forecast::Forecast;
+use crate::{MachineId, Ratio};
+
+impl Candidate<'_> {
+    /// For a merge with slack, the machine that has been owed a trial for longest.
+    pub(super) fn trial(&self) -> Option<MachineId> {
+        let (forecast, level) = (self.forecast, self.id.position.level);
+        let lowest = self.batch.depth().min(1);
+        let margin = if level == lowest { Ratio::ONE } else { forecast.params.slack_margin };
+        let is_fit = self.job.offers == 0 && self.batch.trials_left > 0 && level >= lowest;
+        let is_fit = is_fit && self.has_slack_on(forecast.usual_pace() * margin);
+        forecast
+            .fleet
+            .owed_a_trial(forecast.now.lease)
+            .filter(|_| is_fit && self.can_afford_a_trial())
+    }
+
+    /// For a job that finds only slow machines idle, one that is owed a trial and may be fast. That
+    /// is one that was fast before its misses, or else a new one, if the job has to wait anyway.
+    pub(super) fn trial_for_speed(&self, calendar: &Calendar, rank: u64) -> Option<MachineId> {
+        let forecast @ Forecast { params, fleet, now, .. } = self.forecast;
+        if self.job.offers > 0 || !self.can_afford_a_trial() {
+            return None;
+        }
+        let mut were_fast = fleet.distrusted(params).take_while(|it| !forecast.is_slow(it.0));
+        let back = were_fast.find(|it| fleet.get(it.1).trial_at <= now.lease).map(|it| it.1);
+        // Its wait and its own time are longer than the trial and its own time.
+        let waits =
+            || !calendar.is_sooner(forecast, self.work, forecast.trial_pace().times(2), rank);
+        let new =
+            fleet.owed_a_trial(now.lease).filter(|&it| fleet.get(it).record.pace.get().is_none());
+        back.or_else(|| new.filter(|_| waits()))
+    }
+
+    /// If the trusted machines are too slow for the deadline, a distrusted one that is far faster
+    /// than the `best` of them. It may fail, but they are sure to.
+    pub(super) fn last_hope(&self, best: Ratio) -> Option<MachineId> {
+        let forecast @ Forecast { params, fleet, .. } = self.forecast;
+        let time = forecast.time_until(self.batch, params.finish_by);
+        if self.job.failures() >= params.failures_to_draw
+            || self.path() * fleet.main_score()? <= time
+        {
+            return None;
+        }
+        let faster = fleet.distrusted(params).take_while(|it| it.0 * params.far_slower < best);
+        faster.map(|it| it.1).find(|&it| self.is_fresh(it))
+    }
+
+    /// Whether the deadline leaves time for a trial to fail, and for the job to start afresh.
+    fn can_afford_a_trial(&self) -> bool {
+        let forecast = self.forecast;
+        forecast.due_at_pace(self.work, forecast.trial_pace(), Ratio::ONE)
+            < forecast.time_to_fail(self.batch, self.id.position)
+    }
+}
