@@ -18,6 +18,8 @@ pub(crate) fn start(level: Level, output: Output) {
         .with_env_filter(EnvFilter::new(directives))
         .with_target(shows_modules)
         .with_writer(io::stderr)
+        // It would report a failed write on the same stream, and panic there.
+        .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
     if output.json { logs.json().init() } else { logs.init() }
 }

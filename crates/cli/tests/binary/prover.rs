@@ -2,7 +2,7 @@
 
 use nix::sys::signal::Signal;
 
-use crate::network::Network;
+use crate::network::{Network, flags};
 use crate::user::{BAD_INPUT, FAILED, REFUSED, Terminal, User, eventually, send};
 
 #[test]
@@ -40,6 +40,18 @@ fn a_prover_stakes_earns_with_a_hot_key_and_takes_its_money_home() {
         (&account["balance"], &account["stake"]),
         (&(10_000_000 + earned).into(), &0.into())
     );
+}
+
+#[test]
+fn a_node_and_a_daemon_go_on_though_their_logs_cannot_be_written() {
+    let mut network = Network::start(1);
+    network.nodes.clear();
+    let _node = network.founder.start(&format!("coppice node {} 2> /dev/full", flags(0)));
+    network.founder.run("coppice status --wait");
+    let owner = network.newcomer();
+    let _prover = owner.start("coppice prover run --stake 1000000 2> /dev/full");
+    owner.run("coppice rollup register demo --depth 1; seq 10 > batch.txt");
+    owner.run("coppice batch submit --wait batch.txt");
 }
 
 /// Makes a second of declared work into minutes of real hashing, so that no job gets finished.

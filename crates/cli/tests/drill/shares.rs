@@ -67,6 +67,10 @@ fn two_shares_outlast_a_blackout_and_are_judged_together() {
         BufReader::new(shares[0].0.stderr.take().unwrap()).lines().map(Result::unwrap);
     progress.find(|line| line.contains("the scenario starts at")).unwrap();
     sleep(Duration::from_secs(4));
+    // However slow the start was, something has been acknowledged before the blackout.
+    let urls = hosts.replace("127", "https://127");
+    let mut looks = (0..1_000).map(|_| run(&format!("batch status pair-1/0 --rpc-url {urls}")).0);
+    assert!(looks.any(|code| code == 0), "no batch was admitted");
     drop(nodes);
     let killed = unix_seconds();
     sleep(Duration::from_secs(1));

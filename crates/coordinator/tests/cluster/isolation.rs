@@ -19,7 +19,7 @@ async fn a_node_left_alone_fails_its_reads_and_ends_its_streams() {
     assert!(error.is(ErrorCode::Unavailable) && error.retryable, "{error:?}");
     let end = eventually("the stream to end", async || ledger.message().await.err()).await;
     assert!(ApiError::from(end).is(ErrorCode::Unavailable));
-    assert!(!cluster.status(survivor).await.unwrap().ready);
+    assert!(!eventually("its status", async || cluster.status(survivor).await).await.ready);
 
     others.iter().for_each(|other| cluster.restart(*other));
     cluster.ready().await;

@@ -1,5 +1,7 @@
 //! `coppice drill FILE`
 
+use std::io::{self, Write};
+
 use coppice_lab::drill::{self, Options};
 
 use super::Arguments;
@@ -27,7 +29,7 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     block_on(async {
         let outcome = unless_stopped(drill::run(scenario, &options, progress_printer())).await??;
         if let Some(logs) = outcome.logs {
-            eprintln!("the logs are in {}", logs.display());
+            _ = writeln!(io::stderr(), "the logs are in {}", logs.display());
         }
         arguments.reporting.conclude(given, &outcome.report, output)
     })

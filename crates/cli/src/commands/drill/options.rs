@@ -1,5 +1,6 @@
 //! What several kinds of drill have in common.
 
+use std::io::{self, Write};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::{Duration, Instant};
 
@@ -37,7 +38,7 @@ pub(super) fn progress_printer() -> impl FnMut(&Progress) {
     move |progress| {
         if due <= Instant::now() {
             due = Instant::now() + PROGRESS_INTERVAL;
-            eprintln!("{progress}");
+            _ = writeln!(io::stderr(), "{progress}");
         }
     }
 }

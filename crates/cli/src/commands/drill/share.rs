@@ -1,5 +1,6 @@
 //! `coppice drill share`
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use coppice_lab::drill::shares::{Plan, Share};
@@ -35,9 +36,13 @@ pub(super) fn run(arguments: &Arguments, output: Output) -> Outcome {
     let plan = Plan::load(plan, *number).map_err(|error| Failure::bad_input("bad_plan", error))?;
     let (program, packing) = (this_program()?, packing.provers_per_process.get());
     let play = async {
-        eprintln!("waiting for the cluster and the other shares");
+        _ = writeln!(io::stderr(), "waiting for the cluster and the other shares");
         let share = Share::set_up(plan, *number, &program, packing, out).await?;
-        eprintln!("the scenario starts at {:.3} (Unix time)", share.start().0 as f64 / 1000.0);
+        _ = writeln!(
+            io::stderr(),
+            "the scenario starts at {:.3} (Unix time)",
+            share.start().0 as f64 / 1000.0
+        );
         share.play(progress_printer()).await
     };
     block_on(async { Ok(unless_stopped(play).await??) })?;

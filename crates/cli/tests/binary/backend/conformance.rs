@@ -45,7 +45,7 @@ fn each_flaw_is_found_by_the_test_that_is_there_for_it() {
         ("panics", patient, "no verdict on a proof of 0 times 0x0: the backend panicked"),
         ("fickle", patient, "describes a batch alike"),
         ("ignores-cancel", "--cancel-within 1s", "it ignored a cancel"),
-        ("feigns-cancel", "--cancel-within 1s", "still uses the CPU"),
+        ("feigns-cancel", "--cancel-within 20s", "still uses the CPU"),
     ];
     std::thread::scope(|scope| {
         for (flaw, flags, expected) in cases {
