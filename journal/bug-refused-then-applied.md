@@ -20,7 +20,7 @@ latest copy. A repeat from another process cannot know that expiry, and so still
 **Cost.** Two more round trips to a majority before each signature. `batch submit --sequence` at a full backlog now exits
 with 5, not 3. New optional fields: `Request.expires_at`, `AccountQuery.draft` and `Hello.coordinator`. A work stream to a URL that names no
 address takes one more call to open. A prover asks a majority for the clock once, and
-waits up to 2 s for that. A new refusal, `expired`.
+waits up to 3 s for that. A new refusal, `expired`.
 
 **Test.** `what_is_refused_with_nothing_changed_was_never_signed`,
 `a_refusal_that_can_pass_is_no_final_answer_once_the_request_is_signed`,

@@ -1,6 +1,6 @@
 //! The client, and how one is set up.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use coppice_market::LeaseTime;
 use coppice_protocol::{ApiError, GenesisFile, NetworkId, NodeStatus, RpcUrl};
@@ -10,7 +10,7 @@ use tokio::{sync::OnceCell, time::Instant};
 
 use crate::{
     Dial, Error, Roots,
-    majority::Electorate,
+    electorate::Chains,
     transport::{Connector, Stub, Transport, decode, insist, no_answer, parse_url},
 };
 
@@ -21,8 +21,7 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
     known: Arc<Known>,
-    /// Those whose majority it last believed.
-    pub(crate) electorate: Arc<Mutex<Option<Electorate>>>,
+    pub(crate) chains: Arc<Mutex<Chains>>,
     /// The last lease time on which a majority agreed, and when that was.
     pub(crate) lease_clock: Arc<Mutex<Option<(LeaseTime, Instant)>>>,
     pub(crate) order_ids: Arc<Mutex<SmallRng>>,
@@ -47,6 +46,7 @@ impl Client {
             network: None,
             connector: Connector::default(),
             patience: DEFAULT_PATIENCE,
+            anchors: None,
             seed: None,
             order_id_seed: None,
         }
@@ -118,6 +118,7 @@ pub struct Builder {
     network: Option<NetworkId>,
     connector: Connector,
     patience: Duration,
+    anchors: Option<PathBuf>,
     seed: Option<u64>,
     order_id_seed: Option<u64>,
 }
@@ -127,6 +128,12 @@ impl Builder {
     /// believes the first two of its URLs that agree, or the only one that answers promptly.
     pub fn network(self, network: NetworkId) -> Self {
         Self { network: Some(network), ..self }
+    }
+
+    /// Notes each change of members in `folder`, and heeds what earlier processes have noted there.
+    /// Without it, a new process can be told by former members that they never left.
+    pub fn anchors(self, folder: PathBuf) -> Self {
+        Self { anchors: Some(folder), ..self }
     }
 
     /// Connects through `dialer` instead of plain TCP.
@@ -165,7 +172,7 @@ impl Builder {
         let seed = self.seed.unwrap_or_else(rand::random);
         let order_ids = SmallRng::seed_from_u64(self.order_id_seed.unwrap_or_else(rand::random));
         Ok(Client {
-            electorate: Arc::default(),
+            chains: Arc::new(Mutex::new(Chains::kept_in(self.anchors))),
             lease_clock: Arc::default(),
             order_ids: Arc::new(Mutex::new(order_ids)),
             transport: Arc::new(Transport::new(urls, self.connector, self.patience, seed)),

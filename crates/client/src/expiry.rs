@@ -20,7 +20,7 @@ const SLOWEST_BYTES_PER_MILLISECOND: u64 = 16;
 /// Coordinators answer at different moments. So one liar can move an expiry by this much.
 const TOLERANCE: Span = Span::seconds(10);
 /// How long a prover waits for a majority's clock. It has to work with one coordinator in reach.
-const PROVER_S_PATIENCE: Duration = Duration::from_secs(2);
+const PROVER_S_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Equal to another that is within [`TOLERANCE`].
 struct Roughly(LeaseTime);

@@ -36,6 +36,7 @@
 //! ```
 
 mod client;
+mod electorate;
 mod errands;
 mod error;
 mod expiry;

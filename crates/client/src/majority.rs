@@ -2,44 +2,21 @@
 //!
 //! Use these for whatever ends a task or leads to a signature. Each costs a call to a majority, and
 //! holds only what changes seldom, so that honest coordinators soon agree.
-//!
-//! Signatures do not show who the members are *now*. Those who were once a majority, such as a sole
-//! founder, can say that they still are, or sign for successors of their own. So the URLs that the
-//! user gave decide. An answer stands if most of them gave it. The first time that they have not,
-//! they are asked who the members are, and from then on only those and their successors count.
-
-use std::convert::Infallible;
-use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_market::{
-    AccountView, Amount, BatchRecord, BatchView, Entry, Membership, Proposal, ProverView,
-    Registration, RollupEvent, RollupView,
+    AccountView, Amount, BatchRecord, BatchView, Entry, Membership, ProverView, Registration,
+    RollupEvent, RollupView,
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
 use coppice_protocol::{
-    ApiError, GenesisFile, LedgerPage, LedgerQuery, MachineQuery, MarketStatus, WatchQuery, Wire,
+    ApiError, LedgerPage, LedgerQuery, MachineQuery, MarketStatus, WatchQuery, Wire,
 };
-use tokio::time::{Instant, sleep};
 
 use crate::membership::checked_membership;
 use crate::read::final_proof;
-use crate::transport::{Electorates, Haste, Index, Progress, Stub, decode, no_answer};
+use crate::transport::{Haste, Progress, Stub, decode, no_answer};
 use crate::{Client, Error};
-
-/// How long the members are taken to stay the same, while a majority of them answers.
-const ELECTORATE_LIFETIME: Duration = Duration::from_secs(60);
-/// How long a poll goes on before it suspects that it has the wrong members, and between two checks.
-const SUSPICION: Duration = Duration::from_secs(2);
-
-/// The members, and when they were last asked for.
-#[derive(Clone)]
-pub(crate) struct Electorate {
-    members: Proposal,
-    learnt_at: Instant,
-    /// Whether the user's URLs have named these, or their forerunners.
-    is_anchor: bool,
-}
 
 /// What only its operator can change of a rollup.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -189,7 +166,9 @@ impl Client {
     /// The coordinators. Signatures show who agreed to a change, but not whether it is complete.
     pub async fn agreed_membership(&self) -> Result<Membership, Error> {
         let genesis = &*self.genesis().await?;
-        self.agreed(0, |stub, _| checked_membership(stub, genesis, false)).await
+        let membership = self.agreed(0, |stub, _| checked_membership(stub, genesis, false)).await?;
+        self.remember(genesis, membership.clone());
+        Ok(membership)
     }
 
     /// What a majority answers to `attempt`, which moves at most `size` bytes.
@@ -204,83 +183,6 @@ impl Client {
         let attempt = |index, progress| attempt(self.transport.stub(index), progress);
         self.poll((Haste::Usual, size), attempt).await
     }
-
-    async fn poll<T: PartialEq, Attempt>(
-        &self,
-        manner: (Haste, usize),
-        attempt: impl Fn(Index, Progress) -> Attempt,
-    ) -> Result<T, Error>
-    where
-        Attempt: Future<Output = Result<T, ApiError>>,
-    {
-        let genesis = self.genesis().await?;
-        let known = self.electorate.lock().clone();
-        let Electorate { mut members, learnt_at, .. } = self.electorate(known.clone()).await?;
-        let mut anchor = known.filter(|it| it.is_anchor).map(|it| it.members);
-        loop {
-            let electorates = Electorates::new(vec![members.clone()]);
-            let (majority, answer) = tokio::select! {
-                biased;
-                result = self.transport.poll(&electorates, manner, &attempt) => result?,
-                never = self.look_for_members(&genesis, anchor.as_ref(), &electorates) => {
-                    match never {}
-                }
-            };
-            if anchor.is_none() && !majority.has_most_given {
-                members = self.members_named_by_the_given(&genesis).await.unwrap_or(members);
-                anchor = Some(members.clone());
-                if members != majority.of {
-                    continue;
-                }
-            }
-            let (members, is_anchor) = (majority.of, anchor.is_some());
-            *self.electorate.lock() = Some(Electorate { members, learnt_at, is_anchor });
-            return Ok(answer?);
-        }
-    }
-
-    /// Those who were `known`, or their successors on one coordinator's word.
-    async fn electorate(&self, known: Option<Electorate>) -> Result<Electorate, Error> {
-        if let Some(fresh) =
-            known.as_ref().filter(|it| it.learnt_at.elapsed() < ELECTORATE_LIFETIME)
-        {
-            return Ok(fresh.clone());
-        }
-        let told = self.local_membership().await?;
-        let kept = known.map(|it| it.members).filter(|it| !follows(&told, it));
-        let members = kept.unwrap_or_else(|| told.present().clone());
-        Ok(Electorate { members, learnt_at: Instant::now(), is_anchor: false })
-    }
-
-    /// Those whom the most of the user's URLs call the members, and of equals the latest.
-    async fn members_named_by_the_given(&self, genesis: &GenesisFile) -> Option<Proposal> {
-        let told = self.transport.ask_the_given(|it| checked_membership(it, genesis, true)).await;
-        let named = || told.iter().map(Membership::present);
-        named().max_by_key(|it| (named().filter(|other| other == it).count(), it.serial)).cloned()
-    }
-
-    /// Keeps adding those whom any coordinator calls the members, if they follow from `anchor`.
-    async fn look_for_members(
-        &self,
-        genesis: &GenesisFile,
-        anchor: Option<&Proposal>,
-        known: &Electorates,
-    ) -> Infallible {
-        loop {
-            sleep(SUSPICION + self.transport.haste().leisure()).await;
-            let ask = |stub| checked_membership(stub, genesis, true);
-            for (_, told) in self.transport.ask_each(ask).await {
-                let known = &mut *known.lock();
-                let told = told.ok().filter(|it| anchor.is_none_or(|anchor| follows(it, anchor)));
-                known.extend(told.map(|it| it.present().clone()).filter(|it| !known.contains(it)));
-            }
-        }
-    }
-}
-
-/// Whether the present members are `anchor`, or serve by its leave.
-fn follows(membership: &Membership, anchor: &Proposal) -> bool {
-    membership.eras.iter().any(|era| era.agreement.proposal == *anchor)
 }
 
 /// Equal to another if their records are.

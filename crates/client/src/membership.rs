@@ -14,6 +14,8 @@ use crate::{
 /// The longest and the shortest that a client goes between two looks at the membership.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+/// How long it tries to have a new era confirmed, before it goes back to looking.
+const CONFIRMING: Duration = Duration::from_secs(10);
 
 impl Client {
     /// The coordinators, past, present and proposed, checked against the genesis file.
@@ -28,18 +30,24 @@ impl Client {
 
     /// Learns the present coordinators from any that answers, and forgets those who have left.
     pub async fn discover(&self) -> Result<(), Error> {
-        let membership = self.local_membership().await?;
+        self.take_in(&self.local_membership().await?);
+        Ok(())
+    }
+
+    fn take_in(&self, membership: &Membership) {
         let ever: Vec<_> =
             membership.eras.iter().flat_map(|it| urls_of(&it.agreement.proposal)).collect();
         self.transport.revise(membership.present().serial, &urls_of(membership.present()), &ever);
-        Ok(())
     }
 
     /// Keeps this client and its clones on the present coordinators, wherever it started. It never
     /// ends: spawn it beside anything that runs for long.
     pub async fn follow_membership(self) {
         loop {
-            let _ = self.discover().await;
+            if let Ok(membership) = self.local_membership().await {
+                self.take_in(&membership);
+                let _ = timeout(CONFIRMING, self.confirm_if_news(&membership)).await;
+            }
             sleep(SHORTEST_PAUSE).await;
             let pause = self.transport.jitter(LONGEST_PAUSE);
             let _ = timeout(pause, self.transport.trouble.notified()).await;

@@ -11,6 +11,10 @@ use crate::failure::{Failure, Outcome};
 
 const DEFAULT_ACCOUNT: &str = "default";
 
+pub(super) fn usual_home() -> PathBuf {
+    env::home_dir().unwrap_or_default().join(".coppice")
+}
+
 /// The folder of named keystores.
 #[derive(clap::Args)]
 pub(crate) struct Wallets {
@@ -21,7 +25,7 @@ pub(crate) struct Wallets {
 
 impl Wallets {
     fn home(&self) -> PathBuf {
-        self.home.clone().unwrap_or_else(|| env::home_dir().unwrap_or_default().join(".coppice"))
+        self.home.clone().unwrap_or_else(usual_home)
     }
 
     pub(crate) fn folder(&self) -> PathBuf {

@@ -1,12 +1,15 @@
 //! Which network to talk to.
 
+use std::env;
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::sync::Once;
 use std::time::Duration;
 
 use coppice_client::{Client, Roots};
 use coppice_protocol::{NetworkId, RpcUrl};
 
+use super::keystore::usual_home;
 use crate::failure::Outcome;
 
 #[derive(clap::Args)]
@@ -59,6 +62,8 @@ impl NetworkOptions {
         static CHECK: Once = Once::new();
         CHECK.call_once(|| self.warn_if_dev_is_absent());
         let mut builder = Client::builder(self.urls()).patience(self.timeout);
+        let home = env::var_os("COPPICE_HOME").map_or_else(usual_home, PathBuf::from);
+        builder = builder.anchors(home.join("anchors"));
         if let Some(network) = self.network {
             builder = builder.network(network);
         }

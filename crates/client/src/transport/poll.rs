@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use coppice_market::{Proposal, Quorum};
+use coppice_market::Proposal;
 use coppice_proof::Address;
 use coppice_protocol::{ApiError, RpcUrl, Security};
 use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
@@ -22,16 +22,17 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{Haste, Index, Progress, Transport, waits};
 use crate::Error;
 
-/// The sets of members that coordinators have called the present one. A majority of any of them
-/// ends a poll. More may be added during it.
-pub(crate) type Electorates = Mutex<Vec<Proposal>>;
+/// How many downloads from one coordinator keep a poll from running out of patience. A liar could
+/// otherwise do so for ever, by sending the same false bytes.
+const DOWNLOADS_PER_VOTER: usize = 3;
 
-/// Who agreed on a poll's answer.
-pub(crate) struct Majority {
-    /// The members, of whom they are a majority.
-    pub(crate) of: Proposal,
-    /// Whether more than half of the URLs that the user gave are among them.
-    pub(crate) has_most_given: bool,
+/// A set of members that some coordinator calls the present one. A poll ends when a majority of any
+/// of them agrees, and at least half of each that is latest. Half include an honest member.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Electorate {
+    pub(crate) members: Proposal,
+    /// Whether no coordinator has shown their successors.
+    pub(crate) is_latest: bool,
 }
 
 /// Where the members are. The market knows less of URLs than we do, so some may be left out.
@@ -67,21 +68,21 @@ impl<T: PartialEq> Vote<T> {
 }
 
 impl Transport {
-    /// The answer of a majority, which may be a refusal, and whose majority that was. `size` is the
-    /// most bytes that an attempt moves.
+    /// The answer of a majority, which may be a refusal. `size` is the most bytes that an attempt
+    /// moves. The `electorates` may change meanwhile.
     pub(crate) async fn poll<T: PartialEq, Attempt>(
         &self,
-        electorates: &Electorates,
+        electorates: &Mutex<Vec<Electorate>>,
         (haste, size): (Haste, usize),
         attempt: impl Fn(Index, Progress) -> Attempt,
-    ) -> Result<(Majority, Result<T, ApiError>), Error>
+    ) -> Result<T, Error>
     where
         Attempt: Future<Output = Result<T, ApiError>>,
     {
         let started = Instant::now();
         let (progress, mut attempts) = (Progress::since(started), FuturesUnordered::new());
         let (mut asked, mut running, mut votes) =
-            (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+            (BTreeMap::<_, usize>::new(), BTreeSet::new(), BTreeMap::new());
         let (mut asks_all, mut is_split, mut last_failure) = (false, false, None);
         loop {
             let voters = self.voters(&electorates.lock(), asks_all);
@@ -89,9 +90,12 @@ impl Transport {
                 if (votes.contains_key(&index) && !is_split) || !running.insert(index) {
                     continue;
                 }
-                let rest = (!asked.insert(index)).then(|| waits::pause(started.elapsed()));
+                let times = *asked.entry(index).and_modify(|times| *times += 1).or_insert(1);
+                let rest = (times > 1).then(|| waits::pause(started.elapsed()));
                 let limit = haste.attempt_limit(size, started.elapsed());
-                let (attempt, progress) = (&attempt, progress.clone());
+                let counts = haste != Haste::Download || times <= DOWNLOADS_PER_VOTER;
+                let progress = if counts { progress.clone() } else { Progress::since(started) };
+                let attempt = &attempt;
                 let attempt = move || attempt(index, progress);
                 attempts.push(self.fetch_vote(voter, rest, limit, attempt));
             }
@@ -111,8 +115,8 @@ impl Transport {
                 }
                 () = sleep_until(give_up_at.map_or(slow_at, |it| it.min(slow_at))) => asks_all = true,
             }
-            if let Some((majority, index)) = self.count(&votes, &electorates.lock()) {
-                return Ok((majority, votes.remove(&index).expect("it has voted").answer));
+            if let Some(index) = self.count(&votes, &electorates.lock()) {
+                return Ok(votes.remove(&index).expect("it has voted").answer?);
             }
             is_split = votes.values().zip(votes.values().skip(1)).any(|(a, b)| !a.agrees_with(b));
             asks_all |= is_split || running.is_empty();
@@ -127,13 +131,14 @@ impl Transport {
     }
 
     /// How long a poll waits for its bare majority.
-    fn slow_vote(&self) -> Duration {
+    pub(crate) fn slow_vote(&self) -> Duration {
         let latency = self.state.lock().latency;
         latency.slow_answer() + latency.haste().leisure()
     }
 
     /// Whom to ask, and whether each is an alias: all who may have a vote, or a bare majority.
-    fn voters(&self, electorates: &[Proposal], all: bool) -> Vec<(Index, bool)> {
+    fn voters(&self, electorates: &[Electorate], all: bool) -> Vec<(Index, bool)> {
+        let electorates: Vec<_> = electorates.iter().map(|it| &it.members).collect();
         electorates.iter().for_each(|electorate| self.enlist(&urls_of(electorate)));
         let state = self.state.lock();
         let voter = |&index: &Index| {
@@ -170,31 +175,30 @@ impl Transport {
         (index, self.limit(index, limit, vote).await)
     }
 
-    /// The latest electorate of which a majority agrees, if there is one, and one of that majority.
+    /// One of those who agree, if they are enough.
     fn count<T: PartialEq>(
         &self,
         votes: &BTreeMap<Index, Vote<T>>,
-        electorates: &[Proposal],
-    ) -> Option<(Majority, Index)> {
+        electorates: &[Electorate],
+    ) -> Option<Index> {
         let state = &mut *self.state.lock();
         votes.iter().find_map(|(&first, vote)| {
             let alike = || votes.iter().filter(|(_, other)| other.agrees_with(vote));
-            let is_majority_of = |electorate: &&Proposal| {
-                let proven = |index: &Index| proven(&state.urls[*index], electorate);
+            let compared_with_half = |Electorate { members, .. }: &Electorate| {
+                let proven = |index: &Index| proven(&state.urls[*index], members);
                 let by_proof = alike().filter_map(|(index, _)| proven(index));
                 let given = alike().filter(|(index, _)| **index < self.given);
                 let by_claim = given.filter_map(|(index, vote)| proven(index).or(vote.claim));
-                let quorum = Quorum::of([electorate.addresses()]);
-                [by_proof.collect(), by_claim.collect()]
-                    .iter()
-                    .any(|keys: &BTreeSet<_>| quorum.is_met(|member| keys.contains(&member)))
+                let count = |keys: BTreeSet<_>| keys.intersection(&members.addresses()).count();
+                (2 * count(by_proof.collect()).max(count(by_claim.collect())))
+                    .cmp(&members.members.len())
             };
-            let electorate =
-                electorates.iter().filter(is_majority_of).max_by_key(|it| it.serial)?;
-            state.last_majority = alike().map(|(index, _)| *index).collect();
-            let has_most_given =
-                alike().filter(|(index, _)| **index < self.given).count() > self.given / 2;
-            Some((Majority { of: electorate.clone(), has_most_given }, first))
+            let is_enough = electorates.iter().any(|it| compared_with_half(it).is_gt())
+                && electorates.iter().all(|it| !it.is_latest || compared_with_half(it).is_ge());
+            is_enough.then(|| {
+                state.last_majority = alike().map(|(index, _)| *index).collect();
+                first
+            })
         })
     }
 }

@@ -72,7 +72,7 @@ impl Transport {
     }
 
     /// Puts those of `members` that the round lacks at its end, so that it keeps its home.
-    pub(super) fn enlist(&self, members: &[RpcUrl]) {
+    pub(crate) fn enlist(&self, members: &[RpcUrl]) {
         let state = &mut *self.state.lock();
         for url in members {
             if !state.reaches(url) {

@@ -13,7 +13,7 @@ use coppice_protocol::{
     AccountQuery, ErrorCode, GenesisFile, Key, LedgerPage, LedgerQuery, MarketStatus, NodeStatus,
     SignedRequest, Wire, proto,
 };
-use coppice_testbed::{Call, Cluster, Proxies, Reply, eventually};
+use coppice_testbed::{Call, Cluster, Proxies, Reply};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
@@ -174,50 +174,6 @@ async fn a_liar_with_two_urls_has_one_vote() -> Result<()> {
     let alias = stage.proxies.urls()[0].replace("127.0.0.1", "localhost");
     assert_eq!(Client::new([alias])?.agreed_nonce(PAYEE).await?, 0);
     Ok(())
-}
-
-/// The payee's nonce, as told to a client with this many of three URLs. The first is that of the
-/// sole founder, which says that the other two never joined.
-async fn nonce_beside_a_lying_founder(urls: usize) -> Result<u64> {
-    let (mut cluster, proxies) = Proxies::before(Cluster::builder(1)).await;
-    let nodes = [0, cluster.recruit(), cluster.recruit()];
-    cluster.agree(cluster.propose(&nodes).await).await;
-    nodes[1..].iter().for_each(|node| cluster.restart(*node));
-    cluster.changed().await;
-    cluster.ready().await;
-
-    let mut account = cluster.client().account(PAYEE).await?;
-    account.next_nonce = 9;
-    let founders = Membership::founded_by(cluster.genesis().coordinators.clone());
-    proxies.follow(move |call| {
-        let founders = founders.clone();
-        async move {
-            match call.method() {
-                "GetMembership" => call.answer::<proto::Membership>(founders),
-                "GetAccount" => call.answer::<proto::Account>(account),
-                _ => call.forward().await,
-            }
-        }
-    });
-    let given = [proxies.urls(), &cluster.urls()[1..urls]].concat();
-    let client = Client::builder(given).network(cluster.genesis().id()).seed(0).build()?;
-    let all_answer =
-        async || client.node_statuses().await.iter().all(|it| it.1.is_ok()).then_some(());
-    eventually("a connection to each", all_answer).await;
-    Ok(client.agreed_nonce(PAYEE).await?)
-}
-
-#[tokio::test]
-async fn those_who_were_once_a_majority_cannot_speak_for_the_network() -> Result<()> {
-    assert_eq!(nonce_beside_a_lying_founder(3).await?, 0);
-    Ok(())
-}
-
-// Known issue: to a client that can ask nobody else, it looks like a network that never grew.
-#[tokio::test]
-#[should_panic(expected = "the founder alone was believed")]
-async fn not_even_to_a_client_that_has_no_other_url() {
-    assert_eq!(nonce_beside_a_lying_founder(1).await.unwrap(), 0, "the founder alone was believed");
 }
 
 #[tokio::test]

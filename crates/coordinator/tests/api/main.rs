@@ -6,6 +6,7 @@ mod abandoning;
 mod bad_input;
 mod errands;
 mod failover;
+mod former_members;
 mod hellos;
 mod http;
 mod liars;

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use coppice_market::{
-    Amount, BatchChange, Failing, FailureCause, Finality, Instruction, Pot, Reason, RollupEvent,
-    Timestamp,
+    Amount, BatchChange, Failing, FailureCause, Finality, Instruction, Membership, Pot, Reason,
+    Receipt, RollupEvent, Timestamp,
 };
 use coppice_proof::{Address, BatchQuery, Digest, Position, ProofId};
 use coppice_protocol::{Key, LedgerQuery, proto};
@@ -266,6 +266,32 @@ async fn one_coordinator_cannot_tell_a_watcher_that_a_batch_is_failing() {
     run.ended_with(ABANDONED);
     let told = spawn_blocking(move || watcher.read_until("x/0")).await.unwrap();
     assert!(told[0].contains("ABANDONED") && !run.text.contains("FAILING"), "{told:?}\n{run:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_command_line_notes_a_change_of_members_for_its_later_runs() {
+    let mut stage = Stage::set(1).await;
+    let (person, cluster) = (stage.person(Key::random()).await, &mut stage.cluster);
+    let nodes = [0, cluster.recruit(), cluster.recruit()];
+    cluster.agree(cluster.propose(&nodes).await).await;
+    nodes[1..].iter().for_each(|node| cluster.restart(*node));
+    cluster.changed().await;
+    cluster.ready().await;
+    person.run("coppice coordinator list").await.succeeded();
+
+    let founders = Membership::founded_by(cluster.genesis().coordinators.clone());
+    stage.proxies.follow(move |call| {
+        let founders = founders.clone();
+        async move {
+            match call.method() {
+                "GetMembership" => call.answer::<proto::Membership>(founders),
+                "Send" => call.answer::<proto::Receipt>(Receipt::Applied),
+                _ => call.forward().await,
+            }
+        }
+    });
+    person.run(&format!("coppice wallet transfer {PAYEE} 5")).await.succeeded();
+    assert_eq!(stage.paid().await, Amount(5));
 }
 
 #[tokio::test(flavor = "multi_thread")]

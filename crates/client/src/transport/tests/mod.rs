@@ -2,6 +2,7 @@
 
 mod calls;
 mod downloads;
+mod polls;
 mod streams;
 
 use std::{future::pending, sync::Arc};

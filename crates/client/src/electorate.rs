@@ -1,0 +1,285 @@
+//! Whose majority a client believes.
+//!
+//! Signatures do not show who the members are *now*. Those who were once a majority, such as a sole
+//! founder, can say that they still are, or sign for successors of their own. So the client asks
+//! every coordinator that it knows of for its chain of eras, and counts none out:
+//!
+//! - A chain that another continues is out of date, however many show it.
+//! - If two chains part, nothing says which is true. An answer then needs half the members of each.
+//! - A chain that a majority has confirmed is remembered, and counts as one more that is shown.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use coppice_market::{Membership, Proposal};
+use coppice_protocol::durable::{self, Readers};
+use coppice_protocol::{Anchor, ApiError, GenesisFile};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::membership::checked_membership;
+use crate::transport::{Electorate, Haste, Index, Progress, urls_of};
+use crate::{Client, Error};
+
+/// How long the members are taken to stay the same, while a majority of them answers.
+const SURVEY_LIFETIME: Duration = Duration::from_secs(60);
+/// How long a poll goes on before it suspects that it has the wrong members, and between two checks.
+const SUSPICION: Duration = Duration::from_secs(2);
+/// How long the first survey waits for a member. Any majority has to serve without it.
+const WAIT_FOR_A_MEMBER: Duration = Duration::from_secs(2);
+/// The same for a URL of the user's that the chains do not explain. It may know of a later era.
+const WAIT_FOR_A_STRANGER: Duration = Duration::from_secs(30);
+
+/// What a client has heard of the members.
+#[derive(Default)]
+pub(crate) struct Chains {
+    /// Each coordinator's latest word.
+    shown: BTreeMap<Index, Membership>,
+    /// Those that a majority has confirmed, in this process or an earlier one.
+    confirmed: Vec<Membership>,
+    surveyed_at: Option<Instant>,
+    /// Where confirmed chains are kept, a file for each.
+    folder: Option<PathBuf>,
+}
+
+impl Chains {
+    pub(crate) fn kept_in(folder: Option<PathBuf>) -> Self {
+        Self { folder, ..Self::default() }
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Membership> {
+        self.shown.values().chain(&self.confirmed)
+    }
+
+    /// The present members of each chain, the latest first, unless a confirmed one continues it.
+    /// An earlier chain counts too, because one liar can show an agreed change as complete.
+    fn electorates(&self) -> Vec<Electorate> {
+        let mut electorates = Vec::new();
+        for chain in self.all() {
+            let is_latest = !self.all().any(|other| continues(other, chain));
+            let electorate = Electorate { members: chain.present().clone(), is_latest };
+            let is_past = self.confirmed.iter().any(|other| continues(other, chain));
+            if !is_past && !electorates.contains(&electorate) {
+                electorates.push(electorate);
+            }
+        }
+        electorates.sort_by_key(|it| !it.is_latest);
+        electorates
+    }
+
+    fn is_news(&self, chain: &Membership) -> bool {
+        let covers = |known: &Membership| proposals(known).starts_with(&proposals(chain));
+        chain.eras.len() > 1 && !self.confirmed.iter().any(covers)
+    }
+
+    fn confirm(&mut self, chain: Membership) {
+        self.confirmed.retain(|known| !continues(&chain, known));
+        self.confirmed.push(chain);
+    }
+}
+
+fn proposals(chain: &Membership) -> Vec<&Proposal> {
+    chain.eras.iter().map(|era| &era.agreement.proposal).collect()
+}
+
+/// Whether `later` has all the eras of `earlier`, and more.
+fn continues(later: &Membership, earlier: &Membership) -> bool {
+    later.eras.len() > earlier.eras.len() && proposals(later).starts_with(&proposals(earlier))
+}
+
+/// Equal to another if their eras have the same members.
+struct ByEras(Membership);
+
+impl PartialEq for ByEras {
+    fn eq(&self, other: &Self) -> bool {
+        proposals(&self.0) == proposals(&other.0)
+    }
+}
+
+impl Client {
+    /// What a majority of the present members answers to `attempt`.
+    pub(crate) async fn poll<T: PartialEq, Attempt>(
+        &self,
+        manner: (Haste, usize),
+        attempt: impl Fn(Index, Progress) -> Attempt,
+    ) -> Result<T, Error>
+    where
+        Attempt: Future<Output = Result<T, ApiError>>,
+    {
+        let genesis = self.genesis().await?;
+        let surveyed_at = self.chains.lock().surveyed_at;
+        if surveyed_at.is_none_or(|it| it.elapsed() >= SURVEY_LIFETIME) {
+            Box::pin(self.learn_the_members(&genesis, surveyed_at.is_none())).await?;
+        }
+        self.poll_the_known(&genesis, manner, attempt).await
+    }
+
+    async fn poll_the_known<T: PartialEq, Attempt>(
+        &self,
+        genesis: &GenesisFile,
+        manner: (Haste, usize),
+        attempt: impl Fn(Index, Progress) -> Attempt,
+    ) -> Result<T, Error>
+    where
+        Attempt: Future<Output = Result<T, ApiError>>,
+    {
+        let electorates = Mutex::new(self.chains.lock().electorates());
+        let answer = tokio::select! {
+            biased;
+            answer = self.transport.poll(&electorates, manner, attempt) => answer,
+            never = self.keep_surveying(genesis, &electorates) => match never {},
+        };
+        answer.map_err(|error| self.explain(error))
+    }
+
+    /// Says what to do if it is in dispute who the members are.
+    fn explain(&self, mut error: Error) -> Error {
+        let chains = self.chains.lock();
+        let shown = |members| chains.shown.values().any(|it| it.present() == members);
+        if let Error::Unreachable { last_failure, .. } = &mut error {
+            match &chains.electorates()[..] {
+                [only] if shown(&only.members) => {}
+                _ => {
+                    last_failure
+                        .push_str("; the members are in dispute, so give only present ones");
+                    if let Some(folder) = &chains.folder {
+                        *last_failure += &format!(", and check those in {}", folder.display());
+                    }
+                }
+            }
+        }
+        error
+    }
+
+    async fn keep_surveying(
+        &self,
+        genesis: &GenesisFile,
+        electorates: &Mutex<Vec<Electorate>>,
+    ) -> Infallible {
+        loop {
+            sleep(SUSPICION + self.transport.haste().leisure()).await;
+            Box::pin(self.survey(genesis, [WAIT_FOR_A_MEMBER; 2])).await;
+            *electorates.lock() = self.chains.lock().electorates();
+        }
+    }
+
+    /// If one coordinator's `chain` has a new era, asks the others, so that it is remembered.
+    pub(crate) async fn confirm_if_news(&self, chain: &Membership) -> Result<(), Error> {
+        if self.chains.lock().is_news(chain) {
+            Box::pin(self.learn_the_members(&*self.genesis().await?, true)).await?;
+        }
+        Ok(())
+    }
+
+    async fn learn_the_members(&self, genesis: &GenesisFile, is_first: bool) -> Result<(), Error> {
+        self.recall(genesis);
+        let waits = if is_first {
+            let ask = |_, stub, _| checked_membership(stub, genesis, true);
+            let (index, chain) = self.transport.hedge_with(self.transport.haste(), 0, ask).await?;
+            self.hear(index, chain);
+            [WAIT_FOR_A_MEMBER, WAIT_FOR_A_STRANGER]
+        } else {
+            [self.transport.slow_vote(); 2]
+        };
+        self.survey(genesis, waits).await;
+
+        let has_news = |chains: &Chains| chains.shown.values().any(|it| chains.is_news(it));
+        if has_news(&self.chains.lock()) {
+            let ask = async |index| {
+                checked_membership(self.transport.stub(index), genesis, true).await.map(ByEras)
+            };
+            let agreed = self.poll_the_known(genesis, (Haste::Usual, 0), |index, _| ask(index));
+            self.remember(genesis, agreed.await?.0);
+        }
+        self.chains.lock().surveyed_at = Some(Instant::now());
+        Ok(())
+    }
+
+    /// Asks the user's URLs for their chains, and all members that those name. It waits so long for
+    /// a member, and so long while the user's URLs are not explained.
+    async fn survey(&self, genesis: &GenesisFile, waits: [Duration; 2]) {
+        let (started, transport) = (Instant::now(), &self.transport);
+        let [short, long] = waits.map(|wait| started + wait.min(transport.patience / 2));
+        let (mut asked, mut failed, mut silent) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut answers = FuturesUnordered::new();
+        loop {
+            for index in transport.everyone().into_iter().filter(|index| asked.insert(*index)) {
+                let answer = checked_membership(transport.stub(index), genesis, true);
+                answers.push(async move { (index, answer.await) });
+                silent.insert(index);
+            }
+            let ever = |chains: &Chains| {
+                chains.all().flat_map(proposals).flat_map(Proposal::addresses).collect()
+            };
+            let ever = ever(&self.chains.lock());
+            let deadline =
+                if transport.awaits_a_stranger(&ever, &silent, &failed) { long } else { short };
+            let Ok(Some((index, answer))) = timeout_at(deadline, answers.next()).await else {
+                return;
+            };
+            silent.remove(&index);
+            match answer {
+                Ok(chain) => self.hear(index, chain),
+                Err(_) => _ = failed.insert(index),
+            }
+        }
+    }
+
+    fn hear(&self, index: Index, chain: Membership) {
+        let chains = &mut *self.chains.lock();
+        chains.shown.insert(index, chain);
+        for latest in chains.electorates().iter().filter(|it| it.is_latest) {
+            self.transport.enlist(&urls_of(&latest.members));
+        }
+    }
+
+    /// Takes in what earlier processes have kept.
+    fn recall(&self, genesis: &GenesisFile) {
+        let chains = &mut *self.chains.lock();
+        let Some(folder) = &chains.folder else { return };
+        let files = fs::read_dir(folder.join(genesis.id().to_string())).into_iter().flatten();
+        let paths = files.flatten().map(|file| file.path());
+        for path in paths.filter(|path| path.extension().is_some_and(|it| it == "toml")) {
+            match read(&path, genesis) {
+                Ok(chain) if chains.is_news(&chain) => chains.confirm(chain),
+                Ok(_) => {}
+                Err(error) => tracing::warn!("cannot use {}: {error}", path.display()),
+            }
+        }
+    }
+
+    /// Takes note of a chain on which a majority has agreed.
+    pub(crate) fn remember(&self, genesis: &GenesisFile, chain: Membership) {
+        let chains = &mut *self.chains.lock();
+        if chains.is_news(&chain) {
+            if let Some(folder) = &chains.folder
+                && let Err(error) = write(folder, genesis, &chain)
+            {
+                tracing::warn!("cannot note the present members in {}: {error}", folder.display());
+            }
+            chains.confirm(chain);
+        }
+    }
+}
+
+fn read(path: &Path, genesis: &GenesisFile) -> io::Result<Membership> {
+    let anchor = Anchor::from_toml(&fs::read_to_string(path)?, genesis);
+    Ok(anchor.map_err(io::Error::other)?.membership())
+}
+
+/// No file is ever replaced, so a slow process cannot undo what another has learnt.
+fn write(folder: &Path, genesis: &GenesisFile, chain: &Membership) -> io::Result<()> {
+    let anchor = Anchor::of_founders(genesis).advanced_to(chain).expect("it has been checked");
+    let folder = folder.join(genesis.id().to_string());
+    durable::create_folder(&folder)?;
+    let path = folder.join(format!("{}.toml", chain.present().serial));
+    match durable::create(&path, anchor.to_toml().as_bytes(), Readers::Usual) {
+        Err(_) if read(&path, genesis).is_ok() => Ok(()),
+        result => result,
+    }
+}

@@ -1,0 +1,139 @@
+//! A network has grown from one member to three. Its founder, once a majority, lies about that.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use coppice_client::{Builder, Client, Connection, Dial, Error, Tcp};
+use coppice_market::{Agreement, Consent, Era, Membership};
+use coppice_proof::Address;
+use coppice_protocol::{RpcUrl, SignedRequest, proto};
+use coppice_testbed::{Cluster, Proxies, eventually};
+
+const PAYEE: Address = Address([7; 20]);
+
+struct Stage {
+    cluster: Cluster,
+    /// The founder's.
+    proxies: Proxies,
+}
+
+impl Stage {
+    async fn set() -> Stage {
+        let (mut cluster, proxies) = Proxies::before(Cluster::builder(1)).await;
+        let nodes = [0, cluster.recruit(), cluster.recruit()];
+        cluster.agree(cluster.propose(&nodes).await).await;
+        nodes[1..].iter().for_each(|node| cluster.restart(*node));
+        cluster.changed().await;
+        cluster.ready().await;
+        Stage { cluster, proxies }
+    }
+
+    fn founders(&self) -> Membership {
+        Membership::founded_by(self.cluster.genesis().coordinators.clone())
+    }
+
+    /// From now on the founder shows `chain`, and a false nonce.
+    async fn lie(&self, chain: Membership) -> Result<()> {
+        let mut account = self.cluster.client().account(PAYEE).await?;
+        account.next_nonce = 9;
+        self.proxies.follow(move |call| {
+            let chain = chain.clone();
+            async move {
+                match call.method() {
+                    "GetMembership" => call.answer::<proto::Membership>(chain),
+                    "GetAccount" => call.answer::<proto::Account>(account),
+                    _ => call.forward().await,
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// A client with the founder's URL so many times, and those of so many others.
+    fn client(&self, founder: usize, others: usize) -> Builder {
+        let founder = vec![self.proxies.urls()[0].clone(); founder];
+        let given = [&founder, &self.cluster.urls()[1..=others]].concat();
+        Client::builder(given).network(self.cluster.genesis().id()).seed(0)
+    }
+}
+
+async fn nonce(client: Builder) -> Result<u64, Error> {
+    let client = client.build()?;
+    let all_answer =
+        async || client.node_statuses().await.iter().all(|it| it.1.is_ok()).then_some(());
+    eventually("a connection to each", all_answer).await;
+    client.agreed_nonce(PAYEE).await
+}
+
+#[tokio::test]
+async fn those_who_were_once_a_majority_cannot_speak_for_the_network() -> Result<()> {
+    let stage = Stage::set().await;
+    stage.lie(stage.founders()).await?;
+    assert_eq!(nonce(stage.client(1, 2)).await?, 0);
+    assert_eq!(nonce(stage.client(3, 1)).await?, 0, "nor with most of the URLs");
+    Ok(())
+}
+
+#[tokio::test]
+async fn nor_by_signing_for_successors_of_their_own() -> Result<()> {
+    let stage = Stage::set().await;
+    let (mut chain, key) = (stage.founders(), stage.cluster.key(0));
+    for _ in 0..3 {
+        let proposal = chain.propose(chain.present().members.clone());
+        let (signed_at, lease_time) = Default::default();
+        let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
+        let consent = SignedRequest::new(key, stage.cluster.genesis().id(), key.address(), consent);
+        let agreement = Agreement { proposal, consents: vec![consent.encode()] };
+        chain.eras.push(Era { since: signed_at, agreement, given_up: Vec::new() });
+    }
+    stage.lie(chain).await?;
+    let answer = nonce(stage.client(3, 1).patience(Duration::from_secs(4))).await;
+    assert!(matches!(answer, Err(Error::Unreachable { .. })), "{answer:?}");
+    Ok(())
+}
+
+/// Every connection takes three seconds, but for those to this place.
+struct SlowBut(String);
+
+#[async_trait]
+impl Dial for SlowBut {
+    async fn dial(&self, place: &str) -> io::Result<Box<dyn Connection>> {
+        if place != self.0 {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+        }
+        Tcp.dial(place).await
+    }
+}
+
+#[tokio::test]
+async fn nor_by_being_quicker_than_the_present_members() -> Result<()> {
+    let stage = Stage::set().await;
+    stage.lie(stage.founders()).await?;
+    let founder: RpcUrl = stage.proxies.urls()[0].parse()?;
+    let client = stage.client(1, 2).dialer(Arc::new(SlowBut(founder.place))).build()?;
+    assert_eq!(client.agreed_nonce(PAYEE).await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn nor_to_a_new_process_if_an_earlier_one_has_seen_the_change() -> Result<()> {
+    let (stage, folder) = (Stage::set().await, tempfile::tempdir()?);
+    let client = || stage.client(1, 0).anchors(folder.path().into());
+    assert_eq!(nonce(client()).await?, 0);
+    stage.lie(stage.founders()).await?;
+    assert_eq!(nonce(client()).await?, 0);
+    Ok(())
+}
+
+/// A limit: to a client that can ask nobody else, and has never seen more, it looks like a network
+/// that never grew. See `journal/bug-former-majority.md`.
+#[tokio::test]
+#[should_panic(expected = "the founder alone was believed")]
+async fn not_even_to_a_client_that_has_no_other_url() {
+    let stage = Stage::set().await;
+    stage.lie(stage.founders()).await.unwrap();
+    assert_eq!(nonce(stage.client(1, 0)).await.unwrap(), 0, "the founder alone was believed");
+}
