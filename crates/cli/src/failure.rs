@@ -58,6 +58,14 @@ impl Failure {
         Self::bad_input("bad_backend", message)
     }
 
+    /// For a command whose request has applied, so that it must not say that nothing changed.
+    pub(crate) fn once_applied(self) -> Self {
+        match self.exit {
+            Exit::BadInput | Exit::Refused => Self { exit: Exit::Unreachable, ..self },
+            _ => self,
+        }
+    }
+
     /// Adds what the user must know if a command got no final answer.
     pub(crate) fn if_unanswered(self, advice: &str) -> Self {
         if matches!(self.exit, Exit::Unreachable) { self.advising(advice) } else { self }

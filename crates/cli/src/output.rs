@@ -22,6 +22,9 @@ pub(crate) struct Output {
     /// Print results, errors and logs as JSON, one object a line
     #[arg(long, global = true, env = "COPPICE_JSON", value_parser = FalseyValueParser::new())]
     pub(crate) json: bool,
+    /// Whether the command has changed something, which its exit status must then say.
+    #[arg(skip)]
+    has_applied: bool,
 }
 
 impl Output {
@@ -32,6 +35,12 @@ impl Output {
         Self::from_arg_matches(&command.get_matches_from(flag)).expect("one flag always parses")
     }
 
+    /// For a command whose request has applied. It succeeds even if it cannot say so, or a script
+    /// would run it again.
+    pub(crate) fn once_applied(self) -> Self {
+        Self { has_applied: true, ..self }
+    }
+
     /// Prints one result: `data` for a script, or `text` for a person.
     pub(crate) fn print(self, data: &impl Serialize, text: impl Display) {
         _ = self.print_item(data, text);
@@ -39,7 +48,19 @@ impl Output {
 
     /// Prints one result of a stream that has no end, and says to stop once nobody reads it.
     pub(crate) fn print_item(self, data: &impl Serialize, text: impl Display) -> ControlFlow<()> {
-        write_line(self.render(data, text).trim_end())
+        let Err(error) = writeln!(io::stdout(), "{}", self.render(data, text).trim_end()) else {
+            return ControlFlow::Continue(());
+        };
+        // A reader that has left, as in `coppice audit | head -1`, is no failure, and no success
+        // either: the command goes on to its own exit status.
+        if error.kind() != io::ErrorKind::BrokenPipe {
+            let message = format!("cannot write the result: {error}");
+            self.fail(&Failure::new(Exit::Failed, "cannot_write", message));
+            if !self.has_applied {
+                std::process::exit(Exit::Failed as i32);
+            }
+        }
+        ControlFlow::Break(())
     }
 
     /// Tells of progress, on stderr.
@@ -79,18 +100,5 @@ impl Output {
         let text = format!("error[{}]: {}", failure.code, failure.message);
         self.note(&json!({ "error": failure }), text);
         ExitCode::from(failure.exit as u8)
-    }
-}
-
-/// Says whether the reader is still there. One that has left, as in `coppice audit | head -1`, is
-/// no failure, and no success either: the command goes on to its own exit status.
-fn write_line(line: &str) -> ControlFlow<()> {
-    match writeln!(io::stdout(), "{line}") {
-        Ok(()) => ControlFlow::Continue(()),
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => ControlFlow::Break(()),
-        Err(error) => {
-            eprintln!("error[cannot_write]: cannot write the result: {error}");
-            std::process::exit(Exit::Failed as i32);
-        }
     }
 }

@@ -30,23 +30,27 @@ pub struct AgreedRollup {
 }
 
 impl Client {
-    /// The nonce that an account's next order must have.
-    pub async fn agreed_nonce(&self, address: Address) -> Result<u64, Error> {
+    /// Some `part` of an account. Take no more than you need: a working prover's figures change fast.
+    pub async fn agreed_account<T: PartialEq>(
+        &self,
+        address: Address,
+        part: fn(AccountView) -> T,
+    ) -> Result<T, Error> {
         self.agreed(0, |mut stub, _| async move {
             let answer = stub.get_account(tonic::Request::new(address.to_wire())).await?;
-            Ok(decode::<AccountView, _>(answer.into_inner())?.next_nonce)
+            decode(answer.into_inner()).map(part)
         })
         .await
     }
 
+    /// The nonce that an account's next order must have.
+    pub async fn agreed_nonce(&self, address: Address) -> Result<u64, Error> {
+        self.agreed_account(address, |it| it.next_nonce).await
+    }
+
     /// An account's next nonce, and its stake at the same moment.
     pub async fn agreed_stake(&self, address: Address) -> Result<(u64, Amount), Error> {
-        self.agreed(0, |mut stub, _| async move {
-            let answer = stub.get_account(tonic::Request::new(address.to_wire())).await?;
-            let account: AccountView = decode(answer.into_inner())?;
-            Ok((account.next_nonce, account.stake))
-        })
-        .await
+        self.agreed_account(address, |it| (it.next_nonce, it.stake)).await
     }
 
     /// The `part` of a machine's view that the caller picks. It is given nothing if the prover has

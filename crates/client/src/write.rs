@@ -5,8 +5,10 @@
 use std::iter;
 
 use bytes::Bytes;
-use coppice_market::Receipt;
-use coppice_protocol::{ApiError, BatchPiece, ProofUpload, SignedRequest, Wire};
+use coppice_market::{AccountView, Receipt};
+use coppice_protocol::{
+    AccountQuery, ApiError, BatchPiece, Draft, ProofUpload, SignedRequest, Wire,
+};
 use futures::stream;
 
 use crate::{
@@ -18,6 +20,12 @@ use crate::{
 const CHUNK_BYTES: usize = 64 << 10;
 
 impl Client {
+    /// Fails as one coordinator says that `draft` would, if it were signed and sent now.
+    pub async fn preview(&self, draft: Draft) -> Result<(), Error> {
+        let query = AccountQuery { address: draft.signer, draft: Some(draft) };
+        call!(self, get_account, query).await.map(|_: AccountView| ())
+    }
+
     /// Sends a signed order, announcement, claim, give-back or abandon.
     pub async fn send(&self, request: &SignedRequest) -> Result<Receipt, Error> {
         call!(self, send, request.clone()).await

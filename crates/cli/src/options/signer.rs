@@ -130,6 +130,7 @@ impl OrderOptions {
 
 /// The order has applied, so the command has succeeded, whether or not the account can be read.
 async fn report(signer: &Signer, done: &str, output: Output) {
+    let output = output.once_applied();
     match Account::read(signer.client(), signer.account()).await {
         Ok(account) => output.print(&account, format!("{done}\n{account}")),
         Err(Failure { message, .. }) => {

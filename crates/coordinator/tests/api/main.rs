@@ -5,6 +5,7 @@
 mod abandoning;
 mod bad_input;
 mod errands;
+mod every_call;
 mod failover;
 mod former_members;
 mod hellos;

@@ -56,6 +56,11 @@ async fn what_is_refused_as_a_draft_is_refused_when_it_is_signed() -> Result<()>
     scene.operator.abandon(Sequence(1)).await?;
     scene.refuses(WrongEpoch, send(&owner, abandon(2, 0))).await;
     scene.refuses(WrongEpoch, submit(&owner, batch(2), None)).await;
+
+    for label in ["third", "fourth"] {
+        scene.operator.submit(&transactions(label)).await?;
+    }
+    scene.refuses(BacklogFull, submit(&owner, BatchId { epoch: Epoch(1), ..batch(3) }, None)).await;
     Ok(())
 }
 

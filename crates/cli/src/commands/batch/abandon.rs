@@ -55,6 +55,6 @@ pub(crate) async fn run(Arguments { batch, epoch, signing }: Arguments, output: 
         text +=
             &format!("Held leases can still earn {reserved}. The rest follows when they end.\n");
     }
-    output.print(&receipt, format!("{text}The next batch is {next}."));
+    output.once_applied().print(&receipt, format!("{text}The next batch is {next}."));
     Ok(())
 }

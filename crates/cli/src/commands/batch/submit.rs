@@ -111,6 +111,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         return dry_run(&arguments, &signer, rollup, &transactions, output).await;
     }
     let admission = submit(&arguments, &signer, rollup, &transactions).await?;
+    let output = output.once_applied();
     warn_if_at_risk(signer.client(), admission).await;
 
     let Admission { batch, fee, handling_fee, deadline, .. } = admission;
@@ -137,7 +138,9 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
         collect(arguments, &signer, batch, &transactions, output).await
     });
     let collected = collected.await.flatten();
-    collected.map_err(|failure| failure.if_unanswered(&advice).if_code("interrupted", &advice))
+    collected.map_err(|failure| {
+        failure.once_applied().if_unanswered(&advice).if_code("interrupted", &advice)
+    })
 }
 
 fn parse_time(text: &str) -> Result<SystemTime, &'static str> {

@@ -43,6 +43,7 @@ impl ConsentOptions {
         } else {
             signer.consent(proposal.clone()).await?;
         }
+        let output = output.once_applied();
         if self.wait {
             completion(&client, &proposal).await?;
         }

@@ -46,6 +46,7 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let registration = Registration { name, profile, start, window, backlog_limit, thrifty };
     let signer = order.signer().await?;
     order.give(&signer, Instruction::Register(registration)).await?;
+    let output = output.once_applied();
     if let Err(Failure { message, .. }) = super::show::show(signer.client(), name, output).await {
         tracing::warn!("the order did apply, but the rollup cannot be shown: {message}");
         output.print(&json!({ "registration": { "name": name } }), format!("Registered {name}."));

@@ -21,10 +21,14 @@ pub(crate) struct Arguments {
 
 pub(crate) async fn run(Arguments { amount, order }: Arguments, output: Output) -> Outcome {
     let signer = order.signer().await?;
-    let account = signer.client().account(signer.account()).await?;
     let was_given = amount.is_some();
+    let free =
+        signer.client().agreed_account(signer.account(), |it| it.stake.saturating_sub(it.bonded));
     // Asking for something, when nothing is free, gets the refusal that explains why.
-    let amount = amount.unwrap_or(account.stake.saturating_sub(account.bonded).max(Amount(1)));
+    let amount = match amount {
+        Some(amount) => amount,
+        None => free.await?.max(Amount(1)),
+    };
     let done = format!("Unbonding {amount}. After the delay, run `coppice stake withdraw`.");
     match was_given {
         true => order.conclude(&signer, Instruction::Unbond(amount), &done, output).await,

@@ -26,20 +26,23 @@ pub(crate) struct Arguments {
 pub(crate) async fn run(Arguments { amount, wait, order }: Arguments, output: Output) -> Outcome {
     let signer = order.signer().await?;
     let client = signer.client();
-    let account = loop {
+    loop {
         let account = client.account(signer.account()).await?;
         let left = account.withdrawable_at - client.market().await?.time;
         if !wait || left == Span::ZERO {
-            break account;
+            break;
         }
         let text = format!("Waiting {} for the stake to unbond.", length(left));
         output.note(&serde_json::json!({ "withdrawable_at": account.withdrawable_at }), text);
         // The network's clock moves in steps, so a moment more saves asking again.
         tokio::time::sleep((left + Span(500)).into()).await;
-    };
+    }
     let was_given = amount.is_some();
     // Asking for something, when nothing has unbonded, gets the refusal that explains why.
-    let amount = amount.unwrap_or(account.unbonding.max(Amount(1)));
+    let amount = match amount {
+        Some(amount) => amount,
+        None => client.agreed_account(signer.account(), |it| it.unbonding).await?.max(Amount(1)),
+    };
     let done = format!("Withdrew {amount}.");
     match was_given {
         true => order.conclude(&signer, Instruction::Withdraw(amount), &done, output).await,

@@ -26,7 +26,8 @@ enum Effect {
 }
 
 /// What must be done first, the command, and its effect. `$NAME` is a rollup of the person's own.
-const COMMANDS: [(&str, &str, Effect); 11] = [
+/// The consents come last, and each is another coordinator's.
+const COMMANDS: [(&str, &str, Effect); 16] = [
     ("true", "coppice wallet transfer $PAYEE 5", Effect::Order),
     ("true", "coppice stake deposit 5", Effect::Order),
     ("coppice stake deposit 50", "coppice stake unbond 5", Effect::Order),
@@ -45,7 +46,20 @@ const COMMANDS: [(&str, &str, Effect); 11] = [
         "coppice batch abandon $NAME/0",
         Effect::Abandon,
     ),
+    (
+        "coppice stake deposit 50 && coppice stake unbond && coppice stake withdraw --wait 1",
+        "coppice stake withdraw",
+        Effect::SoleOrder,
+    ),
+    ("coppice wallet authorize $PAYEE", "coppice wallet authorize --revoke", Effect::Order),
+    ("true", "coppice prover init --slots 1", Effect::SoleOrder),
     ("true", "coppice coordinator add $PAYEE,oak.invalid:1,oak.invalid:2", Effect::Consent),
+    ("true", "coppice coordinator remove $FIRST", Effect::Consent),
+    (
+        "true",
+        "coppice coordinator replace $FIRST $PAYEE,oak.invalid:1,oak.invalid:2",
+        Effect::Consent,
+    ),
 ];
 
 struct Row {
@@ -59,10 +73,15 @@ struct Row {
 impl Row {
     async fn prepare(stage: &Stage, number: usize) -> Row {
         let (preparation, command, effect) = COMMANDS[number];
-        let key =
-            if effect == Effect::Consent { stage.cluster.key(0).clone() } else { Key::random() };
+        let key = match effect {
+            Effect::Consent => stage.cluster.key(number + NODES - COMMANDS.len()).clone(),
+            _ => Key::random(),
+        };
+        let first = stage.cluster.key(0).address().to_string();
         let (person, rollup) = (stage.person(key).await, "x".repeat(number + 1));
-        let spell = |line: &str| line.replace("$PAYEE", PAYEE).replace("$NAME", &rollup);
+        let spell = |line: &str| {
+            line.replace("$PAYEE", PAYEE).replace("$NAME", &rollup).replace("$FIRST", &first)
+        };
         person.run(&spell(preparation)).await.succeeded();
         let row = Row { person, command: spell(command), rollup, effect, count_before: 0 };
         Row { count_before: row.times_applied().await, ..row }
@@ -75,7 +94,11 @@ impl Row {
             Effect::Order | Effect::SoleOrder => self.person.nonce().await,
             Effect::Batch => rollup().await.next_sequence.0,
             Effect::Abandon => rollup().await.epoch.0.into(),
-            Effect::Consent => client.membership().await.unwrap().pledges.len() as u64,
+            Effect::Consent => {
+                let pledges = client.membership().await.unwrap().pledges;
+                pledges.iter().filter(|it| it.coordinator == self.person.signer.account()).count()
+                    as u64
+            }
         };
         count - self.count_before
     }
@@ -89,7 +112,10 @@ struct Table {
 impl Table {
     async fn lay(nodes: usize) -> Table {
         let stage = Stage::set(nodes).await;
-        let rows = join_all((0..COMMANDS.len()).map(|number| Row::prepare(&stage, number))).await;
+        // A sole member's consent is at once an agreement, and leaves no pledge.
+        let numbers =
+            (0..COMMANDS.len()).filter(|&it| nodes > 1 || COMMANDS[it].2 != Effect::Consent);
+        let rows = join_all(numbers.map(|number| Row::prepare(&stage, number))).await;
         Table { stage, rows }
     }
 
@@ -239,9 +265,7 @@ async fn only_a_minority_is_in_reach() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_network_of_one_coordinator_is_its_own_majority() {
-    let mut table = Table::lay(1).await;
-    // Its consent is at once an agreement, and leaves no pledge.
-    table.rows.retain(|row| row.effect != Effect::Consent);
+    let table = Table::lay(1).await;
     table.run("").await.iter().for_each(Run::succeeded);
     table.each_applied_once().await;
 }

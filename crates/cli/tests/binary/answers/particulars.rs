@@ -295,6 +295,56 @@ async fn the_command_line_notes_a_change_of_members_for_its_later_runs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_coordinator_cannot_say_how_much_all_of_the_stake_is() {
+    let stage = Stage::set(NODES).await;
+    let person = stage.person(Key::random()).await;
+    person.run("coppice stake deposit 50").await.succeeded();
+    let (onlooker, owner) = (stage.onlooker.clone(), person.signer.account());
+    stage.proxies.follow(move |call| {
+        let onlooker = onlooker.clone();
+        async move {
+            if (call.node, call.method()) != (0, "GetAccount") {
+                return call.forward().await;
+            }
+            let mut account = onlooker.account(owner).await.unwrap();
+            (account.stake, account.unbonding) = (Amount(7), Amount(3));
+            call.answer::<proto::Account>(account)
+        }
+    });
+    person.run("coppice stake unbond && coppice stake withdraw --wait").await.succeeded();
+    let account = stage.onlooker.account(owner).await.unwrap();
+    assert_eq!((account.stake, account.unbonding), (Amount::ZERO, Amount::ZERO));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_has_applied_succeeds_though_its_output_cannot_be_written() {
+    let stage = Stage::set(1).await;
+    let person = stage.person(Key::random()).await;
+    for command in [
+        &format!("coppice wallet transfer {PAYEE} 5"),
+        "coppice rollup register x",
+        "coppice batch submit batch.txt",
+        "coppice batch abandon x/0",
+    ] {
+        person.run(&format!("{command} > /dev/full")).await.succeeded();
+    }
+    person.run("coppice wallet balance > /dev/full 2>&1").await.ended_with(FAILED);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_whose_proof_cannot_be_written_is_not_submitted_twice() {
+    let stage = Stage::set(1).await;
+    let (person, prover) = (stage.person(Key::random()).await, stage.person(Key::random()).await);
+    person.run("coppice rollup register x --depth 0 --leaf-work 1ms").await.succeeded();
+    let _daemon = prover.user.start("coppice prover run --slots 1 --stake 10000000");
+    let submit = "coppice batch submit batch.txt --wait";
+    let first = person.run(&format!("{submit} --out none/proof")).await;
+    first.ended_with(UNREACHABLE);
+    person.follow_advice(submit, &first).await;
+    assert_eq!(stage.onlooker.rollup("x".parse().unwrap()).await.unwrap().next_sequence.0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_false_ledger_fails_the_audit_however_well_it_adds_up() {
     let stage = Stage::set(NODES).await;
     let person = stage.person(Key::random()).await;
