@@ -66,7 +66,8 @@ impl<'a> Queue<'a> {
             (forecast.fleet.capacity(forecast.params), forecast.rollup.terms);
         let capacity = Some(busy + free).filter(|&capacity| capacity > Ratio::ZERO)?;
         let others = || shares.iter().filter(|it| it.0 != name).map(|it| it.1);
-        let beside = |is_rival| capacity_for(terms.weight, capacity, others(), is_rival);
+        let beside =
+            |is_rival| capacity_for(shares.get(name).weight(), capacity, others(), is_rival);
         let urgent = others().filter(|it| it.is_urgent() && it.window < terms.window);
         let Share { held, entitled, .. } = shares.get(name);
         Some(Queue {
@@ -110,21 +111,21 @@ impl<'a> Queue<'a> {
 
 /// A rollup's capacity: rivals with a queue split with it by weight what those without one leave.
 fn capacity_for<'a>(
-    weight: u64,
+    weight: Ratio,
     capacity: Ratio,
     others: impl Iterator<Item = &'a Share>,
     is_rival: fn(&Share) -> bool,
 ) -> Ratio {
     let (mut left, mut rivals, mut all) = (capacity, weight, weight);
     for other in others {
-        all = all.saturating_add(other.weight);
+        all = all + other.weight();
         match other.is_waiting {
-            true if is_rival(other) => rivals = rivals.saturating_add(other.weight),
+            true if is_rival(other) => rivals = rivals + other.weight(),
             true => {}
             false => left = left - other.held.min(other.usage.max(other.fair)),
         }
     }
-    (left * Ratio::of(weight, rivals)).max(capacity * Ratio::of(weight, all))
+    (left * (weight / rivals)).max(capacity * (weight / all))
 }
 
 /// What is left once every leaf has started. Until a batch is measured, a large tree has one stall.
@@ -135,9 +136,7 @@ fn time_in_flight(forecast: Forecast<'_>, batch: &Batch) -> Span {
     let all = forecast.timing.slowdown[usize::from(forecast.rollup.terms.hurry)];
     let slowdown = if own.get().is_some() { own } else { all };
     let factor = slowdown.get().map(|it| (it + slowdown.deviation) * forecast.params.quote_margin);
-    let expects_stall =
-        forecast.timing.miss_rate.times(2 * u64::from(batch.leaves())) >= Ratio::ONE;
-    let guess = |path| path / forecast.params.raced_time + stall.scaled(expects_stall.into(), 1);
+    let guess = |path| path / forecast.params.raced_time + forecast.likely_stall(batch);
     let slowed = |path| factor.map_or(guess(path), |factor| path * factor);
     let (whole, rest) = (slowed(forecast.path_from(batch, 0)), forecast.path_from(batch, level));
     let elapsed = if batch.queued[0] > 0 { Span::ZERO } else { forecast.now.lease - batch.origin };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_market::LeaseId;
+use coppice_market::{FailureCause, LeaseId};
 use coppice_proof::JobId;
 
 use super::arena::Arena;
@@ -21,6 +21,11 @@ pub(crate) trait Scheme: Sync {
     /// What one of its provers does with an offer.
     fn answer(&self, offer: &Offer) -> Answer {
         Answer::Take(offer.plan)
+    }
+
+    /// What its provers say when they give a sound job back.
+    fn cause(&self) -> FailureCause {
+        FailureCause::OutOfMemory
     }
 
     /// Whether one of its provers sits on a finished proof a moment longer.

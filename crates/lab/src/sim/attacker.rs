@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_market::{Amount, Assignment, Event, LeaseId, LeaseOutcome};
+use coppice_market::{Amount, Assignment, Event, FailureCause, LeaseId, LeaseOutcome};
 use coppice_proof::JobId;
 use rustc_hash::FxHashMap;
 
@@ -121,6 +121,11 @@ impl World<'_> {
             }
             Answer::Decline => None,
         }
+    }
+
+    /// What `prover` says if it gives a job back, where that is a part of the scheme.
+    pub(super) fn excuse(&self, prover: usize) -> Option<FailureCause> {
+        self.attacker_of(prover).map(|attacker| attacker.scheme.cause())
     }
 
     /// Whether `prover` keeps a finished proof to itself for now.

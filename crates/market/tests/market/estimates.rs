@@ -71,6 +71,23 @@ fn slow_first_proofs_do_not_shorten_the_leases_of_honest_newcomers() {
     assert_eq!(lost, Amount::ZERO, "honest provers had {} slashes", fleet.world.slashes().len());
 }
 
+/// Each new account delivers its first proof as late as its lease allows, so the next gets longer.
+#[test]
+fn many_accounts_do_not_compound_what_is_expected_of_a_newcomer() {
+    let (mut fleet, work) = (Fleet::of(1, Span::ZERO), Work(1_000));
+    fleet.prove("kestrel", 0, work, work);
+    fleet.world.announce(address(10), 0).unwrap();
+    for account in (20..30).map(address) {
+        fleet.world.join(account, 1);
+        fleet.submit("kestrel", 0, work, work);
+        let lease = fleet.world.take(account);
+        assert!(lease.time_allowed < Span(500 * work.0), "it grew to {:?}", lease.time_allowed);
+        fleet.world.announce(account, 0).unwrap();
+        fleet.wait(lease.time_allowed - Span::seconds(1));
+        fleet.deliver(&lease);
+    }
+}
+
 /// Four measured provers meet a leaf that takes four times its declared work. With `gives_back` they
 /// report "out of time" just before expiry, as the daemon does. Returns the leaf's longest lease, and
 /// whether it was proved within an hour.
@@ -314,13 +331,6 @@ fn pace_after_holding_back() -> u64 {
 }
 
 #[test]
-fn a_proof_that_was_held_back_buys_little_time_for_the_next() {
-    assert!(pace_after_holding_back() < 1_150);
-}
-
-// Known issue: the cap on a sample is widened by the fleet's noise, so it buys 13%.
-#[test]
-#[should_panic(expected = "over a tenth")]
 fn a_proof_that_was_held_back_buys_at_most_a_tenth_more() {
     assert!(pace_after_holding_back() <= 1_100, "it bought over a tenth");
 }

@@ -6,6 +6,7 @@ mod cherry_picking;
 mod declining;
 mod dust;
 mod every_copy;
+mod excuses;
 mod fake_progress;
 mod false_alarms;
 mod false_reports;
@@ -67,6 +68,14 @@ pub enum Attack {
     LateReports,
     /// Half of all stake, giving every job back.
     HalfTheStake,
+    /// Stalling, and pleading lack of time just before expiry.
+    OutOfTime,
+    /// The same, with an accomplice that wins the job slowly.
+    SlowWinner,
+    /// The same, on jobs that the attacker's own rollup has understated.
+    HardJobs,
+    /// Pleading at once to make a job's leases grow, and then stalling on those.
+    LongestLeases,
     /// Heartbeats with no work behind them.
     FakeProgress,
     /// Valid proofs just before expiry.
@@ -153,6 +162,10 @@ impl Attack {
             Self::EarlyReports => &false_reports::NearRoot::EarlyReports,
             Self::LateReports => &false_reports::NearRoot::LateReports,
             Self::HalfTheStake => &false_reports::HalfTheStake,
+            Self::OutOfTime => &excuses::Excuse::Alone,
+            Self::SlowWinner => &excuses::Excuse::SlowWinner,
+            Self::HardJobs => &excuses::Excuse::HardJobs,
+            Self::LongestLeases => &excuses::Excuse::LongestLeases,
             Self::FakeProgress => &fake_progress::FakeProgress,
             Self::LastInstant => &last_instant::LastInstant,
             Self::EveryCopy => &every_copy::EveryCopy,

@@ -43,5 +43,5 @@ pub(super) fn check(
 /// What the scheduler knows of a rollup.
 pub(super) fn terms(registration: &Registration) -> RollupTerms {
     let &Registration { ref profile, window, backlog_limit, thrifty, .. } = registration;
-    RollupTerms { system: profile.system, window, hurry: !thrifty, backlog_limit, weight: 1 }
+    RollupTerms { system: profile.system, window, hurry: !thrifty, backlog_limit }
 }

@@ -1,0 +1,59 @@
+//! What a rollup's share rests on, where names are cheap.
+//!
+//! Equal shares alone would give the fleet to whoever registers the most names. What cannot be bought
+//! at once is use that has already been made of it. So a rollup that is in time books the capacity
+//! that it steadily uses, as far as others have not booked it, and keeps that for as long as it goes
+//! on using it. Its share is this *standing* or an equal part of the rest, whichever is more.
+//!
+//! A standing holds no machine idle. It only decides who waits when machines are short.
+
+use coppice_proof::Span;
+use serde::{Deserialize, Serialize};
+
+use crate::{Params, Ratio};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// The capacity that is booked.
+    pub booked: Ratio,
+    /// The mean of the capacity that the rollup has held, and the time that this covers.
+    steady_use: Ratio,
+    age: Span,
+}
+
+impl Standing {
+    /// The rollup has `held` this capacity for the time that has `elapsed`.
+    pub(crate) fn note_use(&mut self, held: Ratio, elapsed: Span, params: &Params) {
+        self.age = (self.age + elapsed).min(params.standing_memory);
+        self.steady_use.approach(held, Ratio::of(elapsed.0, self.age.0).min(Ratio::ONE));
+    }
+
+    /// What its use would book, if there were no limit.
+    pub(crate) fn earned(&self, params: &Params) -> Ratio {
+        self.steady_use * params.standing_margin
+    }
+
+    /// Books what it uses, up to `most` in all, and takes any increase out of `unbooked`.
+    pub(crate) fn book(&mut self, most: Ratio, unbooked: &mut Ratio, params: &Params) {
+        let booked = self.earned(params).min(most).min(self.booked + *unbooked);
+        (*unbooked, self.booked) = (*unbooked + self.booked - booked, booked);
+    }
+
+    /// The rollup sends more than its share can prove in time, so it is a flood itself.
+    pub(crate) fn forfeit(&mut self, elapsed: Span, params: &Params) {
+        let gain = Ratio::of(elapsed.0, params.usage_memory.0).min(Ratio::ONE);
+        self.booked.approach(Ratio::ZERO, gain);
+    }
+}
+
+/// The share of those whose standing is below it, such that all shares add up to `capacity`.
+pub(crate) fn equal_part(mut booked: Vec<Ratio>, mut capacity: Ratio) -> Ratio {
+    booked.sort();
+    loop {
+        let part = capacity.scaled(1, booked.len() as u64);
+        match booked.pop() {
+            Some(largest) if largest > part && !booked.is_empty() => capacity = capacity - largest,
+            _ => return part,
+        }
+    }
+}
