@@ -53,7 +53,7 @@ pub struct GenesisFile {
 #[derive(Debug, thiserror::Error)]
 pub enum GenesisFileError {
     /// The file cannot be read.
-    #[error("cannot read the genesis file {0}: {1}")]
+    #[error("cannot read the genesis file {0}: {1}; check the path, or copy it from a coordinator")]
     Io(PathBuf, io::Error),
     /// Its contents are wrong, in the way described.
     #[error("bad genesis file: {0}")]
@@ -89,7 +89,14 @@ impl GenesisFile {
     /// Reads and validates a file.
     pub fn load(path: &Path) -> Result<Self, GenesisFileError> {
         let text = fs::read_to_string(path);
-        Self::from_toml(&text.map_err(|error| GenesisFileError::Io(path.into(), error))?)
+        let text = text.map_err(|error| GenesisFileError::Io(path.into(), error))?;
+        Self::from_toml(&text).map_err(|error| match error {
+            GenesisFileError::Invalid(flaw) => GenesisFileError::Invalid(format!(
+                "{}: {flaw}\nIf the network is running, copy the file from a coordinator",
+                path.display()
+            )),
+            other => other,
+        })
     }
 
     /// Parses and validates a file's text.

@@ -97,10 +97,11 @@ impl NodeOptions {
         let listed = member.map(|it| (bind_address(&RpcUrl::of(it).place), bind_address(&it.peer)));
         let (listen, peer_listen) =
             listed.or(self.listen.zip(self.peer_listen)).ok_or_else(|| {
-                let advice = "check the key, or give a newcomer --listen and --peer-listen";
+                let advice =
+                    "check the key and that file, or give a newcomer --listen and --peer-listen";
                 Failure::bad_input(
                     "not_coordinator",
-                    format!("{address} is not a founder; {advice}"),
+                    format!("{address} is not a founder in {}; {advice}", path.display()),
                 )
             })?;
         Ok(Config::new(PathBuf::new(), PathBuf::new(), path, listen, peer_listen))

@@ -30,6 +30,38 @@ fn three_coordinators_carry_on_while_one_is_stopped_and_its_disk_replaced() {
 }
 
 #[test]
+fn a_node_whose_key_config_or_genesis_file_is_damaged_names_the_file_and_the_way_out() {
+    let mut network = Network::start(1);
+    assert_eq!(network.nodes[0].stop(Signal::SIGTERM), Some(0));
+    let founder = &network.founder;
+    founder.run(&format!("coppice node {} --print-config > node.toml", flags(0)));
+    let config: toml::Table = founder.read("node.toml").parse().unwrap();
+
+    // Each file, the setting after which a bit is flipped, and the way out.
+    for (file, setting, advice) in [
+        (config["key"].as_str().unwrap(), "ciphertext\":", "restore"),
+        ("genesis.toml", "\nname = ", "copy"),
+        ("genesis.toml", "version", "copy"),
+        ("node.toml", "data_di", "correct it|check the path"),
+    ] {
+        let path = founder.path(file);
+        let sound = fs::read_to_string(&path).unwrap();
+        let mut flipped = sound.clone().into_bytes();
+        flipped[sound.find(setting).unwrap() + setting.len() + 2] ^= 1;
+        for damaged in [Some(flipped), Some(Vec::new()), None] {
+            damaged.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
+            let output = founder.attempt("coppice node --config node.toml");
+            let said = String::from_utf8(output.stderr).unwrap();
+            assert_eq!(output.status.code(), Some(BAD_INPUT), "{said}");
+            assert!(said.contains(file) && advice.split('|').any(|it| said.contains(it)), "{said}");
+        }
+        fs::write(&path, sound).unwrap();
+    }
+    network.nodes[0] = network.start_node(0);
+    network.founder.run("coppice status --wait");
+}
+
+#[test]
 fn a_lone_founder_takes_in_two_coordinators_who_then_let_it_go() {
     let mut network = Network::start(1);
     let (_prover, mut operator) = (network.prover(), network.newcomer());

@@ -31,8 +31,12 @@ pub enum NodeError {
     Listen { address: SocketAddr, cause: io::Error },
     #[error("cannot use the data directory: {0}; check its path, owner and free space")]
     DataDirectory(io::Error),
-    #[error("the data directory belongs to {0}; give this coordinator a directory of its own")]
-    ForeignData(String),
+    #[error(
+        "the data directory belongs to {owner}; give this coordinator a directory of its own. If it \
+         has run on this one, the genesis file {} has changed; copy it from another coordinator",
+        genesis.display()
+    )]
+    ForeignData { owner: String, genesis: PathBuf },
     #[error(
         "the data directory has {0}, and this program reads only layout {LAYOUT}; nothing was \
          changed. Run the version that wrote it, as the other coordinators do"
@@ -88,7 +92,7 @@ impl NodeError {
                 | NodeError::NoAnchor(_)
                 | NodeError::UnusableAnchor { .. }
                 | NodeError::AnchorConflict(_)
-                | NodeError::ForeignData(_)
+                | NodeError::ForeignData { .. }
                 | NodeError::ForeignLayout(_)
                 | NodeError::Consensus(Fatal::AlreadyFounded)
         )

@@ -33,7 +33,9 @@ pub(super) async fn open_log(
     let mut lines = note.lines();
     match (lines.next().unwrap_or_default(), lines.next().unwrap_or("an unnumbered layout")) {
         (_, found) if found != layout => Err(NodeError::ForeignLayout(found.into())),
-        (found, _) if found != owner => Err(NodeError::ForeignData(found.into())),
+        (found, _) if found != owner => {
+            Err(NodeError::ForeignData { owner: found.into(), genesis: config.genesis.clone() })
+        }
         _ => {
             Ok(coppice_consensus::Disk::open_with_watermark(&data_dir.join("log"), place, headroom)
                 .await?)

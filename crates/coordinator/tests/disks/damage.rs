@@ -6,8 +6,10 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use coppice_coordinator::machine::disk::{Change, Disk};
-use coppice_proof::Position;
+use coppice_proof::{BatchId, Position, Sequence};
+use coppice_protocol::JobInputs;
 use coppice_testbed::{Cluster, eventually};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -27,7 +29,16 @@ async fn age_history(data_dir: &Path) {
     eventually("a flush", async || fs::read(&current).ok().filter(|it| it[0] > 0)).await;
 }
 
-async fn recovers_from(damage: fn(&Path, &mut StdRng)) {
+/// Where a file is worth damaging: in `samples` of what will be read back, if it holds any. Failing that,
+/// in any byte but a zero, since journals are made at their full length.
+fn targets(bytes: &[u8], samples: &[Bytes]) -> Vec<usize> {
+    let used = || (0..bytes.len()).filter(|place| bytes[*place] != 0);
+    let is_sample = |place: &usize| samples.iter().any(|it| bytes[*place..].starts_with(it));
+    let found = Vec::from_iter(used().filter(is_sample));
+    if found.is_empty() { used().collect() } else { found }
+}
+
+async fn recovers_from(damage: fn(&Path, &[Bytes], &mut StdRng)) {
     let builder = Cluster::builder(3).config(|config| config.snapshot_after_bytes = 8 << 10);
     let mut cluster = builder.start().await;
     let (data_dir, node) = (cluster.config(0).data_dir.clone(), cluster.client_of(0));
@@ -42,6 +53,11 @@ async fn recovers_from(damage: fn(&Path, &mut StdRng)) {
     world.dismiss().await;
     let open_job = world.submit().await.job(Position::leaf(0));
     let (entries, inputs) = (ledger(&node).await, node.inputs(open_job).await.unwrap());
+    let JobInputs::Leaf(data) = &inputs else { unreachable!("it is a leaf") };
+    let final_proof =
+        node.final_proof(BatchId { sequence: Sequence(0), ..open_job.batch }).await.unwrap();
+    let samples = [data.clone(), final_proof]
+        .map(|bytes| bytes.slice(bytes.iter().position(|it| *it != 0).unwrap()..));
     let snapshot = data_dir.join("log/format-1/snapshot");
     eventually("a snapshot", async || snapshot.exists().then_some(())).await;
     cluster.whole(0).await;
@@ -61,7 +77,7 @@ async fn recovers_from(damage: fn(&Path, &mut StdRng)) {
         }
         let file = files.choose(&mut random).unwrap();
         println!("damaging {}", file.display());
-        damage(file, &mut random);
+        damage(file, &samples, &mut random);
 
         cluster.restart(0);
         cluster.ready().await;
@@ -77,10 +93,9 @@ async fn recovers_from(damage: fn(&Path, &mut StdRng)) {
 
 #[tokio::test]
 async fn a_node_repairs_a_flipped_bit_in_any_kind_of_file() {
-    recovers_from(|file, random| {
+    recovers_from(|file, samples, random| {
         let mut bytes = fs::read(file).unwrap();
-        if !bytes.is_empty() {
-            let place = random.random_range(0..bytes.len());
+        if let Some(&place) = targets(&bytes, samples).choose(random) {
             bytes[place] ^= 1 << random.random_range(0..8);
             fs::write(file, bytes).unwrap();
         }
@@ -90,10 +105,10 @@ async fn a_node_repairs_a_flipped_bit_in_any_kind_of_file() {
 
 #[tokio::test]
 async fn a_node_repairs_any_kind_of_file_that_is_emptied() {
-    recovers_from(|file, _| fs::write(file, []).unwrap()).await;
+    recovers_from(|file, _, _| fs::write(file, []).unwrap()).await;
 }
 
 #[tokio::test]
 async fn a_node_repairs_any_kind_of_file_that_is_deleted() {
-    recovers_from(|file, _| fs::remove_file(file).unwrap()).await;
+    recovers_from(|file, _, _| fs::remove_file(file).unwrap()).await;
 }

@@ -19,16 +19,22 @@ use crate::durable::{self, Readers};
 #[derive(Debug, thiserror::Error)]
 pub enum KeystoreError {
     /// The password does not open the file.
-    #[error("the password does not open {0}: check it and try again")]
+    #[error(
+        "the password does not open {0}: check it and try again, or restore a damaged file from a copy"
+    )]
     WrongPassword(PathBuf),
     /// A file is already there, and may hold the only copy of a key.
     #[error("{0} already exists: choose another name, or remove it if its key is not needed")]
     Exists(PathBuf),
     /// The file is something else.
-    #[error("{0} is not an Ethereum keystore: {1}")]
+    #[error(
+        "{0} is not an Ethereum keystore: {1}; check the path, or restore the file from a copy"
+    )]
     Invalid(PathBuf, String),
     /// The file system failed.
-    #[error("cannot use the keystore {0}: {1}")]
+    #[error(
+        "cannot use the keystore {0}: {1}; check the path and its owner, or restore the file from a copy"
+    )]
     Io(PathBuf, io::Error),
 }
 
