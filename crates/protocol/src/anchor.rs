@@ -5,13 +5,13 @@
 //! attack on proof of stake, and the anchor is its usual remedy, a weak subjectivity checkpoint
 //! (Buterin, 2014): only chains that pass through the anchor count.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_market::{Era, Membership, Proposal};
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::membership::first_unsigned;
+use crate::membership::{first_unsigned, signers};
 use crate::{GenesisFile, Malformed, NetworkId};
 
 const HEADER: &str = "\
@@ -35,15 +35,34 @@ impl Anchor {
         Anchor { network: genesis.id(), eras }
     }
 
-    /// The anchor at the present era of `membership`, if that continues this one.
+    /// The anchor at the present era of `membership`, if that continues this one, or if this one's
+    /// own members have since chosen it instead. They do when every disk has been restored from a
+    /// backup that is older than a change, and they then make another.
     pub fn advanced_to(&self, membership: &Membership) -> Option<Anchor> {
         let is_ours =
-            |(ours, theirs): (&Era, &Era)| ours.agreement.proposal == theirs.agreement.proposal;
-        let later = membership.eras.get(self.eras.len()..)?;
-        let continues = self.eras.iter().zip(&membership.eras).all(is_ours)
-            && first_unsigned(membership, self.eras.len() - 1, self.network).is_none();
-        let eras = self.eras.iter().chain(later).cloned();
+            |(ours, theirs): &(&Era, &Era)| ours.agreement.proposal == theirs.agreement.proposal;
+        let shared = self.eras.iter().zip(&membership.eras).take_while(is_ours).count();
+        let continues = first_unsigned(membership, shared.checked_sub(1)?, self.network).is_none()
+            && (shared == self.eras.len() || self.is_overruled_by(&membership.eras[shared - 1..]));
+        let eras = self.eras[..shared].iter().chain(&membership.eras[shared..]).cloned();
         continues.then(|| Anchor { network: self.network, eras: eras.collect() })
+    }
+
+    /// Whether half of the present members signed for a change in `branch` after their own era was
+    /// agreed. Removed keys do not count, and nor does a consent from before then.
+    fn is_overruled_by(&self, branch: &[Era]) -> bool {
+        let changes = |eras: &[Era]| {
+            let signed = |pair: &[Era]| {
+                signers(&pair[0].agreement.proposal, &pair[1].agreement, self.network)
+            };
+            Vec::from_iter(eras.windows(2).map(signed))
+        };
+        let agreed_at = changes(&self.eras).into_iter().flat_map(BTreeMap::into_values).max();
+        let members = self.present().addresses();
+        changes(branch).iter().any(|signers| {
+            let has_signed_since = |member: &&Address| signers.get(member).copied() > agreed_at;
+            2 * members.iter().filter(has_signed_since).count() >= members.len()
+        })
     }
 
     /// Whether `membership` ends at this anchor's last era, or at one before it.

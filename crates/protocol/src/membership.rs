@@ -1,8 +1,9 @@
 //! Checking a membership against the genesis file, trusting no coordinator.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use coppice_market::{Agreement, Consent, Member, Membership, Proposal, Quorum};
+use coppice_market::{Agreement, Consent, Member, Membership, Proposal, Quorum, Timestamp};
+use coppice_proof::Address;
 
 use crate::{GenesisFile, Malformed, NetworkId, SignedRequest};
 
@@ -45,12 +46,21 @@ pub(crate) fn first_unsigned(
 }
 
 fn follows(before: &Proposal, after: &Agreement, network: NetworkId) -> bool {
+    let signers = signers(before, after, network);
+    Member::check_list(&after.proposal.members).is_ok()
+        && Quorum::of([before.addresses()]).is_met(|member| signers.contains_key(&member))
+}
+
+/// Who signed for the change from `before` to `after`, and when.
+pub(crate) fn signers(
+    before: &Proposal,
+    after: &Agreement,
+    network: NetworkId,
+) -> BTreeMap<Address, Timestamp> {
     let signer = |envelope: &bytes::Bytes| {
         let signed = SignedRequest::decode(envelope.clone()).ok()?.open::<Consent>(network).ok()?;
-        (signed.request.proposal == after.proposal).then_some(signed.signer)
+        let Consent { proposal, signed_at, .. } = signed.request;
+        (proposal == after.proposal).then_some((signed.signer, signed_at))
     };
-    let consents = after.consents.iter().take(before.members.len());
-    let signers: BTreeSet<_> = consents.filter_map(signer).collect();
-    Member::check_list(&after.proposal.members).is_ok()
-        && Quorum::of([before.addresses()]).is_met(|member| signers.contains(&member))
+    after.consents.iter().take(before.members.len()).filter_map(signer).collect()
 }

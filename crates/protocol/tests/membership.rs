@@ -1,7 +1,7 @@
 //! A client checks who the coordinators are, trusting none of them.
 
 use coppice_market::{Agreement, Consent, Era, Membership, Timestamp};
-use coppice_protocol::{GenesisFile, Key, Member, SignedRequest};
+use coppice_protocol::{Anchor, GenesisFile, Key, Member, SignedRequest};
 
 fn key(number: u8) -> Key {
     Key::from_seed(&[number])
@@ -66,4 +66,33 @@ fn each_era_needs_the_signatures_of_a_majority_of_the_one_before() {
     ] {
         assert!(genesis.check_membership(&forgery).is_err(), "{forgery:?}");
     }
+}
+
+#[test]
+fn an_anchor_gives_way_to_another_branch_only_by_its_own_members_later_consent() {
+    let genesis = GenesisFile::new("grove", [0, 1, 2, 3, 4].map(member).into());
+    let changed = |members: &[u8], signers: [u8; 3], time| {
+        let mut membership = Membership::founded_by(genesis.coordinators.clone());
+        let proposal = membership.propose(members.iter().copied().map(member).collect());
+        let (signed_at, lease_time) = (Timestamp(time), Default::default());
+        let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
+        let sign =
+            |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
+        let consents = signers.map(|signer| sign(key(signer)).encode()).into();
+        let (agreement, given_up) = (Agreement { proposal, consents }, Vec::new());
+        membership.eras.push(Era { since: signed_at, corrected_since: None, agreement, given_up });
+        membership
+    };
+    let lost = changed(&[0, 1, 5], [0, 1, 2], 10);
+    let anchor = Anchor::of_founders(&genesis).advanced_to(&lost).unwrap();
+
+    let chosen = changed(&[0, 1, 6], [0, 1, 2], 20);
+    let renewed = anchor.advanced_to(&chosen).unwrap();
+    assert_eq!(renewed.membership().eras, chosen.eras);
+    assert_eq!(renewed.advanced_to(&lost), None);
+    // By removed keys, by those and one member, and with consents from before.
+    for (signers, time) in [([2, 3, 4], 20), ([1, 2, 3], 20), ([0, 1, 2], 10)] {
+        assert_eq!(anchor.advanced_to(&changed(&[2, 3, 4], signers, time)), None);
+    }
+    assert_eq!(anchor.advanced_to(&Membership::founded_by(genesis.coordinators.clone())), None);
 }

@@ -71,7 +71,12 @@ impl Steward {
             if !saved.covers(&membership)
                 && let Some(renewed) = saved.advanced_to(&membership).filter(is_dropped)
             {
-                self.peers.trust(&renewed);
+                if renewed.covers(&saved.membership()) {
+                    self.peers.trust(&renewed);
+                } else {
+                    tracing::warn!("the members have overruled a change that this log has lost");
+                    self.peers.trust_anew(&renewed);
+                }
                 match self.anchor.save(&renewed).await {
                     Ok(()) => tracing::info!(
                         change = renewed.present().serial,

@@ -11,7 +11,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_market::{Anchoring, Membership, Quorum};
+use coppice_market::{Anchoring, Quorum};
 use coppice_protocol::Anchor;
 use coppice_protocol::log::Record;
 use tokio::time::sleep;
@@ -28,11 +28,13 @@ impl Steward {
         let coordinator = self.replica.own;
         loop {
             sleep(GLANCE).await;
-            let serial = self.anchor.saved().present().serial;
-            let is_news = |known: &Membership| {
-                known.is_enrolled(coordinator) && known.anchor_of(coordinator) < serial
-            };
-            if self.replica.is_in_service() && is_news(self.replica.market().membership()) {
+            // After old backups were restored, the anchor may show other changes under the same serials.
+            let known = self.replica.membership();
+            let serial = known.present().serial;
+            let is_news = known.is_enrolled(coordinator)
+                && known.anchor_of(coordinator) < serial
+                && self.anchor.saved().covers(&known);
+            if self.replica.is_in_service() && is_news {
                 let record =
                     Record::Anchored(self.identity.seal(Anchoring { coordinator, serial }));
                 let _ = self.log.commit(&record).await;

@@ -119,6 +119,12 @@ impl Peers {
         });
     }
 
+    /// The same for an anchor that overrules the one before it, and so may have a lower serial.
+    pub(crate) fn trust_anew(&self, anchor: &Anchor) {
+        self.roster.write().serial = 0;
+        self.trust(anchor);
+    }
+
     /// Admits `members`, and lets `voters` lead, in place of any who were expected before.
     pub(crate) fn expect(&self, members: &[Member], voters: BTreeSet<Address>) {
         self.roster.write().update(|roster| {

@@ -8,7 +8,7 @@ use coppice_testbed::{FUNDS, eventually};
 use tokio::time::sleep;
 
 use crate::network::Manner;
-use crate::stage::Stage;
+use crate::stage::{Stage, member};
 
 #[tokio::test(start_paused = true)]
 async fn a_disk_from_the_time_of_one_member_does_not_become_a_network_of_its_own() {
@@ -44,4 +44,40 @@ async fn restore_and_cut_off(moment: Duration) {
     (0..4).for_each(|node| stage.behave(node, Manner::Sound));
     let read = async || stage.nodes[0].reads.account(payee.address()).await.ok();
     assert_eq!(eventually("it to serve", read).await.balance, FUNDS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_every_disk_is_restored_from_before_a_change_another_change_renews_the_anchors() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = [0, 1].map(|node| stage.back_up(node));
+    let all_anchored_at = async |stage: &Stage, members: [usize; 3]| {
+        let present = |node: usize| stage.anchors[node].saved().present().addresses();
+        let is_so = async || {
+            members
+                .iter()
+                .all(|it| present(*it) == members.map(|it| member(it).address).into())
+                .then_some(())
+        };
+        eventually("every anchor to be renewed", is_so).await;
+    };
+    stage.start(3).await;
+    stage.agree_by(&[0, 1], &[0, 1, 3]).await;
+    all_anchored_at(&stage, [0, 1, 3]).await;
+
+    for node in 0..4 {
+        stage.nodes[node].stop().await;
+        stage.behave(node, Manner::CutOff);
+    }
+    stage.trusts_disks = true;
+    for (node, backup) in backups.into_iter().enumerate() {
+        stage.swap_disks(node, Some(backup)).await;
+    }
+    stage.trusts_disks = false;
+    eventually("it to serve", async || stage.nodes[0].reads.market().await.ok()).await;
+    stage.start(4).await;
+    stage.agree_by(&[0, 1], &[0, 1, 4]).await;
+    all_anchored_at(&stage, [0, 1, 4]).await;
+
+    stage.swap_disks(0, None).await;
+    eventually("the wiped node to serve", async || stage.nodes[0].reads.market().await.ok()).await;
 }

@@ -66,7 +66,7 @@ pub(crate) struct Stage {
     pub(crate) log_disks: Vec<SimulatedDisk>,
     /// They hold the watermarks.
     memories: Vec<SimulatedMemory>,
-    anchors: Vec<Arc<dyn AnchorStore>>,
+    pub(crate) anchors: Vec<Arc<dyn AnchorStore>>,
     boots: u64,
     check_time: Duration,
 }
