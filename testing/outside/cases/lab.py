@@ -12,6 +12,7 @@ sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 import wire, actors
 from wire import *
 from cluster import *
+from google.protobuf.descriptor import FieldDescriptor as Field
 
 wire.load_schema(os.path.abspath("proto"))
 STOCK, ROGUE = os.path.abspath(os.environ.get("COPPICE", "target/release/coppice")), os.environ.get("ROGUE")
@@ -20,6 +21,31 @@ T0 = time.time()
 
 def say(*a):
     print(f"[{time.time() - T0:6.1f}]", *a, flush=True)
+
+
+def falsify(message, rng):
+    """Changes one field, somewhere in the message."""
+    present = [field for field, _ in message.ListFields()]
+    if not (fields := present if present and rng.random() < 0.85 else message.DESCRIPTOR.fields):
+        return
+    value = getattr(message, (field := rng.choice(fields)).name)
+    if rng.random() < 0.1:
+        message.ClearField(field.name)
+    elif hasattr(value, "extend"):
+        if value and field.type == Field.TYPE_MESSAGE and rng.random() < 0.7:
+            falsify(rng.choice(value), rng)
+        elif value:
+            rng.choice([value.pop, value.reverse, lambda: value.append(value[0])])()
+    elif field.type == Field.TYPE_MESSAGE:
+        value.SetInParent()
+        falsify(value, rng)
+    elif isinstance(value, (bytes, str)):
+        setattr(message, field.name, rng.choice([value[::-1], value[1:], value + value]))
+    elif field.type == Field.TYPE_BOOL:
+        setattr(message, field.name, not value)
+    else:
+        most = {Field.TYPE_UINT64: 2**64 - 1, Field.TYPE_UINT32: 2**32 - 1}.get(field.type, 2**31 - 1)
+        setattr(message, field.name, rng.choice([most, most // 2, 1, min(most, value + 1), max(0, value - 1)]))
 
 
 class Lab(Cluster):
