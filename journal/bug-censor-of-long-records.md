@@ -17,4 +17,5 @@ what it sees of an honest leader behind a saturated link, which must stay.
 
 **Cost.** A trial sends up to twice its bundle's bytes more to the leader, and as many once to each other voter. One that is unclear lasts 15 s, not 5.
 
-**Test.** `a_censor_of_a_long_command_is_replaced_though_it_refuses_every_check_on_it`, `a_leader_whose_link_is_saturated_stays`
+**Test.** `a_censor_of_a_long_command_is_replaced_though_it_refuses_every_check_on_it`, `a_leader_whose_link_is_saturated_stays`.
+The limit is shown by `a_censor_is_replaced_though_its_link_seems_too_slow_for_the_command`, which is expected to fail.

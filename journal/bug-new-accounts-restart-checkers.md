@@ -15,4 +15,5 @@ backend can take minutes to start. Without the cap, two honest veterans that mee
 
 **Cost.** For 30 minutes after such an attack, provers with short records have their proofs checked one at a time, beside the poison.
 
-**Test.** `new_accounts_cannot_keep_the_main_checker_restarting`, `accounts_with_one_good_proof_each_cannot_keep_the_main_checker_restarting`
+**Test.** `new_accounts_cannot_keep_the_main_checker_restarting`, `accounts_with_one_good_proof_each_cannot_keep_the_main_checker_restarting`.
+What is left: `accounts_with_long_records_cannot_keep_the_main_checker_restarting`, which is expected to fail.

@@ -214,3 +214,19 @@ fn a_leader_whose_link_is_saturated_stays() {
         });
     }
 }
+
+// A limit: its followers see just what they would see of an honest leader on such a link.
+#[test]
+#[should_panic(expected = "still censors")]
+fn a_censor_is_replaced_though_its_link_seems_too_slow_for_the_command() {
+    simulate(async {
+        let cluster = busy(3, 0).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        censor(&cluster, leader, followers.clone(), false);
+        cluster.network.lock().bytes_per_second = Some(20_000);
+        for _ in 0..20 {
+            _ = cluster.replica(followers[0]).propose(long_command(VICTIM, 500_000)).await;
+        }
+        assert_ne!(cluster.leader().await, leader, "node {leader} still censors");
+    });
+}

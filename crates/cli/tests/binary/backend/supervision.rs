@@ -235,13 +235,24 @@ fn new_accounts_cannot_keep_the_main_checker_restarting() {
 
 #[test]
 fn accounts_with_one_good_proof_each_cannot_keep_the_main_checker_restarting() {
+    poison_after_good_proofs(1);
+}
+
+// Known issue: nothing tells a trusted prover's first poison from its good proofs.
+#[test]
+#[should_panic(expected = "the main checker was killed again")]
+fn accounts_with_long_records_cannot_keep_the_main_checker_restarting() {
+    poison_after_good_proofs(256);
+}
+
+/// Six accounts each have so many proofs checked, and then send poison in turn.
+fn poison_after_good_proofs(count: usize) {
     let bench = Bench::new("dies-of-poison");
     let backend = bench.patient_backend(Purpose::Check);
-    let check = |account| {
+    for account in 2..8 {
         let good = proved(Address([account; 20]));
-        backend.check(&good.task, &good.bytes)
-    };
-    (2..8).for_each(|account| _ = check(account).unwrap());
+        (0..count).for_each(|_| _ = backend.check(&good.task, &good.bytes).unwrap());
+    }
     let poison = |account| backend.check(&leaf(Address([account; 20])).0, b"poison");
     for account in [2, 3] {
         let starts = bench.starts().len();
@@ -254,5 +265,6 @@ fn accounts_with_one_good_proof_each_cannot_keep_the_main_checker_restarting() {
     let running = Vec::from_iter(bench.starts().into_iter().filter(|&it| is_running(it)));
     (4..8).for_each(|account| assert!(is_unavailable(poison(account))));
     assert!(running.into_iter().any(is_running), "the main checker was killed again");
-    eventually("an honest prover is served", || check(9).is_ok());
+    let honest = proved(Address([9; 20]));
+    eventually("a newcomer is served", || backend.check(&honest.task, &honest.bytes).is_ok());
 }
