@@ -11,6 +11,7 @@ use coppice_coordinator::machine::disk::{Change, Disk};
 use coppice_proof::{BatchId, Position, Sequence};
 use coppice_protocol::JobInputs;
 use coppice_testbed::{Cluster, eventually};
+use futures::future::try_join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{files_in, ledger, world::World};
@@ -54,10 +55,11 @@ async fn recovers_from(damage: fn(&Path, &[Bytes], &mut StdRng)) {
     let open_job = world.submit().await.job(Position::leaf(0));
     let (entries, inputs) = (ledger(&node).await, node.inputs(open_job).await.unwrap());
     let JobInputs::Leaf(data) = &inputs else { unreachable!("it is a leaf") };
-    let final_proof =
-        node.final_proof(BatchId { sequence: Sequence(0), ..open_job.batch }).await.unwrap();
-    let samples = [data.clone(), final_proof]
-        .map(|bytes| bytes.slice(bytes.iter().position(|it| *it != 0).unwrap()..));
+    world.check_final_proofs(&node, 2).await;
+    let batches = [0, 1].map(|it| BatchId { sequence: Sequence(it), ..open_job.batch });
+    let proofs = try_join_all(batches.map(|batch| node.final_proof(batch))).await.unwrap();
+    let samples =
+        [data, &proofs[0]].map(|it| it.slice(it.iter().position(|byte| *byte != 0).unwrap()..));
     let snapshot = data_dir.join("log/format-1/snapshot");
     eventually("a snapshot", async || snapshot.exists().then_some(())).await;
     cluster.whole(0).await;
@@ -81,10 +83,14 @@ async fn recovers_from(damage: fn(&Path, &[Bytes], &mut StdRng)) {
 
         cluster.restart(0);
         cluster.ready().await;
+        // A client that has once asked a majority knows the other nodes, and would turn to them.
+        let node = cluster.client_of(0);
         for _while_it_repairs_and_after in 0..2 {
             assert!(ledger(&node).await.starts_with(&entries));
             assert_eq!(node.inputs(open_job).await.unwrap(), inputs);
-            world.check_final_proofs(&node, 2).await;
+            for (batch, proof) in batches.iter().zip(&proofs) {
+                assert_eq!(node.final_proof(*batch).await.unwrap(), proof);
+            }
             cluster.whole(0).await;
         }
         cluster.kill(0);
