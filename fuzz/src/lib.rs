@@ -17,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::decoders::{backend, files, proofs, protobuf, replication};
 use self::dice::Dice;
+pub use self::market::behaviour;
 
 /// Something to fuzz.
 pub struct Target {

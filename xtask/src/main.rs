@@ -21,6 +21,9 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test, some simula
        cargo xtask layout [--compatible]
                            after a stored type has changed, raises the data directory's layout
                            number, or keeps it if old bytes still mean the same
+       cargo xtask rules [--same]
+                           records what the market makes of fixed commands, after its VERSION has
+                           been raised, or after only the fuzzer's moves have changed
        cargo xtask simulate --seeds N [--first SEED] [--trace]
                            whole coordinators under seeded faults (--help says more)
        cargo xtask fuzz --seconds N [TARGET...]
@@ -41,6 +44,8 @@ fn main() -> Result<()> {
         ["plonky2"] => check::real_proofs(root),
         ["layout"] => layout::record(root, false),
         ["layout", "--compatible"] => layout::record(root, true),
+        ["rules"] => record_rules(root, "new"),
+        ["rules", "--same"] => record_rules(root, "same"),
         ["simulate", ref options @ ..] => simulate(root, &options.join(" ")),
         ["fuzz", "--seconds", seconds, ref targets @ ..] => fuzz::fuzz(root, seconds, targets),
         ["mutants", ref names @ ..] => mutants::hunt(root, names),
@@ -59,6 +64,12 @@ fn beside(
         let background = scope.spawn(background);
         foreground().and(background.join().expect("a check does not panic"))
     })
+}
+
+/// The test that checks the record also writes it, and refuses if the version has not been raised.
+fn record_rules(root: &Path, how: &str) -> Result<()> {
+    let mut test = cargo_command(root, "test --workspace --locked --test rules");
+    run(test.env("COPPICE_RECORD_RULES", how))
 }
 
 fn simulate(root: &Path, options: &str) -> Result<()> {
