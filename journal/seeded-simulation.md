@@ -65,7 +65,7 @@ simulated operator now writes that when it swaps a disk.
 ## What it does not cover
 
 TLS, real files and fjall, thread pools, and any shortage of CPU or bandwidth: work takes no
-simulated time. Nodes fail but do not lie. Drills and `coordinator/tests` cover those.
+simulated time. Nodes fail, and some censor, but none lies. Drills and `coordinator/tests` cover those.
 
 ## The first 10,000 seeds
 
@@ -75,3 +75,24 @@ so the fault still happens.
 
 At `aa36e7a`, seeds 0 to 9,999 are all clean: 183 simulated hours and 139,125 faults, with at least
 61 s and four faults in each. They took under six minutes on 64 cores.
+
+## Wide seeds and hostile seeds
+
+Seeds below 8,000,000 keep to the faults above. Two later ranges add to them, so that no earlier seed is dealt anew.
+
+| from | adds | and checks |
+|---|---|---|
+| 8,000,000 | members that fail for good, `old_disks`, 1 to 7 members, changes in a row, half a disk lost, keys that move and go back. From 8,100,000 faults also wait for the steps of a change | that a sound majority serves its clients soon, and that a node without one says so |
+| 20,000,000 | a leader that censors provers, and leaves that take up to 30 times their declared work | that a stock daemon loses no stake, and that a forger or a silent staller is slashed on time |
+
+Every failing seed should be a bug, so each check leaves out exactly what [the guarantees](../docs/guarantees.md) do:
+
+- **A leaver may keep running** only while the removed keys, with the casualties that have not heard of the removal, are a majority of an era that one of those trusts.
+- **A change is under way until an anchor shows it.** Till then a sound majority must also be one of the members before it. Seed 9001007 showed why:
+  a founder that had missed the change met only the newcomer, whose own word cannot show that it has its vote.
+- **A node may name a stolen key as its leader** only if it has been in service since its machine rebooted, and its anchor lacks the removal (seed 9000231).
+  Keys are stolen the moment that the leaver exits.
+- **A stock daemon may be slashed** if it could not reach a sound majority at some moment of its lease, or if it ran out of time and the winner would have fitted in its lease.
+
+The first 500 hostile seeds found three bugs: [a censor that nobody else could replace](bug-barred-censor-blocks-elections.md),
+[a leader that nobody watched](bug-first-leader-unwatched.md) and [a report that came too late](bug-last-report-too-late.md).
