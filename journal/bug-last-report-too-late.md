@@ -11,6 +11,10 @@ It is judged like one in time, so it is still slashed if the winner is quick. A 
 the job is offered again at the expiry all the same. A wider margin in the daemon would have cut up to half off each
 short lease, and a daemon cannot tell a silent gateway from an outage, in which it should go on proving.
 
+A later seed showed one more way. A new work stream lists no expired lease, so the daemon dropped the job without a word.
+It now sends the report then too (`prover/src/book/mod.rs`).
+
 **Cost.** A rule of the market.
 
-**Test.** `a_report_of_running_out_of_time_that_an_election_held_up_counts_like_one_in_time`
+**Test.** `a_report_of_running_out_of_time_that_an_election_held_up_counts_like_one_in_time`,
+`a_job_whose_lease_expired_out_of_sight_is_still_given_back`

@@ -88,7 +88,12 @@ impl Book {
                 && lease.progress != Progress::Delivering
         });
         for id in gone.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let Lease { expires_at, progress, .. } = &self.held[&id];
+            // An expired lease is not listed either, and a report may still save its bond.
+            let ran_out_of_time = *progress == Progress::Proving && *expires_at <= Some(now);
             self.release(id);
+            self.actions
+                .extend(ran_out_of_time.then_some(Action::GiveBack(id, FailureCause::OutOfTime)));
             self.actions.push_back(Action::Conclude(id, None));
         }
         for assignment in open {

@@ -99,6 +99,14 @@ fn a_lease_that_ended_out_of_sight_is_dropped() {
 }
 
 #[test]
+fn a_job_whose_lease_expired_out_of_sight_is_still_given_back() {
+    let mut book = leased();
+    book.welcomed(EXPIRY, vec![]);
+    let report = GiveBack(id(0), FailureCause::OutOfTime);
+    assert_eq!(actions(&mut book), [StopProving(id(0)), report, Conclude(id(0), None)]);
+}
+
+#[test]
 fn a_late_claim_outlives_a_list_that_was_made_before_it() {
     for mut book in [claiming(), leased()] {
         book.welcomed(LeaseTime(100), vec![]);
