@@ -20,3 +20,4 @@ half of the free space and would leave under a sixteenth of the disk, since seve
 
 **Test.** `an_open_batch_finishes_though_other_programs_fill_a_majority_of_the_disks`,
 `a_whole_tree_is_proved_on_large_disks_of_which_other_programs_take_the_last_byte`, and on real disks the case `others_fill_disks`.
+Its variant `greedy`, and `all_that_is_reserved_is_allocated_on_a_nearly_full_disk`, show what remains.

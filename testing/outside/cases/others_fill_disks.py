@@ -2,6 +2,7 @@
 taking whatever comes free: for a second at once, and then twice a second. One node is then killed and started again.
 
 Must hold (docs/guarantees.md): the nodes stay up, a hot key can be revoked, and the open batches finish. Once there is space, all is whole.
+With `greedy`, a known issue, the program takes every byte at once for longer than the ballast lasts.
 It needs root, for tmpfs, and 3 GiB of memory.
 """
 
@@ -11,6 +12,7 @@ from storage_lab import *
 
 own_mounts()
 L = DiskLab("others_fill_disks", 21900, disks={n: 512 for n in NODES})
+GREEDY_SECONDS = 25 if "greedy" in sys.argv else 1
 
 
 def fill(n, for_seconds):
@@ -25,7 +27,7 @@ def fill(n, for_seconds):
 
 
 async def keep_filling(n):
-    await asyncio.to_thread(fill, n, 1)
+    await asyncio.to_thread(fill, n, GREEDY_SECONDS)
     while True:
         await asyncio.sleep(0.5)
         await asyncio.to_thread(fill, n, 0)
@@ -41,7 +43,7 @@ async def main():
     await asyncio.sleep(1)
     filling = [L.create_task(keep_filling(n)) for n in NODES]
     await L.until(lambda: max(map(L.free, NODES)) < 1 << 20, 30)
-    await asyncio.sleep(5)
+    await asyncio.sleep(GREEDY_SECONDS + 4)
     say("MiB of ballast:", L.mib("ballast"), "free:", [L.free(n) for n in NODES], "exited:", L.dead())
     if L.dead():
         return [f"{L.dead()} stopped: {L.last_words(int(min(L.dead())[1]))}"]

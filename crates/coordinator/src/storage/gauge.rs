@@ -180,4 +180,13 @@ mod tests {
         assert_eq!(disk(300, 0, false).ballast(), Some(44 * MIB));
         assert_eq!(disk(200, 200, true).ballast(), Some(200 * MIB));
     }
+
+    // Known issue: on a disk that is nearly full, a node leaves half of the rest to whoever shares it.
+    #[test]
+    #[should_panic(expected = "not all is allocated")]
+    fn all_that_is_reserved_is_allocated_on_a_nearly_full_disk() {
+        let duty = Some(Duty { reserved: 3_000 * MIB, is_majority_short: false });
+        let state = State { duty, ..disk(5_000, 0, false) };
+        assert!(state.ballast() >= Some(3_000 * MIB), "not all is allocated");
+    }
 }
