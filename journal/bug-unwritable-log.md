@@ -4,7 +4,8 @@
 
 **Cause.** The logging library reports a failed write with `eprintln!`, which panics when it fails too.
 
-**Fix.** That report is turned off. A drill's lines of progress ignore a failed write as well.
+**Fix.** That report is turned off. A drill's lines of progress ignore a failed write as well, and so does the line
+with which a daemon starts.
 
 **Cost.** Lines that cannot be written are lost in silence.
 

@@ -94,13 +94,14 @@ enum Arrival {
 
 impl Job {
     pub(crate) fn new(assignment: Assignment, client: Client, inputs: Option<JobInputs>) -> Self {
-        let arrival = inputs.as_ref().map_or(Arrival::Unknown, |_| Arrival::Came(Instant::now()));
+        let taken_at = Instant::now();
+        let arrival = inputs.as_ref().map_or(Arrival::Unknown, |_| Arrival::Came(taken_at));
         Self {
             assignment,
             client,
             inputs: Mutex::new(inputs),
             arrival: watch::Sender::new(arrival),
-            taken_at: Instant::now(),
+            taken_at,
         }
     }
 
@@ -134,6 +135,12 @@ impl Job {
         if let Arrival::Came(at) = *self.arrival.borrow() { Some(at.elapsed()) } else { None }
     }
 
+    /// How long its inputs took, if they have come and did not come with the offer.
+    pub(crate) fn fetching_time(&self) -> Option<Duration> {
+        let Arrival::Came(at) = *self.arrival.borrow() else { return None };
+        (at > self.taken_at).then(|| at - self.taken_at)
+    }
+
     /// How much longer its inputs should take, if they are on their way.
     pub(crate) fn download_left(&self) -> Option<Duration> {
         if let Arrival::In(left) = *self.arrival.borrow() { Some(left) } else { None }
@@ -144,8 +151,8 @@ impl Job {
         self.taken_at.elapsed()
     }
 
-    /// Watches the download begin, and says whether it will end within `most`. An offer does not say
-    /// how large its inputs are, so without their first bytes the answer is no.
+    /// Watches the download begin, and says whether it will end within `most`. Without its first
+    /// bytes the answer is no.
     pub(crate) fn foresee(
         &self,
         most: Duration,

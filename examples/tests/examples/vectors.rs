@@ -183,6 +183,7 @@ fn vectors() -> Result<Value> {
         time_allowed: Span(10_300),
         expires_at: Some(LeaseTime(14_310)),
         machine: None,
+        input_bytes: None,
     };
     let sealed_at = Timestamp(1_800_000_000_000);
     let cause = FailureCause::OutOfMemory;

@@ -49,7 +49,7 @@ fn a_node_and_a_daemon_go_on_though_their_logs_cannot_be_written() {
     let _node = network.founder.start(&format!("coppice node {} 2> /dev/full", flags(0)));
     network.founder.run("coppice status --wait");
     let owner = network.newcomer();
-    let _prover = owner.start("coppice prover run --stake 1000000 2> /dev/full");
+    let _prover = owner.start("coppice prover run --stake 1000000 > /dev/full 2>&1");
     owner.run("coppice rollup register demo --depth 1; seq 10 > batch.txt");
     owner.run("coppice batch submit --wait batch.txt");
 }

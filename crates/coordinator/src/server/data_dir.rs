@@ -58,7 +58,7 @@ pub(super) fn publish(data_dir: &Path, certificate: &Certificate) -> Result<(), 
 }
 
 /// Reads the directory's note, which says `ours` from now on if there was none, or if it was ours
-/// before it was damaged. Then either its text or its checksum is still right.
+/// before it was damaged. Then its text or its checksum is still right, or it is only cut short.
 ///
 /// Under an edited genesis file, the old log would replay into a different market.
 fn claim(data_dir: &Path, ours: &str) -> io::Result<String> {
@@ -70,7 +70,14 @@ fn claim(data_dir: &Path, ours: &str) -> io::Result<String> {
         found => String::from_utf8_lossy(&found?).into_owned(),
     };
     let is_blank = found.bytes().all(|byte| byte == 0);
-    if found == sound || !(is_blank || found.starts_with(&text) || found.ends_with(&checksum)) {
+    // An older layout's whole note can look like the start of ours: one line, or a shorter number.
+    let could_be_older = match found.trim_end().split_once('\n') {
+        None => Some(found.trim_end()) == ours.lines().next(),
+        Some((_, layout)) => layout.ends_with(|it: char| it.is_ascii_digit()),
+    };
+    let is_cut_short = sound.starts_with(&found) && !could_be_older;
+    let is_ours = found.starts_with(&text) || found.ends_with(&checksum);
+    if found == sound || !(is_blank || is_cut_short || is_ours) {
         return Ok(found.trim().to_owned());
     }
     fs::create_dir_all(data_dir)?;
@@ -130,8 +137,11 @@ mod tests {
             open_as(folder.path(), 1).await.unwrap();
             assert_eq!(fs::read(&note).unwrap(), sound);
         }
-        fs::write(&note, "").unwrap();
-        open_as(folder.path(), 1).await.unwrap();
+        let line = sound.iter().position(|&byte| byte == b'\n').unwrap();
+        for end in [0, 1, line - 1, line + 3, line + "\nlayout ".len(), sound.len() - 20] {
+            fs::write(&note, &sound[..end]).unwrap();
+            open_as(folder.path(), 1).await.unwrap();
+        }
     }
 
     #[tokio::test]

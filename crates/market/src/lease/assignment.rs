@@ -27,6 +27,8 @@ pub struct Assignment {
     pub expires_at: Option<LeaseTime>,
     /// Which of its prover's machines it is for.
     pub machine: Option<MachineName>,
+    /// About how large its inputs are.
+    pub input_bytes: Option<u64>,
 }
 
 impl Assignment {
@@ -35,7 +37,7 @@ impl Assignment {
         self.task.prover
     }
 
-    /// Commits to everything but the expiry, which the claim sets, and the machine, which risks nothing.
+    /// Commits to everything but the expiry, which the claim sets, the machine, and the inputs' size.
     pub fn terms(&self) -> Digest {
         let Assignment { lease, task, work, reward, bond, offered_at, time_allowed, .. } = self;
         let expires_at = None::<LeaseTime>;

@@ -33,6 +33,7 @@ pub(crate) fn offer(index: u16) -> Box<Assignment> {
         time_allowed: Span(30),
         expires_at: None,
         machine: None,
+        input_bytes: None,
     })
 }
 

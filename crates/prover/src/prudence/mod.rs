@@ -8,6 +8,7 @@
 //! A lapse says nothing of the job. So if this very job cannot fit in its lease, or its bond in the
 //! limit, the daemon also reports that. Its leases then grow, or else its operator is told.
 
+mod line;
 mod risk;
 mod speed;
 
@@ -18,6 +19,7 @@ use coppice_market::{Amount, Assignment, FailureCause, LeaseId, LeaseOutcome, Sp
 use coppice_proof::SystemName;
 use tokio::time::Instant;
 
+use self::line::Line;
 use self::risk::Risk;
 pub(crate) use self::risk::{Audit, Statement};
 use self::speed::Speed;
@@ -65,6 +67,7 @@ pub(crate) struct Prudence {
     /// Set if there is a limit.
     risk: Option<Risk>,
     speed: Speed,
+    line: Line,
     taken: BTreeMap<LeaseId, Taken>,
     /// The least bond that has been asked for.
     least_bond: Amount,
@@ -77,6 +80,7 @@ impl Prudence {
         Self {
             risk: max_at_risk.map(Risk::new),
             speed: Speed::new(paces),
+            line: Line::default(),
             taken: BTreeMap::new(),
             least_bond: Amount(u64::MAX),
             rest: SHORTEST_REST,
@@ -132,6 +136,23 @@ impl Prudence {
     pub(crate) fn time_to_fetch(&self, offer: &Assignment) -> Duration {
         let proving = self.speed.expect(offer).unwrap_or_default();
         Duration::from(offer.time_allowed.scaled(9, 10)).saturating_sub(proving.into())
+    }
+
+    /// Whether the inputs of all the `fetching` jobs are so small that each will come in time.
+    pub(crate) fn is_sure_to_fetch<'j>(&self, fetching: impl Iterator<Item = &'j Job>) -> bool {
+        let (mut bytes, mut within) = (0u64, Duration::MAX);
+        for job in fetching {
+            bytes = bytes.saturating_add(job.assignment().input_bytes.unwrap_or(u64::MAX));
+            within = within.min(self.time_to_fetch(job.assignment()).saturating_sub(job.age()));
+        }
+        self.line.surely_brings(bytes, within)
+    }
+
+    /// Learns from the job's download, if it had one.
+    pub(crate) fn fetched(&mut self, job: &Job) {
+        if let Some((bytes, took)) = job.assignment().input_bytes.zip(job.fetching_time()) {
+            self.line.learn(bytes, took);
+        }
     }
 
     /// Whether the job's inputs would still come in time, if another download took half of the line.

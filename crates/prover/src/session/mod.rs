@@ -264,8 +264,9 @@ impl<'a> Session<'a> {
     }
 
     fn proved(&mut self, lease: LeaseId, proof: Result<Bytes, GaveUp>, took: Option<Duration>) {
-        self.proving.remove(&lease);
+        let job = self.proving.remove(&lease).map(|(_, job)| job);
         if let Some(prudence) = &mut self.prudence {
+            job.iter().for_each(|job| prudence.fetched(job));
             let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
             prudence.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
         }

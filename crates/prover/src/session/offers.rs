@@ -101,12 +101,15 @@ impl Session<'_> {
         }
     }
 
-    /// An offer does not say how large its inputs are. So a careful daemon sees the download begin.
+    /// A careful daemon sees the download begin, unless it is sure to end in time.
     pub(super) fn claim_if_in_reach(&mut self, lease: LeaseId) {
         let fetching = self.proving.get(&lease).filter(|(_, job)| job.proving_time().is_none());
         let Some((prudence, (_, job))) = self.prudence.as_ref().zip(fetching) else {
             return self.claim(lease);
         };
+        if prudence.is_sure_to_fetch(self.jobs().filter(|job| job.proving_time().is_none())) {
+            return self.claim(lease);
+        }
         let forecast = job.foresee(prudence.time_to_fetch(job.assignment()));
         self.tasks.spawn(async move { (lease, Done::Forecast(forecast.await)) });
     }

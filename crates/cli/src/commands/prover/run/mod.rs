@@ -87,7 +87,8 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         let text = format!("Proving for {account} as {machine} on {}. Ctrl-C stops.", genesis.name);
         let start =
             json!({ "account": account, "machine": machine, "network": network, "slots": slots });
-        output.print(&start, text);
+        // It may hold leases from an earlier run, so it goes on even if it cannot say so.
+        output.once_applied().print(&start, text);
         let signer = signer.clone().on_machine(machine);
         let watch = diary.keep_up(&client, signer.machine(), interval);
         let daemon = Daemon::new(signer, worker.clone(), Config { slots, stake_target: *stake })

@@ -1,0 +1,45 @@
+//! How long inputs would take to come, by what is known before their first byte.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A line that is slower than this cannot upload to a coordinator either.
+const SLOWEST_BYTES_PER_SECOND: f64 = 16_000.0;
+/// The quickest of this many downloads counts, so that one outage is not held against the line.
+const SAMPLES: usize = 3;
+/// A download speaks for one of at most this many times its size, at that part of its speed.
+const MARGIN: u64 = 4;
+
+#[derive(Default)]
+pub(super) struct Line {
+    /// The sizes and times of the latest downloads.
+    latest: VecDeque<(u64, Duration)>,
+}
+
+impl Line {
+    pub(super) fn learn(&mut self, bytes: u64, took: Duration) {
+        self.latest.truncate(SAMPLES - 1);
+        self.latest.push_front((bytes, took));
+    }
+
+    pub(super) fn surely_brings(&self, bytes: u64, within: Duration) -> bool {
+        let comparable = self.latest.iter().filter(|(size, _)| bytes / MARGIN <= *size);
+        let rates = comparable.map(|(size, took)| (size / MARGIN) as f64 / took.as_secs_f64());
+        bytes as f64 <= rates.fold(SLOWEST_BYTES_PER_SECOND, f64::max) * within.as_secs_f64()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_small_inputs_or_those_like_a_recent_quick_download_are_sure_to_come() {
+        let (mut line, lease) = (Line::default(), Duration::from_secs(9));
+        assert!(line.surely_brings(100_000, lease) && !line.surely_brings(1_000_000, lease));
+        line.learn(1_000_000, Duration::from_secs(3));
+        assert!(!line.surely_brings(1_000_000, lease));
+        line.learn(1_000_000, Duration::from_millis(10));
+        assert!(line.surely_brings(4_000_000, lease) && !line.surely_brings(60_000_000, lease));
+    }
+}
