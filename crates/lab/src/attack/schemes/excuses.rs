@@ -23,7 +23,8 @@ pub(super) enum Excuse {
     SlowWinner,
     /// It stalls on jobs of its own rollup that really are hard. Honest provers get those too.
     HardJobs,
-    /// It gives a job back at once until its leases are the longest, and then stalls on every copy.
+    /// It has nearly half of all heads. Near the root it gives a job back at once until its leases
+    /// are the longest, and then stalls on every copy.
     LongestLeases,
 }
 
@@ -38,7 +39,11 @@ fn stall(offer: &Offer) -> Plan {
 
 impl Scheme for Excuse {
     fn enter(&self, arena: &mut Arena) {
-        arena.add_provers(arena.gang());
+        let mut gang = arena.gang();
+        if matches!(self, Self::LongestLeases) {
+            gang.count = (6 * gang.count - 6).max(1);
+        }
+        arena.add_provers(gang);
         if matches!(self, Self::HardJobs) {
             let mut rollup = arena.rollup();
             rollup.every *= 4;
