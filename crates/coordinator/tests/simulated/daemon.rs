@@ -291,8 +291,8 @@ async fn kept_claims_cost_nothing(kept: &'static Kept, next: Option<Lie>) {
     let mut _daemon = start_behind(Lie::KeepsClaims(kept));
     // The look that a daemon makes as it starts must not see the offers.
     sleep(Duration::from_secs(3)).await;
-    submit(&stage, 1_000).await;
-    eventually("two claims", async || (kept.lock().len() == 2).then_some(())).await;
+    submit_to(&stage, "heron", (0, 1_000), transactions().bytes().clone()).await;
+    eventually("a claim", async || kept.lock().first().map(drop)).await;
     if let Some(lie) = next {
         _daemon = start_behind(lie);
     }
@@ -303,7 +303,7 @@ async fn kept_claims_cost_nothing(kept: &'static Kept, next: Option<Lie>) {
     }
     sleep(Duration::from_secs(60)).await;
     let tally = stage.nodes[0].reads.prover(address).await.unwrap().tally;
-    assert_eq!((tally.slashed, tally.won), (Amount::ZERO, 3));
+    assert_eq!((tally.slashed, tally.won), (Amount::ZERO, 1));
 }
 
 #[tokio::test(start_paused = true)]
