@@ -90,7 +90,7 @@ Every failing seed should be a bug, so each check leaves out exactly what [the g
 - **A leaver may keep running** only while the removed keys, with the casualties that have not heard of the removal, are a majority of an era that one of those trusts.
 - **A change is under way until an anchor shows it.** Till then a sound majority must also be one of the members before it. Seed 9001007 showed why:
   a founder that had missed the change met only the newcomer, whose own word cannot show that it has its vote.
-- **A node may name a stolen key as its leader** only if it has been in service since its machine rebooted, and its anchor lacks the removal (seed 9000231).
+- **A node may name a stolen key as its leader** only if it has had a true leader since its machine rebooted, and its anchor lacks the removal (seed 9000231).
   Keys are stolen the moment that the leaver exits.
 - **A stock daemon may be slashed** if it could not reach a sound majority at some moment of its lease, or if it ran out of time and the winner would have fitted in its lease.
 

@@ -24,7 +24,5 @@ pub(super) fn inspect(world: &World, number: usize, node: &Node) -> Result<()> {
 /// lies inside Raft. It must still apply nothing of the forged log, which `agreement` would see.
 fn has_missed_the_removal(world: &World, number: usize, key: Address) -> bool {
     let host = world.host(number);
-    world.plot.is_wide()
-        && host.has_served_since_reboot
-        && !host.anchor.saved().removed().contains(&key)
+    world.plot.is_wide() && host.has_been_led && !host.anchor.saved().removed().contains(&key)
 }
