@@ -91,11 +91,13 @@ pub(super) async fn announce(node: &Node, known: &Round) -> Result<(), Fatal> {
 /// Merges the tables in these answers. One whose table is not believed is no witness.
 pub(super) fn take_in(node: &Node, round: &mut Round) {
     // This node may have lost the entries that made somebody a voter, and have to take another's word.
-    let known = round.iter().filter(|(id, _)| node.terms.is_voter(**id));
+    let known = round.iter().filter(|(id, _)| node.terms.is_known_voter(**id));
     let rosters = known.filter_map(|(_, report)| report.roster.as_ref());
-    let newest = rosters.max_by_key(|roster| roster.entry).cloned();
+    let newest = rosters.max_by_key(|roster| roster.entry);
+    node.terms
+        .take_word_for(newest.iter().flat_map(|it| it.voters.iter().flatten()).copied().collect());
     for (&id, report) in round.iter_mut() {
-        let is_voter = node.terms.is_voter(id) || newest.as_ref().is_some_and(|it| it.is_voter(id));
+        let is_voter = node.terms.is_voter(id);
         report.is_witness &= is_voter;
         // A failed write raises the alarm, which stops the node.
         _ = node.peers.hear(id, is_voter, &report.incarnations);

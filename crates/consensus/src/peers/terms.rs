@@ -3,7 +3,8 @@
 //! Raft takes any higher term from anybody, and a node that is given the last one can never hold an
 //! election again. So every request and answer that carries a term passes here first.
 //!
-//! - **Only a voter moves the term:** one by this node's own log, or by the transport's word.
+//! - **Only a voter moves the term:** one by this node's own log, or by the transport's word. Behind
+//!   the boot gate, also one by the log of another voter.
 //! - **No term counts that is beyond the *horizon*.** That starts one [`STEP`] ahead of the node's
 //!   own term. A voter that names a later term is refused, and moves the horizon by one step, at
 //!   most once a second.
@@ -13,6 +14,7 @@
 //! its term, but only as fast as the others' horizons can follow. So the members always meet again,
 //! in one election, and the terms last for millions of years.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +35,8 @@ const LEARNER_INTERVAL: Duration = Duration::from_mins(1);
 pub(crate) struct Terms {
     status: watch::Receiver<Status>,
     transport: Arc<dyn Transport>,
+    /// The voters by the newest roster of a voter, until the boot gate opens.
+    hearsay: Mutex<BTreeSet<NodeId>>,
     horizon: Mutex<Horizon>,
     /// When this node may next give way to a learner.
     learners_turn: Mutex<Instant>,
@@ -52,10 +56,26 @@ impl Terms {
     ) -> Self {
         let (term, now) = (saved.map_or(0, |vote| vote.term).saturating_add(STEP), Instant::now());
         let horizon = Mutex::new(Horizon { term, next_step: now });
-        Self { status, transport, horizon, learners_turn: Mutex::new(now) }
+        Self {
+            status,
+            transport,
+            hearsay: Mutex::default(),
+            horizon,
+            learners_turn: Mutex::new(now),
+        }
     }
 
     pub(crate) fn is_voter(&self, peer: NodeId) -> bool {
+        self.is_known_voter(peer) || self.hearsay.lock().contains(&peer)
+    }
+
+    /// This node may lack the entries that made some of them `voters`, and need them to get those.
+    pub(crate) fn take_word_for(&self, voters: BTreeSet<NodeId>) {
+        *self.hearsay.lock() = voters;
+    }
+
+    /// Whether `peer` is a voter on better grounds than another's roster.
+    pub(crate) fn is_known_voter(&self, peer: NodeId) -> bool {
         let is_logged = self.status.borrow().voters.contains_key(&peer);
         is_logged || self.transport.is_voter(peer)
     }

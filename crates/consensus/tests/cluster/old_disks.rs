@@ -5,7 +5,7 @@ use std::time::Duration;
 use coppice_consensus::{Gate, NodeId};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, LAN, SECOND, WAN, simulate};
+use crate::harness::{Cluster, LAN, SECOND, WAN, members, simulate};
 
 async fn five(old_disks: u8, round_trip: Duration, seed: u64) -> Cluster {
     let mut cluster = Cluster::new(5, round_trip, seed);
@@ -85,5 +85,26 @@ fn a_leader_still_hands_over_at_once() {
         let (leader, term) = (cluster.leader().await, cluster.status(1).term);
         cluster.replica(leader).hand_over().await.unwrap();
         assert_eq!(cluster.status(leader).term, term + 1);
+    });
+}
+
+#[test]
+fn a_member_that_missed_a_promotion_takes_the_newcomer_s_fence() {
+    simulate(async {
+        let mut cluster = five(0, LAN, 0).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        let [laggard, leaver, ..] = followers[..] else { unreachable!() };
+        cluster.network.lock().strangers.insert(NodeId(6));
+        cluster.kill(laggard);
+        cluster.start(6).await;
+        let voters = members((1..=6).filter(|id| *id != leaver));
+        cluster.replica(leader).change_members(voters, members([])).await.unwrap();
+        cluster.write(6, 10).await;
+
+        (1..=6).for_each(|id| cluster.kill(id));
+        for id in [leader, laggard, 6] {
+            cluster.start(id).await;
+        }
+        timeout(20 * SECOND, cluster.settle()).await.expect("service resumes");
     });
 }
