@@ -96,3 +96,4 @@ Every failing seed should be a bug, so each check leaves out exactly what [the g
 
 The first 500 hostile seeds found three bugs: [a censor that nobody else could replace](bug-barred-censor-blocks-elections.md),
 [a leader that nobody watched](bug-first-leader-unwatched.md) and [a report that came too late](bug-last-report-too-late.md).
+The first 2,300 wide seeds found one: [a newcomer whose fence was refused](bug-newcomer-s-fence-refused.md).
