@@ -10,7 +10,8 @@ machine that was known to be fast waited behind hundreds of slow ones.
 
 **Fix.** `placement/trials.rs`. A job that finds only slow machines idle tries one that was fast before its misses, or
 a new one if it has to wait anyway. And if the trusted machines are too slow for the deadline, a far faster one gets
-the job whatever its misses: it may fail, but they are sure to.
+the job whatever its misses: it may fail, but they are sure to. That holds for a job's first three leases only, so that
+a gang cannot use it to hold them all.
 
 **Cost.** Each new slow machine does one job that is probably wasted. With 1,912 of them, and a quarter of their leases lost to
 absences, extra work in `gpus-and-cpus-thrifty` is 25% where it was 9%. In `stragglers` it is still 5.0%. One more index.

@@ -128,7 +128,8 @@ impl Candidate<'_> {
         };
         let has_room =
             |&machine: &MachineId| self.leaves_room((fleet.score(machine, params), machine));
-        if let Some(machine) = self.last_hope(score).filter(has_room) {
+        let is_stuck = (self.is_race || !should_wait) && self.is_too_slow(machine);
+        if let Some(machine) = self.last_hope(score, is_stuck).filter(has_room) {
             return Some(Decision::Offer(self.id, machine, purpose));
         }
         if forecast.is_slow(score)

@@ -40,13 +40,15 @@ impl Candidate<'_> {
     }
 
     /// If the trusted machines are too slow for the deadline, a distrusted one that is far faster
-    /// than the `best` of them. It may fail, but they are sure to.
-    pub(super) fn last_hope(&self, best: Ratio) -> Option<MachineId> {
+    /// than the `best` idle one. It may fail, but they are sure to. `is_stuck` says that the job has
+    /// waited for them in vain, or has none to wait for.
+    pub(super) fn last_hope(&self, best: Ratio, is_stuck: bool) -> Option<MachineId> {
         let forecast @ Forecast { params, fleet, .. } = self.forecast;
         let time = forecast.time_until(self.batch, params.finish_by);
-        if self.job.failures() >= params.failures_to_draw
-            || self.path() * fleet.main_score()? <= time
-        {
+        let is_hopeless = is_stuck || self.path() * fleet.main_score()? > time;
+        // Leases that are still timely count too, or a gang would get all that the job may have.
+        let tries = self.job.live().count() + self.job.failed_by.len();
+        if !is_hopeless || tries >= params.failures_to_draw {
             return None;
         }
         let faster = fleet.distrusted(params).take_while(|it| it.0 * params.far_slower < best);

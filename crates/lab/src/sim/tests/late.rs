@@ -39,6 +39,14 @@ are_on_time! {
     short_window_just_started,
 }
 
+/// On these seeds, a batch arrives while every fast machine is distrusted.
+#[test]
+fn jobs_on_slow_machines_are_rescued_when_the_fast_ones_are_back() {
+    for seed in [2, 7] {
+        is_on_time(&Scenario { seed, ..late("gpus_and_cpus_outages") });
+    }
+}
+
 macro_rules! are_on_time_on_many_seeds {
     ($($test:ident),* $(,)?) => {$(
         #[test]
