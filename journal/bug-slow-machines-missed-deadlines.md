@@ -18,4 +18,5 @@ The other half of the cure is that [fast machines no longer stay idle](bug-fast-
 **Cost.** Slow machines get less work from tight windows.
 
 **Test.** `sim::tests::late::gpus_and_cpus_*`. Four of them run on 21 seeds.
-`jobs_on_slow_machines_are_rescued_when_the_fast_ones_are_back`.
+`jobs_on_slow_machines_are_rescued_when_the_fast_ones_are_back`,
+`a_job_at_risk_goes_back_to_a_fast_machine_that_has_failed_it`.

@@ -196,8 +196,8 @@ impl Candidate<'_> {
     }
 
     /// The best machine of another owner, unless one of the same owner is far better. A machine that
-    /// has failed the job is the last resort, once other jobs have had a turn at it, or if the
-    /// rest are too slow.
+    /// has failed the job is the last resort, once other jobs have had a turn at it, or if it is far
+    /// faster than the rest, and they would leave no time to fail.
     fn best(&self) -> Option<Scored> {
         let (Forecast { params, fleet, .. }, job) = (self.forecast, self.job);
         let fresh = fleet.best(params, |it| self.is_fresh(it));
@@ -205,12 +205,15 @@ impl Candidate<'_> {
         let Some((score, machine)) = fresh else {
             return any().filter(|_| job.was_deferred);
         };
-        if !job.failed_by.is_empty() && self.is_too_slow(machine) {
-            return any().filter(|it| it.0 * params.far_slower < score).or(fresh);
-        }
         let other = || fleet.best(params, |it| self.is_other_owner(it));
         let other = if self.is_other_owner(machine) { None } else { other() };
-        other.filter(|other| other.0 <= score * params.far_slower).or(fresh)
+        let best = other.filter(|other| other.0 <= score * params.far_slower).or(fresh)?;
+        let is_at_risk = !job.failed_by.is_empty()
+            && self.forecast.now.time < self.batch.deadline
+            && self.forecast.expected(self.work, best.0)
+                > self.forecast.time_to_fail(self.batch, self.id.position);
+        let faster = if is_at_risk { any() } else { None };
+        faster.filter(|it| it.0 * params.far_slower < best.0).or(Some(best))
     }
 
     /// A machine on which the rest of the job's path fits well inside the time to lend.

@@ -47,6 +47,12 @@ fn jobs_on_slow_machines_are_rescued_when_the_fast_ones_are_back() {
     }
 }
 
+/// On this seed, two of the four fast machines fail one leaf.
+#[test]
+fn a_job_at_risk_goes_back_to_a_fast_machine_that_has_failed_it() {
+    is_on_time(&Scenario { seed: 1, ..late("gpus_and_cpus_one_owner") });
+}
+
 macro_rules! are_on_time_on_many_seeds {
     ($($test:ident),* $(,)?) => {$(
         #[test]
