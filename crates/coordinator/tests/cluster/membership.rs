@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coppice_market::{Proposal, Stage};
+use coppice_market::{Proposal, Stage, VERSION};
 use coppice_testbed::{Cluster, eventually};
 
 use crate::world::World;
@@ -221,7 +221,8 @@ async fn a_node_that_slept_through_a_change_follows_members_it_never_knew() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_stops_at_rules_that_it_does_not_know_and_stays_stopped() {
     let mut cluster = Cluster::start(1).await;
-    let upgrade = Proposal { version: 3, ..cluster.propose(&[0]).await };
+    let upgrade = Proposal { version: VERSION + 1, ..cluster.propose(&[0]).await };
+    let complaint = format!("version {} of the rules", upgrade.version);
     // The node may stop before it has answered the consent that stops it.
     let port = cluster.config(0).listen;
     let is_gone = async || tokio::net::TcpStream::connect(port).await.err().map(drop);
@@ -233,8 +234,8 @@ async fn a_node_stops_at_rules_that_it_does_not_know_and_stays_stopped() {
         () = agree => {}
         () = eventually("the node to go", is_gone) => {}
     }
-    assert!(cluster.ended(0).await.to_string().contains("version 3 of the rules"));
+    assert!(cluster.ended(0).await.to_string().contains(&complaint));
 
     cluster.restart(0);
-    assert!(cluster.ended(0).await.to_string().contains("version 3 of the rules"));
+    assert!(cluster.ended(0).await.to_string().contains(&complaint));
 }
