@@ -4,7 +4,9 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 use coppice_market::*;
-use coppice_proof::{Address, BatchId, Digest, Leaf, Manifest, ProofId, Sequence, State, Work};
+use coppice_proof::{
+    Address, BatchId, Digest, Leaf, Manifest, ProofId, RollupName, Sequence, State, Work,
+};
 
 use super::genesis::{ACCOUNTS, RESCUER, account, systems};
 use super::referee::Referee;
@@ -23,6 +25,11 @@ pub(super) fn signed<T: Debug>(account: Address, request: T) -> Signed<T> {
         envelope,
         request,
     }
+}
+
+/// The digest of the data of the batch that has this number now.
+pub(super) fn data_of(market: &Market, rollup: RollupName, number: Sequence) -> Option<Digest> {
+    Some(market.batch(market.batch_id(rollup, number)?)?.record.data.digest)
 }
 
 impl Clients {
@@ -242,8 +249,9 @@ impl Clients {
 
     fn abandon_from(&mut self, batch: BatchId) {
         let rollup = self.market().rollup(batch.rollup).expect("it has a batch");
+        let data = data_of(self.market(), batch.rollup, batch.sequence);
         let abandon =
-            Abandon { rollup: batch.rollup, from: batch.sequence, epoch: rollup.epoch, data: None };
+            Abandon { rollup: batch.rollup, from: batch.sequence, epoch: rollup.epoch, data };
         self.referee.apply(Command::Abandon(signed(rollup.operator, abandon)));
         let epoch = self.market().rollup(batch.rollup).map(|it| it.epoch);
         assert!(epoch > Some(rollup.epoch), "an operator cannot abandon a failing batch");

@@ -18,7 +18,7 @@ impl Clients {
             let signed_at = Timestamp(dice.or_edge(self.market().now().0, 16));
             let lease_time = LeaseTime(dice.or_edge(self.market().lease_time().0, 16));
             let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
-            self.referee.apply(Command::Consent(signed(signer, consent)));
+            self.referee.apply(Command::Consent(self.limit(signed(signer, consent), dice)));
         }
     }
 

@@ -10,27 +10,21 @@
 //! after a give-back is void at once, unless its job has been proved: then it counts as an expiry.
 //!
 //! An abandon that comes before its batch is refused, and whoever saw it could send it again once
-//! the batch exists. So its gateway has it made *void* before it answers. A rollup remembers only
-//! so many void ones. After that its abandons must name their batch's data.
+//! the batch exists. So its gateway has it made *void* before it answers.
 
 use coppice_proof::BatchId;
 
 use crate::rollup::Rollup;
 use crate::{Abandon, BatchChange, BatchRecord, Market, Preview, Receipt, Refusal, Signed};
 
-/// How many void abandons a rollup remembers. Its registration fee pays for them.
-const MAX_VOID_ABANDONS: usize = 16;
-
 impl Rollup {
-    fn has_room_for_a_void_abandon(&self) -> bool {
-        self.void_abandons.len() < MAX_VOID_ABANDONS
-    }
-
     /// Whether this abandon is known to mean the open batch that has its number.
-    fn is_meant_by(&self, Signed { digest, request, .. }: &Signed<Abandon>) -> bool {
-        let is_named = |data| self.batches[&request.from].record.data.digest == data;
-        !self.void_abandons.contains(digest)
-            && request.data.map_or(self.has_room_for_a_void_abandon(), is_named)
+    fn is_meant_by(&self, signed: &Signed<Abandon>) -> bool {
+        let Some(data) = signed.request.data else {
+            return !self.void_abandons.may_include(signed);
+        };
+        let is_named = self.batches[&signed.request.from].record.data.digest == data;
+        is_named && !self.void_abandons.remembers(signed)
     }
 }
 
@@ -56,12 +50,10 @@ impl Market {
         if rollup.is_meant_by(signed) { Ok(Preview::Vet(())) } else { Err(Refusal::StaleAbandon) }
     }
 
-    /// Whether this abandon might apply now or later, and the market could still make it void.
+    /// Whether this abandon might apply now or later, and is not void yet.
     pub fn can_void(&self, signed: &Signed<Abandon>) -> bool {
         self.find_own_rollup(signed, signed.request.rollup).is_ok_and(|rollup| {
-            signed.request.epoch >= rollup.epoch
-                && rollup.has_room_for_a_void_abandon()
-                && !rollup.void_abandons.contains(&signed.digest)
+            signed.request.epoch >= rollup.epoch && !rollup.void_abandons.may_include(signed)
         })
     }
 
@@ -71,7 +63,7 @@ impl Market {
             Ok(_) => Ok(Receipt::NotNeeded),
             Err(Refusal::NothingToAbandon { .. } | Refusal::WrongEpoch(_)) => {
                 if self.can_void(&signed) {
-                    self.rollups.note_void_abandon(signed.request.rollup, signed.digest);
+                    self.rollups.note_void_abandon(&signed);
                 }
                 Ok(Receipt::Applied)
             }

@@ -6,6 +6,7 @@
 mod chain;
 mod leases;
 mod risk;
+mod void_abandons;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -17,9 +18,10 @@ use coppice_proof::{
 use serde::{Deserialize, Serialize};
 
 pub use self::risk::AtRiskPage;
+use self::void_abandons::VoidAbandons;
 use crate::batch::{Batch, Contest};
 use crate::quote::RecentBatches;
-use crate::{LeaseTime, Refusal, Registration, RollupView, Timestamp};
+use crate::{Abandon, LeaseTime, Refusal, Registration, RollupView, Signed, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Rollup {
@@ -39,8 +41,7 @@ pub(crate) struct Rollup {
     pub batches: BTreeMap<Sequence, Arc<Batch>>,
     /// Abandoned batches on which a lease is still binding. They are not part of the backlog.
     pub abandoned: BTreeMap<BatchId, Arc<Batch>>,
-    /// The digests of the abandons that came before their batches.
-    pub void_abandons: BTreeSet<Digest>,
+    pub void_abandons: VoidAbandons,
 }
 
 impl Rollup {
@@ -57,7 +58,7 @@ impl Rollup {
             recent: RecentBatches::default(),
             batches: BTreeMap::new(),
             abandoned: BTreeMap::new(),
-            void_abandons: BTreeSet::new(),
+            void_abandons: VoidAbandons::default(),
         }
     }
 
@@ -108,8 +109,9 @@ impl Rollups {
         self.by_name.insert(name, Rollup::new(registration, operator));
     }
 
-    pub(crate) fn note_void_abandon(&mut self, name: RollupName, abandon: Digest) {
-        self.get_mut(name).void_abandons.insert(abandon);
+    pub(crate) fn note_void_abandon(&mut self, abandon: &Signed<Abandon>) {
+        let rollup = self.get_mut(abandon.request.rollup);
+        rollup.void_abandons.add(abandon, (rollup.epoch, rollup.next_final));
     }
 
     /// The registered name that is this one, or looks like it.

@@ -1,7 +1,7 @@
 //! A request that was refused cannot be kept for later.
 
 use coppice_market::*;
-use coppice_proof::{Digest, Epoch, Sequence};
+use coppice_proof::{BatchId, Digest, Epoch, Sequence};
 
 use crate::world::*;
 
@@ -71,4 +71,37 @@ fn after_more_early_abandons_than_it_remembers_a_rollup_must_name_its_batches() 
     world.apply(Command::Submit(world.submission(kestrel(0), "first"))).unwrap();
     assert_eq!(world.apply(Command::Abandon(abandon(0, None))), Err(Refusal::StaleAbandon));
     world.apply(Command::Abandon(abandon(0, Some("first")))).unwrap();
+}
+
+fn void(world: &mut World, from: u64, epoch: u32) -> Signed<Abandon> {
+    let (from, epoch) = (Sequence(from), Epoch(epoch));
+    let early = signed(OPERATOR, Abandon { from, epoch, ..abandon(0, None).request });
+    assert_eq!(world.apply(Command::VoidAbandon(early.clone())), Ok(Receipt::Applied));
+    early
+}
+
+#[test]
+fn early_abandons_of_other_batches_lock_no_operator_out() {
+    let mut world = World::new(Policy::Timeout, 1);
+    for epoch in 0..3 {
+        (1..40).for_each(|from| _ = void(&mut world, from, epoch));
+        let batch = BatchId { epoch: Epoch(epoch), ..kestrel(0) };
+        world.apply(Command::Submit(world.submission(batch, "first"))).unwrap();
+        let timely = Abandon { epoch: Epoch(epoch), ..abandon(0, None).request };
+        world.apply(Command::Abandon(signed(OPERATOR, timely))).unwrap();
+    }
+}
+
+#[test]
+fn an_early_abandon_stays_void_when_nearer_ones_take_its_place() {
+    let mut world = World::new(Policy::Timeout, 1);
+    let early = void(&mut world, 0, 1);
+    (1..40).for_each(|from| _ = void(&mut world, from, 0));
+    world.apply(Command::Submit(world.submission(kestrel(0), "first"))).unwrap();
+    world.apply(Command::Abandon(abandon(0, Some("first")))).unwrap();
+
+    void(&mut world, 9, 1);
+    let batch = BatchId { epoch: Epoch(1), ..kestrel(0) };
+    world.apply(Command::Submit(world.submission(batch, "second"))).unwrap();
+    assert_eq!(world.apply(Command::Abandon(early)), Err(Refusal::StaleAbandon));
 }
