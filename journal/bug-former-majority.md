@@ -14,6 +14,10 @@ and so an honest one of the true chain, whichever that is. A chain that a majori
 later run. It never rules another out, so a client that was deceived once does not stay deceived. The client waits up to 30 s
 for a URL that the chains do not explain.
 
+Two holes were left in that. A removed member could show the true chain, and vote as a present member at its own old URL, if that
+named no address. Such a URL now has no vote. And a chain's file was named by its serial and never replaced, so a damaged file, or that of
+another chain, kept the true one from being noted. Each chain now has a name of its own.
+
 **Cost.** One more call to every coordinator, for each command and then once a minute. While one is frozen or cut off, a
 command takes 2 s longer, and a running client half a second once a minute. A silent URL that is no member's costs half the client's
 patience, up to 30 s, once. A former majority can stop a client that is given one of its URLs, by showing a chain that parts from the
@@ -21,6 +25,7 @@ true one. So can one liar, by showing an agreed change as complete, if the other
 
 **Test.** `those_who_were_once_a_majority_cannot_speak_for_the_network`, `nor_by_signing_for_successors_of_their_own`,
 `nor_by_being_quicker_than_the_present_members`, `nor_to_a_new_process_if_an_earlier_one_has_seen_the_change`,
+`nor_by_passing_for_a_present_member_at_the_url_that_they_had`, `a_damaged_note_of_a_change_is_written_again`,
 `the_command_line_notes_a_change_of_members_for_its_later_runs`, `a_liar_that_shows_a_given_up_change_as_complete_stops_nobody`.
 
 **What has no fix.** The liars succeed with a client that has never seen a later era, and hears from nobody who shows one. Take two
@@ -29,3 +34,5 @@ wrong. In the other it changed, and the former majority's keys run a copy of the
 and all. In the first a majority is up, and must serve however long the rest stay away. So the client answers in the second too.
 Waiting longer only moves the moment. An expiry on a set of members would not help, since the same keys would sign its renewal.
 This is the long-range attack, and its only remedy is news from outside. `not_even_to_a_client_that_has_no_other_url` shows the limit.
+The same holds for a URL that names no address and was never published. A present member's proxy and a liar send the same bytes
+there, and a liar could pass any challenge on to the true member.

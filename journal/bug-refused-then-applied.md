@@ -16,6 +16,8 @@ A request also has an expiry on the lease clock, which the market checks after i
 order, batch, abandon, consent, announcement or hello is of no use a minute later. The SDK takes the clock from a majority
 (`client/expiry.rs`), signs again if a request expires on its way, and ends a doubt when a majority says `expired` of its
 latest copy. A repeat from another process cannot know that expiry, and so still ends in status 5.
+A prover whose machine has slept drops its reading of the clock at the first `expired`. At first it kept the reading until a majority
+gave another, and so could open no stream while it reached only one coordinator.
 
 **Cost.** Two more round trips to a majority before each signature. `batch submit --sequence` at a full backlog now exits
 with 5, not 3. New optional fields: `Request.expires_at`, `AccountQuery.draft` and `Hello.coordinator`. A work stream to a URL that names no
@@ -27,7 +29,8 @@ waits up to 3 s for that. A new refusal, `expired`.
 `a_signed_order_that_the_faucet_refuses_may_yet_apply`, `a_request_is_lost_and_a_copy_comes_after_the_repeat`, `a_hello_opens_a_stream_only_at_the_coordinator_that_it_names`,
 `no_request_applies_from_its_expiry_on_and_a_repeat_still_gets_its_answer`, `a_false_lease_clock_gets_no_far_expiry`,
 `a_refused_order_that_has_expired_cannot_be_sent_again_by_somebody_else`, `a_hello_that_has_expired_opens_no_stream`,
-`a_request_in_doubt_is_refused_for_certain_once_it_has_expired`, `a_refused_announcement_is_of_no_use_a_minute_later`.
+`a_request_in_doubt_is_refused_for_certain_once_it_has_expired`, `a_refused_announcement_is_of_no_use_a_minute_later`,
+`a_clock_that_has_proved_slow_is_dropped_though_no_majority_is_in_reach`.
 
 **What has no fix.** A refused order or batch that has no expiry, or has not reached it, applies if it is sent again once the
 obstacle has gone. Take two runs. In one, the owner is told `still_unbonding` or `backlog_full`, waits as the refusal says,

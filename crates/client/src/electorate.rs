@@ -15,8 +15,8 @@ use std::time::Duration;
 use std::{fs, io};
 
 use coppice_market::{Membership, Proposal};
-use coppice_protocol::durable::{self, Readers};
-use coppice_protocol::{Anchor, ApiError, GenesisFile};
+use coppice_proof::Digest;
+use coppice_protocol::{Anchor, ApiError, GenesisFile, RpcUrl, durable};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -61,7 +61,8 @@ impl Chains {
         let mut electorates = Vec::new();
         for chain in self.all() {
             let is_latest = !self.all().any(|other| continues(other, chain));
-            let electorate = Electorate { members: chain.present().clone(), is_latest };
+            let (members, former) = (chain.present().clone(), former_urls(chain));
+            let electorate = Electorate { members, former, is_latest };
             let is_past = self.confirmed.iter().any(|other| continues(other, chain));
             if !is_past && !electorates.contains(&electorate) {
                 electorates.push(electorate);
@@ -84,6 +85,12 @@ impl Chains {
 
 fn proposals(chain: &Membership) -> Vec<&Proposal> {
     chain.eras.iter().map(|era| &era.agreement.proposal).collect()
+}
+
+fn former_urls(chain: &Membership) -> Vec<RpcUrl> {
+    let ever = proposals(chain).into_iter().flat_map(|it| &it.members);
+    let former = ever.filter(|it| !chain.present().includes(it.address));
+    former.filter_map(|it| it.rpc_url.parse().ok()).collect()
 }
 
 /// Whether `later` has all the eras of `earlier`, and more.
@@ -272,14 +279,11 @@ fn read(path: &Path, genesis: &GenesisFile) -> io::Result<Membership> {
     Ok(anchor.map_err(io::Error::other)?.membership())
 }
 
-/// No file is ever replaced, so a slow process cannot undo what another has learnt.
+/// Each chain has a name of its own, so a slow process cannot undo what another has learnt.
 fn write(folder: &Path, genesis: &GenesisFile, chain: &Membership) -> io::Result<()> {
     let anchor = Anchor::of_founders(genesis).advanced_to(chain).expect("it has been checked");
     let folder = folder.join(genesis.id().to_string());
     durable::create_folder(&folder)?;
-    let path = folder.join(format!("{}.toml", chain.present().serial));
-    match durable::create(&path, anchor.to_toml().as_bytes(), Readers::Usual) {
-        Err(_) if read(&path, genesis).is_ok() => Ok(()),
-        result => result,
-    }
+    let (serial, digest) = (chain.present().serial, Digest::of_value("eras", &proposals(chain)));
+    durable::replace(&folder.join(format!("{serial}-{digest}.toml")), anchor.to_toml().as_bytes())
 }

@@ -60,7 +60,22 @@ impl Client {
     }
 
     /// Asks for the time again. Call it if an announcement has expired: this machine may have slept.
+    /// The old reading goes even if no majority answers, or all that it signs would expire too.
     pub async fn reset_lease_clock(&self) {
+        *self.lease_clock.lock() = None;
         _ = timeout(PROVER_S_PATIENCE, Box::pin(self.agreed_lease_time())).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_clock_that_has_proved_slow_is_dropped_though_no_majority_is_in_reach() {
+        let client = Client::new(["http://127.0.0.1:1"]).unwrap();
+        *client.lease_clock.lock() = Some((LeaseTime(0), Instant::now()));
+        client.reset_lease_clock().await;
+        assert_eq!(client.reckoned_expiry().await, None, "every later hello would expire too");
     }
 }

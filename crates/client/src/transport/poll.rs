@@ -8,6 +8,7 @@
 //! member's key, or its published host and port. Any other is an *alias*, such as a proxy's, and
 //! only its own word says whose it is. A liar must not vote both at an alias and at its published
 //! URL. So a majority is made either of proven URLs alone, or of those that the user gave alone.
+//! The published URL of a member that has left is no alias, or it could pass for a present one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,6 +32,8 @@ const DOWNLOADS_PER_VOTER: usize = 3;
 #[derive(Clone, PartialEq)]
 pub(crate) struct Electorate {
     pub(crate) members: Proposal,
+    /// The published URLs of those who were members before, and have left.
+    pub(crate) former: Vec<RpcUrl>,
     /// Whether no coordinator has shown their successors.
     pub(crate) is_latest: bool,
 }
@@ -184,11 +187,14 @@ impl Transport {
         let state = &mut *self.state.lock();
         votes.iter().find_map(|(&first, vote)| {
             let alike = || votes.iter().filter(|(_, other)| other.agrees_with(vote));
-            let compared_with_half = |Electorate { members, .. }: &Electorate| {
+            let compared_with_half = |Electorate { members, former, .. }: &Electorate| {
                 let proven = |index: &Index| proven(&state.urls[*index], members);
                 let by_proof = alike().filter_map(|(index, _)| proven(index));
                 let given = alike().filter(|(index, _)| **index < self.given);
-                let by_claim = given.filter_map(|(index, vote)| proven(index).or(vote.claim));
+                let has_left =
+                    |index: Index| former.iter().any(|it| it.place == state.urls[index].place);
+                let claim = |index, vote: &Vote<T>| vote.claim.filter(|_| !has_left(index));
+                let by_claim = given.filter_map(|(at, vote)| proven(at).or(claim(*at, vote)));
                 let count = |keys: BTreeSet<_>| keys.intersection(&members.addresses()).count();
                 (2 * count(by_proof.collect()).max(count(by_claim.collect())))
                     .cmp(&members.members.len())

@@ -1,8 +1,8 @@
 //! A network has grown from one member to three. Its founder, once a majority, lies about that.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::Result;
 use async_trait::async_trait;
@@ -122,6 +122,46 @@ async fn nor_by_being_quicker_than_the_present_members() -> Result<()> {
 async fn nor_to_a_new_process_if_an_earlier_one_has_seen_the_change() -> Result<()> {
     let (stage, folder) = (Stage::set().await, tempfile::tempdir()?);
     let client = || stage.client(1, 0).anchors(folder.path().into());
+    assert_eq!(nonce(client()).await?, 0);
+    stage.lie(stage.founders()).await?;
+    assert_eq!(nonce(client()).await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn nor_by_passing_for_a_present_member_at_the_url_that_they_had() -> Result<()> {
+    let mut stage = Stage::set().await;
+    let cluster = &mut stage.cluster;
+    cluster.change_to(&[1]).await;
+    let chain = cluster.client().agreed_membership().await?;
+    let status = cluster.status(1).await.unwrap();
+    let mut account = cluster.client().account(PAYEE).await?;
+    account.next_nonce = 9;
+    let (network, genesis) = (cluster.genesis().id(), cluster.genesis().clone());
+    stage.proxies.follow(move |call| {
+        let (status, chain, genesis) = (status.clone(), chain.clone(), genesis.clone());
+        async move {
+            match call.method() {
+                "GetNetwork" => call.answer::<proto::Network>(genesis),
+                "GetNodeStatus" => call.answer::<proto::NodeStatus>(status),
+                "GetMembership" => call.answer::<proto::Membership>(chain),
+                _ => call.answer::<proto::Account>(account),
+            }
+        }
+    });
+    let client = Client::builder(stage.proxies.urls()).network(network).seed(0).build()?;
+    assert_eq!(client.agreed_nonce(PAYEE).await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_damaged_note_of_a_change_is_written_again() -> Result<()> {
+    let (stage, folder) = (Stage::set().await, tempfile::tempdir()?);
+    let client = || stage.client(1, 0).anchors(folder.path().into());
+    assert_eq!(nonce(client()).await?, 0);
+    for file in fs::read_dir(folder.path().join(stage.cluster.genesis().id().to_string()))? {
+        fs::write(file?.path(), "damaged")?;
+    }
     assert_eq!(nonce(client()).await?, 0);
     stage.lie(stage.founders()).await?;
     assert_eq!(nonce(client()).await?, 0);

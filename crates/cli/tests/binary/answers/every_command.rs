@@ -62,6 +62,9 @@ const COMMANDS: [(&str, &str, Effect); 16] = [
     ),
 ];
 
+/// It has a table of its own, since it needs a change that is under way, and a coordinator's key.
+const CANCEL: (&str, &str, Effect) = ("true", "coppice coordinator cancel", Effect::Consent);
+
 struct Row {
     person: Person,
     rollup: String,
@@ -72,9 +75,9 @@ struct Row {
 
 impl Row {
     async fn prepare(stage: &Stage, number: usize) -> Row {
-        let (preparation, command, effect) = COMMANDS[number];
+        let (preparation, command, effect) = *COMMANDS.get(number).unwrap_or(&CANCEL);
         let key = match effect {
-            Effect::Consent => stage.cluster.key(number + NODES - COMMANDS.len()).clone(),
+            Effect::Consent => stage.cluster.key((number + NODES - COMMANDS.len()) % NODES).clone(),
             _ => Key::random(),
         };
         let first = stage.cluster.key(0).address().to_string();
@@ -119,6 +122,19 @@ impl Table {
         Table { stage, rows }
     }
 
+    async fn lay_for_cancel() -> Table {
+        let mut stage = Stage::set(NODES).await;
+        let nodes = [0, 1, 2, stage.cluster.recruit()];
+        stage.cluster.agree(stage.cluster.propose(&nodes).await).await;
+        let rows = vec![Row::prepare(&stage, COMMANDS.len()).await];
+        Table { stage, rows }
+    }
+
+    async fn each(test: impl AsyncFn(Table)) {
+        test(Table::lay(NODES).await).await;
+        test(Table::lay_for_cancel().await).await;
+    }
+
     async fn run(&self, flags: &str) -> Vec<Run> {
         let run = async |row: &Row| row.person.run(&format!("{} {flags}", row.command)).await;
         join_all(self.rows.iter().map(run)).await
@@ -159,53 +175,60 @@ async fn deliver(calls: Vec<Call>) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_is_lost_and_a_copy_comes_after_the_repeat() {
-    let table = Table::lay(NODES).await;
-    let (runs, copies) = table.run_in_vain().await;
-    table.follow_advice(&runs).await;
-    table.each_applied_once().await;
-    deliver(copies).await;
-    table.each_applied_once().await;
+    Table::each(async |table| {
+        let (runs, copies) = table.run_in_vain().await;
+        table.follow_advice(&runs).await;
+        table.each_applied_once().await;
+        deliver(copies).await;
+        table.each_applied_once().await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_request_applies_and_its_answer_is_lost() {
-    let table = Table::lay(NODES).await;
-    let (runs, copies) = table.run_in_vain().await;
-    deliver(copies).await;
-    table.follow_advice(&runs).await;
-    table.each_applied_once().await;
+    Table::each(async |table| {
+        let (runs, copies) = table.run_in_vain().await;
+        deliver(copies).await;
+        table.follow_advice(&runs).await;
+        table.each_applied_once().await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_twin_from_another_process_comes_first() {
-    let table = Table::lay(NODES).await;
-    let (signers, is_open) = (Arc::new(Mutex::new(BTreeSet::new())), watch::Sender::new(false));
-    let (seen, gate) = (Arc::clone(&signers), is_open.subscribe());
-    let onlooker = table.stage.onlooker.clone();
-    table.stage.proxies.follow(move |call| {
-        let (seen, mut gate, onlooker) = (Arc::clone(&seen), gate.clone(), onlooker.clone());
-        async move {
-            if is_new(&onlooker, &call).await {
-                seen.lock().insert(request_in(&call).unwrap().signer);
-                _ = gate.wait_for(|is_open| *is_open).await;
+    Table::each(async |table| {
+        let (signers, is_open) = (Arc::new(Mutex::new(BTreeSet::new())), watch::Sender::new(false));
+        let (seen, gate) = (Arc::clone(&signers), is_open.subscribe());
+        let onlooker = table.stage.onlooker.clone();
+        table.stage.proxies.follow(move |call| {
+            let (seen, mut gate, onlooker) = (Arc::clone(&seen), gate.clone(), onlooker.clone());
+            async move {
+                if is_new(&onlooker, &call).await {
+                    seen.lock().insert(request_in(&call).unwrap().signer);
+                    _ = gate.wait_for(|is_open| *is_open).await;
+                }
+                call.forward().await
             }
-            call.forward().await
+        });
+        let twins = async {
+            let all_have_signed = async || (signers.lock().len() == table.rows.len()).then_some(());
+            eventually("every command to sign", all_have_signed).await;
+            let runs =
+                table.run(&format!("--rpc-url {}", table.stage.cluster.urls().join(","))).await;
+            is_open.send_replace(true);
+            runs
+        };
+        let (runs, twins) = tokio::join!(table.run(""), twins);
+        for ((row, run), twin) in table.rows.iter().zip(runs).zip(twins) {
+            twin.succeeded();
+            run.ended_with(if row.effect == Effect::SoleOrder { REFUSED } else { 0 });
+            let times = if row.effect == Effect::Order { 2 } else { 1 };
+            assert_eq!(row.times_applied().await, times, "{}", row.command);
         }
-    });
-    let twins = async {
-        let all_have_signed = async || (signers.lock().len() == COMMANDS.len()).then_some(());
-        eventually("every command to sign", all_have_signed).await;
-        let runs = table.run(&format!("--rpc-url {}", table.stage.cluster.urls().join(","))).await;
-        is_open.send_replace(true);
-        runs
-    };
-    let (runs, twins) = tokio::join!(table.run(""), twins);
-    for ((row, run), twin) in table.rows.iter().zip(runs).zip(twins) {
-        twin.succeeded();
-        run.ended_with(if row.effect == Effect::SoleOrder { REFUSED } else { 0 });
-        let times = if row.effect == Effect::Order { 2 } else { 1 };
-        assert_eq!(row.times_applied().await, times, "{}", row.command);
-    }
+    })
+    .await;
 }
 
 /// The liar is the only coordinator whose URL the commands are given.
@@ -213,13 +236,15 @@ async fn one_coordinator_lies<F>(lie: fn(Call) -> F)
 where
     F: Future<Output = coppice_testbed::Reply> + Send + 'static,
 {
-    let table = Table::lay(NODES).await;
-    table.stage.proxies.follow(move |call| async move {
-        let is_for_the_liar = call.node == 0 && request_in(&call).is_some();
-        if is_for_the_liar { lie(call).await } else { call.forward().await }
-    });
-    table.run("").await.iter().for_each(Run::succeeded);
-    table.each_applied_once().await;
+    Table::each(async |table| {
+        table.stage.proxies.follow(move |call| async move {
+            let is_for_the_liar = call.node == 0 && request_in(&call).is_some();
+            if is_for_the_liar { lie(call).await } else { call.forward().await }
+        });
+        table.run("").await.iter().for_each(Run::succeeded);
+        table.each_applied_once().await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -241,26 +266,30 @@ async fn a_coordinator_applies_a_request_and_says_that_its_number_was_taken() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_coordinator_turns_down_every_question() {
-    let table = Table::lay(NODES).await;
-    table.stage.proxies.follow(|call| async {
-        if call.node == 0 { call.fail(Refusal::OwnerOnly) } else { call.forward().await }
-    });
-    let runs = table.run(&format!("--rpc-url {}", table.stage.proxies.urls().join(","))).await;
-    runs.iter().for_each(Run::succeeded);
-    table.stage.proxies.mend();
-    table.each_applied_once().await;
+    Table::each(async |table| {
+        table.stage.proxies.follow(|call| async {
+            if call.node == 0 { call.fail(Refusal::OwnerOnly) } else { call.forward().await }
+        });
+        let runs = table.run(&format!("--rpc-url {}", table.stage.proxies.urls().join(","))).await;
+        runs.iter().for_each(Run::succeeded);
+        table.stage.proxies.mend();
+        table.each_applied_once().await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_minority_is_in_reach() {
-    let table = Table::lay(NODES).await;
-    let in_reach =
-        |call: Call| async { if call.node == 0 { call.forward().await } else { lose(call) } };
-    table.stage.proxies.follow(in_reach);
-    let runs = table.run(HASTE).await;
-    runs.iter().for_each(|run| run.ended_with(UNREACHABLE));
-    table.follow_advice(&runs).await;
-    table.each_applied_once().await;
+    Table::each(async |table| {
+        let in_reach =
+            |call: Call| async { if call.node == 0 { call.forward().await } else { lose(call) } };
+        table.stage.proxies.follow(in_reach);
+        let runs = table.run(HASTE).await;
+        runs.iter().for_each(|run| run.ended_with(UNREACHABLE));
+        table.follow_advice(&runs).await;
+        table.each_applied_once().await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

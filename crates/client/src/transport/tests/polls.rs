@@ -18,6 +18,7 @@ async fn poll<Attempt: Future<Output = Result<usize, ApiError>>>(
     };
     let electorate = |&(nodes, is_latest): &(&[u8], bool)| Electorate {
         members: Proposal { serial: 0, version: 0, members: nodes.iter().map(member).collect() },
+        former: Vec::new(),
         is_latest,
     };
     let urls = [0, 1, 2, 3, 4].iter().map(|node| RpcUrl::of(&member(node))).collect();
