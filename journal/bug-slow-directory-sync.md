@@ -10,5 +10,5 @@ memory, where the newest entries stay too. A read of older ones waits for the fi
 
 **Cost.** One more hop between threads for each sync. Raft still waits for a disk that is 64 MiB behind.
 
-**Test.** `no_write_waits_for_the_directory`, `while_a_file_is_made_the_log_takes_and_gives_new_entries_and_confirms_none` and
-`nothing_is_confirmed_after_a_write_has_failed`
+**Test.** `no_write_waits_for_the_directory`, `while_a_file_is_made_the_log_takes_and_gives_new_entries_and_confirms_none`,
+`whatever_the_changes_and_the_lag_it_reads_like_a_log_in_memory` and `nothing_is_confirmed_after_a_write_has_failed`

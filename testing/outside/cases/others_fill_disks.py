@@ -3,6 +3,7 @@ taking whatever comes free: for a second at once, and then twice a second. One n
 
 Must hold (docs/guarantees.md): the nodes stay up, a hot key can be revoked, and the open batches finish. Once there is space, all is whole.
 With `greedy`, a known issue, the program takes every byte at once for longer than the ballast lasts.
+With `refused`, strace also fails a sync of each node's log or history, as if the room made for it had been taken. The node must start again by itself.
 It needs root, for tmpfs, and 3 GiB of memory.
 """
 
@@ -33,6 +34,19 @@ async def keep_filling(n):
         await asyncio.to_thread(fill, n, 0)
 
 
+def fresh_starts(n):
+    return (L.folder / f"n{n}.log").read_text().count("starting again")
+
+
+async def refuse_a_sync(n):
+    """That of the history's journal on three nodes, and whichever comes first on the rest."""
+    only = [word for path in (L.folder / f"n{n}/data/history").glob("*.jnl") for word in ("-P", path) if n >= 2]
+    before, injection = fresh_starts(n), ["-e", "trace=fdatasync", "-e", "inject=fdatasync:error=ENOSPC"]
+    with subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(L.running[f"n{n}"].pid), *only, *injection]) as tracer:
+        await L.until(lambda: fresh_starts(n) > before or L.dead(), 30)
+        tracer.terminate()
+
+
 async def main():
     op, honest, thief = map(L.client, ["kestrel", "honest/0", "thief"])
     assert await L.up() is not None
@@ -44,6 +58,9 @@ async def main():
     filling = [L.create_task(keep_filling(n)) for n in NODES]
     await L.until(lambda: max(map(L.free, NODES)) < 1 << 20, 30)
     await asyncio.sleep(GREEDY_SECONDS + 4)
+    if "refused" in sys.argv:
+        await asyncio.gather(*map(refuse_a_sync, NODES))
+        await asyncio.sleep(3)
     say("MiB of ballast:", L.mib("ballast"), "free:", [L.free(n) for n in NODES], "exited:", L.dead())
     if L.dead():
         return [f"{L.dead()} stopped: {L.last_words(int(min(L.dead())[1]))}"]
@@ -58,7 +75,7 @@ async def main():
 
     is_done = await L.until(are_final, 60)
     say("MiB of ballast:", L.mib("ballast"), "exited:", L.dead())
-    say("fresh starts:", [(L.folder / f"n{n}.log").read_text().count("starting again") for n in NODES])
+    say("fresh starts:", list(map(fresh_starts, NODES)))
     for task in filling:
         task.cancel()
     await asyncio.sleep(1)

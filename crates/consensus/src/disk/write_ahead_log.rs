@@ -204,6 +204,8 @@ mod tests {
     use std::fs;
 
     use openraft::EntryPayload;
+    use rand::prelude::*;
+    use rand_chacha::ChaCha8Rng;
 
     use super::super::log_files;
     use super::*;
@@ -304,6 +306,53 @@ mod tests {
         drop((log, shared));
         let log = WriteAheadLog::open(folder.path()).unwrap();
         assert!(log.summary() == summary && ids(log.read(0..u64::MAX)) == all);
+    }
+
+    /// The writer lags for some steps of each round, and the rounds fill several files.
+    #[test]
+    fn whatever_the_changes_and_the_lag_it_reads_like_a_log_in_memory() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut log = WriteAheadLog::open(folder.path()).unwrap();
+        let (mut model, mut dice, mut term) =
+            (Contents::default(), ChaCha8Rng::seed_from_u64(1), 1);
+        let check = |log: &WriteAheadLog, model: &Contents| {
+            let expected = Vec::from_iter(model.entries.values().map(|entry| entry.log_id));
+            assert!(log.summary() == model.summary && ids(log.read(0..u64::MAX)) == expected);
+        };
+        for round in 0..40 {
+            let (release, held) = mpsc::channel::<()>();
+            log.sync(Box::new(move |_| _ = held.recv())).unwrap();
+            let mut release = Some(release);
+            for _ in 0..12 {
+                let next = model.summary.last.map_or(0, |last| last.index + 1);
+                let some_entry = model.entries.values().choose(&mut dice).map(|it| it.log_id);
+                let blank = |index| Entry { log_id: id(term, index), payload: EntryPayload::Blank };
+                let changes = match (dice.random_range(0..16), some_entry) {
+                    (0..3, Some(last)) => {
+                        term += 1;
+                        vec![Change::TruncateAfter(Some(last))]
+                    }
+                    (3, Some(through)) => vec![Change::Purge(through)],
+                    // A snapshot from the leader.
+                    (4, _) => vec![Change::Purge(id(term, next + 5))],
+                    (n, _) => (next..next + 4 * n).map(blank).map(Change::Append).collect(),
+                };
+                for change in changes {
+                    model.apply(change.clone());
+                    log.write(change).unwrap();
+                }
+                sync(&mut log);
+                check(&log, &model);
+                release.take_if(|_| dice.random_ratio(1, 6));
+            }
+            drop(release);
+            sync(&mut log).recv().unwrap().unwrap();
+            if round % 3 == 0 {
+                drop(log);
+                log = WriteAheadLog::open(folder.path()).unwrap();
+            }
+            check(&log, &model);
+        }
     }
 
     #[test]

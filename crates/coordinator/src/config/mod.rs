@@ -38,6 +38,10 @@ pub struct Config {
     /// How much log calls for a snapshot before the usual ten seconds are up.
     #[serde(default = "default_snapshot_after_bytes")]
     pub snapshot_after_bytes: u64,
+    /// Whether to allocate what the open batches have yet to store, so that no other program takes it.
+    /// Turn it off for a trial network whose nodes share one disk, to save space.
+    #[serde(default = "default_ballast")]
+    pub ballast: bool,
     /// Starts on the word of a bare majority, for when a coordinator is gone for good and no leader
     /// is left. Acknowledged writes are lost if a disk in that majority is old. It is not in the
     /// file, where it would be forgotten.
@@ -88,6 +92,10 @@ fn default_snapshot_after_bytes() -> u64 {
     32 << 20
 }
 
+fn default_ballast() -> bool {
+    true
+}
+
 fn default_watermark() -> bool {
     true
 }
@@ -129,6 +137,7 @@ impl Config {
             peer_listen,
             retention: default_retention(),
             snapshot_after_bytes: default_snapshot_after_bytes(),
+            ballast: default_ballast(),
             trust_disk: false,
             watermark: default_watermark(),
             watermark_dir: default_watermark_dir(),

@@ -76,8 +76,14 @@ pub enum NodeError {
 }
 
 impl NodeError {
-    pub(crate) fn is_disk_failure(&self) -> bool {
-        matches!(self, Self::Storage(_) | Self::DataDirectory(_) | Self::Consensus(Fatal::Disk(_)))
+    /// A failed write of history stops the state machine too, which may be the first to say so.
+    pub(crate) fn may_be_disk_failure(&self) -> bool {
+        matches!(
+            self,
+            Self::Storage(_)
+                | Self::DataDirectory(_)
+                | Self::Consensus(Fatal::Disk(_) | Fatal::StateMachine(_))
+        )
     }
 
     /// Whether the config, the key or the genesis file is at fault, rather than the machine.

@@ -15,7 +15,7 @@
 //! short, the two lower watermarks go by small margins, and so the ballast is enough to finish those
 //! batches. No new work comes then, and there is nobody to leave them to.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{io, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -76,16 +76,29 @@ impl State {
         self.measured.free.saturating_sub(self.claimed + self.margin(margin) * watermark as u64)
     }
 
-    /// What the ballast should be. It never shrinks because the disk is filling, and it grows only
-    /// while it leaves others a margin, and either as much as it takes or a sixteenth of the disk.
+    fn small_margin(&self) -> u64 {
+        self.margin(MOST_SMALL_MARGIN_BYTES).max(1)
+    }
+
+    /// What the ballast should be. It never shrinks because the disk is filling.
+    ///
+    /// Its small margins leave others one margin. The rest lies above the watermark for new work, as
+    /// does every batch that this node votes for. So it covers those, and fills no neighbour's disk.
     fn ballast(&self) -> Option<u64> {
-        let (Capacity { size, free, ballast }, step) =
-            (self.measured, self.margin(MOST_SMALL_MARGIN_BYTES).max(1));
+        let Capacity { free, ballast, .. } = self.measured;
+        let (step, margin) = (self.small_margin(), self.margin(MOST_MARGIN_BYTES));
+        let least = (SMALL_MARGINS_OF_BALLAST * step).min(free.saturating_sub(margin));
+        let most = least + free.saturating_sub(margin * Watermark::NewWork as u64);
         // In whole steps, so that it seldom changes.
         let steps = self.duty?.reserved.saturating_add(step / 2) / step + SMALL_MARGINS_OF_BALLAST;
-        let wanted = steps.saturating_mul(step);
-        let left = (free / 2).clamp(self.margin(MOST_MARGIN_BYTES), size / MARGINS_PER_DISK);
-        Some(wanted.min(free.saturating_sub(left).max(ballast)))
+        Some(steps.saturating_mul(step).min(most.max(ballast)))
+    }
+
+    /// What to make it now, if it has to change. It grows by a small margin at a time, since all the
+    /// nodes on a disk hear of a batch at once, and each has counted on the same free space.
+    fn next_ballast(&self) -> Option<u64> {
+        let ballast = self.measured.ballast;
+        Some(self.ballast()?.min(ballast + self.small_margin())).filter(|next| *next != ballast)
     }
 }
 
@@ -114,16 +127,31 @@ impl Gauge {
         let mut has_warned = false;
         loop {
             sleep(INTERVAL).await;
-            match self.disk.capacity().await {
-                Ok(measured) => self.state.lock().measured = measured,
-                Err(error) => tracing::warn!(%error, "could not measure the disk"),
-            }
-            let wanted = self.state.lock().ballast();
-            if let Some(bytes) = wanted.filter(|bytes| *bytes != self.capacity().ballast)
-                && let Err(error) = self.disk.set_ballast(bytes).await
+            self.measure().await;
+            if let Err(error) = self.trim_ballast().await
                 && !mem::replace(&mut has_warned, true)
             {
                 tracing::warn!(%error, "could not keep the open batches' space from other programs");
+            }
+        }
+    }
+
+    async fn measure(&self) {
+        match self.disk.capacity().await {
+            Ok(measured) => self.state.lock().measured = measured,
+            Err(error) => tracing::warn!(%error, "could not measure the disk"),
+        }
+    }
+
+    async fn trim_ballast(&self) -> io::Result<()> {
+        loop {
+            let before = self.capacity().ballast;
+            let Some(bytes) = self.state.lock().next_ballast() else { return Ok(()) };
+            self.disk.set_ballast(bytes).await?;
+            self.measure().await;
+            // It was to shrink, or this disk holds none.
+            if self.capacity().ballast <= before {
+                return Ok(());
             }
         }
     }
@@ -181,12 +209,25 @@ mod tests {
         assert_eq!(disk(200, 200, true).ballast(), Some(200 * MIB));
     }
 
-    // Known issue: on a disk that is nearly full, a node leaves half of the rest to whoever shares it.
     #[test]
-    #[should_panic(expected = "not all is allocated")]
     fn all_that_is_reserved_is_allocated_on_a_nearly_full_disk() {
         let duty = Some(Duty { reserved: 3_000 * MIB, is_majority_short: false });
         let state = State { duty, ..disk(5_000, 0, false) };
         assert!(state.ballast() >= Some(3_000 * MIB), "not all is allocated");
+    }
+
+    /// In each round all of them measure the disk before any takes more.
+    #[test]
+    fn nodes_that_share_a_disk_and_hear_of_a_batch_at_once_leave_each_other_room_for_proofs() {
+        let duty = Some(Duty { reserved: 8_000 * MIB, is_majority_short: false });
+        let node = |own, all: &[u64]| State {
+            duty,
+            ..disk(10_000u64.saturating_sub(all.iter().sum()) + own, own, false)
+        };
+        let mut held = [0; 9];
+        for _ in 0..1_000 {
+            held = held.map(|own| node(own, &held).next_ballast().map_or(own, |next| next / MIB));
+        }
+        assert!(held[0] > 1_000 && node(0, &held).free_above(Watermark::Blobs) > 0, "{held:?}");
     }
 }

@@ -42,7 +42,9 @@ impl Seat {
         let [clients, peers] = ports.each_ref().map(Port::address);
         let (data_dir, genesis) =
             (folder.join(format!("node-{node}")), folder.join("genesis.toml"));
-        let config = Config::new(data_dir, folder.join("key"), genesis, clients, peers);
+        let mut config = Config::new(data_dir, folder.join("key"), genesis, clients, peers);
+        // The nodes of all tests share one disk.
+        config.ballast = false;
         Seat { key: Key::random(), config, host: None, _ports: ports }
     }
 

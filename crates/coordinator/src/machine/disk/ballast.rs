@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use coppice_consensus::Headroom;
@@ -15,15 +16,22 @@ use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 
 use super::Capacity;
+use super::neighbours::Neighbours;
 
 /// What a write may need beside its own bytes: whole blocks, a new file, and the file system's index.
 const SLACK_BYTES: u64 = 128 << 10;
 /// A memtable of the history.
 const LONG_WRITE_BYTES: u64 = 16 << 20;
+/// The most that a node takes of a file system that has other nodes too. They all reserve for the same
+/// batches, and for a backend's proofs that is far more than will be stored.
+const MOST_SHARED_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Ballast {
     directory: PathBuf,
     path: PathBuf,
+    /// If not, the node has none.
+    is_wanted: bool,
+    neighbours: OnceLock<io::Result<Neighbours>>,
     /// The bytes of the writes that are under way.
     writing: AtomicU64,
     /// Held while the file's length changes.
@@ -41,26 +49,39 @@ impl Drop for Room<'_> {
 
 impl Ballast {
     /// Touches nothing until it is used.
-    pub(crate) fn of(data_dir: &Path) -> Ballast {
-        let (writing, resizing) = Default::default();
-        Ballast { directory: data_dir.into(), path: data_dir.join("ballast"), writing, resizing }
+    pub(crate) fn of(data_dir: &Path, is_wanted: bool) -> Ballast {
+        let (path, (neighbours, writing, resizing)) =
+            (data_dir.join("ballast"), Default::default());
+        Ballast { directory: data_dir.into(), path, is_wanted, neighbours, writing, resizing }
     }
 
     pub(super) fn capacity(&self) -> io::Result<Capacity> {
         let _resizing = self.resizing.lock();
         let (size, unused) = self.measure()?;
+        self.neighbours.get_or_init(|| Neighbours::join(&self.directory));
         // A copy that came from a backup may have holes.
         let ballast = fs::metadata(&self.path).map_or(0, |it| it.len().min(it.blocks() * 512));
         Ok(Capacity { size, free: unused + ballast, ballast })
     }
 
+    fn most_bytes(&self) -> u64 {
+        match self.neighbours.get() {
+            _ if !self.is_wanted => 0,
+            Some(Ok(neighbours)) if neighbours.exist() => MOST_SHARED_BYTES,
+            _ => u64::MAX,
+        }
+    }
+
     pub(super) fn resize(&self, bytes: u64) -> io::Result<()> {
-        let _resizing = self.resizing.lock();
+        let (_resizing, bytes) = (self.resizing.lock(), bytes.min(self.most_bytes()));
+        if bytes == 0 {
+            return if self.path.exists() { fs::remove_file(&self.path) } else { Ok(()) };
+        }
         let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
         if bytes <= file.metadata()?.len() {
             file.set_len(bytes)?;
         }
-        if bytes > 0 { allocate(&file, bytes) } else { Ok(()) }
+        allocate(&file, bytes)
     }
 
     /// Whether `bytes` could be written without giving anything up.
@@ -128,7 +149,7 @@ mod tests {
     #[test]
     fn it_takes_real_space_and_gives_way_only_to_a_write_that_does_not_fit() {
         let folder = tempfile::tempdir().unwrap();
-        let ballast = Ballast::of(folder.path());
+        let ballast = Ballast::of(folder.path(), true);
         let held = || ballast.capacity().unwrap().ballast;
         for bytes in [2 << 20, 1 << 20] {
             ballast.resize(bytes).unwrap();
@@ -137,5 +158,24 @@ mod tests {
         }
         drop(ballast.make(ballast.capacity().unwrap().size));
         assert!(held() == 0 && ballast.is_spared_by(1 << 10));
+    }
+
+    #[test]
+    fn nodes_on_one_file_system_do_not_each_take_all_that_is_reserved() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let ballasts = folders.each_ref().map(|folder| Ballast::of(folder.path(), true));
+        assert!(ballasts.iter().all(|ballast| ballast.capacity().is_ok()));
+        assert_eq!(ballasts.each_ref().map(Ballast::most_bytes), [MOST_SHARED_BYTES; 2]);
+    }
+
+    #[test]
+    fn a_node_that_wants_none_takes_none_and_gives_back_what_it_had() {
+        let folder = tempfile::tempdir().unwrap();
+        Ballast::of(folder.path(), true).resize(1 << 20).unwrap();
+        let ballast = Ballast::of(folder.path(), false);
+        for _ in 0..2 {
+            ballast.resize(2 << 20).unwrap();
+            assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+        }
     }
 }

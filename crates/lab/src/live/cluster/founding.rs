@@ -35,6 +35,8 @@ impl Site {
         let genesis = Path::new("..").join(GENESIS);
         let mut config = Config::new("data".into(), "key.json".into(), genesis, rpc, peer);
         config.clock_offset_file = Some("clock-offset".into());
+        // Local nodes share one disk.
+        config.ballast = loopback.is_none();
         config
     }
 }
