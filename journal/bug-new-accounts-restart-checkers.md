@@ -9,11 +9,18 @@ At first one was enough, so each account with one good proof could still kill th
 any poisoner had, up to 256. So each restart costs twice the honest work of the last. The poisoner also
 [keeps its strike](bug-give-back-avoids-the-strike.md).
 
-**What is left.** An account with 256 good proofs can restart the main checker once. Its poison looks like its other proofs until a checker
-has run it, so whatever shares a process with those shares it with the poison. Only a process for each proof would prevent that, and a
-backend can take minutes to start. Without the cap, two honest veterans that meet a real crash would have every check made alone.
+Two ways round that were found later. A poisoner kept its record, so it was trusted again after 30 minutes, and could do the same for
+nothing. It now loses the record, and gets it back only if the very call that failed then passes. And a suspect was cleared by any one of
+its calls that had been open at the crash, so a good proof beside the poison could clear it. Now all of them must pass.
+
+**What is left is a limit.** 256 good proofs buy one restart. Take an account's next proof in two runs: good in one, and poison in the other.
+Only a checker can tell them apart, and it dies of that. So the process that checks a proven prover's good proofs also gets its poison,
+whichever process that is. Raising the cap only moves that: every honest prover would then share the second process with every newcomer's
+poison, and the main one would live because it did nothing. More processes do not end it either, since each poison still kills the one that it reaches.
 
 **Cost.** For 30 minutes after such an attack, provers with short records have their proofs checked one at a time, beside the poison.
+So are those of an innocent prover, if one of its calls that met a crash is never made again.
 
 **Test.** `new_accounts_cannot_keep_the_main_checker_restarting`, `accounts_with_one_good_proof_each_cannot_keep_the_main_checker_restarting`.
-What is left: `accounts_with_long_records_cannot_keep_the_main_checker_restarting`, which is expected to fail.
+`a_long_record_buys_one_restart_and_is_not_won_back_by_waiting`, `a_good_proof_that_was_open_beside_its_sender_s_poison_does_not_clear_it`.
+The limit is shown by `accounts_with_long_records_cannot_keep_the_main_checker_restarting`, which is expected to fail.

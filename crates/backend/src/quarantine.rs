@@ -8,9 +8,9 @@
 //! A poisoner can change its account. So once poison has come from two, a prover's proofs reach
 //! the main process only after more of them have passed their checks than twice as many as theirs
 //! had. A new account then kills only the second process, and each further restart of the main one
-//! takes twice the honest work of the last.
+//! takes twice the honest work of the last. A poisoner loses its record, so that work counts once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use coppice_proof::{CheckError, Digest, ProveError};
@@ -39,93 +39,134 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct Quarantine {
     supervisor: Supervisor,
     turn: Mutex<()>,
-    suspects: Mutex<BTreeMap<Digest, Suspicion>>,
+    senders: Mutex<Senders>,
+}
+
+/// What is known of those whose calls have passed or failed.
+#[derive(Debug, Default)]
+struct Senders {
+    suspects: BTreeMap<Digest, Suspicion>,
     /// How many of each prover's proofs have passed their checks.
-    proven: Mutex<BTreeMap<Digest, u32>>,
+    proven: BTreeMap<Digest, u32>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct Suspicion {
-    /// The call that failed last. Nothing else of its sender's can clear it.
-    call: Digest,
+    /// The calls that may have caused the last failure. Their sender is cleared once all have passed.
+    calls: BTreeSet<Digest>,
     failed_at: Instant,
-    rest: Duration,
-}
-
-impl Suspicion {
     /// Only a failure in the second process earns a rest.
-    fn has_failed_alone(&self) -> bool {
-        !self.rest.is_zero() && self.failed_at.elapsed() < MEMORY
-    }
+    rest: Duration,
+    /// The record that such a failure has cost it. It gets that back only by being cleared.
+    forfeit: u32,
 }
 
 impl Quarantine {
     pub(crate) fn new(supervisor: Supervisor) -> Self {
-        let (turn, suspects, proven) = Default::default();
-        Self { supervisor, turn, suspects, proven }
+        let (turn, senders) = Default::default();
+        Self { supervisor, turn, senders }
     }
 
     /// Whether `call` must be kept from the main process. A profile costs its sender nothing, and
     /// has none that can be told from it, so it always is.
     pub(crate) fn holds(&self, call: &call::Kind) -> bool {
-        let suspects = self.suspects.lock();
-        let is_suspect =
-            || suspects.get(&sender(call)).is_some_and(|it| it.failed_at.elapsed() < MEMORY);
-        let is_newcomer = || {
-            let proven = self.proven.lock();
-            let record = |sender: &Digest| proven.get(sender).copied().unwrap_or(0);
-            let guilty = suspects.iter().filter(|(_, it)| it.has_failed_alone());
-            let records = Vec::from_iter(guilty.map(|(sender, _)| record(sender)));
-            let best = records.iter().max().filter(|_| records.len() >= SIEGE);
-            best.is_some_and(|best| record(&sender(call)) < TRUSTED_AFTER.min(2 * best + 1))
-        };
+        let (sender, senders, now) = (sender(call), self.senders.lock(), Instant::now());
         matches!(call, call::Kind::Validate(_))
-            || (!suspects.is_empty()
-                && (is_suspect() || (matches!(call, call::Kind::Check(_)) && is_newcomer())))
+            || senders.suspicion(sender, now).is_some()
+            || matches!(call, call::Kind::Check(_)) && senders.is_held_by_siege(sender, now)
     }
 
     /// Notes that `call` was answered, and not rejected.
     pub(crate) fn note_success(&self, call: &call::Kind) {
         if matches!(call, call::Kind::Check(_)) {
-            let mut proven = self.proven.lock();
-            let record = proven.entry(sender(call)).or_default();
-            *record = TRUSTED_AFTER.min(*record + 1);
-            if proven.len() > MOST_PROVEN {
-                proven.pop_first();
-            }
+            self.senders.lock().credit(sender(call), 1);
         }
     }
 
     /// Notes that `call` was open when the main process failed.
     pub(crate) fn suspect(&self, call: &call::Kind) {
-        self.note_failure(call, Duration::ZERO);
+        let (sender, call) = (sender(call), digest(call));
+        self.senders.lock().suspect(sender, call, Instant::now());
     }
 
     pub(crate) fn call(&self, call: &call::Kind) -> Result<reply::Kind, ProveError> {
         let unavailable = |reason: &str| CheckError::Unavailable(reason.into());
         let _turn =
             self.turn.try_lock_for(PATIENCE).ok_or(unavailable("its quarantine is busy"))?;
-        let suspicion = self.suspects.lock().get(&sender(call)).copied();
-        if suspicion.is_some_and(|it| it.failed_at.elapsed() < it.rest) {
+        let (sender, digest) = (sender(call), digest(call));
+        let is_resting = |it: &Suspicion| it.failed_at.elapsed() < it.rest;
+        if self.senders.lock().suspects.get(&sender).is_some_and(is_resting) {
             return Err(unavailable("this sender's input has just made it fail").into());
         }
         let reply = self.supervisor.process(PATIENCE)?.call(call.clone(), &|| false);
         if let Err(ProveError::Failed(CheckError::Unavailable(_))) = reply {
-            let rest = suspicion.map_or(Duration::ZERO, |it| 2 * it.rest);
-            self.note_failure(call, rest.clamp(LEAST_REST, MOST_REST));
-        } else if suspicion.is_some_and(|it| it.call == digest(call)) {
-            self.suspects.lock().remove(&sender(call));
+            self.senders.lock().convict(sender, digest, Instant::now());
+        } else {
+            self.senders.lock().acquit(sender, digest);
         }
         reply.inspect(|_| self.note_success(call))
     }
+}
 
-    fn note_failure(&self, call: &call::Kind, rest: Duration) {
-        let suspicion = Suspicion { call: digest(call), failed_at: Instant::now(), rest };
-        let mut suspects = self.suspects.lock();
-        suspects.insert(sender(call), suspicion);
-        if suspects.len() > MOST_SUSPECTS {
-            let oldest = suspects.iter().min_by_key(|(_, it)| it.failed_at).map(|(&key, _)| key);
-            suspects.remove(&oldest.expect("there are thousands"));
+impl Senders {
+    fn suspicion(&self, sender: Digest, now: Instant) -> Option<&Suspicion> {
+        self.suspects.get(&sender).filter(|it| now < it.failed_at + MEMORY)
+    }
+
+    /// Whether its record is too short, for those of the accounts that have lately failed alone.
+    fn is_held_by_siege(&self, sender: Digest, now: Instant) -> bool {
+        let guilty = self.suspects.values();
+        let guilty = guilty.filter(|it| !it.rest.is_zero() && now < it.failed_at + MEMORY);
+        let records = Vec::from_iter(guilty.map(|it| it.forfeit));
+        let best = records.iter().max().filter(|_| records.len() >= SIEGE);
+        let record = self.proven.get(&sender).copied().unwrap_or(0);
+        best.is_some_and(|best| record < TRUSTED_AFTER.min(2 * best + 1))
+    }
+
+    fn credit(&mut self, sender: Digest, proofs: u32) {
+        let record = self.proven.entry(sender).or_default();
+        *record = TRUSTED_AFTER.min(*record + proofs);
+        if self.proven.len() > MOST_PROVEN {
+            self.proven.pop_first();
+        }
+    }
+
+    /// `call` was open when a process failed.
+    fn suspect(&mut self, sender: Digest, call: Digest, now: Instant) -> &mut Suspicion {
+        if self.suspicion(sender, now).is_none() {
+            self.suspects.remove(&sender);
+            if self.suspects.len() >= MOST_SUSPECTS {
+                let oldest = self.suspects.iter().min_by_key(|(_, it)| it.failed_at);
+                let oldest = *oldest.expect("there are thousands").0;
+                self.suspects.remove(&oldest);
+            }
+        }
+        let (calls, rest, forfeit) = Default::default();
+        let fresh = Suspicion { calls, failed_at: now, rest, forfeit };
+        let suspicion = self.suspects.entry(sender).or_insert(fresh);
+        suspicion.calls.insert(call);
+        suspicion.failed_at = now;
+        suspicion
+    }
+
+    /// `call` was the only one open when the second process failed.
+    fn convict(&mut self, sender: Digest, call: Digest, now: Instant) {
+        let record = self.proven.remove(&sender).unwrap_or(0);
+        let suspicion = self.suspect(sender, call, now);
+        suspicion.calls = BTreeSet::from([call]);
+        suspicion.rest = (2 * suspicion.rest).clamp(LEAST_REST, MOST_REST);
+        suspicion.forfeit = suspicion.forfeit.max(record);
+    }
+
+    /// `call` has been through the second process, and did it no harm.
+    fn acquit(&mut self, sender: Digest, call: Digest) {
+        let Some(suspicion) = self.suspects.get_mut(&sender) else { return };
+        if suspicion.calls.remove(&call) && suspicion.calls.is_empty() {
+            let forfeit = suspicion.forfeit;
+            self.suspects.remove(&sender);
+            if forfeit > 0 {
+                self.credit(sender, forfeit);
+            }
         }
     }
 }
@@ -145,4 +186,40 @@ fn sender(call: &call::Kind) -> Digest {
 
 fn digest(call: &call::Kind) -> Digest {
     Digest::of(&Call { id: 0, kind: Some(call.clone()) }.encode_to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(name: &str) -> Digest {
+        Digest::of(name.as_bytes())
+    }
+
+    #[test]
+    fn a_long_record_buys_one_restart_and_is_not_won_back_by_waiting() {
+        let (mut senders, now) = (Senders::default(), Instant::now());
+        for prover in ["poisoner", "unlucky"] {
+            senders.credit(id(prover), TRUSTED_AFTER);
+            senders.convict(id(prover), id("proof"), now);
+        }
+        senders.acquit(id("unlucky"), id("proof"));
+
+        let later = now + MEMORY;
+        ["new", "newer"].into_iter().for_each(|it| senders.convict(id(it), id("poison"), later));
+        assert!(senders.is_held_by_siege(id("poisoner"), later), "it is trusted again");
+        assert!(!senders.is_held_by_siege(id("unlucky"), later));
+    }
+
+    #[test]
+    fn a_good_proof_that_was_open_beside_its_sender_s_poison_does_not_clear_it() {
+        let (mut senders, now) = (Senders::default(), Instant::now());
+        for call in ["poison", "good"] {
+            senders.suspect(id("prover"), id(call), now);
+        }
+        senders.acquit(id("prover"), id("good"));
+        assert!(senders.suspicion(id("prover"), now).is_some(), "its poison is let in again");
+        senders.acquit(id("prover"), id("poison"));
+        assert!(senders.suspicion(id("prover"), now).is_none());
+    }
 }
