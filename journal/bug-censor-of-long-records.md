@@ -12,10 +12,15 @@ time. It is left out if a bundle that is sent after that gets in, and another vo
 A fixed patience for long bundles is simpler, but it deposes a leader whose link is saturated: short bundles overtake long ones there,
 while every other link is idle.
 
-**What is left.** A leader can answer the pings ever more slowly, so that the bundle seems to need over 15 s. Each follower then sees just
-what it sees of an honest leader behind a saturated link, which must stay.
+A leader can also answer the pings ever more slowly, so that any bundle over 1 KiB seems to need over 15 s. Each follower then sees just
+what it sees of an honest leader behind a saturated link. But they need not be told apart for ever. A leader that for 2 minutes on end does
+not log bundles that another voter takes in 5 s, while it logs later ones, has failed its trial. Replacing a leader is always safe.
+
+**What is left.** A bundle that no voter can take in good time brings no election, since no other leader would log it either.
 
 **Cost.** A trial sends up to twice its bundle's bytes more to the leader, and as many once to each other voter. One that is unclear lasts 15 s, not 5.
+A leader whose link stays saturated for over 2 minutes is replaced.
 
-**Test.** `a_censor_of_a_long_command_is_replaced_though_it_refuses_every_check_on_it`, `a_leader_whose_link_is_saturated_stays`.
+**Test.** `a_censor_of_a_long_command_is_replaced_though_it_refuses_every_check_on_it`, `a_leader_whose_link_is_saturated_stays`,
+`a_censor_is_replaced_in_the_end_though_it_makes_its_own_link_seem_too_slow_for_the_command`.
 The limit is shown by `a_censor_is_replaced_though_its_link_seems_too_slow_for_the_command`, which is expected to fail.

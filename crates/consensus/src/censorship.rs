@@ -8,6 +8,9 @@
 //!
 //! Nobody takes another's word, so a minority cannot depose an honest leader. And a leader can pass
 //! a trial only by logging the commands, or by seeming too slow to take them at all.
+//!
+//! Nothing tells that last kind of censor from a leader whose link is saturated. But neither logs
+//! commands that another voter could take in, so one that stays that slow for minutes has failed too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,6 +43,10 @@ const LEAST_BALLAST: usize = 1 << 10;
 const SLOWDOWN: u32 = 4;
 /// The longest that the commands are waited for. A whole trial must fit in the life of a complaint.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
+/// For how long a leader may starve commands. If it is only overloaded, the cost is one election in this time.
+const LONGEST_STARVATION: Duration = Duration::from_mins(2);
+/// A starvation is over once no trial has shown it for this long.
+const RECOVERY: Duration = Duration::from_mins(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Between trials, so that suspicions and relays add little to a load.
 const TRIAL_PAUSE: Duration = Duration::from_millis(500);
@@ -49,12 +56,22 @@ const TRIAL_PAUSE: Duration = Duration::from_millis(500);
 pub(crate) struct Suspects {
     waiting: Mutex<BTreeMap<NodeId, Vec<Bytes>>>,
     arrival: Notify,
+    starvation: Mutex<Option<Starvation>>,
 }
 
 impl Suspects {
     pub(crate) fn add(&self, from: NodeId, commands: Vec<Bytes>) {
         self.waiting.lock().insert(from, commands);
         self.arrival.notify_one();
+    }
+
+    /// Notes that `leader` has starved commands, and says for how long it has been doing so.
+    fn note_starvation(&self, leader: NodeId) -> Duration {
+        let (mut starvation, latest) = (self.starvation.lock(), Instant::now());
+        let run = starvation.filter(|it| it.leader == leader && it.latest.elapsed() < RECOVERY);
+        let since = run.map_or(latest, |it| it.since);
+        *starvation = Some(Starvation { leader, since, latest });
+        latest - since
     }
 }
 
@@ -63,8 +80,18 @@ enum Outcome {
     Altered,
     /// An entry that was asked for later was logged first.
     Omitted,
-    /// The leader is slow, or leads no longer.
+    /// The leader seems too slow for them, though it logs others, and another voter is not.
+    Starved,
+    /// The network is slow, or the leader leads no longer.
     Unclear,
+}
+
+/// A run of trials in which one leader has starved commands.
+#[derive(Clone, Copy)]
+struct Starvation {
+    leader: NodeId,
+    since: Instant,
+    latest: Instant,
 }
 
 pub(crate) async fn hold_trials<R>(node: Arc<Node>, awaited: Arc<Awaited<R>>) {
@@ -96,6 +123,9 @@ async fn censors<R>(
     for _ in 0..OMISSIONS {
         match send_again(node, awaited, leader, commands).await {
             Outcome::Logged | Outcome::Unclear => return false,
+            Outcome::Starved => {
+                return node.suspects.note_starvation(leader.id) > LONGEST_STARVATION;
+            }
             Outcome::Altered => break,
             Outcome::Omitted => {}
         }
@@ -132,7 +162,11 @@ async fn send_again<R>(
         () = sleep(LONGEST_WAIT) => Outcome::Unclear,
     };
     awaited.forget(id);
-    outcome
+    let is_starved = matches!(outcome, Outcome::Unclear)
+        && node.numbering.has_passed(id)
+        && could_another_take(node, leader, weight).await
+        && node.status.borrow().leader == Some(leader.id);
+    if is_starved { Outcome::Starved } else { outcome }
 }
 
 /// Sends as many bytes behind the bundle, in its lane. When those have arrived, it has the leader
@@ -154,12 +188,15 @@ async fn outlast(node: &Node, leader: &Member, weight: usize) -> Option<()> {
     while !node.numbering.has_passed(mark) {
         sleep(POLL_INTERVAL).await;
     }
-    if weight > SHORT_WEIGHT {
-        let pings = other_voters(node, leader.id).into_iter();
-        let pings = pings.map(async |voter| ping(node, &voter, weight, PATIENCE).await);
-        FuturesUnordered::from_iter(pings).filter_map(ready).next().await?;
-    }
-    (node.status.borrow().leader == Some(leader.id)).then_some(())
+    let is_short_enough = weight <= SHORT_WEIGHT || could_another_take(node, leader, weight).await;
+    (is_short_enough && node.status.borrow().leader == Some(leader.id)).then_some(())
+}
+
+/// Whether some other voter takes so many bytes in good time.
+async fn could_another_take(node: &Node, leader: &Member, weight: usize) -> bool {
+    let pings = other_voters(node, leader.id).into_iter();
+    let pings = pings.map(async |voter| ping(node, &voter, weight, PATIENCE).await);
+    FuturesUnordered::from_iter(pings).filter_map(ready).next().await.is_some()
 }
 
 /// Sends pings of doubling length behind the bundle, until one is as long. However slow a link is, it

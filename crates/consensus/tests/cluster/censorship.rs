@@ -215,7 +215,25 @@ fn a_leader_whose_link_is_saturated_stays() {
     }
 }
 
-// A limit: its followers see just what they would see of an honest leader on such a link.
+#[test]
+fn a_censor_is_replaced_in_the_end_though_it_makes_its_own_link_seem_too_slow_for_the_command() {
+    for (size, rate, length) in [(3, 20_000, 500_000), (5, 20_000, 500_000)] {
+        simulate(async {
+            let cluster = busy(size, 0).await;
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            censor(&cluster, leader, followers.clone(), false);
+            cluster.network.lock().bytes_per_second = Some(rate);
+            cluster.network.lock().narrow_node = Some(NodeId(leader));
+            let (gateway, start) = (followers[0], Instant::now());
+            while cluster.replica(gateway).propose(long_command(VICTIM, length)).await.is_err() {
+                assert!(start.elapsed() < 300 * SECOND, "node {leader} still censors");
+                sleep(SECOND).await;
+            }
+        });
+    }
+}
+
+// A limit: no link here can carry the command in time, so no other leader would log it either.
 #[test]
 #[should_panic(expected = "still censors")]
 fn a_censor_is_replaced_though_its_link_seems_too_slow_for_the_command() {

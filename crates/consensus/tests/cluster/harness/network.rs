@@ -25,6 +25,8 @@ pub(crate) struct Network {
     pub(crate) log_queue: Duration,
     /// What each node can take in through the log's lane in a second. Calls share that equally.
     pub(crate) bytes_per_second: Option<u32>,
+    /// The one node to which that applies, if not to all.
+    pub(crate) narrow_node: Option<NodeId>,
     inlets: BTreeMap<NodeId, Arc<tokio::sync::Mutex<()>>>,
     pub(crate) censor: Option<Censor>,
     pub(crate) round_trip: Duration,
@@ -44,6 +46,7 @@ impl Network {
             firewalled: BTreeSet::new(),
             log_queue: Duration::ZERO,
             bytes_per_second: None,
+            narrow_node: None,
             inlets: BTreeMap::new(),
             censor: None,
             round_trip,
@@ -82,6 +85,9 @@ impl Socket {
     /// Takes turns with the other calls to that node, a packet at a time.
     async fn squeeze(&self, to: NodeId, request: &Bytes) {
         let Some(rate) = self.network.lock().bytes_per_second else { return };
+        if self.network.lock().narrow_node.is_some_and(|it| it != to) {
+            return;
+        }
         let inlet = self.network.lock().inlets.entry(to).or_default().clone();
         for packet in request.chunks(4 << 10) {
             let _turn = inlet.lock().await;
