@@ -216,3 +216,76 @@ async fn a_delivery_whose_hot_key_is_then_revoked_saves_no_bond() {
         assert!(is_slashed(&stage, &leases[0]).await);
     }
 }
+
+/// The key is revoked just ahead of the give-back, and is authorized again when it suits the prover.
+#[tokio::test(start_paused = true)]
+async fn a_give_back_that_is_parked_behind_a_revoked_key_makes_no_stall_free() {
+    let mut parked = 0;
+    for lead_ms in 0..4 {
+        let (stage, prover, leases) = two_leases().await;
+        let gateway = &stage.nodes[stage.follower()].writes;
+        let authorize = async |nonce, key| {
+            let order = Order { nonce, id: None, instruction: Instruction::Authorize(key) };
+            gateway.send(stage.sign(&prover, order)).await.unwrap();
+        };
+        let (hot_key, network) = (Key::from_seed(b"hot"), stage.nodes[0].genesis().id());
+        authorize(2, Some(hot_key.address())).await;
+        let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::Other };
+        let give_back = async {
+            sleep(Duration::from_millis(lead_ms)).await;
+            gateway.send(SignedRequest::new(&hot_key, network, prover.address(), report)).await
+        };
+        if tokio::join!(authorize(3, None), give_back).1.is_ok() {
+            continue;
+        }
+        parked += 1;
+
+        sleep(Duration::from(leases[0].time_allowed) - 2 * SECOND).await;
+        authorize(4, Some(hot_key.address())).await;
+        sleep(10 * SECOND).await;
+
+        assert!(is_slashed(&stage, &leases[0]).await, "it held the job to the end for nothing");
+    }
+    assert!(parked > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_is_sent_again_to_a_node_that_is_starting_is_not_called_late() {
+    let edit = |rules: &mut Rules| rules.speedup = 60;
+    let mut stage = Stage::new(3, 4, edit).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let (leader, follower) = (stage.leader(), stage.follower());
+    let uploads = Vec::from_iter(leases.iter().map(|held| guise(&stage, &prover, held, 0)));
+    (0..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
+    let sent = [leader, follower].map(|node| &stage.nodes[node].writes);
+    join_all(uploads.iter().flat_map(|it| sent.map(|node| node.deliver(it.clone())))).await;
+    (0..3).for_each(|node| stage.behave(node, Manner::Sound));
+    stage.behave(follower, Manner::CutOff);
+    let longest = leases.iter().map(|it| it.time_allowed).max().unwrap();
+    sleep(Duration::from(longest) + SECOND).await;
+
+    stage.cut_power(&[follower]).await;
+
+    let resend = async |upload: &ProofUpload| loop {
+        match stage.nodes[leader].writes.deliver(upload.clone()).await {
+            Err(error) if !error.is(RefusalCode::LeaseExpired) => sleep(SECOND / 100).await,
+            answer => return answer,
+        }
+    };
+    let answers = join_all(uploads.iter().map(resend)).await;
+    assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_the_coordinators_hold_is_paid_after_its_first_names_have_run_out() {
+    let stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    strand(&stage, |_| guise(&stage, &prover, &leases[0], 0)).await;
+    (0..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
+    sleep(Duration::from(leases[0].time_allowed + Name::LIFETIME) + 20 * SECOND).await;
+
+    (0..3).for_each(|node| stage.behave(node, Manner::Sound));
+    sleep(10 * SECOND).await;
+
+    assert_eq!(stage.nodes[0].reads.prover(prover.address()).await.unwrap().tally.won, 1);
+}

@@ -298,3 +298,58 @@ fn a_give_back_that_a_minority_had_in_time_counts_only_if_it_cannot_be_ruled_out
         assert_eq!(is_slashed(&world, &ada), !is_one_down);
     }
 }
+
+#[test]
+fn a_name_needs_no_more_care_once_its_lease_has_been_given_back() {
+    let (mut world, ada, _) = two_expired_leases();
+    let Command::GiveBack(report) = name_give_back(&mut world, 3, &ada, ada.time_allowed - Span(1))
+    else {
+        unreachable!()
+    };
+    let request = report.digest;
+    world.apply(Command::GiveBack(report)).unwrap();
+    assert_eq!(world.outcome(&ada), None);
+    assert_eq!(world.market.named_at(COORDINATORS[0], ada.lease, request), None);
+}
+
+#[test]
+fn a_restart_after_a_coordinator_has_cleared_an_expiry_excuses_nobody() {
+    let (mut world, ada, _) = two_expired_leases();
+    name_delivery(&mut world, 1, &ada);
+    world.boots.extend(COORDINATORS.map(|it| (it, BootId(2))));
+    world.wait(world.market.rules().slash_delay);
+    assert!(is_slashed(&world, &ada));
+}
+
+/// The third coordinator loses its disk during a lease. The first two are down at its expiry.
+fn expired_after_a_restart_with_two_down() -> (World, Assignment) {
+    let mut world = World::new(Policy::Timeout, 1);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let ada = world.take(ADA);
+    world.wait(Span::seconds(2));
+    world.boots.insert(COORDINATORS[2], BootId(2));
+    let down = COORDINATORS[..2].iter().map(|&it| (it, Workload::idle(ada.offered_at)));
+    world.workloads.extend(down);
+    world.wait(ada.time_allowed + Span::seconds(60));
+    (world, ada)
+}
+
+#[test]
+fn a_proof_that_a_majority_had_is_not_slashed_on_the_word_of_one_that_has_forgotten_it() {
+    let (mut world, ada) = expired_after_a_restart_with_two_down();
+    name_delivery(&mut world, 2, &ada);
+    world.workloads.clear();
+    world.wait(world.market.rules().longest_slash_delay());
+    assert_eq!(world.outcome(&ada), Some(LeaseOutcome::Excused));
+}
+
+#[test]
+fn a_staller_is_slashed_after_a_restart_whether_or_not_the_absent_coordinators_return() {
+    for do_they_return in [true, false] {
+        let (mut world, ada) = expired_after_a_restart_with_two_down();
+        world.workloads.retain(|_, _| !do_they_return);
+        world.wait(if do_they_return { Span::seconds(2) } else { Name::LIFETIME });
+        assert!(is_slashed(&world, &ada));
+    }
+}

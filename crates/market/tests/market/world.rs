@@ -84,6 +84,8 @@ pub(crate) struct World {
     pub events: Vec<Event>,
     /// What the coordinators that are not idle say in their readings.
     pub workloads: BTreeMap<Address, Workload>,
+    /// The coordinators that have restarted.
+    pub boots: BTreeMap<Address, BootId>,
 }
 
 impl World {
@@ -101,8 +103,12 @@ impl World {
 
     pub(crate) fn without_rollups(genesis: &Genesis) -> World {
         let mut events = Vec::new();
-        let mut world =
-            World { market: Market::new(genesis, &mut events), events, workloads: BTreeMap::new() };
+        let mut world = World {
+            market: Market::new(genesis, &mut events),
+            events,
+            workloads: BTreeMap::new(),
+            boots: BTreeMap::new(),
+        };
         world.clocks_read(Timestamp(1_000_000));
         world
     }
@@ -129,7 +135,8 @@ impl World {
         let idle = Workload::idle(self.market.lease_time());
         let workload = self.workloads.get(&coordinator).copied().unwrap_or(idle);
         let (market_time, monotonic) = (self.market.now(), MonotonicTime(time.0));
-        Reading { coordinator, boot: BootId(1), serial, time, market_time, monotonic, workload }
+        let boot = self.boots.get(&coordinator).copied().unwrap_or(BootId(1));
+        Reading { coordinator, boot, serial, time, market_time, monotonic, workload }
     }
 
     pub(crate) fn clock_reads(&mut self, coordinator: Address, time: Timestamp) {

@@ -18,7 +18,7 @@ use coppice_market::{
 use coppice_proof::{Address, Digest};
 use coppice_protocol::log::Request;
 
-use super::{Holding, Holdings};
+use super::{Holding, Holdings, lease_of};
 use crate::replica::Docket;
 
 /// How often a name is renewed. Several renewals may be lost before it runs out.
@@ -65,9 +65,9 @@ impl Holding {
         });
     }
 
-    /// Its request, if that came in time and is not known to be a forgery.
+    /// Its request, if that came in time and is neither revoked nor known to be a forgery.
     pub(super) fn saves(&self) -> Option<&Punctual> {
-        self.punctual.as_ref().filter(|_| self.docket.validity() != Some(false))
+        self.punctual.as_ref().filter(|_| !self.is_revoked && self.docket.validity() != Some(false))
     }
 
     /// The same, if the market would also take its signature.
@@ -124,6 +124,22 @@ impl Holdings {
 
     pub(crate) fn finish_recall(&mut self) {
         self.has_recalled = true;
+    }
+
+    /// Whether it cannot yet tell if `request` came in time, since an earlier run may have had it.
+    pub(crate) fn has_yet_to_recall(&self, request: &Request, market: &Market) -> bool {
+        let expiry = lease_of(request).and_then(|lease| market.expiry(lease));
+        !self.has_recalled && expiry.is_some_and(|expiry| expiry <= market.lease_time())
+    }
+
+    /// Vouches no more for what `account`'s former hot key has signed. Otherwise a prover could park
+    /// an early give-back behind a revocation, stall, and then authorize the key again.
+    pub(crate) fn note_revocation(&mut self, account: Address, market: &Market) {
+        let holdings = self.accounts.get_mut(&account).into_iter();
+        for held in holdings.flat_map(|it| it.holdings.values_mut()) {
+            let signer = held.punctual.as_ref().map(|it| it.signer);
+            held.is_revoked |= signer.is_some_and(|it| market.may_work(account, it).is_err());
+        }
     }
 
     /// If the request came in time, keeps the blob that `make` makes of its lease, envelope and time.
