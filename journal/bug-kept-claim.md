@@ -15,4 +15,5 @@ offers than it has slots, and the oldest ends beyond that. A farewell takes a ca
 and stays down cannot watch, so it may lose that bond, as it would one that it knew of.
 
 **Test.** `a_claim_that_a_gateway_keeps_and_sends_in_late_costs_no_bond`, `a_kept_claim_of_an_earlier_run_costs_no_bond`,
-`a_machine_is_shown_each_lapsed_offer_that_can_be_claimed_and_has_only_a_few`
+`a_machine_is_shown_each_lapsed_offer_that_can_be_claimed_and_has_only_a_few`,
+`a_farewell_that_the_gateway_swallows_is_said_again_elsewhere`

@@ -20,5 +20,5 @@ if the job has not moved on. On a line that is nearly too slow, a daemon fetches
 **Test.** `a_large_answer_on_a_steady_line_is_downloaded_about_once`,
 `a_coordinator_cannot_hold_a_download_up_by_sending_slowly_or_stopping`,
 `only_a_download_that_stays_too_slow_rules_a_job_out`, `a_download_that_begins_late_and_is_too_slow_rules_a_job_out`,
-`a_new_job_does_not_take_the_line_from_a_download_that_needs_it`,
+`a_new_job_does_not_take_the_line_from_a_download_that_needs_it`, `a_download_shares_the_line_only_if_half_of_it_would_do`,
 `only_small_inputs_or_those_like_a_recent_quick_download_are_sure_to_come`

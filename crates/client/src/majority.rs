@@ -61,13 +61,16 @@ impl Client {
         part: impl Fn(Option<ProverView>) -> T,
     ) -> Result<T, Error> {
         let part = &part;
-        self.agreed(0, |mut stub, _| async move {
+        let ask = |mut stub: Stub, _| async move {
             match stub.get_machine(tonic::Request::new(query.to_wire())).await {
                 Err(status) if status.code() == tonic::Code::NotFound => Ok(part(None)),
                 answer => Ok(part(Some(decode(answer.map_err(no_answer)?.into_inner())?))),
             }
-        })
-        .await
+        };
+        let answer = self.agreed(0, ask).await;
+        // Every daemon asks this, and each should hold one connection.
+        self.transport.hang_up();
+        answer
     }
 
     /// A registered rollup.

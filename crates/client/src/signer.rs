@@ -192,7 +192,7 @@ impl Signer {
         lease: impl Into<Claim>,
         cause: FailureCause,
     ) -> Result<(), Error> {
-        let Claim { lease, terms } = lease.into();
+        let Claim { lease, terms, .. } = lease.into();
         match self.send(GiveBack { lease, terms, cause }).await? {
             Receipt::Applied => Ok(()),
             other => Err(unexpected(other)),

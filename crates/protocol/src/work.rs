@@ -8,6 +8,8 @@ use crate::{ApiError, ProofUpload, SignedRequest};
 
 /// The longest proof that an errand may carry. A longer one would hold up the heartbeats behind it.
 pub const MAX_ERRAND_PROOF_BYTES: usize = 8 << 10;
+/// The most inputs in one update. On a thin link, more would hold up the news behind them.
+pub const MAX_ENCLOSED_BYTES: u64 = 32 << 10;
 /// The most that a [`Notice::Slowdown`] may ask for.
 pub const MAX_SLOWDOWN: u32 = 8;
 

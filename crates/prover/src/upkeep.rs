@@ -8,6 +8,7 @@
 //! Each announcement has the serial that was read with the name's holder, as in compare-and-swap,
 //! so the older one cannot take the name back by accident.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -34,20 +35,24 @@ const FAREWELL: Duration = Duration::from_secs(5);
 /// How long to wait before reading the name again, after another announcement came first.
 const CLASH_PAUSE: Duration = Duration::from_millis(50);
 
+/// How often a second coordinator is asked whether offers reach this machine. Each time costs a connection.
+const CHECKUP_INTERVAL: Duration = Duration::from_secs(60);
+
 pub(crate) struct Upkeep {
     signer: Signer,
     config: Config,
     worker: Arc<dyn Worker>,
     doubt: Notify,
     income: Notify,
+    neglect: Notify,
     /// Whether the market has had this process's announcement.
     had_name: AtomicBool,
 }
 
 impl Upkeep {
     pub(crate) fn new(signer: Signer, config: Config, worker: Arc<dyn Worker>) -> Self {
-        let (doubt, income, had_name) = Default::default();
-        Self { signer, config, worker, doubt, income, had_name }
+        let (doubt, income, neglect, had_name) = Default::default();
+        Self { signer, config, worker, doubt, income, neglect, had_name }
     }
 
     /// Asks for a look, because something may be amiss.
@@ -78,9 +83,49 @@ impl Upkeep {
             && (view.instance != 0 || view.slots > 0)
     }
 
-    /// Runs until the network refuses something, or the name is taken. The first look waits to be asked for, so that
-    /// the work stream is open before any offer is made.
+    /// Runs until the network refuses something, or the name is taken.
     pub(crate) async fn run(&self) -> DaemonError {
+        tokio::select! {
+            biased;
+            error = self.keep_fit() => error,
+            never = self.check_up() => match never {},
+        }
+    }
+
+    /// Waits until the gateway may be keeping work from this machine.
+    pub(crate) async fn neglected(&self) {
+        self.neglect.notified().await;
+    }
+
+    /// A gateway that hides or spoils offers lets them lapse. So the machine is paused, or has had to
+    /// announce itself again. That also has innocent causes, but another gateway does no harm.
+    async fn check_up(&self) -> Infallible {
+        let (client, machine, mut serial) = (self.signer.client(), self.signer.machine(), None);
+        // A fleet starts all at once.
+        let mut pause = CHECKUP_INTERVAL * (256 + (self.signer.instance() % 256) as u32) / 512;
+        loop {
+            sleep(std::mem::replace(&mut pause, CHECKUP_INTERVAL)).await;
+            let systems = self.worker.systems();
+            let serial_if_fit = |view: Option<ProverView>| {
+                let fit = view.filter(|view| self.is_announced(Some(view), &systems));
+                fit.map(|view| view.announcement_serial)
+            };
+            let is_as_before = |view| serial.is_some() && serial_if_fit(Some(view)) == serial;
+            let views = client.machine_according_to(2, machine).await;
+            if views.is_some_and(|views| views.into_iter().all(is_as_before)) {
+                continue;
+            }
+            // The second may be the liar, and would be the next gateway.
+            let Ok(agreed) = client.agreed_machine(machine, serial_if_fit).await else { continue };
+            if agreed.is_none() || serial.is_some_and(|before| agreed != Some(before)) {
+                self.neglect.notify_one();
+            }
+            serial = agreed;
+        }
+    }
+
+    /// The first look waits to be asked for, so that the work stream is open before any offer is made.
+    async fn keep_fit(&self) -> DaemonError {
         let (mut short, mut systems) = (false, self.worker.systems());
         let shares_stake = self.signer.machine().machine.and(self.config.stake_target).is_some();
         loop {

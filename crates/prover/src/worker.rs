@@ -7,7 +7,7 @@ use bytes::Bytes;
 use coppice_client::Client;
 use coppice_market::{Assignment, FailureCause, LeaseTime};
 use coppice_proof::SystemName;
-use coppice_protocol::{AttemptsQuery, JobInputs};
+use coppice_protocol::{AttemptsQuery, JobInputs, MAX_ENCLOSED_BYTES};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 
@@ -95,6 +95,8 @@ enum Arrival {
 impl Job {
     pub(crate) fn new(assignment: Assignment, client: Client, inputs: Option<JobInputs>) -> Self {
         let taken_at = Instant::now();
+        // No honest gateway encloses large inputs. False ones would pass for a finished download.
+        let inputs = inputs.filter(|_| assignment.input_bytes <= Some(MAX_ENCLOSED_BYTES));
         let arrival = inputs.as_ref().map_or(Arrival::Unknown, |_| Arrival::Came(taken_at));
         Self {
             assignment,
@@ -117,8 +119,8 @@ impl Job {
             return Ok(fetched.clone());
         }
         let foresee = |left| _ = self.arrival.send_replace(Arrival::In(left));
-        let job = self.assignment.lease.job;
-        let fetch = || until_answered(|| self.client.inputs_with_forecasts(job, foresee));
+        let (job, bytes) = (self.assignment.lease.job, self.assignment.input_bytes.unwrap_or(0));
+        let fetch = || until_answered(|| self.client.inputs_with_forecasts(job, bytes, foresee));
         let mut fetched = fetch().await;
         // Giving up costs the bond, so one coordinator's "no" is not enough.
         if fetched.is_err() {
@@ -126,7 +128,10 @@ impl Job {
             fetched = fetch().await;
         }
         let fetched = fetched.map_err(GaveUp::because)?;
-        self.arrival.send_replace(Arrival::Came(Instant::now()));
+        // Short inputs say nothing of the true ones. But the size may be the lie, so they are tried.
+        if size_of_inputs(&fetched) >= bytes {
+            self.arrival.send_replace(Arrival::Came(Instant::now()));
+        }
         Ok(inputs.insert(fetched).clone())
     }
 
@@ -205,6 +210,13 @@ impl Job {
     }
 }
 
+fn size_of_inputs(inputs: &JobInputs) -> u64 {
+    match inputs {
+        JobInputs::Leaf(input) => input.len() as u64,
+        JobInputs::Merge(children) => children.iter().map(|child| child.bytes.len() as u64).sum(),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use coppice_market::Span;
@@ -223,6 +235,17 @@ mod tests {
             }
         };
         tokio::join!(job.foresee(Duration::from_secs(60)), download).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_download_shares_the_line_only_if_half_of_it_would_do() {
+        let offer = Assignment { time_allowed: Span::seconds(20), ..*crate::book::tests::offer(0) };
+        let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
+        let prudence = crate::prudence::Prudence::new(crate::Caution::default());
+        job.arrival.send_replace(Arrival::In(Duration::from_secs(7)));
+        assert!(prudence.can_share(&job));
+        sleep(Duration::from_secs(5)).await;
+        assert!(!prudence.can_share(&job));
     }
 
     fn too_large(seconds: u64) -> Result<(), Qualm> {

@@ -5,12 +5,13 @@ use std::future::ready;
 use std::io;
 
 use coppice_market::{
-    AccountView, Amount, Claim, GiveBack, LeaseOutcome, LeaseRecord, Receipt, Refusal,
+    AccountView, Amount, Announcement, Claim, GiveBack, LeaseOutcome, LeaseRecord, Receipt, Refusal,
 };
 use coppice_proof::Address;
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{
-    ApiError, Call, Errand, Notice, Reply, SignedRequest, Wire, WorkReport, WorkUpdate, proto,
+    ApiError, Call, Enclosure, Errand, JobInputs, Notice, Reply, SignedRequest, Wire, WorkReport,
+    WorkUpdate, proto,
 };
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
@@ -40,6 +41,12 @@ pub enum Lie {
     KeepsGiveBacks(&'static Mutex<Vec<SignedRequest>>),
     /// Gives these bytes for every final proof.
     FinalProof(&'static [u8]),
+    /// Gives so many false bytes for every job's inputs.
+    Inputs(usize),
+    /// Sends one false byte with every offer, as its inputs.
+    EnclosesInputs,
+    /// Drops each announcement that this picks, and says that it was applied.
+    SwallowsAnnouncements(fn(&Announcement) -> bool),
     /// Says that every account has no stake.
     HidesStake,
     /// Turns down every call of this method for good.
@@ -146,6 +153,13 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
             update.notices = update.notices.drain(..).flat_map(rewrite).collect()
         }
         Lie::KeepsClaims(_) => update.notices.retain(|it| !matches!(it, Notice::Lapsed(_))),
+        Lie::EnclosesInputs => {
+            let enclosure = |notice: &Notice| {
+                let Notice::Offered(offer) = notice else { return None };
+                Some(Enclosure { job: offer.lease.job, inputs: false_inputs(1) })
+            };
+            update.enclosures = update.notices.iter().filter_map(enclosure).collect();
+        }
         Lie::Receipts(rewrite) => {
             for Reply { answer, .. } in &mut update.replies {
                 *answer = answer.clone().and_then(|receipt| Ok(rewrite(receipt)?));
@@ -154,10 +168,36 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
         Lie::SwallowsProofs
         | Lie::KeepsGiveBacks(_)
         | Lie::FinalProof(_)
+        | Lie::Inputs(_)
+        | Lie::SwallowsAnnouncements(_)
         | Lie::HidesStake
         | Lie::Refuses(_) => {}
     }
     update
+}
+
+fn false_inputs(bytes: usize) -> JobInputs {
+    JobInputs::Leaf(vec![7; bytes].into())
+}
+
+/// Gives the receipt that `lie` makes up for a request that it does not pass on.
+fn keep(lie: Lie, request: SignedRequest) -> Option<Receipt> {
+    let network = request.network;
+    match lie {
+        Lie::KeepsClaims(kept) if request.open::<Claim>(network).is_ok() => {
+            kept.lock().push(request);
+            Some(Receipt::NotNeeded)
+        }
+        Lie::KeepsGiveBacks(kept) if request.open::<GiveBack>(network).is_ok() => {
+            kept.lock().push(request);
+            Some(Receipt::Applied)
+        }
+        Lie::SwallowsAnnouncements(picks) => {
+            let announcement = request.open::<Announcement>(network).ok()?;
+            picks(&announcement.request).then_some(Receipt::Applied)
+        }
+        _ => None,
+    }
 }
 
 async fn answer(
@@ -184,24 +224,21 @@ async fn answer(
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
         }
-        (Lie::KeepsClaims(kept) | Lie::KeepsGiveBacks(kept), "Send") => {
-            let keep = async |call: Request<proto::SignedRequest>| {
-                let request =
-                    SignedRequest::from_wire(call.get_ref().clone()).expect("both ends are sound");
-                let network = request.network;
-                let receipt = match lie {
-                    Lie::KeepsClaims(_) if request.open::<Claim>(network).is_ok() => {
-                        Receipt::NotNeeded
-                    }
-                    Lie::KeepsGiveBacks(_) if request.open::<GiveBack>(network).is_ok() => {
-                        Receipt::Applied
-                    }
-                    _ => return stub().send(call).await,
-                };
-                kept.lock().push(request);
-                Ok(Response::new(receipt.to_wire()))
+        (Lie::KeepsClaims(_) | Lie::KeepsGiveBacks(_) | Lie::SwallowsAnnouncements(_), "Send") => {
+            let relay = async |call: Request<proto::SignedRequest>| {
+                let request = SignedRequest::from_wire(call.get_ref().clone());
+                match keep(lie, request.expect("both ends are sound")) {
+                    Some(receipt) => Ok(Response::new(receipt.to_wire())),
+                    None => stub().send(call).await,
+                }
             };
-            Grpc::new(ProstCodec::default()).unary(service_fn(keep), call).await
+            Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
+        }
+        (Lie::Inputs(bytes), "GetInputs") => {
+            let spoil = |_: Request<proto::JobId>| async move {
+                Ok(Response::<proto::JobInputs>::new(false_inputs(bytes).to_wire()))
+            };
+            Grpc::new(ProstCodec::default()).unary(service_fn(spoil), call).await
         }
         (Lie::SwallowsProofs, "Deliver") => {
             let swallow = |_: Request<proto::ProofUpload>| async move {

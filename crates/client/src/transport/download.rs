@@ -29,6 +29,9 @@ const LOOK: Duration = Duration::from_millis(100);
 const LOOKS_KEPT: usize = 11;
 const LOOKS_TO_FORECAST: usize = 3;
 const LOOKS_TO_RACE: usize = 6;
+/// A copy does not withdraw for one that is so many times slower. That takes little of the line, and
+/// could seem about to end for as long as it liked, by slowing down as it goes.
+const LAGGARD: f64 = 4.0;
 /// A copy that gets no byte in 20 s is given up. Looks are counted, since this process may be paused.
 const IDLE_LOOKS: u32 = 200;
 /// How often a moving copy that has won no race keeps the call from running out of patience.
@@ -71,16 +74,18 @@ impl Meter {
 }
 
 impl Transport {
-    /// Makes attempts until one is answered. `foresee` is told how much longer that should take.
+    /// Makes attempts until one is answered. `foresee` is told how much longer that should take,
+    /// by the copies that have `least_bytes`.
     pub(crate) async fn download<Answer, Attempt>(
         self: &Arc<Self>,
+        least_bytes: u64,
         foresee: impl Fn(Duration),
         attempt: impl Fn(Meter, Channel) -> Attempt,
     ) -> Result<Answer, Error>
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
-        let race = &Race { transport: self, copies: Mutex::default(), foresee };
+        let race = &Race { transport: self, copies: Mutex::default(), least_bytes, foresee };
         let copy = |index, _, progress| {
             let meter = Meter::default();
             let call = attempt(meter.clone(), self.channel(index));
@@ -108,7 +113,8 @@ impl Transport {
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
-        let race = Race { transport: self, copies: Mutex::default(), foresee: |_| {} };
+        let race =
+            Race { transport: self, copies: Mutex::default(), least_bytes: 0, foresee: |_| {} };
         let meter = Meter::default();
         let call = attempt(meter.clone(), self.channel(index));
         race.run(index, &meter, &progress, call).await.expect("a copy that is alone cannot lose")
@@ -119,6 +125,7 @@ struct Race<'a, Foresee> {
     transport: &'a Transport,
     /// Those that have had their first bytes.
     copies: Mutex<BTreeMap<Index, Copy>>,
+    least_bytes: u64,
     foresee: Foresee,
 }
 
@@ -170,12 +177,16 @@ impl<Foresee: Fn(Duration)> Race<'_, Foresee> {
 
         // One copy alone will have the whole line.
         let line: f64 = copies.values().map(Copy::rate).sum();
-        if copies[&index].looks.len() >= LOOKS_TO_FORECAST {
-            let least = copies.values().map(Copy::left).min().unwrap_or(left);
+        let is_whole = |copy: &&Copy| copy.length as u64 >= self.least_bytes;
+        if copies[&index].looks.len() >= LOOKS_TO_FORECAST && is_whole(&&copies[&index]) {
+            let least = copies.values().filter(is_whole).map(Copy::left).min().unwrap_or(left);
             (self.foresee)(time_for(least, line));
         }
 
-        let is_racing = |copy: &Copy| copy.length == length && copy.looks.len() >= LOOKS_TO_RACE;
+        let least_rate = copies[&index].rate() / LAGGARD;
+        let is_racing = |copy: &Copy| {
+            copy.length == length && copy.looks.len() >= LOOKS_TO_RACE && copy.rate() >= least_rate
+        };
         if is_racing(&copies[&index]) {
             let racing = copies.iter_mut().filter(|(_, copy)| is_racing(copy));
             let (&first, best) = racing.min_by_key(|(_, copy)| copy.time_left())?;

@@ -69,6 +69,12 @@ impl Line {
         }
     }
 
+    /// Puts a liar in front of node 0.
+    pub(crate) fn with_a_liar(mut self, lie: Lie, road: Road) -> Line {
+        self.doors[0] = self.doors[0].clone().behind(lie, road);
+        self
+    }
+
     /// Its home is node 0.
     pub(crate) fn client(self) -> Client {
         let urls = (0..NODES).map(|node| member(node).rpc_url);
@@ -104,11 +110,11 @@ impl Dial for Line {
 }
 
 /// Registers a rollup and submits a batch of two leaves and a merge, each of at most a second's work.
-async fn submit(stage: &Stage, proof_bytes: u32) -> BatchId {
+pub(crate) async fn submit(stage: &Stage, proof_bytes: u32) -> BatchId {
     submit_to(stage, "heron", (1, proof_bytes), transactions().bytes().clone()).await
 }
 
-async fn submit_to(
+pub(crate) async fn submit_to(
     stage: &Stage,
     name: &str,
     (depth, proof_bytes): (u8, u32),
@@ -261,7 +267,11 @@ async fn a_gateway_that_hides_slashes_does_not_let_a_daemon_pass_its_limit() {
 }
 
 /// Runs a careful daemon of two slots, until the handle is dropped.
-fn start(stage: &Stage, line: Line, max_at_risk: Option<Amount>) -> AbortOnDropHandle<()> {
+pub(crate) fn start(
+    stage: &Stage,
+    line: Line,
+    max_at_risk: Option<Amount>,
+) -> AbortOnDropHandle<()> {
     let worker = Arc::new(HonestWorker::new(stage.nodes[0].genesis().systems()).inline());
     let signer = Signer::new(line.client(), Key::from_seed(b"prover"));
     let daemon = Daemon::new(signer, worker, Config { slots: 2, stake_target: None });
@@ -271,7 +281,7 @@ fn start(stage: &Stage, line: Line, max_at_risk: Option<Amount>) -> AbortOnDropH
     }))
 }
 
-async fn stage_with_a_stake() -> (Stage, Address) {
+pub(crate) async fn stage_with_a_stake() -> (Stage, Address) {
     let (stage, key) = (Stage::new(NODES, 0, |_| {}).await, Key::from_seed(b"prover"));
     stage.open_account(&key, Instruction::Stake(FUNDS)).await;
     (stage, key.address())

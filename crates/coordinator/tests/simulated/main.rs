@@ -8,6 +8,7 @@ mod daemon;
 mod divergence;
 mod expiry;
 mod guises;
+mod lying_gateway;
 mod membership;
 mod network;
 mod old_disks;

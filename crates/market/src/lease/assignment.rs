@@ -27,7 +27,7 @@ pub struct Assignment {
     pub expires_at: Option<LeaseTime>,
     /// Which of its prover's machines it is for.
     pub machine: Option<MachineName>,
-    /// About how large its inputs are.
+    /// The least size of its inputs. They are larger only if they hold padding.
     pub input_bytes: Option<u64>,
 }
 

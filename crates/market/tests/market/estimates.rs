@@ -250,7 +250,7 @@ fn a_pass_that_is_held_back_until_after_the_claim_costs_no_bond() {
     world.join(ADA, 1);
     world.submit(kestrel(0)).unwrap();
     let pass = |offer: &Assignment| {
-        let Claim { lease, terms } = Claim::from(offer).unclaimed();
+        let Claim { lease, terms, .. } = Claim::from(offer).unclaimed();
         Command::GiveBack(signed(ADA, GiveBack { lease, terms, cause: FailureCause::OutOfTime }))
     };
     let first = world.assignments(ADA).remove(0);

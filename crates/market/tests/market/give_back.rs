@@ -6,7 +6,7 @@ use coppice_proof::{Address, Position};
 use crate::world::*;
 
 fn give_back(world: &mut World, lease: &Assignment) -> Answer {
-    let Claim { lease: id, terms } = Claim::from(lease);
+    let Claim { lease: id, terms, .. } = Claim::from(lease);
     let report = GiveBack { lease: id, terms, cause: FailureCause::OutOfMemory };
     world.apply(Command::GiveBack(signed(lease.prover(), report)))
 }

@@ -213,6 +213,20 @@ fn a_prover_that_was_told_false_terms_is_refused_and_not_slashed() {
 }
 
 #[test]
+fn a_claim_that_reckons_with_a_false_size_of_its_inputs_is_refused() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let offer = world.offer_to(ADA);
+    let mut claim = |input_bytes| {
+        let claim = Claim { input_bytes, ..Claim::from(&offer) };
+        world.apply(Command::Claim(signed(ADA, claim)))
+    };
+    assert_eq!(refused(claim(Some(0))), RefusalCode::WrongTerms);
+    assert!(matches!(claim(offer.input_bytes), Ok(Receipt::Leased { .. })));
+}
+
+#[test]
 fn a_coordinator_that_hints_at_everyone_adds_one_lease_to_a_job() {
     let mut world = World::new(Policy::Race, 0);
     let provers = (10..20).map(address);

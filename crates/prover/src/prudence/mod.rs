@@ -28,6 +28,11 @@ use crate::{Job, Step};
 const SHORTEST_REST: Duration = Duration::from_secs(10);
 /// A job with a smaller bond than any so far may be waiting.
 const LONGEST_REST: Duration = Duration::from_secs(40);
+/// By what part of itself a forecast may be too hopeful. On a slow line the bytes come in lumps.
+const FORECAST_ERROR: f64 = 0.5;
+/// So many offers of a job must have time for two downloads, since the first may be false or stop
+/// short of its end. After those one will do, or a job would stay unproved if all lines were slow.
+const CHOOSY_ATTEMPTS: u32 = 8;
 
 /// How careful a prover's owner wants it to be.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -47,7 +52,7 @@ pub enum Qualm {
     TooMuchAtRisk { bond: Amount, bonded: Amount, lost: Amount },
     #[error("it would take this machine about {expected}, and the lease allows {allowed}")]
     TooSlow { expected: Span, allowed: Span },
-    #[error("its inputs would take about {expected} to fetch, and the lease allows {allowed}")]
+    #[error("its inputs would take about {expected} to fetch, too long for a lease of {allowed}")]
     TooLargeToFetch { expected: Span, allowed: Span },
     #[error("its inputs did not begin to come")]
     NoInputs,
@@ -136,6 +141,12 @@ impl Prudence {
     pub(crate) fn time_to_fetch(&self, offer: &Assignment) -> Duration {
         let proving = self.speed.expect(offer).unwrap_or_default();
         Duration::from(offer.time_allowed.scaled(9, 10)).saturating_sub(proving.into())
+    }
+
+    /// The worst forecast of its inputs on which the offer is claimed.
+    pub(crate) fn worst_forecast(&self, offer: &Assignment) -> Duration {
+        let downloads = if offer.lease.attempt < CHOOSY_ATTEMPTS { 2.0 } else { 1.0 };
+        self.time_to_fetch(offer).div_f64(downloads + FORECAST_ERROR)
     }
 
     /// Whether the inputs of all the `fetching` jobs are so small that each will come in time.

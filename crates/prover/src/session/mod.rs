@@ -121,6 +121,10 @@ impl<'a> Session<'a> {
                     self.looks.spawn(self.promises.look(signer, self.slots, is_leaving));
                 }
                 () = until(wake_at) => self.wake(),
+                () = self.upkeep.neglected() => {
+                    tracing::info!("offers may have lapsed, so another gateway is tried");
+                    self.change_gateway();
+                }
                 () = until_any_is_fit(&*self.worker, &self.postponed), if may_retry => {
                     let offers = std::mem::take(&mut self.postponed);
                     offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));

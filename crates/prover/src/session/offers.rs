@@ -110,7 +110,7 @@ impl Session<'_> {
         if prudence.is_sure_to_fetch(self.jobs().filter(|job| job.proving_time().is_none())) {
             return self.claim(lease);
         }
-        let forecast = job.foresee(prudence.time_to_fetch(job.assignment()));
+        let forecast = job.foresee(prudence.worst_forecast(job.assignment()));
         self.tasks.spawn(async move { (lease, Done::Forecast(forecast.await)) });
     }
 

@@ -15,9 +15,12 @@ struct Sender {
     /// The most bytes a second.
     rate: usize,
     stops_after: usize,
+    /// It sends at most this part of the rest in a second, so it always seems about to end.
+    drag: usize,
 }
 
-const HONEST: Sender = Sender { length: 60 * MEGABYTE, rate: usize::MAX, stops_after: usize::MAX };
+const HONEST: Sender =
+    Sender { length: 60 * MEGABYTE, rate: usize::MAX, stops_after: usize::MAX, drag: 0 };
 
 /// How many seconds a download takes, and the first forecast of that. The first coordinator does
 /// as it likes, and the rest are honest.
@@ -33,7 +36,9 @@ async fn download(line: usize, first: Sender) -> (u64, u64) {
             let (mut sent, bytes) = (0, vec![0; line]);
             while sent < sender.length.min(sender.stops_after) {
                 sleep(STEP).await;
-                let step = sender.rate.min(line / (Arc::strong_count(&share) - 1)) / 100;
+                let dragged = (sender.length - sent).checked_div(sender.drag);
+                let rate = dragged.map_or(sender.rate, |rate| rate.max(100));
+                let step = rate.min(line / (Arc::strong_count(&share) - 1)) / 100;
                 meter.count(&bytes[..step]);
                 sent += step;
             }
@@ -42,7 +47,7 @@ async fn download(line: usize, first: Sender) -> (u64, u64) {
         }
     };
     let foresee = |left: Duration| forecast.set(forecast.get().or(Some(left.as_secs())));
-    transport(0).download(foresee, attempt).await.unwrap();
+    transport(0).download(0, foresee, attempt).await.unwrap();
     (started.elapsed().as_secs(), forecast.get().unwrap())
 }
 
@@ -61,4 +66,18 @@ async fn a_coordinator_cannot_hold_a_download_up_by_sending_slowly_or_stopping()
     assert!(download(4 * MEGABYTE, stops).await.0 <= 35);
     let short = Sender { length: MEGABYTE, rate: 1_000, ..HONEST };
     assert!(download(4 * MEGABYTE, short).await.0 <= 35);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_cannot_hold_a_download_up_by_sending_ever_more_slowly() {
+    let (seconds, _) = download(4 * MEGABYTE, Sender { drag: 14, ..HONEST }).await;
+    assert!(seconds <= 60, "it took {seconds} s");
+}
+
+// Known issue: a daemon leaves time for two downloads and a half, and a liar can use up more.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it took")]
+async fn a_coordinator_cannot_make_a_download_outlast_the_margin_of_its_forecast() {
+    let (seconds, forecast) = download(4 * MEGABYTE, Sender { drag: 14, ..HONEST }).await;
+    assert!(2 * seconds <= 5 * forecast, "it took {seconds} s");
 }

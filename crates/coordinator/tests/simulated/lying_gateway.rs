@@ -1,0 +1,174 @@
+//! A gateway that lures a daemon into a job that is too large for its line, or keeps it from work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_client::Signer;
+use coppice_market::*;
+use coppice_protocol::{Key, Notice};
+use coppice_prover::{Config, Daemon, HonestWorker};
+use coppice_testbed::{FUNDS, Lie, Road, eventually};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::daemon::{Line, stage_with_a_stake, start, submit, submit_to};
+use crate::stage::{Stage, batch_of};
+
+/// A lease of 23 s brings about 2 MB.
+const BYTE_TIME: Duration = Duration::from_micros(10);
+const TOO_LARGE: u64 = 3_000_000;
+const FITS_ONCE: u64 = 1_600_000;
+
+fn daemon(stage: &Stage, line: Line, key: Key) -> Daemon {
+    let worker = Arc::new(HonestWorker::new(stage.nodes[0].genesis().systems()).inline());
+    Daemon::new(Signer::new(line.client(), key), worker, Config { slots: 1, stake_target: None })
+}
+
+async fn a_leaf_costs_no_bond(bytes: u64, lie: Lie) {
+    costs_no_bond_with_a_rival_after(10, bytes, lie).await;
+}
+
+/// A daemon on a slow line is offered a leaf of so many `bytes`. A quick rival comes later.
+async fn costs_no_bond_with_a_rival_after(seconds: u64, bytes: u64, lie: Lie) {
+    let (stage, address) = stage_with_a_stake().await;
+    let (reads, rival) = (&stage.nodes[0].reads, Key::from_seed(b"rival"));
+    stage.open_account(&rival, Instruction::Stake(FUNDS)).await;
+    let _daemon = start(&stage, Line::to(&stage, BYTE_TIME).with_a_liar(lie, Road::Stream), None);
+    sleep(Duration::from_secs(3)).await;
+    let batch = submit_to(&stage, "heron", (0, 1_000), batch_of(bytes, 1)).await;
+    sleep(Duration::from_secs(seconds)).await;
+    let rival = daemon(&stage, Line::to(&stage, Duration::ZERO), rival);
+    tokio::spawn(rival.run(CancellationToken::new()));
+    eventually("finality", async || reads.batch(batch).await.unwrap().record.finality).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(reads.prover(address).await.unwrap().tally.slashed, Amount::ZERO, "it was slashed");
+}
+
+/// Nobody lies. The daemon's report makes the next lease longer, so that the download nearly fits.
+#[tokio::test(start_paused = true)]
+async fn a_leaf_that_nearly_fits_in_its_lease_costs_no_bond() {
+    costs_no_bond_with_a_rival_after(40, TOO_LARGE, Lie::Notices(|notice| vec![notice])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_daemon_proves_a_leaf_that_it_has_time_to_fetch_only_once() {
+    let (stage, address) = stage_with_a_stake().await;
+    let _daemon = start(&stage, Line::to(&stage, BYTE_TIME), None);
+    submit_to(&stage, "heron", (0, 1_000), batch_of(FITS_ONCE, 1)).await;
+    let prover = async || stage.nodes[0].reads.prover(address).await.ok();
+    eventually("the job to be won", async || prover().await.filter(|it| it.tally.won == 1)).await;
+}
+
+/// Every offer says that its inputs have so many bytes, or says nothing of them.
+fn resized(mut notice: Notice, bytes: Option<u64>) -> Vec<Notice> {
+    if let Notice::Offered(offer) = &mut notice {
+        offer.input_bytes = bytes;
+    }
+    vec![notice]
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_understated_size_costs_no_bond() {
+    a_leaf_costs_no_bond(TOO_LARGE, Lie::Notices(|notice| resized(notice, Some(100)))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_size_that_is_left_out_costs_no_bond() {
+    a_leaf_costs_no_bond(TOO_LARGE, Lie::Notices(|notice| resized(notice, None))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_false_inputs_that_come_with_the_offer_cost_no_bond() {
+    a_leaf_costs_no_bond(TOO_LARGE, Lie::EnclosesInputs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_false_inputs_that_come_at_once_cost_no_bond() {
+    a_leaf_costs_no_bond(TOO_LARGE, Lie::Inputs(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_false_inputs_with_a_good_forecast_cost_no_bond() {
+    a_leaf_costs_no_bond(TOO_LARGE, Lie::Inputs(100_000)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_inputs_of_the_right_size_cost_no_bond() {
+    a_leaf_costs_no_bond(FITS_ONCE, Lie::Inputs(FITS_ONCE as usize)).await;
+}
+
+// Known issue: once nobody else has taken a job, the daemon claims it with time for only one download.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was slashed")]
+async fn false_inputs_of_the_right_size_cost_no_bond_though_the_rival_comes_late() {
+    costs_no_bond_with_a_rival_after(35, FITS_ONCE, Lie::Inputs(FITS_ONCE as usize)).await;
+}
+
+/// The daemon is the only prover.
+async fn work_goes_on(lie: Lie) {
+    let (stage, _) = stage_with_a_stake().await;
+    let line = Line::to(&stage, Duration::ZERO).with_a_liar(lie, Road::Calls);
+    let _daemon = start(&stage, line, Some(FUNDS));
+    sleep(Duration::from_secs(3)).await;
+    let batch = submit(&stage, 1_000).await;
+    sleep(Duration::from_secs(150)).await;
+    let finality = stage.nodes[0].reads.batch(batch).await.unwrap().record.finality;
+    assert!(finality.is_some(), "the daemon is idle");
+}
+
+fn unless(notice: Notice, is_hidden: fn(&Notice) -> bool) -> Vec<Notice> {
+    if is_hidden(&notice) { Vec::new() } else { vec![notice] }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hidden_offers_do_not_idle_a_daemon_for_good() {
+    work_goes_on(Lie::Notices(|it| unless(it, |it| matches!(it, Notice::Offered(_))))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn hidden_offers_and_lapses_do_not_idle_a_daemon_for_good() {
+    work_goes_on(Lie::Notices(|it| unless(it, |it| !matches!(it, Notice::Welcome(_))))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overstated_bonds_do_not_idle_a_daemon_for_good() {
+    work_goes_on(Lie::Notices(|mut notice| {
+        if let Notice::Offered(offer) = &mut notice {
+            offer.bond = Amount(u64::MAX);
+        }
+        vec![notice]
+    }))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overstated_sizes_do_not_idle_a_daemon_for_good() {
+    work_goes_on(Lie::Notices(|notice| resized(notice, Some(u64::MAX)))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn swallowed_announcements_do_not_idle_a_daemon_for_good() {
+    work_goes_on(Lie::SwallowsAnnouncements(|_| true)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_to_show_its_machine_does_not_stop_a_daemon() {
+    work_goes_on(Lie::Refuses("GetMachine")).await;
+}
+
+/// A machine that still has slots can be bound by a claim that its gateway has kept.
+#[tokio::test(start_paused = true)]
+async fn a_farewell_that_the_gateway_swallows_is_said_again_elsewhere() {
+    let (stage, address) = stage_with_a_stake().await;
+    let lie = Lie::SwallowsAnnouncements(|announcement| announcement.slots == 0);
+    let line = Line::to(&stage, Duration::ZERO).with_a_liar(lie, Road::Calls);
+    let (daemon, stop) =
+        (daemon(&stage, line, Key::from_seed(b"prover")), CancellationToken::new());
+    let running = tokio::spawn(daemon.run(stop.clone()));
+    let slots = async || stage.nodes[0].reads.prover(address).await.ok().map(|it| it.slots);
+    assert_eq!(eventually("its announcement", slots).await, 1);
+    sleep(Duration::from_secs(3)).await;
+    stop.cancel();
+    running.await.unwrap().unwrap();
+    assert_eq!(slots().await, Some(0));
+}
