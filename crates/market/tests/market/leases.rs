@@ -222,7 +222,7 @@ fn a_claim_that_reckons_with_a_false_size_of_its_inputs_is_refused() {
         let claim = Claim { input_bytes, ..Claim::from(&offer) };
         world.apply(Command::Claim(signed(ADA, claim)))
     };
-    assert_eq!(refused(claim(Some(0))), RefusalCode::WrongTerms);
+    assert_eq!(refused(claim(offer.input_bytes.map(|it| it + 1))), RefusalCode::WrongTerms);
     assert!(matches!(claim(offer.input_bytes), Ok(Receipt::Leased { .. })));
 }
 
