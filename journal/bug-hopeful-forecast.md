@@ -6,7 +6,8 @@ was longer, with 31 s. It claimed that one, ran out of time, and lost the bond t
 **Cause.** The daemon looks at thirty forecasts, and claims on the first that fits. Bytes come in lumps of 16 kB, so the best of
 them said 24 s. There was no margin for that.
 
-**Fix.** A forecast must fit in the lease with half as much again.
+**Fix.** A forecast waits for four lumps or for a whole second, and counts the bytes of all copies over one span of time. It must
+fit in the lease with half as much again.
 
 **Cost.** A daemon leaves alone a job whose inputs would take over two thirds of the time that it has for them. On a line of 1 MB/s
 that is a leaf of over about 40 MB. From 2 MB/s on, no leaf is too large.

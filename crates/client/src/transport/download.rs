@@ -29,6 +29,8 @@ const LOOK: Duration = Duration::from_millis(100);
 const LOOKS_KEPT: usize = 11;
 const LOOKS_TO_FORECAST: usize = 3;
 const LOOKS_TO_RACE: usize = 6;
+/// Bytes come in frames of 16 kB. With fewer than four of them, a forecast waits for the whole second.
+const BYTES_TO_FORECAST: usize = 64 << 10;
 /// A copy does not withdraw for one that is so many times slower. That takes little of the line, and
 /// could seem about to end for as long as it liked, by slowing down as it goes.
 const LAGGARD: f64 = 4.0;
@@ -176,9 +178,14 @@ impl<Foresee: Fn(Duration)> Race<'_, Foresee> {
         own.looks.push_front((Instant::now(), left));
 
         // One copy alone will have the whole line.
-        let line: f64 = copies.values().map(Copy::rate).sum();
+        let moved: usize = copies.values().map(Copy::moved).sum();
+        let line =
+            moved as f64 / copies.values().map(Copy::span).fold(LOOK, Duration::max).as_secs_f64();
+        let looks = copies[&index].looks.len();
+        let is_measured =
+            looks == LOOKS_KEPT || (looks >= LOOKS_TO_FORECAST && moved >= BYTES_TO_FORECAST);
         let is_whole = |copy: &&Copy| copy.length as u64 >= self.least_bytes;
-        if copies[&index].looks.len() >= LOOKS_TO_FORECAST && is_whole(&&copies[&index]) {
+        if is_measured && is_whole(&&copies[&index]) {
             let least = copies.values().filter(is_whole).map(Copy::left).min().unwrap_or(left);
             (self.foresee)(time_for(least, line));
         }
@@ -215,8 +222,16 @@ impl Copy {
 
     /// In bytes a second.
     fn rate(&self) -> f64 {
-        let ((now, left), (then, before)) = (self.looks[0], self.looks[self.looks.len() - 1]);
-        (before - left) as f64 / (now - then).max(LOOK).as_secs_f64()
+        self.moved() as f64 / self.span().max(LOOK).as_secs_f64()
+    }
+
+    /// How many bytes came between the first and the last of the looks.
+    fn moved(&self) -> usize {
+        self.looks[self.looks.len() - 1].1 - self.left()
+    }
+
+    fn span(&self) -> Duration {
+        self.looks[0].0 - self.looks[self.looks.len() - 1].0
     }
 
     fn time_left(&self) -> Duration {

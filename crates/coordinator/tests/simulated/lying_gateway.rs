@@ -25,15 +25,16 @@ fn daemon(stage: &Stage, line: Line, key: Key) -> Daemon {
 }
 
 async fn a_leaf_costs_no_bond(bytes: u64, lie: Lie) {
-    costs_no_bond_with_a_rival_after(10, bytes, lie).await;
+    costs_no_bond_with_a_rival_after(10, bytes, &[lie]).await;
 }
 
 /// A daemon on a slow line is offered a leaf of so many `bytes`. A quick rival comes later.
-async fn costs_no_bond_with_a_rival_after(seconds: u64, bytes: u64, lie: Lie) {
+async fn costs_no_bond_with_a_rival_after(seconds: u64, bytes: u64, lies: &[Lie]) {
     let (stage, address) = stage_with_a_stake().await;
     let (reads, rival) = (&stage.nodes[0].reads, Key::from_seed(b"rival"));
     stage.open_account(&rival, Instruction::Stake(FUNDS)).await;
-    let _daemon = start(&stage, Line::to(&stage, BYTE_TIME).with_a_liar(lie, Road::Stream), None);
+    let tell = |line: Line, &lie: &Lie| line.with_a_liar(lie, Road::Stream);
+    let _daemon = start(&stage, lies.iter().fold(Line::to(&stage, BYTE_TIME), tell), None);
     sleep(Duration::from_secs(3)).await;
     let batch = submit_to(&stage, "heron", (0, 1_000), batch_of(bytes, 1)).await;
     sleep(Duration::from_secs(seconds)).await;
@@ -47,7 +48,7 @@ async fn costs_no_bond_with_a_rival_after(seconds: u64, bytes: u64, lie: Lie) {
 /// Nobody lies. The daemon's report makes the next lease longer, so that the download nearly fits.
 #[tokio::test(start_paused = true)]
 async fn a_leaf_that_nearly_fits_in_its_lease_costs_no_bond() {
-    costs_no_bond_with_a_rival_after(40, TOO_LARGE, Lie::Notices(|notice| vec![notice])).await;
+    costs_no_bond_with_a_rival_after(40, TOO_LARGE, &[]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -101,7 +102,10 @@ async fn false_inputs_of_the_right_size_cost_no_bond() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it was slashed")]
 async fn false_inputs_of_the_right_size_cost_no_bond_though_the_rival_comes_late() {
-    costs_no_bond_with_a_rival_after(35, FITS_ONCE, Lie::Inputs(FITS_ONCE as usize)).await;
+    const IS_EARLY: fn(&Notice) -> bool =
+        |it| matches!(it, Notice::Offered(offer) if offer.lease.attempt < 8);
+    let hide = Lie::Notices(|it| unless(it, IS_EARLY));
+    costs_no_bond_with_a_rival_after(32, 1_200_000, &[hide, Lie::Inputs(1_200_000)]).await;
 }
 
 /// The daemon is the only prover.
