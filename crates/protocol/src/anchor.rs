@@ -5,9 +5,9 @@
 //! attack on proof of stake, and the anchor is its usual remedy, a weak subjectivity checkpoint
 //! (Buterin, 2014): only chains that pass through the anchor count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use coppice_market::{Era, Membership, Proposal};
+use coppice_market::{Agreement, Era, Membership, Proposal};
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
@@ -48,20 +48,27 @@ impl Anchor {
         continues.then(|| Anchor { network: self.network, eras: eras.collect() })
     }
 
-    /// Whether half of the present members signed for a change in `branch` after their own era was
-    /// agreed. Removed keys do not count, and nor does a consent from before then.
+    /// Whether half of the present members signed for a change in `branch` that is a rival to one of
+    /// this anchor's, after their own era was agreed. Only that shows that they had lost this history.
+    /// A consent names no era before it, so removed keys could put one to a later change in any branch.
     fn is_overruled_by(&self, branch: &[Era]) -> bool {
-        let changes = |eras: &[Era]| {
-            let signed = |pair: &[Era]| {
-                signers(&pair[0].agreement.proposal, &pair[1].agreement, self.network)
-            };
-            Vec::from_iter(eras.windows(2).map(signed))
+        let signed = |before: &Era, after: &Agreement| {
+            signers(&before.agreement.proposal, after, self.network)
         };
-        let agreed_at = changes(&self.eras).into_iter().flat_map(BTreeMap::into_values).max();
+        let ours = self.eras.windows(2).flat_map(|pair| signed(&pair[0], &pair[1].agreement));
+        let agreed_at = ours.map(|(_, time)| time).max();
+        let is_rival = |change: &&Agreement| {
+            let mut ours = self.eras.iter().flat_map(Era::agreements);
+            change.proposal.serial <= self.present().serial
+                && ours.all(|it| it.proposal != change.proposal)
+        };
         let members = self.present().addresses();
-        changes(branch).iter().any(|signers| {
-            let has_signed_since = |member: &&Address| signers.get(member).copied() > agreed_at;
-            2 * members.iter().filter(has_signed_since).count() >= members.len()
+        branch.windows(2).any(|pair| {
+            pair[1].agreements().filter(is_rival).any(|rival| {
+                let signers = signed(&pair[0], rival);
+                let has_signed_since = |member: &&Address| signers.get(member).copied() > agreed_at;
+                2 * members.iter().filter(has_signed_since).count() >= members.len()
+            })
         })
     }
 

@@ -96,3 +96,32 @@ fn an_anchor_gives_way_to_another_branch_only_by_its_own_members_later_consent()
     }
     assert_eq!(anchor.advanced_to(&Membership::founded_by(genesis.coordinators.clone())), None);
 }
+
+#[test]
+fn removed_keys_cannot_graft_a_true_change_onto_a_branch_of_their_own() {
+    let genesis = GenesisFile::new("grove", [0, 1, 2, 3, 4].map(member).into());
+    let after = |changes: &[(&[u8], &[u8], u64)]| {
+        let mut membership = Membership::founded_by(genesis.coordinators.clone());
+        for &(members, signers, time) in changes {
+            let proposal = membership.propose(members.iter().copied().map(member).collect());
+            let (signed_at, lease_time) = (Timestamp(time), Default::default());
+            let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
+            let sign =
+                |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
+            let consents = signers.iter().map(|signer| sign(key(*signer)).encode()).collect();
+            let (agreement, given_up) = (Agreement { proposal, consents }, Vec::new());
+            let era = Era { since: signed_at, corrected_since: None, agreement, given_up };
+            membership.eras.push(era);
+        }
+        membership
+    };
+    let first = (&[0, 1, 5][..], &[0, 1, 2][..], 10);
+    let second = (&[0, 1, 6][..], &[0, 1][..], 20);
+    let anchor = Anchor::of_founders(&genesis).advanced_to(&after(&[first])).unwrap();
+    assert!(anchor.advanced_to(&after(&[first, second])).is_some());
+
+    // A consent names no era before it, so those to the second change fit here too.
+    let grafted = after(&[(&[0, 1, 2], &[2, 3, 4], 10), second]);
+    genesis.check_membership(&grafted).unwrap();
+    assert!(anchor.advanced_to(&grafted).is_none(), "the anchor left the true history");
+}
