@@ -106,7 +106,8 @@ impl World {
         let mut state = START;
         for (sequence, transactions) in (0..).map(Sequence).zip(&self.batches).take(count) {
             let batch = BatchId::new(*rollup, sequence);
-            timeout(LONGEST_BATCH, node.wait_final(batch)).await.unwrap().unwrap();
+            // A client that has once asked a majority knows the other nodes, and would turn to them.
+            timeout(LONGEST_BATCH, self.operator.wait_final(sequence)).await.unwrap().unwrap();
             let proof = node.final_proof(batch).await.unwrap();
             state = system.check_final(profile, batch, state, transactions, &proof).unwrap();
         }
