@@ -1,7 +1,8 @@
 //! Believing peers about what cannot be checked, when one of them may lie.
 //!
 //! History and final proofs are the same on every honest node, so two peers that give the same
-//! bytes are right. One is never enough, however long the others have been silent.
+//! bytes are right. One is never enough, however long the others have been silent, unless there are no
+//! others. That peer is then half of the members or all of them, and fewer than half may lie.
 
 use std::time::Duration;
 
@@ -15,14 +16,16 @@ use super::peers::{Neighbours, Request};
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Neighbours {
-    /// The answer to `request` that two peers give, if they do.
+    /// The answer to `request` that two peers give, or the only one, if they do.
     pub(super) async fn corroborate<T: DeserializeOwned>(&self, request: &Request) -> Option<T> {
         let ask = |peer| self.peers.ask(peer, encode(request));
         let mut answers: FuturesUnordered<_> = self.all().into_iter().map(ask).collect();
+        let is_sole = self.peers.has_sole_peer();
         let seconded = async {
             let mut heard = Vec::new();
             while let Some(answer) = answers.next().await {
-                if let Some(answer) = answer.as_ref().filter(|answer| heard.contains(*answer))
+                if let Some(answer) =
+                    answer.as_ref().filter(|answer| is_sole || heard.contains(*answer))
                     && let Some(Some(answer)) = decode(answer)
                 {
                     return Some(answer);

@@ -36,6 +36,11 @@ pub trait Peers: Send + Sync {
     /// Every coordinator but this one.
     fn others(&self) -> Vec<Address>;
 
+    /// Whether there is just one.
+    fn has_sole_peer(&self) -> bool {
+        self.others().len() == 1
+    }
+
     /// What a peer's [`Storage::answer_peer`] makes of `request`, unless it cannot be reached.
     async fn ask(&self, peer: Address, request: Bytes) -> Option<Bytes>;
 

@@ -1,5 +1,7 @@
 //! A node that lacks something, while a liar is the only peer to offer it.
 
+use std::time::Duration;
+
 use coppice_coordinator::storage::Unavailable;
 
 use crate::{
@@ -143,4 +145,17 @@ async fn a_sole_copy_of_a_final_proof_whose_parts_are_gone_is_taken_only_if_it_i
     world.set_conduct(&[1], Conduct::Answers);
     world.until_whole(0).await;
     batch.check_on(&world, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_only_one_peer_takes_its_word() {
+    let mut world = World::of(2).await;
+    commit_payments(&mut world, 0..30);
+    world.set_conduct(&[1], Conduct::Unreachable);
+    world.wipe(0).await;
+    // Between two rounds of repair.
+    tokio::time::sleep(Duration::from_millis(250)).await;
+    world.set_conduct(&[1], Conduct::Answers);
+    check_ledger(&world, 0, 30).await;
+    assert_ne!(world.node(0).health().missing_chapters, 0);
 }
