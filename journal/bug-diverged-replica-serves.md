@@ -19,7 +19,8 @@ each peer on its way. After a peer's snapshot, answers wait for up to 6 s.
 - Memory that is damaged. Whatever the damage does to a record's receipt or events is caught before anybody hears of it. A read that only looks
   at the damaged part is wrong until the next comparison of states, about 5 s later. Comparing more often, or comparing each answer, would
   shorten that and never end it: a bit can flip after the node's last check, in the answer itself. The client can close the gap, and the SDK does for
-  writes, a batch's end and the audit, by asking a majority.
+  writes, a batch's end and the audit, by asking a majority. The 5 s are a choice. A shorter interval would hash the whole state more often,
+  and a member that lags by more than it could no longer be compared.
 - A leader that gives two halves of the others different records, and confirms both. Each half sees a majority that agrees and a minority that is
   silent, as after two crashes of five, when it must serve. One follower alone cannot be misled like this, unless there are only three members.
 
@@ -27,4 +28,5 @@ each peer on its way. After a peer's snapshot, answers wait for up to 6 s.
 `a_replica_that_is_given_another_payment_gives_no_receipt_for_it_and_streams_no_entry`,
 `a_replica_that_has_skipped_a_damaged_record_answers_no_read`, `a_replica_that_has_got_a_damaged_finding_answers_no_read`,
 `a_replica_that_takes_up_a_bad_snapshot_stops`, `a_member_that_sends_garbage_and_then_keeps_silent_hardly_slows_reads`.
-The limit is shown by `a_bare_look_at_damaged_memory_is_answered_until_the_next_comparison_of_states`.
+The limits are shown by `a_bare_look_at_damaged_memory_is_answered_until_the_next_comparison_of_states` and
+`a_leader_that_gives_two_halves_different_records_and_confirms_both_is_believed`.

@@ -95,10 +95,15 @@ impl Comparer {
             } else if let Some((index, own)) = latest
                 && let Some(provenance) = self.hear_witnesses(index, own, &mut opponents).await
             {
-                self.replica.trail.lock().judge(index, provenance);
+                self.judge(index, provenance);
                 sleep(ROUND).await;
             }
         }
+    }
+
+    fn judge(&self, index: u64, provenance: Provenance) {
+        self.replica.trail.lock().judge(index, provenance);
+        self.replica.note_readiness();
     }
 
     /// What the others make of the borrowed state after the entry at `index`, if enough of them say.
@@ -121,7 +126,7 @@ impl Comparer {
                 witnesses += usize::from(is_witness);
             } else if is_witness {
                 opponents.insert(peer);
-                self.replica.trail.lock().judge(index, Provenance::Doubted);
+                self.judge(index, Provenance::Doubted);
             }
             // One witness may be the snapshot's author.
             if witnesses >= 2 && quorum.is_met(|member| agreed.contains(&member)) {

@@ -100,12 +100,16 @@ async fn a_replica_that_misses_a_request_which_causes_no_event_stops() {
 }
 
 /// The operator's third order.
-fn order(stage: &Stage, instruction: Instruction) -> SignedRequest {
+pub(crate) fn order(stage: &Stage, instruction: Instruction) -> SignedRequest {
     stage.sign(&stage.operator, Order { nonce: 2, id: None, instruction })
 }
 
 /// Has one follower, which it gives, apply a sound record in the place of `request`.
-async fn mislead(stage: &Stage, request: SignedRequest, instead: SignedRequest) -> usize {
+pub(crate) async fn mislead(
+    stage: &Stage,
+    request: SignedRequest,
+    instead: SignedRequest,
+) -> usize {
     let victim = stage.follower();
     let [told, instead] = [request.clone(), instead].map(|it| Record::Request(it).encode());
     assert_eq!(told.len(), instead.len());
@@ -302,7 +306,7 @@ async fn doubt_ends_though_the_only_other_node_hears_the_log_late() {
 }
 
 /// A follower misses so much that it gets a snapshot, in which `damaged` does not survive.
-async fn catch_up_by_snapshot(damaged: Address) -> (Stage, usize) {
+pub(crate) async fn catch_up_by_snapshot(damaged: Address) -> (Stage, usize) {
     let stage = Stage::new(3, 0, |_| {}).await;
     let (victim, leader) = (stage.follower(), &stage.nodes[stage.leader()]);
     stage.tamper(victim, Arc::new(Deaf));
@@ -379,6 +383,7 @@ async fn hot_keys_stated(stage: &Stage, node: usize) -> Vec<Option<Address>> {
 async fn of_three_members_a_leader_s_false_snapshot_is_not_served_and_stops_no_honest_node() {
     let (mut stage, victim, third) = dupe_by_snapshot().await;
     assert_eq!(hot_keys_stated(&stage, victim).await, [], "it served a false snapshot");
+    assert!(!stage.nodes[victim].status().ready);
     assert_eq!(hot_keys_stated(&stage, third).await, [Some(HOT_KEY); 30]);
 
     // A restart does not make the state its own.

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod clocks;
+mod confirmation;
 mod crowding;
 mod daemon;
 mod divergence;

@@ -11,12 +11,13 @@ use coppice_telemetry::{Monitored, Scrape};
 
 use super::{Core, Node};
 use crate::machine::disk::Capacity;
-use crate::replica::spare_bytes;
+use crate::replica::{IN_DOUBT, spare_bytes};
 
 impl Monitored for Node {
     fn readiness(&self) -> Result<(), String> {
         match &self.core.log.status().borrow().gate {
-            _ if self.core.replica.is_in_service() => Ok(()),
+            _ if self.core.replica.is_ready() => Ok(()),
+            _ if self.core.replica.is_in_service() => Err(IN_DOUBT.into()),
             Gate::Open => Err("out of touch with the majority, or stopping".into()),
             closed => Err(closed.to_string()),
         }

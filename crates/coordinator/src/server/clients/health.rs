@@ -37,7 +37,7 @@ impl Health for Readiness {
         query: Request<HealthCheckRequest>,
     ) -> Result<Response<HealthCheckResponse>, Status> {
         match is_about_us(query) {
-            true => Ok(Response::new(report(self.0.is_in_service()))),
+            true => Ok(Response::new(report(self.0.is_ready()))),
             false => Err(Status::not_found(format!("the only service here is {SERVICE_NAME}"))),
         }
     }
@@ -50,9 +50,9 @@ impl Health for Readiness {
             let unknown = HealthCheckResponse { status: ServingStatus::ServiceUnknown.into() };
             return Ok(Response::new(stream::iter([Ok(unknown)]).chain(stream::pending()).boxed()));
         }
-        let now = self.0.is_in_service();
+        let now = self.0.is_ready();
         let changes = stream::unfold((self.0.clone(), !now), |(replica, next)| async move {
-            replica.until_in_service_is(next).await;
+            replica.until_ready_is(next).await;
             Some((next, (replica, !next)))
         });
         Ok(Response::new(stream::iter([now]).chain(changes).map(report).map(Ok).boxed()))

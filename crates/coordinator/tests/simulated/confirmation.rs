@@ -1,0 +1,90 @@
+//! Answers wait for a majority's confirmation. That must hang no client, and has a limit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_coordinator::Node;
+use coppice_coordinator::machine::Lane;
+use coppice_market::Instruction;
+use coppice_proof::Address;
+use coppice_testbed::eventually;
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
+
+use crate::divergence::{catch_up_by_snapshot, mislead, order};
+use crate::network::{Manner, Tamper, body};
+use crate::stage::Stage;
+
+/// Demands for a quarter of a minute that `node` answers at once, and refuses only while it is not ready.
+async fn assert_ready_means_serving(node: &Node) {
+    for _ in 0..150 {
+        let answer = timeout(Duration::from_secs(1), node.reads.market()).await;
+        assert!(answer.expect("a read hung").is_ok() || !node.status().ready);
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_not_ready_until_it_serves_from_a_peer_s_snapshot() {
+    let (mut stage, late) = catch_up_by_snapshot(Address([9; 20])).await;
+    assert_ready_means_serving(&stage.nodes[late]).await;
+    assert!(stage.nodes[late].status().ready);
+
+    stage.cut_power(&[late]).await;
+    assert_ready_means_serving(&stage.nodes[late]).await;
+    assert!(stage.nodes[late].status().ready);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_nobody_confirms_fails_in_the_end() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (leader, mute) = (stage.leader(), stage.follower());
+    stage.behave(3 - leader - mute, Manner::CutOff);
+    stage.tamper(mute, Arc::new(Mute));
+    sleep(Duration::from_secs(1)).await;
+    let read = timeout(Duration::from_secs(11), stage.nodes[leader].reads.market()).await;
+    assert!(read.expect("a read hung").is_err());
+}
+
+/// Nothing else is so short a question with a digest for an answer.
+fn is_testimony(message: &Bytes, answer: &Bytes) -> bool {
+    body(message).len() < 8 && answer.len() == 33
+}
+
+/// Takes the log and confirms nothing, as a node does that has stopped applying it.
+struct Mute;
+
+impl Tamper for Mute {
+    fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {
+        if is_testimony(message, &answer) { Bytes::new() } else { answer }
+    }
+}
+
+/// Confirms every entry as its `dupe` has it.
+struct Flatterer {
+    liar: Address,
+    dupe: Arc<Node>,
+}
+
+impl Tamper for Flatterer {
+    fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {
+        let dupe_s = || self.dupe.answer_peer(self.liar, message.clone()).now_or_never()?.ok();
+        is_testimony(message, &answer).then(dupe_s).flatten().unwrap_or(answer)
+    }
+}
+
+/// A limit: to the follower this is just like an honest leader and a third member that is gone for good.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_gives_two_halves_different_records_and_confirms_both_is_believed() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (leader, keys) = (stage.leader(), [7, 8].map(|it| Some(Address([it; 20]))));
+    let [request, instead] = keys.map(|key| order(&stage, Instruction::Authorize(key)));
+    let victim = mislead(&stage, request, instead).await;
+    stage.behave(3 - leader - victim, Manner::CutOff);
+    let (liar, dupe) = (stage.nodes[leader].address(), stage.nodes[victim].clone());
+    stage.tamper(leader, Arc::new(Flatterer { liar, dupe }));
+
+    let account = async || stage.nodes[victim].reads.account(stage.operator.address()).await.ok();
+    assert_eq!(eventually("it to serve", account).await.hot_key, keys[1]);
+}
