@@ -6,11 +6,11 @@ three rollups late, and had others refused. A single burst was enough against wi
 **Cause.** Every active name had an equal share, and a name is cheap.
 
 **Fix.** A share now rests on *standing*: a rollup books 1.25 times its mean use of the last 15 minutes, as far as others have not
-booked it, up to a third of the fleet. New names share what is left. Age alone books nothing, and neither does money that has not
+booked it, up to nearly a third of the fleet. New names share what is left. Age alone books nothing, and neither does money that has not
 yet bought proofs. A rollup whose backlog outgrows its share loses its standing. A booking holds no machine idle.
 
-The cap of a third keeps what equal shares were good for. Among three names nothing changes, and one name that comes
-first leaves two thirds to the rest.
+The cap is a third of what all may book, so that the last of three rollups to start can book as much as the first. Among up to six names
+[shares stay equal](bug-first-names-booked-the-fleet.md).
 
 **What has no fix.** A rollup is not protected for use that it has not made before. Let 33 names start together, and each send a fifth
 of what the fleet can prove. Most must be late. Any three may be the honest rollups and the rest one attacker, and the log
@@ -18,6 +18,9 @@ is the same whichever they are: accounts are free too. So whomever the market se
 chosen wrongly. Refusing batches at admission is the same choice, and only the backlog limit may refuse one.
 The cap is a choice of the same kind. A rollup that has used half of the fleet, and meets three new names, is either honest beside a flood
 or a flood that came first. Equal shares protect the three, and the cap keeps most of that.
+
+**Still open.** At a load of three quarters, with windows of two minutes and a flood that lasts, a few batches are some seconds late:
+`rollups_that_use_three_quarters_of_the_fleet_are_in_time_beside_a_lasting_flood` is expected to fail.
 
 **Cost.** A newcomer's share is what the others have not booked, and at least a twentieth of the fleet for all newcomers together.
 As a fourth rollup on the brief's load its batches take 62 s for 59 s. Each share stores three more numbers.

@@ -5,12 +5,18 @@
 //! that it steadily uses, as far as others have not booked it, and keeps that for as long as it goes
 //! on using it. Its share is this *standing* or an equal part of the rest, whichever is more.
 //!
+//! Whoever comes first could book the fleet in this way. So among [a few names](FEW_NAMES) shares are
+//! equal, and a rollup that keeps its backlog full books nothing, however long its window is.
+//!
 //! A standing holds no machine idle. It only decides who waits when machines are short.
 
 use coppice_proof::Span;
 use serde::{Deserialize, Serialize};
 
 use crate::{Params, Ratio};
+
+/// While no more rollups than this are active, standings are kept up but do not count.
+pub(crate) const FEW_NAMES: usize = 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
@@ -39,7 +45,7 @@ impl Standing {
         (*unbooked, self.booked) = (*unbooked + self.booked - booked, booked);
     }
 
-    /// The rollup sends more than its share can prove in time, so it is a flood itself.
+    /// The rollup sends more than its share can prove, so it is a flood itself.
     pub(crate) fn forfeit(&mut self, elapsed: Span, params: &Params) {
         let gain = Ratio::of(elapsed.0, params.usage_memory.0).min(Ratio::ONE);
         self.booked.approach(Ratio::ZERO, gain);

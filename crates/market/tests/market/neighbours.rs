@@ -139,3 +139,23 @@ fn very_long_jobs_that_need_the_whole_fleet_get_it_while_no_window_is_shorter() 
     let time = fleet.prove("long", 5, Work(700_000), Work(1_000));
     assert!(time < Span::seconds(1_000), "it took {time:?}");
 }
+
+/// How long a batch takes that needs every slot at once, beside a short window that sends nothing.
+fn time_beside_an_idle_rollup(leaf: Span) -> Span {
+    let mut fleet = Fleet::without_rollups(32, Span(100));
+    fleet.register("idle", Span::seconds(20), false);
+    fleet.register("long", leaf.scaled(3, 2), false);
+    fleet.prove("long", 5, Work(leaf.0), Work(1_000))
+}
+
+#[test]
+fn an_idle_registration_does_not_make_long_jobs_late() {
+    let time = time_beside_an_idle_rollup(Span::seconds(100));
+    assert!(time < Span::seconds(150), "it took {time:?}");
+}
+
+/// The price of the reserve. If the idle rollup sent a batch, it would otherwise wait for over ten minutes.
+#[test]
+fn very_long_jobs_get_nine_tenths_of_the_fleet_beside_an_idle_registration() {
+    assert!(time_beside_an_idle_rollup(Span::seconds(700)) > Span::seconds(1_400));
+}

@@ -52,9 +52,8 @@ pub(crate) fn decide(
             let start = if is_first { batch.origin } else { forecast.now.lease };
             // The budget is left out. It is there to save races, and a slower machine saves none.
             let slack = race::last_call(forecast, batch, position, Ratio::ZERO) - start;
-            // A job that runs out of time may keep its slot for as long as its leases have grown.
             let params = forecast.params;
-            let growth = job.growth(params).min(params.most_expiry).max(Ratio::ONE);
+            let growth = job.slot_growth(params);
             let room = shares.room(id.batch.rollup, work * growth, params);
             let reserve = reserve.against(forecast, work * growth, demand);
             Candidate { forecast, batch, id, job, is_race, work, slack, room, reserve }

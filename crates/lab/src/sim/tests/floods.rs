@@ -44,3 +44,75 @@ fn a_flood_that_came_first_keeps_no_later_rollup_from_its_share() {
 fn a_rollup_that_starts_with_a_flood_under_many_names_has_only_an_equal_share() {
     assert!(harm(0, 0, 30, 90) > 0);
 }
+
+/// How many batches were late or refused on so many `provers`, but for those of a group named `flood`.
+fn harm_among(provers: u32, minutes: u32, rollups: &[&str]) -> u64 {
+    let rollups = rollups.iter().map(|keys| format!("{{ transactions = 1, {keys} }}"));
+    let file = format!(
+        "duration = '{minutes}m'
+        work = {{ leaf = '10s', merge = '4s', spread = 0.1 }}
+        network = {{ rtt = '30ms', jitter = '10ms' }}
+        rollups = [{}]
+        [[provers]]
+        name = 'fleet'
+        count = {provers}
+        speed = [0.8, 1.25]
+        stake = 100
+        stall = 0.015
+        drag = 0.015",
+        Vec::from_iter(rollups).join(", ")
+    );
+    let scenario = Scenario::parse(&file, Overrides::default()).unwrap();
+    let report = simulate(&scenario, &Rules::default());
+    assert_eq!(report.violations, []);
+    let others = report.rollups.iter().filter(|it| !it.0.starts_with("flood"));
+    others.map(|(_, service)| service.late + service.refused).sum()
+}
+
+#[test]
+fn a_flood_of_short_jobs_does_not_starve_long_ones() {
+    let flood = "name = 'flood', every = '5s', depth = 5, window = '1m', backlog_limit = 10";
+    let long = "name = 'long', start = '1m', stop = '8m', every = '2m', depth = 2, weight = 6.0, \
+        window = '10m', backlog_limit = 10";
+    assert_eq!(harm_among(60, 20, &[flood, long]), 0);
+}
+
+/// The harm to `newcomers` that each use a tenth of the fleet, once a `flood` has run for five minutes.
+fn harm_to_newcomers(newcomers: u32, flood: &str) -> u64 {
+    let new = format!(
+        "name = 'new', count = {newcomers}, start = '5m', every = '70s', depth = 6, window = '4m', \
+        backlog_limit = 10"
+    );
+    harm_among(150, 20, &[&format!("name = 'flood', depth = 6, {flood}"), &new])
+}
+
+#[test]
+fn a_few_names_that_came_first_leave_a_newcomer_an_equal_share() {
+    let flood = "count = 3, every = '22s', window = '2m', backlog_limit = 100";
+    assert_eq!(harm_to_newcomers(3, flood), 0);
+}
+
+#[test]
+fn a_flood_with_long_windows_books_no_standing() {
+    let flood = "count = 5, every = '10s', window = '1h', backlog_limit = 10";
+    assert_eq!(harm_to_newcomers(3, flood), 0);
+}
+
+// Known issue: rollups that came first and are in time keep more than an equal share among seven names or more.
+#[test]
+#[should_panic(expected = "less than an equal share")]
+fn steady_names_that_came_first_leave_many_newcomers_equal_shares() {
+    let flood = "count = 3, every = '22s', window = '2m', backlog_limit = 100";
+    assert_eq!(harm_to_newcomers(4, flood), 0, "they had less than an equal share");
+}
+
+// Known issue: at this load a standing leaves so little to spare that a few batches are some seconds late.
+#[test]
+#[should_panic(expected = "the flood made others late")]
+fn rollups_that_use_three_quarters_of_the_fleet_are_in_time_beside_a_lasting_flood() {
+    let steady = "name = 'steady', count = 3, stagger = true, every = '24s', depth = 6, \
+        window = '2m', backlog_limit = 40";
+    let flood = "name = 'flood', count = 30, start = '3m', every = '90s', depth = 6, \
+        window = '110s', backlog_limit = 2";
+    assert_eq!(harm_among(150, 12, &[steady, flood]), 0, "the flood made others late");
+}
