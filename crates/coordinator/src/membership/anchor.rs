@@ -9,18 +9,23 @@
 //!
 //! The answers also name the newcomers, with the consents that let them in. One of them may be
 //! the leader, and only the leader can bring this node up to date.
+//!
+//! Consents show that a change was agreed, and not that it was completed, so a learner could make an
+//! anchor of them. A later era therefore takes a voter's word. A newcomer's will do only for a node
+//! that is *stranded*: too few of the members that it knows answer, and it cannot serve without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coppice_consensus::{Gate, Transport};
 use coppice_market::{Member, Membership, Quorum};
 use coppice_proof::Address;
 use coppice_protocol::{Anchor, codec};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{GLANCE, Steward};
 use crate::peers::{Confirmation, Topic, node_id};
@@ -29,6 +34,8 @@ use crate::peers::{Confirmation, Topic, node_id};
 pub(super) const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause between rounds while the boot gate waits for them.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long a node does without its members before it is stranded. It is time for a slow answer.
+const STRANDED_AFTER: Duration = Duration::from_secs(2);
 
 /// What a coordinator says when it is asked who the members are.
 #[derive(Serialize, Deserialize)]
@@ -96,8 +103,9 @@ impl Steward {
         loop {
             self.replica.until_in_service_is(false).await;
             let ask = async {
+                let mut backed_at = Instant::now();
                 loop {
-                    let is_confirmed = self.confirm_once().await;
+                    let is_confirmed = self.confirm_once(&mut backed_at).await;
                     sleep(if is_confirmed { ASKING_INTERVAL } else { RETRY_PAUSE }).await;
                 }
             };
@@ -111,10 +119,23 @@ impl Steward {
         }
     }
 
-    /// Says whether the others have confirmed an era.
-    async fn confirm_once(&self) -> bool {
-        let (eras, standings) = self.survey_members().await;
-        let tally = |era| tally(era, self.replica.own, &standings);
+    /// Says whether the others have confirmed an era. `backed_at` is when enough members last did.
+    async fn confirm_once(&self, backed_at: &mut Instant) -> bool {
+        let (mut eras, standings) = self.survey_members().await;
+        let tally = |era: &Anchor| tally(era, self.replica.own, &standings);
+        let is_waiting = matches!(self.log.status().borrow().gate, Gate::WaitingFor(_));
+        let is_enough = |era| match tally(era) {
+            Confirmation::ByOthers => true,
+            Confirmation::WithSelf(_) => !is_waiting,
+            Confirmation::Lacks(_) => false,
+        };
+        let attested = self.attested(&eras, &standings);
+        if attested.iter().any(is_enough) {
+            *backed_at = Instant::now();
+        }
+        if backed_at.elapsed() < STRANDED_AFTER {
+            eras = attested;
+        }
         let confirmed = eras.iter().rfind(|era| !matches!(tally(era), Confirmation::Lacks(_)));
         let era = confirmed.unwrap_or(&eras[0]);
         self.peers.trust(era);
@@ -128,11 +149,31 @@ impl Steward {
         is_confirmed
     }
 
+    /// Those of `eras` that are in this node's anchor, or in a voter's.
+    fn attested(&self, eras: &[Anchor], standings: &Standings) -> Vec<Anchor> {
+        let (saved, logged) = (self.anchor.saved(), self.log.status().borrow().voters.clone());
+        let has_vote = |id| logged.contains_key(&id) || self.peers.is_voter(id);
+        let voters = standings.iter().filter(|(peer, _)| has_vote(node_id(**peer)));
+        let shown = voters.filter_map(|(_, it)| saved.advanced_to(&it.as_ref()?.anchored));
+        let shown: Vec<_> = shown.chain([saved.clone()]).collect();
+        let is_shown = |era: &&Anchor| shown.iter().any(|it| it.present() == era.present());
+        eras.iter().filter(is_shown).cloned().collect()
+    }
+
     /// This node's anchor and every continuation of it that a peer holds, oldest first, and the
     /// answers of all their members. One may be a change that was agreed and then given up.
     pub(super) async fn survey_members(&self) -> (Vec<Anchor>, Standings) {
         let (saved, mut standings) = (self.anchor.saved(), Standings::new());
-        self.ask_new(self.peers.acquaintances(), &mut standings).await;
+        // The market names a newcomer before the log does.
+        let market = self.replica.membership();
+        let named = market.transition.iter().flat_map(|it| &it.agreement.proposal.members);
+        let mut peers = self.peers.acquaintances();
+        for member in named.filter(|it| !saved.removed().contains(&it.address)) {
+            if peers.insert(member.address) {
+                self.peers.introduce(member);
+            }
+        }
+        self.ask_new(peers, &mut standings).await;
         let anchored = standings.values().flatten().map(|standing| &standing.anchored);
         let later = anchored.filter_map(|anchored| saved.advanced_to(anchored));
         let mut eras: Vec<_> = [saved.clone()].into_iter().chain(later).collect();

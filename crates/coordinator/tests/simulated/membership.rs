@@ -154,6 +154,44 @@ async fn a_node_that_was_cut_off_follows_a_leader_that_it_never_heard_of() {
     assert_eq!(membership.await.eras.len(), 2);
 }
 
+// Known issue: a member that missed a whole addition takes no call from the newcomers, and can learn
+// of them only from a member that it knows.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "gave up waiting for the laggard and the newcomers to serve")]
+async fn a_member_that_missed_an_addition_makes_a_majority_with_the_newcomers() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.behave(2, Manner::CutOff);
+    stage.until_these_serve(&[0]).await;
+    stage.start(3).await;
+    stage.start(4).await;
+    stage.agree(&[0, 1, 2, 3, 4]).await;
+    let is_anchored = |node: &usize| stage.nodes[*node].status().anchor == 1;
+    eventually("the change", async || [0, 1, 3, 4].iter().all(is_anchored).then_some(())).await;
+
+    (0..2).for_each(|node| stage.behave(node, Manner::CutOff));
+    stage.behave(2, Manner::Sound);
+    let read = async || stage.nodes[2].reads.market().await.ok();
+    eventually("the laggard and the newcomers to serve", read).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_saw_only_the_consents_makes_a_majority_with_the_newcomers() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.agree(&[0, 1, 2, 3, 4]).await;
+    eventually("it to hear", async || stage.nodes[2].reads.local_membership().stage()).await;
+    stage.behave(2, Manner::CutOff);
+    stage.start(3).await;
+    stage.start(4).await;
+    let is_anchored = |node: &usize| stage.nodes[*node].status().anchor == 1;
+    eventually("the change", async || [0, 1, 3, 4].iter().all(is_anchored).then_some(())).await;
+
+    (0..2).for_each(|node| stage.behave(node, Manner::CutOff));
+    stage.behave(2, Manner::Sound);
+    let start = Instant::now();
+    stage.until_these_serve(&[2]).await;
+    assert!(start.elapsed() < Duration::from_secs(6), "it took {:?}", start.elapsed());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_is_asked_to_stop_hands_over_without_an_election_timeout() {
     let stage = Stage::new(3, 0, |_| {}).await;
@@ -177,7 +215,7 @@ async fn a_peer_of_another_version_is_refused_and_so_is_a_stranger() {
 }
 
 /// Gives this as its anchor and its market's membership, to whoever asks.
-struct FalseStanding(Membership);
+pub(crate) struct FalseStanding(pub(crate) Membership);
 
 impl Tamper for FalseStanding {
     fn answer(&self, _: Lane, message: &Bytes, answer: Bytes) -> Bytes {

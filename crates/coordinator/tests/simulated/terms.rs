@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
-use coppice_market::Member;
+use coppice_market::{Era, Member};
 use coppice_protocol::codec;
 use coppice_testbed::eventually;
 use tokio::time::{Instant, sleep};
 
+use crate::membership::FalseStanding;
 use crate::network::{Manner, Tamper, body};
 use crate::stage::{Stage, key};
 
@@ -41,6 +42,23 @@ impl Stage {
         stage
     }
 
+    /// The learner says that its change is complete, and shows the true consents for it.
+    fn forge_an_anchor(&self) {
+        let mut forged = self.nodes[LEARNER].reads.local_membership();
+        let agreement = forged.transition.take().unwrap().agreement;
+        forged.eras.push(Era { agreement, ..forged.eras[0].clone() });
+        self.tamper(LEARNER, Arc::new(FalseStanding(forged)));
+    }
+
+    /// For 10 s the learner tries to lead node 0, in a term that no election reaches.
+    async fn assert_that_the_learner_cannot_lead(&self) {
+        for _ in 0..100 {
+            sleep(SECOND / 10).await;
+            self.send_heartbeat(LEARNER, 0, 1_000).await;
+            assert!(self.nodes[0].status().term < 1_000, "it follows the learner");
+        }
+    }
+
     pub(crate) async fn until_these_serve(&self, nodes: &[usize]) {
         for &node in nodes {
             eventually("it to serve", async || self.nodes[node].reads.market().await.ok()).await;
@@ -63,6 +81,37 @@ async fn a_learner_s_heartbeat_moves_no_term() {
         sleep(5 * SECOND).await;
         assert_eq!(stage.terms(), before);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_learner_s_false_anchor_gives_it_no_vote() {
+    for (rebooted, away) in [(&[0][..], None), (&[0, 1, 2], None), (&[0], Some(2))] {
+        let mut stage = Stage::with_a_learner().await;
+        stage.forge_an_anchor();
+        stage.cut_power(rebooted).await;
+        stage.until_these_serve(&[0, 1, 2]).await;
+        if let Some(away) = away {
+            stage.behave(away, Manner::CutOff);
+            stage.nodes[0].stop().await;
+            stage.restart_on(0, Some(stage.back_up(0))).await;
+            stage.until_these_serve(&[0, 1]).await;
+        }
+        stage.assert_that_the_learner_cannot_lead().await;
+    }
+}
+
+// Known issue: an anchor holds no proof that its last change was completed. A node that is left
+// without a majority of its members takes a newcomer's word for that, if they are a majority together.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it follows the learner")]
+async fn a_learner_s_false_anchor_misleads_no_member_that_is_cut_off() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.start(LEARNER).await;
+    stage.agree_by(&[0, 1], &[0, LEARNER, 4]).await;
+    stage.until_these_serve(&[0, LEARNER]).await;
+    stage.forge_an_anchor();
+    (1..3).for_each(|node| stage.behave(node, Manner::CutOff));
+    stage.assert_that_the_learner_cannot_lead().await;
 }
 
 /// Says of every append, and to every probe, that it leads in this term.
