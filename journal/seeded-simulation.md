@@ -93,6 +93,7 @@ Every failing seed should be a bug, so each check leaves out exactly what [the g
 - **A node may name a stolen key as its leader** only if it has had a true leader since its machine rebooted, and its anchor lacks the removal (seed 9000231).
   Keys are stolen the moment that the leaver exits.
 - **A stock daemon may be slashed** if it could not reach a sound majority at some moment of its lease, or if it ran out of time and the winner would have fitted in its lease.
+  These seeds have the default `lease_allowance` and `slash_delay`. With the shorter ones of the other seeds, a failover can cost it a bond.
 
 The first 500 hostile seeds found three bugs: [a censor that nobody else could replace](bug-barred-censor-blocks-elections.md),
 [a leader that nobody watched](bug-first-leader-unwatched.md) and [a report that came too late](bug-last-report-too-late.md).
