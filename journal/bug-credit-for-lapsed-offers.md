@@ -9,6 +9,9 @@ which it could spend at any rate.
 no debt delays it. Lapses are [rationed](bug-lapses-fill-disks.md) too. The claim's part is a loan: a job that is given back is charged to the
 connection after all, and a work stream that closes takes what is left of its loans with it.
 
+What remains: a prover that spends the loan and closes its work stream before the give-back owes nothing. The debt would have to be its account's, and slow
+its next job, which could make an honest prover late. `a_long_job_that_is_given_back_between_two_streams_earns_no_traffic` is expected to fail.
+
 A client thread's queue was said to have no bound. It has one. It holds only tasks, each call counts as memory, and those who hold most are closed.
 
 **Cost.** A long job's stream carries one more empty update. A prover that fetches a long leaf and then lets the offer lapse, or gives the job back,

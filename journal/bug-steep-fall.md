@@ -11,6 +11,7 @@ the fall comes then. Their proofs take 94 s. With no further offer at all, the d
 Ours is done within 9 s of those proofs, at each of the 60 moments. They take 77 to 123 s, because its rate swings by about a quarter. A swing with a period of
 twice the proving time does not show in the delay, since the proofs of a crest come in a trough. We tried over a hundred settings with slower growth and longer averages, and a pull
 towards the mean rate. The best had 114 s at its worst moment and left the node up to 17% idle, so we kept none.
+The argument above does not rule out 110 s, so that part is a known issue: `whenever_a_steep_fall_comes_queues_are_short_after_110_seconds` is expected to fail.
 
 **Cost.** None.
 

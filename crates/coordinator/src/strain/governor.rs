@@ -153,6 +153,18 @@ mod tests {
         }
     }
 
+    // Known issue: the rate swings, so at a crest more proofs are under way than a busy node needs.
+    #[test]
+    #[should_panic(expected = "the queues are still long")]
+    fn whenever_a_steep_fall_comes_queues_are_short_after_110_seconds() {
+        for moment in 0..60 {
+            let mut model = busy_for(moment);
+            model.run(110, 50.0);
+            let (_, longest) = model.run(120, 50.0);
+            assert!(longest < TARGET * 5, "{moment}: the queues are still long: {longest:?}");
+        }
+    }
+
     /// A limit: see `journal/bug-steep-fall.md`. No governor has fewer offers under way at its worst
     /// moment than one that never swings, and none does better after a fall than to offer nothing.
     #[test]

@@ -52,6 +52,31 @@ async fn a_long_job_that_is_given_back_at_once_earns_no_traffic() {
     assert!(credit < MIB as i64, "{credit} bytes were earned for nothing");
 }
 
+// Known issue: a loan is owed by a work stream, so whoever spends it and closes the stream owes nothing.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "were earned for nothing")]
+async fn a_long_job_that_is_given_back_between_two_streams_earns_no_traffic() {
+    let stage = Stage::new(1, 0, |_| {}).await;
+    let (prover, node) = (stage.hire("prover", 1).await, &stage.nodes[0]);
+    let open = || node.work.letters(stage.sign(&prover, Hello::default()), stream::pending());
+    let mut first = open().await.unwrap();
+    stage.submit(&stage.operator, batch_of(8 * MIB, 7)).await.unwrap();
+    let lease = stage.lease_offers(&prover).await[0].lease;
+    let mut credit = 0;
+    while let Ok(letters) = timeout(Duration::from_millis(100), first.next()).await {
+        credit += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<i64>();
+    }
+    drop(first);
+    let report = stage.sign(&prover, GiveBack { lease, terms: None, cause: FailureCause::Other });
+    node.writes.send(report).await.unwrap();
+
+    let mut second = open().await.unwrap();
+    while let Ok(letters) = timeout(Duration::from_millis(100), second.next()).await {
+        credit += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<i64>();
+    }
+    assert!(credit < MIB as i64, "{credit} bytes were earned for nothing");
+}
+
 async fn is_closed_soon(line: &mut DuplexStream) -> bool {
     timeout(Duration::from_secs(2), line.read_to_end(&mut Vec::new())).await.is_ok()
 }
