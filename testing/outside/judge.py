@@ -211,7 +211,7 @@ def orders(r, want):
         instruction, who, done = action(calls[0]).order.instruction, r.names[owner], [c for c in calls if c.answer is not None]
         if done: want.same("P28 a nonce is used once", (who, nonce), order)
         if expired := [c for c in calls if pb.Request.FromString(c.request.payload).HasField("expires_at")]:
-            if len(expired) == len(calls): want(not done, "P29 an order that has expired never applies", who, nonce)
+            if len(expired) == len(calls): want(not done, "P29 an expired order never applies", who, nonce)
             for c in expired:
                 if any(it.end < c.start for it in done): want(not c.refusal, "P28 an order that has applied does not expire", who, nonce, c.refusal)
         sure[effect(owner, instruction)] += bool(done)
