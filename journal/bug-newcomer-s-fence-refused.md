@@ -12,3 +12,8 @@ It could get those entries only from a leader, and there could be no leader with
 **Cost.** None.
 
 **Test.** `a_member_that_missed_a_promotion_takes_the_newcomer_s_fence`
+
+**A second way.** In a later seed the member that had missed the promotion was past its gate, and refused to vote for the
+newcomer. A leaver knew better, but after a restart its market was back at its last snapshot, and only its log showed it.
+So a node without a leader now takes the same word (`keep_telling` in `consensus/src/gate/witness.rs`).
+Test: `a_member_that_missed_a_promotion_votes_for_the_newcomer_on_a_leaver_s_word`

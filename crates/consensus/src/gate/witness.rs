@@ -90,12 +90,7 @@ pub(super) async fn announce(node: &Node, known: &Round) -> Result<(), Fatal> {
 
 /// Merges the tables in these answers. One whose table is not believed is no witness.
 pub(super) fn take_in(node: &Node, round: &mut Round) {
-    // This node may have lost the entries that made somebody a voter, and have to take another's word.
-    let known = round.iter().filter(|(id, _)| node.terms.is_known_voter(**id));
-    let rosters = known.filter_map(|(_, report)| report.roster.as_ref());
-    let newest = rosters.max_by_key(|roster| roster.entry);
-    node.terms
-        .take_word_for(newest.iter().flat_map(|it| it.voters.iter().flatten()).copied().collect());
+    take_word_for_voters(node, round);
     for (&id, report) in round.iter_mut() {
         let is_voter = node.terms.is_voter(id);
         report.is_witness &= is_voter;
@@ -103,6 +98,15 @@ pub(super) fn take_in(node: &Node, round: &mut Round) {
         _ = node.peers.hear(id, is_voter, &report.incarnations);
     }
     dismiss_superseded(round, &node.log.incarnations());
+}
+
+/// This node may lack the entries that made somebody a voter, and have to take another's word.
+fn take_word_for_voters(node: &Node, round: &Round) {
+    let known = round.iter().filter(|(id, _)| node.terms.is_known_voter(**id));
+    let rosters = known.filter_map(|(_, report)| report.roster.as_ref());
+    let newest = rosters.max_by_key(|roster| roster.entry);
+    node.terms
+        .take_word_for(newest.iter().flat_map(|it| it.voters.iter().flatten()).copied().collect());
 }
 
 /// Tells every member of this run, and stops the node if it hears of a later one.
@@ -114,7 +118,13 @@ pub(crate) async fn keep_telling(node: &Node) -> Fatal {
         let is_due = |id: &NodeId| status.leader.is_none() || !told.contains(id);
         let due = status.voters.iter().chain(&status.learners).filter(|(id, _)| is_due(id));
         let asks = due.map(|(&id, contact)| tell(node, Member::new(id, contact)));
-        for (id, report) in join_all(asks).await.into_iter().flatten() {
+        let round: Round = join_all(asks).await.into_iter().flatten().collect();
+        // Nobody may be able to lead it but a newcomer whose promotion it has missed.
+        if status.gate == Gate::Open && status.leader.is_none_or(|it| node.terms.is_known_voter(it))
+        {
+            take_word_for_voters(node, &round);
+        }
+        for (id, report) in round {
             told.insert(id);
             _ = node.peers.hear(id, node.terms.is_voter(id), &report.incarnations);
         }

@@ -4,7 +4,7 @@
 //! election again. So every request and answer that carries a term passes here first.
 //!
 //! - **Only a voter moves the term:** one by this node's own log, or by the transport's word. Behind
-//!   the boot gate, also one by the log of another voter.
+//!   the boot gate or without a leader, also one by the log of another voter.
 //! - **No term counts that is beyond the *horizon*.** That starts one [`STEP`] ahead of the node's
 //!   own term. A voter that names a later term is refused, and moves the horizon by one step, at
 //!   most once a second.
@@ -35,7 +35,7 @@ const LEARNER_INTERVAL: Duration = Duration::from_mins(1);
 pub(crate) struct Terms {
     status: watch::Receiver<Status>,
     transport: Arc<dyn Transport>,
-    /// The voters by the newest roster of a voter, until the boot gate opens.
+    /// The voters by the newest roster of a voter, while this node may have missed a promotion.
     hearsay: Mutex<BTreeSet<NodeId>>,
     horizon: Mutex<Horizon>,
     /// When this node may next give way to a learner.

@@ -108,3 +108,24 @@ fn a_member_that_missed_a_promotion_takes_the_newcomer_s_fence() {
         timeout(20 * SECOND, cluster.settle()).await.expect("service resumes");
     });
 }
+
+#[test]
+fn a_member_that_missed_a_promotion_votes_for_the_newcomer_on_a_leaver_s_word() {
+    simulate(async {
+        let mut cluster = five(0, LAN, 0).await;
+        let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+        let [laggard, leaver, ..] = followers[..] else { unreachable!() };
+        cluster.network.lock().strangers.insert(NodeId(6));
+        cluster.isolate(laggard);
+        cluster.start(6).await;
+        let (voters, learners) = (members([leader, laggard, 6]), members([leaver]));
+        cluster.replica(leader).change_members(voters, learners).await.unwrap();
+        cluster.write(6, 10).await;
+        sleep(SECOND).await;
+
+        (1..=5).filter(|id| ![laggard, leaver].contains(id)).for_each(|id| cluster.kill(id));
+        cluster.heal();
+        sleep(6 * SECOND).await;
+        assert_eq!(cluster.status(laggard).leader, Some(NodeId(6)));
+    });
+}
