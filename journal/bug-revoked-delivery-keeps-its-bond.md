@@ -8,6 +8,6 @@ still locked three minutes after the expiry.
 **Fix.** Revoking a key stops its requests, and this is one of them. A coordinator does not name it, or takes its name back. The lease then
 expires like any other that the key held. Only the owner can revoke, so nobody else can cause that.
 
-**Cost.** None. Stop the daemon, and let its leases end, before you replace its key.
+**Cost.** [A punctual proof can be slashed](bug-revocation-voids-a-proof.md). Stop the daemon, and let its leases end, before you replace its key.
 
 **Test.** `a_delivery_whose_hot_key_is_then_revoked_saves_no_bond`

@@ -289,3 +289,131 @@ async fn a_proof_that_the_coordinators_hold_is_paid_after_its_first_names_have_r
 
     assert_eq!(stage.nodes[0].reads.prover(prover.address()).await.unwrap().tally.won, 1);
 }
+
+/// Gives these nodes the `upload`, which goes no further. It does not wait for their checks.
+async fn leave_with(stage: &Stage, nodes: &[usize], upload: &ProofUpload) {
+    let behave = |manner| (0..stage.nodes.len()).for_each(|node| stage.behave(node, manner));
+    behave(Manner::MissesProofs);
+    let sent = nodes.iter().map(|&node| stage.nodes[node].writes.deliver(upload.clone()));
+    let _ = timeout(SECOND, join_all(sent)).await;
+}
+
+async fn leave_free(stage: &Stage, nodes: &[usize], free: u64) {
+    nodes.iter().for_each(|&node| stage.disks[node].with(|it| it.leave_free(free, 16 << 20)));
+    sleep(SECOND).await;
+}
+
+// Known issue: on a short disk a proof's memo is written only after its check.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a punctual proof was forgotten")]
+async fn a_proof_that_is_being_checked_on_short_disks_is_remembered_through_a_power_cut() {
+    let mut stage = Stage::with_checks_of(3 * SECOND, 3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let upload = guise(&stage, &prover, &leases[0], 0);
+    leave_free(&stage, &[0, 1, 2], 3 << 20).await;
+    leave_with(&stage, &[0, 1, 2], &upload).await;
+
+    stage.cut_power(&[0, 1, 2]).await;
+    sleep(Duration::from(leases[0].time_allowed) + 30 * SECOND).await;
+
+    assert!(!is_slashed(&stage, &leases[0]).await, "a punctual proof was forgotten");
+    let answer = stage.nodes[0].writes.deliver(upload).await;
+    assert!(has_won(&answer), "{answer:?}");
+}
+
+/// Of any majority that had the proof, one has the space for a memo.
+#[tokio::test(start_paused = true)]
+async fn a_minority_s_full_disks_and_a_power_cut_of_all_cost_no_bond() {
+    let mut stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    leave_free(&stage, &[1], 1 << 18).await;
+    leave_with(&stage, &[0, 1], &guise(&stage, &prover, &leases[0], 0)).await;
+
+    stage.cut_power(&[0, 1, 2]).await;
+    sleep(Duration::from(leases[0].time_allowed) + 200 * SECOND).await;
+
+    assert!(!is_slashed(&stage, &leases[0]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_is_paid_though_the_majority_that_had_it_is_away_for_minutes() {
+    let mut stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    leave_with(&stage, &[0, 1], &guise(&stage, &prover, &leases[0], 0)).await;
+    stage.behave(2, Manner::Sound);
+
+    (0..2).for_each(|node| stage.behave(node, Manner::CutOff));
+    sleep(Duration::from(leases[0].time_allowed) + 200 * SECOND).await;
+    stage.cut_power(&[0, 1]).await;
+    sleep(60 * SECOND).await;
+
+    assert_eq!(stage.nodes[0].reads.prover(prover.address()).await.unwrap().tally.won, 1);
+}
+
+// Known issue: a node that has lost its disk counts as recovered without its peers' memos.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a punctual proof was slashed")]
+async fn a_proof_is_not_slashed_if_one_holder_loses_its_disk_and_then_the_other_stays_down() {
+    let mut stage = Stage::new(3, 0, |rules| rules.speedup = 30).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    leave_with(&stage, &[1, 2], &guise(&stage, &prover, &leases[0], 0)).await;
+    (0..3).for_each(|node| stage.behave(node, Manner::Sound));
+
+    stage.swap_disks(1, None).await;
+    sleep(8 * SECOND).await;
+    let (status, now) = (stage.nodes[1].status(), stage.nodes[1].inspect(|it, _| it.lease_time()));
+    assert!(status.ready && Some(now) < leases[0].expires_at, "{status:?}");
+    stage.behave(2, Manner::CutOff);
+    sleep(Duration::from(leases[0].time_allowed + Name::LIFETIME) + 10 * SECOND).await;
+
+    assert!(!is_slashed(&stage, &leases[0]).await, "a punctual proof was slashed");
+}
+
+// Known issue: a revocation voids a delivery that every coordinator had before it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a punctual proof was slashed")]
+async fn a_proof_is_not_slashed_if_its_hot_key_is_revoked_while_it_is_being_checked() {
+    let stage = Stage::with_checks_of(3 * SECOND, 3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    let authorize = async |nonce, key| {
+        let order = Order { nonce, id: None, instruction: Instruction::Authorize(key) };
+        stage.nodes[0].writes.send(stage.sign(&prover, order)).await.unwrap();
+    };
+    let (hot_key, proof) = (Key::from_seed(b"hot"), proof_for(&leases[0]));
+    authorize(2, Some(hot_key.address())).await;
+    let delivery = Claim::from(&leases[0]).deliver(Blob::of(&proof));
+    let network = stage.nodes[0].genesis().id();
+    let request = SignedRequest::new(&hot_key, network, prover.address(), delivery);
+    let revoke = async {
+        sleep(SECOND).await;
+        authorize(3, None).await;
+    };
+
+    let _ = tokio::join!(stage.nodes[0].writes.deliver(ProofUpload { request, proof }), revoke);
+    sleep(Duration::from(leases[0].time_allowed) + 30 * SECOND).await;
+
+    assert!(!is_slashed(&stage, &leases[0]).await, "a punctual proof was slashed");
+}
+
+// Known issue: a give-back voids a proof that came before it. A restarted daemon knows nothing of
+// that proof, begins the job again, and sends this report just before the expiry.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a punctual proof was slashed")]
+async fn a_proof_is_not_slashed_if_a_restarted_daemon_then_runs_out_of_time_for_its_job() {
+    let stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    leave_with(&stage, &[0, 1, 2], &guise(&stage, &prover, &leases[0], 0)).await;
+    sleep(Duration::from(leases[0].time_allowed) - 2 * SECOND).await;
+    (0..3).for_each(|node| stage.behave(node, Manner::Sound));
+
+    let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::OutOfTime };
+    stage.nodes[0].writes.send(stage.sign(&prover, report)).await.unwrap();
+    let rescuer = stage.hire("rescuer", 1).await;
+    sleep(SECOND).await;
+    for held in stage.lease_offers(&rescuer).await {
+        assert!(has_won(&stage.deliver(0, &rescuer, held.lease, proof_for(&held)).await));
+    }
+    sleep(30 * SECOND).await;
+
+    assert!(!is_slashed(&stage, &leases[0]).await, "a punctual proof was slashed");
+}

@@ -238,7 +238,7 @@ fn accounts_with_one_good_proof_each_cannot_keep_the_main_checker_restarting() {
     poison_after_good_proofs(1);
 }
 
-// A limit: nothing tells a trusted prover's first poison from its good proofs.
+// Known issue: trusted provers share a process, so the first poison of one fails the checks of all.
 #[test]
 #[should_panic(expected = "the main checker was killed again")]
 fn accounts_with_long_records_cannot_keep_the_main_checker_restarting() {
