@@ -2,28 +2,38 @@
 
 [Each bug's own file](README.md#bugs) has its cost. These are the ones that users will notice.
 
-**Speed.** `coppice bench` ran on both commits in turn, three times each, on one busy host of 32 cores. The difference is inside the
-noise, which is a few percent. The newer one also had its layout and version raised. Later fixes were not measured.
+**Speed.** `coppice bench` ran on the old and a newer commit in turn, three times each, on one busy host of 32 cores. The fixes up to
+`dc32253` cost nothing beyond the noise. Those up to `a598ca6` cost about a quarter of the throughput: 31%, 22% and 18% in the three
+turns, of which the last was the quietest. The cost was not traced to one fix. The likely ones are that
+[every answer waits for a majority](bug-diverged-replica-serves.md), and that [a memo is synced with each proof](bug-restart-forgets-a-proof.md).
 
-| | `48445ee` | `dc32253` |
-|---|---|---|
-| jobs a second | 9,217, 8,821, 9,209 | 9,073, 8,221, 9,381 |
-| p99 acknowledgement, ms | 160, 169, 157 | 162, 181, 156 |
+| | `48445ee` | `dc32253` | `48445ee` again | `a598ca6` |
+|---|---|---|---|---|
+| jobs a second | 9,217, 8,821, 9,209 | 9,073, 8,221, 9,381 | 8,601, 8,361, 8,944 | 5,925, 6,527, 7,324 |
+| p99 acknowledgement, ms | 160, 169, 157 | 162, 181, 156 | 172, 174, 165 | 208, 197, 176 |
+| coordinators' CPU a job, µs | | | 2,225, 2,266, 2,138 | 3,169, 2,931, 2,675 |
 
 | kind | cost | for |
 |---|---|---|
-| format | The layout is 23 and the rules' version is 2. An older directory is refused, and cannot be converted | many |
+| format | The layout is 24 and the rules' version is 3. An older directory is refused, and cannot be converted | many |
 | protocol | Peers have new messages, so old and new coordinators cannot be mixed. New fields of `coppice.v1` are optional | many |
 | availability | Signing, an audit, and a batch's status or proof need a majority in the client's own reach | [one coordinator's word](bug-one-coordinator-answers.md) |
 | availability | A repeat with `--nonce` or `--sequence` that is refused for a reason that can pass has status 5, not 3 | [refused, then applied](bug-refused-then-applied.md) |
 | availability | A removal is not complete, and its leaver stays up, while the key could mislead an absent member | [removals](bug-removal-reported-early.md) |
 | availability | A node that hears of a later run of its key stops. A cancelled newcomer needs a new key | [old disks](bug-stale-watermark.md), [newcomers](bug-cancelled-newcomer.md) |
 | availability | A daemon that has lost its `max_at_risk` takes no job until its owner raises that, even after a restart | [the limit](bug-over-the-limit.md) |
-| availability | A repair can wait a minute for a silent peer | [one peer's word](bug-one-peers-word.md) |
+| availability | A daemon with a `max_at_risk` needs a majority in its reach | [hidden slashes](bug-hidden-slashes.md) |
+| availability | To read through a gap in its history that it has not filled, a node needs two peers | [one peer's word](bug-one-peers-word.md) |
+| availability | Former members whose URLs a client is given can delay or stop it | [former majorities](bug-former-majority.md) |
+| protocol | An abandon that was refused because its batch did not exist must be signed anew, with the batch's data or an expiry | [refused abandons](bug-refused-abandon.md) |
+| disk | A node really takes 48 MiB, and the space that open batches have reserved | [other programs](bug-others-fill-disks.md) |
+| money | Revoking a hot key before its delivery has reached the log costs the bond | [revoked deliveries](bug-revoked-delivery-keeps-its-bond.md) |
+| capacity | Very long jobs leave a part of the fleet idle. With a few fast machines among slow ones, extra work can rise from 9% to 24% | [the reserve](bug-no-slot-for-a-first-batch.md), [slow machines](bug-slow-machines-missed-deadlines.md) |
+| speed | Every read, receipt and notice waits one more round trip and a sync | [divergence](bug-diverged-replica-serves.md), [the commit point](bug-commit-point.md) |
 | money | A proof that only a minority had in time is not paid | [late proofs](bug-late-proof-paid.md) |
-| speed | An order takes four round trips, not two, and a batch three, not one | [one coordinator's word](bug-one-coordinator-answers.md) |
+| speed | An order takes five round trips, not two, and a batch four, not one | [one coordinator's word](bug-one-coordinator-answers.md), [expiry](bug-refused-then-applied.md) |
 | speed | A reboot takes two more round trips and a sync. A restart takes a second more if a member is silent | [old disks](bug-stale-watermark.md) |
-| speed | Up to ten more syncs a second, and eight pings a second from each follower | [the commit point](bug-commit-point.md), [a deaf leader](bug-deaf-leader.md) |
+| speed | Eight pings a second from each follower | [a deaf leader](bug-deaf-leader.md) |
 | speed | Answers wait about 0.3 s after an outage, and up to 6 s after a peer's snapshot | [stale time](bug-late-after-a-pause.md), [divergence](bug-diverged-replica-serves.md) |
 | speed | Opening a new keystore takes about 0.2 s more | [keystores](bug-weak-keystores.md) |
 | speed | A job is shown as failing after 32 reports, not 16 | [panels](bug-sound-job-shown-as-failing.md) |
