@@ -141,6 +141,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [`docker compose down` and `up` lost the keys, and could found several networks](bug-compose-down.md)
 - [A restore from one backup waited for ever, and nothing said why](bug-restore-from-one-backup.md)
 - [A restarted node logged "dropped a corrupt blob" on a sound disk](bug-corrupt-blob-on-a-sound-disk.md)
+- [After old backups were restored, no later change of members renewed the anchors](bug-anchor-of-a-lost-change.md)
 
 ## Wrong answers
 
@@ -159,7 +160,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A rollup's user could set the operator's fee](bug-user-sets-the-fee.md)
 - [One answer makes the ledger's stream skip entries for good](bug-ledger-stream-gap.md)
 - [One coordinator's false ledger passes the audit](bug-false-ledger-audit.md)
-- [A repairing node took history or a final proof on one peer's word](bug-one-peers-word.md)
+- [A repairing node took history, a final proof or a snapshot on one peer's word](bug-one-peers-word.md)
 - [The explorer said "On time" while a batch was expected late](bug-batch-at-risk-in-a-long-backlog.md)
 - [A node that was cut off still gave a job's inputs](bug-inputs-from-a-cut-off-node.md)
 - [A replica that had diverged went on answering for some seconds](bug-diverged-replica-serves.md)
@@ -168,6 +169,10 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One coordinator made a daemon stake more than its target](bug-false-stake.md)
 - [A founder alone makes a client believe in a payment that never was](bug-former-majority.md)
 - [One coordinator makes `batch watch` say that a sound batch is failing](bug-false-failing.md)
+- [`stake unbond` leaves most of the stake in place](bug-all-of-the-stake.md)
+- [A job whose bond no prover would risk waited, and nobody was told why](bug-bond-above-every-limit.md)
+- [A newcomer that is still learning passes for a voter](bug-learner-s-false-anchor.md)
+- [A command pays, and then fails because it cannot write](bug-paid-but-cannot-print.md)
 
 ## Crashes, hangs, and resources that anybody could use up
 
@@ -202,7 +207,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [With a large `max_slots`, two announcements crashed every node](bug-rules-that-overflow.md)
 - [A rebooted node never rejoined beside one dead member and one very slow one](bug-slow-barrier.md)
 - [A checker that was slow to die froze its coordinator](bug-slow-death.md)
-- [A slow disk can cost a leader its place (open)](bug-slow-directory-sync.md)
+- [A slow disk can cost a leader its place](bug-slow-directory-sync.md)
 - [With `old_disks`, a rebooted node stayed behind its gate for good](bug-stale-partial-survey.md)
 - [One coordinator made a daemon of two slots run 515 threads](bug-swamped-daemon.md)
 - [A thief's machines kept the owner out after its hot key was revoked](bug-thief-keeps-machines.md)
@@ -212,6 +217,20 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A backend's batch reserved 2 GiB for 4,990, and its forgery kept 4 MiB for 200](bug-unpriced-backend-space.md)
 - [A stranger with no key made a node hold gigabytes](bug-unread-answers.md)
 - [A stolen keystore's password was cheap to guess](bug-weak-keystores.md)
+- [A sound majority has no leader for a minute after it has replaced a censor](bug-barred-censor-blocks-elections.md)
+- [A node with a damaged genesis file blamed its data directory](bug-damaged-genesis-file.md)
+- [Others' unpaid batches kept my rollup's first batch out](bug-first-batch-kept-out.md)
+- [One coordinator could keep a daemon idle for good](bug-hidden-offers.md)
+- [A flood of requests for the metrics could hold up the market](bug-metrics-flood.md)
+- [With `old_disks`, a majority that has a newcomer in it never starts again](bug-newcomer-s-fence-refused.md)
+- [A member that missed an addition does not find the newcomers](bug-newcomers-not-found.md)
+- [Another program filled the disks, and the nodes stopped](bug-others-fill-disks.md)
+- [A node stopped for good when its directory's note was cut short](bug-owner-note-cut-short.md)
+- [A node said that it was ready while every call to it hung](bug-ready-while-in-doubt.md)
+- [A rule of the market could change without its version, and an upgrade then stopped replicas](bug-rules-change-unnoticed.md)
+- [Fetching a final proof never ends](bug-split-final-proof.md)
+- [After a steep fall in capacity, queues are long for more than 90 seconds](bug-steep-fall.md)
+- [A node or a daemon crashed when its log could not be written](bug-unwritable-log.md)
 
 ## Slashes
 
@@ -231,9 +250,27 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [One coordinator's word had a late proof paid](bug-late-proof-paid.md)
 - [Provers could earn minutes of grace for late proofs by claiming slowly](bug-grace-from-slow-claims.md)
 - [A jam on the coordinators' links slowed no offers, and earned provers no grace](bug-jammed-links.md)
-- [A bond stays locked for minutes if its proof came in time and was then lost (open)](bug-bond-waits-for-a-lost-proof.md)
+- [A bond stays locked for minutes if its proof came in time and was then lost](bug-bond-waits-for-a-lost-proof.md)
 - [A coordinator could keep a daemon's report of a pass, and have it slashed with that later](bug-pass-held-back.md)
 - [With a very short `slash_delay`, a staller was excused and not slashed](bug-staller-excused-early.md)
+- [A leader that refused the checks on it could keep long records out of the log](bug-censor-of-long-records.md)
+- [A give-back that a leader kept out of the log cost the bond](bug-censored-give-back.md)
+- [One coordinator could drag a download out to eleven times its length](bug-dragged-download.md)
+- [One coordinator could have a daemon on a slow line slashed, by making a large job look small](bug-false-input-size.md)
+- [A node that started on an empty disk does not help to replace its first leader](bug-first-leader-unwatched.md)
+- [While disks were short, a forgery cost only its bond](bug-forgery-on-short-disks.md)
+- [A prover whose proof crashed the checkers avoided its strike by giving the job back](bug-give-back-avoids-the-strike.md)
+- [A coordinator that hid a daemon's slashes let it pass `max_at_risk`](bug-hidden-slashes.md)
+- [A daemon on a slow line claimed a leaf that nearly fitted in its lease, and was slashed](bug-hopeful-forecast.md)
+- [One coordinator could have an honest daemon slashed, by keeping its claim](bug-kept-claim.md)
+- [A daemon that runs out of time during an election is slashed, though nobody else is quick](bug-last-report-too-late.md)
+- [A staller could keep a free give-back in reserve](bug-parked-give-back.md)
+- [Coordinators that restarted forgot a proof, and its prover was slashed](bug-restart-forgets-a-proof.md)
+- [A prover that revoked its hot key just after delivering kept its bond, and it stayed locked](bug-revoked-delivery-keeps-its-bond.md)
+- [Under very short rules, stallers were excused before the coordinators could report](bug-short-rules-excuse-stallers.md)
+- [A proof that a majority had was slashed, on the word of a coordinator that had lost its disk](bug-slash-on-a-forgetful-word.md)
+- [One lease's slash waited while another's proof was being checked](bug-slash-waits-for-another-check.md)
+- [While a coordinator is down, a prover can withhold a valid proof and keep its bond (a limit)](bug-withheld-proof-in-doubt.md)
 
 ## Late batches
 
@@ -248,8 +285,23 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Stallers could hold all of a job's leases for hours](bug-leases-grew-without-limit.md)
 - [One coordinator's false hints got many jobs done twice](bug-false-hints-doubled-work.md)
 - [One rollup's tiny jobs ruined the records of honest provers](bug-tiny-jobs-ruined-records.md)
+- [A few accounts could make every newcomer's lease last for hours](bug-accounts-compounded-first-leases.md)
+- [Claiming a job and falsely giving it back could earn more than declining it](bug-false-reports-cost-no-more-than-a-lapse.md)
+- [Fast machines stayed idle while batches were late](bug-fast-machines-stayed-idle.md)
+- [Three names that came first left my rollup a twentieth of the fleet](bug-first-names-booked-the-fleet.md)
+- [A flood under many rollup names made my batches late](bug-flood-under-many-names.md)
+- [Free reports of lack of time might let stallers hold a job for minutes](bug-free-reports-lengthen-leases.md)
+- [A machine that dropped all its leases every minute stayed half trusted](bug-habit-of-outages.md)
+- [One proof that was held back bought 13% more time for the next](bug-held-back-proof-bought-time.md)
+- [A flood of long jobs had most of its work done twice](bug-long-jobs-were-all-raced.md)
+- [A rollup that started after very long jobs had filled the fleet waited for them](bug-no-slot-for-a-first-batch.md)
+- [A new prover whose first offer lost a race waited two more minutes for work](bug-outrun-newcomer-lost-its-trial.md)
+- [My long jobs never started while another rollup kept the fleet busy](bug-reserve-starved-long-jobs.md)
+- [A rollup got its batches sooner by declaring a window that it could not keep](bug-short-window-jumped-the-queue.md)
+- [A rollup that paid for a third of its work was served as fast as one that paid in full](bug-understated-work-was-served-as-well.md)
 
 ## Tests and tools
 
 - [Tests could hang with no limit, or fail for starting too early](bug-tests-hang-or-race.md)
 - [The check could fail on a newer Rust](bug-unpinned-toolchain.md)
+- [A drill no longer notices one coordinator's wrong answer to a batch](bug-drills-outvoted-a-node.md)
