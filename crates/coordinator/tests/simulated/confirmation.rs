@@ -47,6 +47,19 @@ async fn a_read_that_nobody_confirms_fails_in_the_end() {
     assert!(read.expect("a read hung").is_err());
 }
 
+// Known issue: a node is ready by its log alone, though its answers also need confirmations.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it says that it is ready")]
+async fn a_node_whose_answers_nobody_confirms_is_not_ready() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (leader, mute) = (stage.leader(), stage.follower());
+    stage.behave(3 - leader - mute, Manner::CutOff);
+    stage.tamper(mute, Arc::new(Mute));
+    sleep(Duration::from_secs(1)).await;
+    assert!(stage.nodes[leader].reads.market().await.is_err());
+    assert!(!stage.nodes[leader].status().ready, "it says that it is ready");
+}
+
 /// Nothing else is so short a question with a digest for an answer.
 fn is_testimony(message: &Bytes, answer: &Bytes) -> bool {
     body(message).len() < 8 && answer.len() == 33
