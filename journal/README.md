@@ -273,7 +273,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [While a coordinator is down, a prover can withhold a valid proof and keep its bond (a limit)](bug-withheld-proof-in-doubt.md)
 - [A restarted daemon can give back a job that it has already proved, and lose the bond (open)](bug-give-back-voids-a-proof.md)
 - [While disks were short, a power cut makes the coordinators forget a proof that they are checking (open)](bug-no-memo-on-short-disks.md)
-- [Revoking a hot key just after it has delivered a valid proof costs the bond (open)](bug-revocation-voids-a-proof.md)
+- [Revoking a hot key just after it had delivered a valid proof cost the bond](bug-revocation-voids-a-proof.md)
 
 ## Late batches
 

@@ -5,9 +5,10 @@ still locked three minutes after the expiry.
 
 **Cause.** The coordinators named a request that the market would never take, so the lease could be neither paid nor slashed.
 
-**Fix.** Revoking a key stops its requests, and this is one of them. A coordinator does not name it, or takes its name back. The lease then
-expires like any other that the key held. Only the owner can revoke, so nobody else can cause that.
+**Fix.** At first the coordinators did not name such a delivery, which [slashed punctual proofs](bug-revocation-voids-a-proof.md). Now the market
+takes it if a majority had it and it is valid. Any other is slashed as an expiry. Either way the lease ends soon after its expiry.
 
-**Cost.** [A punctual proof can be slashed](bug-revocation-voids-a-proof.md). Stop the daemon, and let its leases end, before you replace its key.
+**Cost.** None.
 
-**Test.** `a_delivery_whose_hot_key_is_then_revoked_saves_no_bond`
+**Test.** `a_valid_proof_that_a_majority_had_is_paid_promptly_though_its_hot_key_is_then_revoked`,
+`a_forgery_whose_hot_key_is_then_revoked_costs_just_the_bond`, `a_revoked_key_s_proof_that_no_majority_had_saves_no_bond`

@@ -27,7 +27,7 @@ turns, of which the last was the quietest. The cost was not traced to one fix. T
 | availability | Former members whose URLs a client is given can delay or stop it | [former majorities](bug-former-majority.md) |
 | protocol | An abandon that was refused because its batch did not exist must be signed anew, with the batch's data or an expiry | [refused abandons](bug-refused-abandon.md) |
 | disk | A node really takes 48 MiB, and the space that open batches have reserved | [other programs](bug-others-fill-disks.md) |
-| money | Revoking a hot key before its delivery has reached the log costs the bond | [revoked deliveries](bug-revoked-delivery-keeps-its-bond.md) |
+| money | If a hot key is revoked before its delivery has reached the log, the proof counts only after the expiry, when a rival may have won | [revoked deliveries](bug-revocation-voids-a-proof.md) |
 | capacity | Very long jobs leave a part of the fleet idle. With a few fast machines among slow ones, extra work can rise from 9% to 24% | [the reserve](bug-no-slot-for-a-first-batch.md), [slow machines](bug-slow-machines-missed-deadlines.md) |
 | speed | Every read, receipt and notice waits one more round trip and a sync | [divergence](bug-diverged-replica-serves.md), [the commit point](bug-commit-point.md) |
 | money | A proof that only a minority had in time is not paid | [late proofs](bug-late-proof-paid.md) |

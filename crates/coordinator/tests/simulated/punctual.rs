@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_coordinator::machine::Lane;
 use coppice_market::*;
-use coppice_protocol::{Key, ProofUpload, SignedRequest};
+use coppice_protocol::{AttemptsQuery, Key, ProofUpload, SignedRequest};
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::guises::guise;
 use crate::network::{Manner, Tamper};
@@ -193,27 +193,65 @@ async fn a_proof_that_is_still_being_checked_holds_up_no_other_slash() {
     assert!(has_won(&answer) && is_other_slashed, "{answer:?}");
 }
 
+/// A hot key leaves a proof with the `holders`, and is revoked. Then it sends the proof to all, again
+/// and again if it `persists`. Gives the lease, and its outcome 13 s after the expiry.
+async fn revoke_after_delivery(
+    holders: &[usize],
+    is_valid: bool,
+    is_named_first: bool,
+    persists: bool,
+) -> (Assignment, Option<LeaseOutcome>) {
+    let (stage, prover, leases) = two_leases().await;
+    let held = leases[0].clone();
+    let authorize = async |nonce, key| {
+        let order = Order { nonce, id: None, instruction: Instruction::Authorize(key) };
+        stage.nodes[0].writes.send(stage.sign(&prover, order)).await.unwrap();
+    };
+    let (hot_key, network) = (Key::from_seed(b"hot"), stage.nodes[0].genesis().id());
+    authorize(2, Some(hot_key.address())).await;
+    let proof = if is_valid { proof_for(&held) } else { vec![7; PROOF_BYTES as usize].into() };
+    let delivery = Claim::from(&held).deliver(Blob::of(&proof));
+    let request = SignedRequest::new(&hot_key, network, prover.address(), delivery);
+    let upload = ProofUpload { request, proof };
+    let expiry = Instant::now() + Duration::from(held.time_allowed);
+    leave_with(&stage, holders, &upload).await;
+    (0..3).for_each(|node| stage.behave(node, Manner::Sound));
+
+    sleep_until(if is_named_first { expiry + 3 * SECOND } else { Instant::now() + SECOND }).await;
+    authorize(3, None).await;
+    sleep(SECOND).await;
+    while Instant::now() < expiry + 13 * SECOND {
+        for node in stage.nodes.iter().filter(|_| persists) {
+            let answer = node.writes.deliver(upload.clone()).await;
+            assert!(answer.unwrap_err().is(RefusalCode::NotAuthorized));
+        }
+        sleep(SECOND / 4).await;
+    }
+    assert_eq!(stage.nodes[0].inspect(|market, _| market.expiry(held.lease)), None);
+    let page = stage.nodes[0].reads.attempts(AttemptsQuery { job: held.lease.job, from: 0 }).await;
+    let outcome = page.unwrap().ended.iter().find(|it| it.lease == held.lease).map(|it| it.outcome);
+    (held, outcome)
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_delivery_whose_hot_key_is_then_revoked_saves_no_bond() {
-    for is_named_first in [false, true] {
-        let (stage, prover, leases) = two_leases().await;
-        let authorize = async |nonce, key| {
-            let order = Order { nonce, id: None, instruction: Instruction::Authorize(key) };
-            stage.nodes[0].writes.send(stage.sign(&prover, order)).await.unwrap();
-        };
-        let (hot_key, proof) = (Key::from_seed(b"hot"), proof_for(&leases[0]));
-        authorize(2, Some(hot_key.address())).await;
-        let delivery = Claim::from(&leases[0]).deliver(Blob::of(&proof));
-        let network = stage.nodes[0].genesis().id();
-        let request = SignedRequest::new(&hot_key, network, prover.address(), delivery);
-        strand(&stage, |_| ProofUpload { request: request.clone(), proof: proof.clone() }).await;
+async fn a_valid_proof_that_a_majority_had_is_paid_promptly_though_its_hot_key_is_then_revoked() {
+    for (holders, is_named_first) in [(&[0, 1, 2][..], true), (&[1, 2], false)] {
+        let (held, outcome) = revoke_after_delivery(holders, true, is_named_first, false).await;
+        assert_eq!(outcome, Some(LeaseOutcome::Won { reward: held.reward }));
+    }
+}
 
-        let past_expiry = Duration::from(leases[0].time_allowed) + 3 * SECOND;
-        sleep(if is_named_first { past_expiry } else { SECOND }).await;
-        authorize(3, None).await;
-        sleep(past_expiry).await;
+#[tokio::test(start_paused = true)]
+async fn a_forgery_whose_hot_key_is_then_revoked_costs_just_the_bond() {
+    let (held, outcome) = revoke_after_delivery(&[0, 1, 2], false, false, true).await;
+    assert_eq!(outcome, Some(LeaseOutcome::Expired { slashed: held.bond }));
+}
 
-        assert!(is_slashed(&stage, &leases[0]).await);
+#[tokio::test(start_paused = true)]
+async fn a_revoked_key_s_proof_that_no_majority_had_saves_no_bond() {
+    for holders in [&[1][..], &[]] {
+        let (held, outcome) = revoke_after_delivery(holders, true, false, true).await;
+        assert_eq!(outcome, Some(LeaseOutcome::Expired { slashed: held.bond }));
     }
 }
 
@@ -369,9 +407,7 @@ async fn a_proof_is_not_slashed_if_one_holder_loses_its_disk_and_then_the_other_
     assert!(!is_slashed(&stage, &leases[0]).await, "a punctual proof was slashed");
 }
 
-// Known issue: a revocation voids a delivery that every coordinator had before it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a punctual proof was slashed")]
 async fn a_proof_is_not_slashed_if_its_hot_key_is_revoked_while_it_is_being_checked() {
     let stage = Stage::with_checks_of(3 * SECOND, 3, 0, |rules| rules.speedup = 60).await;
     let (prover, leases) = stage.lease_leaves("prover").await;

@@ -150,6 +150,25 @@ fn a_proof_that_no_majority_has_stored_is_not_accepted() {
 }
 
 #[test]
+fn a_former_key_s_delivery_is_taken_only_if_a_majority_names_it_and_it_is_valid() {
+    for (names, is_valid, is_taken) in [(3, true, true), (2, true, false), (5, false, false)] {
+        let (mut world, ada, _) = two_expired_leases();
+        let mut delivery = world.delivery(&ada, is_valid);
+        delivery.signed.signer = STRANGER;
+        let request = delivery.signed.digest;
+        COORDINATORS[..names].iter().for_each(|&by| name(&mut world, by, &ada, request));
+
+        let answer = world.apply(Command::Deliver(delivery));
+
+        if is_taken {
+            assert!(matches!(answer, Ok(Receipt::Delivered(LeaseOutcome::Won { .. }))));
+        } else {
+            assert_eq!(refused(answer), RefusalCode::NotAuthorized);
+        }
+    }
+}
+
+#[test]
 fn a_lease_stays_open_while_a_coordinator_still_works_on_its_proof() {
     let (mut world, ada, _) = two_expired_leases();
     name_delivery(&mut world, 3, &ada);

@@ -5,7 +5,7 @@
 //! | names a delivery | at its lease's expiry, even if its check is still to come |
 //! | names a give-back | at once, since its price depends on when it came |
 //! | names either again | now and then after the expiry, while somebody still works on it |
-//! | takes the name back | if the proof turns out bad, or the key that signed is revoked |
+//! | takes the name back | if the proof turns out bad, or the key that signed a give-back is revoked |
 //! | abstains | if a backend has failed at the proof, or is still at it at the expiry |
 
 use std::sync::Arc;
@@ -47,6 +47,17 @@ pub(super) struct Orphan {
     pub(super) expires_at: LeaseTime,
 }
 
+impl Punctual {
+    fn has_lost_its_key(&self, market: &Market) -> bool {
+        market.may_work(self.account, self.signer).is_err()
+    }
+
+    /// Whether a revocation has stopped it. A delivery that was here first still counts.
+    fn is_void(&self, market: &Market) -> bool {
+        self.proof.is_none() && self.has_lost_its_key(market)
+    }
+}
+
 impl Holding {
     /// Notes that its request is here now, with its `proof` if it has one.
     pub(super) fn witness<T>(
@@ -72,7 +83,7 @@ impl Holding {
 
     /// The same, if the market would also take its signature.
     fn may_apply(&self, market: &Market) -> Option<&Punctual> {
-        self.saves().filter(|it| market.may_work(it.account, it.signer).is_ok())
+        self.saves().filter(|it| !it.is_void(market))
     }
 
     /// Its request, if the market has yet to hear of it from this node.
@@ -132,13 +143,12 @@ impl Holdings {
         !self.has_recalled && expiry.is_some_and(|expiry| expiry <= market.lease_time())
     }
 
-    /// Vouches no more for what `account`'s former hot key has signed. Otherwise a prover could park
-    /// an early give-back behind a revocation, stall, and then authorize the key again.
+    /// Vouches no more for the give-backs of `account`'s former hot key. Otherwise a prover could park
+    /// an early one behind a revocation, stall, and then authorize the key again.
     pub(crate) fn note_revocation(&mut self, account: Address, market: &Market) {
         let holdings = self.accounts.get_mut(&account).into_iter();
         for held in holdings.flat_map(|it| it.holdings.values_mut()) {
-            let signer = held.punctual.as_ref().map(|it| it.signer);
-            held.is_revoked |= signer.is_some_and(|it| market.may_work(account, it).is_err());
+            held.is_revoked |= held.punctual.as_ref().is_some_and(|it| it.is_void(market));
         }
     }
 
@@ -182,12 +192,13 @@ impl Holdings {
     }
 
     /// The signed requests to send again, with their proofs: each give-back, and each delivery that a
-    /// majority has named and that the log still lacks so long `after` its lease's expiry.
+    /// majority has named and that the log still lacks so long `after` its lease's expiry. One whose
+    /// key is revoked does not wait, since its prover will not send it again.
     pub(crate) fn stranded(&self, market: &Market, after: Span) -> Vec<(Bytes, Option<Blob>)> {
         let stranded = |(request, held): (Digest, &Holding)| {
             let it = held.may_apply(market).filter(|it| market.expiry(it.lease).is_some())?;
             let is_stranded = it.proof.is_none()
-                || it.expiry + after <= market.lease_time()
+                || (it.expiry + after <= market.lease_time() || it.has_lost_its_key(market))
                     && market.is_named_by_majority(it.lease, request)
                     && !held.docket.is_being_checked()
                     && !held.docket.is_unchecked(false);
