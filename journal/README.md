@@ -231,6 +231,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Fetching a final proof never ends](bug-split-final-proof.md)
 - [After a steep fall in capacity, queues are long for more than 90 seconds](bug-steep-fall.md)
 - [A node or a daemon crashed when its log could not be written](bug-unwritable-log.md)
+- [A node crashed if its anchor was renewed while it asked who the members are](bug-anchor-renewed-during-a-survey.md)
+- [A newcomer became a member before it could answer clients](bug-promoted-in-doubt.md)
 
 ## Slashes
 

@@ -18,3 +18,8 @@ it by no more than any staller can. [A revoked key](bug-revoked-delivery-keeps-i
 `a_lease_in_doubt_is_paid_or_slashed_by_what_the_absent_coordinator_says_when_it_is_back`,
 `a_restart_after_a_coordinator_has_cleared_an_expiry_excuses_nobody`. The limit is shown by
 `a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down`, which is expected to fail.
+
+**Still open, and no limit.** On real processes, three of five coordinators restarted during a lease. Its proof was sent after the expiry,
+to a coordinator whose lease clock lagged, and which named it. The lease was excused after 228 s. Nobody had the proof in time and nobody
+was down, so the lease should have been slashed. A coordinator whose disk came through its restart whole could deny the proof by its memos.
+`a_late_proof_that_one_coordinator_names_costs_its_bond_though_most_have_restarted` is expected to fail.

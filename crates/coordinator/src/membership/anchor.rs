@@ -121,7 +121,12 @@ impl Steward {
 
     /// Says whether the others have confirmed an era. `backed_at` is when enough members last did.
     async fn confirm_once(&self, backed_at: &mut Instant) -> bool {
+        let saved = self.anchor.saved();
         let (mut eras, standings) = self.survey_members().await;
+        // The survey's eras all continue the anchor as it was when it began.
+        if self.anchor.saved().present() != saved.present() {
+            return false;
+        }
         let tally = |era: &Anchor| tally(era, self.replica.own, &standings);
         let is_waiting = matches!(self.log.status().borrow().gate, Gate::WaitingFor(_));
         let is_enough = |era| match tally(era) {
@@ -129,7 +134,7 @@ impl Steward {
             Confirmation::WithSelf(_) => !is_waiting,
             Confirmation::Lacks(_) => false,
         };
-        let attested = self.attested(&eras, &standings);
+        let attested = self.attested(&saved, &eras, &standings);
         if attested.iter().any(is_enough) {
             *backed_at = Instant::now();
         }
@@ -149,9 +154,9 @@ impl Steward {
         is_confirmed
     }
 
-    /// Those of `eras` that are in this node's anchor, or in a voter's.
-    fn attested(&self, eras: &[Anchor], standings: &Standings) -> Vec<Anchor> {
-        let (saved, logged) = (self.anchor.saved(), self.log.status().borrow().voters.clone());
+    /// Those of `eras` that are in this node's `saved` anchor, or in a voter's.
+    fn attested(&self, saved: &Anchor, eras: &[Anchor], standings: &Standings) -> Vec<Anchor> {
+        let logged = self.log.status().borrow().voters.clone();
         let has_vote = |id| logged.contains_key(&id) || self.peers.is_voter(id);
         let voters = standings.iter().filter(|(peer, _)| has_vote(node_id(**peer)));
         let shown = voters.filter_map(|(_, it)| saved.advanced_to(&it.as_ref()?.anchored));

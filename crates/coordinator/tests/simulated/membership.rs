@@ -108,6 +108,18 @@ async fn replace_the_leader(cut_after: Duration, victims: fn(usize) -> Vec<usize
         .await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_gets_no_vote_while_its_snapshot_is_in_doubt() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    sleep(Duration::from_secs(600)).await;
+    stage.start(NEWCOMER).await;
+    stage.agree(&[0, 1, 2, NEWCOMER]).await;
+    while stage.nodes[0].reads.local_membership().stage() == Some(Learning) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(stage.nodes[NEWCOMER].status().ready, "it was promoted before it could answer");
+}
+
 /// Each run has a runtime of its own, so that its nodes end with it.
 fn at_every_moment(victims: fn(usize) -> Vec<usize>) {
     for step in 0..30 {

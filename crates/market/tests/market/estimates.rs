@@ -74,6 +74,17 @@ fn slow_first_proofs_do_not_shorten_the_leases_of_honest_newcomers() {
 /// Each new account delivers its first proof as late as its lease allows, so the next gets longer.
 #[test]
 fn many_accounts_do_not_compound_what_is_expected_of_a_newcomer() {
+    late_newcomers_leave_first_leases_under(500);
+}
+
+// Known issue: the cap on a first proof's pace, its deviation and a newcomer's margin all multiply.
+#[test]
+#[should_panic(expected = "it grew to")]
+fn late_first_proofs_do_not_give_a_newcomer_minutes_for_a_job_of_a_second() {
+    late_newcomers_leave_first_leases_under(150);
+}
+
+fn late_newcomers_leave_first_leases_under(multiple: u64) {
     let (mut fleet, work) = (Fleet::of(1, Span::ZERO), Work(1_000));
     fleet.prove("kestrel", 0, work, work);
     fleet.world.announce(address(10), 0).unwrap();
@@ -81,7 +92,11 @@ fn many_accounts_do_not_compound_what_is_expected_of_a_newcomer() {
         fleet.world.join(account, 1);
         fleet.submit("kestrel", 0, work, work);
         let lease = fleet.world.take(account);
-        assert!(lease.time_allowed < Span(500 * work.0), "it grew to {:?}", lease.time_allowed);
+        assert!(
+            lease.time_allowed < Span(multiple * work.0),
+            "it grew to {:?}",
+            lease.time_allowed
+        );
         fleet.world.announce(account, 0).unwrap();
         fleet.wait(lease.time_allowed - Span::seconds(1));
         fleet.deliver(&lease);

@@ -340,6 +340,23 @@ fn a_restart_after_a_coordinator_has_cleared_an_expiry_excuses_nobody() {
     assert!(is_slashed(&world, &ada));
 }
 
+// Known issue: a coordinator that has restarted during a lease cannot deny a proof, though its disk is
+// whole. So one that lags, and takes a late proof for a punctual one, is enough for a doubt.
+#[test]
+#[should_panic(expected = "a late proof cost no bond")]
+fn a_late_proof_that_one_coordinator_names_costs_its_bond_though_most_have_restarted() {
+    let mut world = World::new(Policy::Timeout, 1);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let ada = world.take(ADA);
+    world.wait(Span::seconds(2));
+    world.boots.extend(COORDINATORS[2..].iter().map(|&it| (it, BootId(2))));
+    world.wait(ada.time_allowed);
+    name_delivery(&mut world, 1, &ada);
+    world.wait(world.market.rules().longest_slash_delay());
+    assert!(is_slashed(&world, &ada), "a late proof cost no bond");
+}
+
 /// The third coordinator loses its disk during a lease. The first two are down at its expiry.
 fn expired_after_a_restart_with_two_down() -> (World, Assignment) {
     let mut world = World::new(Policy::Timeout, 1);
