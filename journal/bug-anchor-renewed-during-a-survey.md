@@ -9,4 +9,4 @@ completed meanwhile, none of the survey's eras passed, not even the one that it 
 
 **Cost.** None to speak of: the next survey is 0.1 s later.
 
-**Test.** The wide seeds of `cargo xtask simulate`, among which 9000806 and 9000938 showed it. It has no test of its own.
+**Test.** `a_node_survives_a_renewal_of_its_anchor_during_a_survey`

@@ -204,6 +204,35 @@ async fn a_member_that_saw_only_the_consents_makes_a_majority_with_the_newcomers
     assert!(start.elapsed() < Duration::from_secs(6), "it took {:?}", start.elapsed());
 }
 
+/// While it holds, no message is answered.
+struct Silence(bool);
+
+impl Tamper for Silence {
+    fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
+        (!self.0).then_some(message)
+    }
+}
+
+/// A node that starts asks who the members are, and waits a second for those who are silent.
+#[tokio::test(start_paused = true, unhandled_panic = "shutdown_runtime")]
+async fn a_node_survives_a_renewal_of_its_anchor_during_a_survey() {
+    let mut stage = Stage::new(5, 0, |_| {}).await;
+    let absent = (3..5).find(|&node| node != stage.leader()).unwrap();
+    stage.behave(absent, Manner::CutOff);
+    stage.start(5).await;
+    stage.elected().await;
+    stage.agree_by(&[0, 1, 2], &[0, 1, 2, 3, 4, 5]).await;
+    eventually("the change", async || (stage.nodes[0].status().anchor == 1).then_some(())).await;
+    let others = || (0..6).filter(|&node| node != absent);
+    others().for_each(|node| stage.tamper(node, Arc::new(Silence(true))));
+    stage.cut_power(&[absent]).await;
+    sleep(Duration::from_millis(500)).await;
+    stage.anchors[absent].save(&stage.anchors[0].saved()).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    others().for_each(|node| stage.tamper(node, Arc::new(Silence(false))));
+    stage.until_these_serve(&[absent]).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_is_asked_to_stop_hands_over_without_an_election_timeout() {
     let stage = Stage::new(3, 0, |_| {}).await;
