@@ -233,6 +233,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A node or a daemon crashed when its log could not be written](bug-unwritable-log.md)
 - [A node crashed if its anchor was renewed while it asked who the members are](bug-anchor-renewed-during-a-survey.md)
 - [A newcomer became a member before it could answer clients](bug-promoted-in-doubt.md)
+- [A network that grows from one member to two can hang if both reboot (open)](bug-growing-from-one-hangs.md)
 
 ## Slashes
 
