@@ -6,9 +6,7 @@
 
 **Fix.** The bound is now 16 times the quickest first proof, or the declared work if that is more. Late proofs cannot raise it.
 
-**Still open.** The cap, the deviation and a newcomer's margin multiply. After a few late first proofs, a first lease is hundreds of
-times its job's work: a wide seed of the simulation gave a staller 348 s for a short job. The job is raced long before, so no batch is
-late, but the slash comes minutes later. `late_first_proofs_do_not_give_a_newcomer_minutes_for_a_job_of_a_second` is expected to fail.
+[A second fix](bug-first-leases-lasted-minutes.md) keeps that bound from multiplying with a newcomer's margin.
 
 **Cost.** None. One number for the fleet replaces one for each prover.
 

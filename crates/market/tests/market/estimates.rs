@@ -77,11 +77,32 @@ fn many_accounts_do_not_compound_what_is_expected_of_a_newcomer() {
     late_newcomers_leave_first_leases_under(500);
 }
 
-// Known issue: the cap on a first proof's pace, its deviation and a newcomer's margin all multiply.
 #[test]
-#[should_panic(expected = "it grew to")]
 fn late_first_proofs_do_not_give_a_newcomer_minutes_for_a_job_of_a_second() {
     late_newcomers_leave_first_leases_under(150);
+}
+
+/// Returns the lease of a new account, which delivers its proof of a 10 s job after this many seconds.
+fn first_proof(fleet: &mut Fleet, account: u8, seconds: u64) -> Span {
+    fleet.world.join(address(account), 1);
+    fleet.submit("kestrel", 0, Work(10_000), Work(10_000));
+    let lease = fleet.world.take(address(account));
+    fleet.world.announce(address(account), 0).unwrap();
+    fleet.wait(Span::seconds(seconds));
+    fleet.deliver(&lease);
+    lease.time_allowed
+}
+
+#[test]
+fn a_slow_start_lengthens_first_leases_a_little_and_slow_newcomers_still_have_time() {
+    let mut fleet = Fleet::of(0, Span::ZERO);
+    let usual = first_proof(&mut fleet, 20, 100);
+    for (account, seconds) in (21..).zip([160, 70, 400, 100, 400]) {
+        let allowed = first_proof(&mut fleet, account, seconds);
+        assert!(allowed < usual.scaled(8, 1), "it grew from {usual:?} to {allowed:?}");
+    }
+    fleet.wait(Span::seconds(30));
+    assert!(fleet.world.slashes().is_empty(), "a slow newcomer was slashed");
 }
 
 fn late_newcomers_leave_first_leases_under(multiple: u64) {
