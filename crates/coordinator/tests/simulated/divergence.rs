@@ -159,8 +159,11 @@ async fn a_bare_look_at_damaged_memory_is_answered_until_the_next_comparison_of_
     timeout(Duration::from_secs(7), stage.nodes[victim].failed()).await.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_replica_that_is_given_another_payment_gives_no_receipt_for_it_and_streams_no_entry() {
+/// `mislead` has the others apply one of two payments with one nonce. A follower must then give no
+/// receipt for the other, and stream no entry.
+async fn assert_it_tells_of_no_false_payment(
+    mislead: impl AsyncFnOnce(&Stage, SignedRequest, SignedRequest),
+) {
     let stage = Stage::new(3, 0, |_| {}).await;
     let victim = &stage.nodes[stage.follower()];
     let from = stage.nodes[stage.leader()].inspect(|market, _| market.supply().next_serial);
@@ -177,6 +180,14 @@ async fn a_replica_that_is_given_another_payment_gives_no_receipt_for_it_and_str
     };
     let (receipt, ()) = tokio::join!(victim.writes.send(rival), follow);
     assert!(receipt.is_err(), "it acknowledged a payment that was never made");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_is_given_another_payment_gives_no_receipt_for_it_and_streams_no_entry() {
+    assert_it_tells_of_no_false_payment(async |stage, paid, rival| {
+        mislead(stage, paid, rival).await;
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -235,24 +246,11 @@ async fn a_replica_that_has_skipped_a_damaged_record_answers_no_read() {
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_has_skipped_a_damaged_record_gives_no_receipt_and_streams_no_entry() {
-    let stage = Stage::new(3, 0, |_| {}).await;
-    let victim = &stage.nodes[stage.follower()];
-    let from = stage.nodes[stage.leader()].inspect(|market, _| market.supply().next_serial);
-    let query = LedgerQuery { from, account: None, limit: 0 };
-    let mut ledger = victim.reads.follow_ledger(query).await.unwrap();
-    let [paid, rival] =
-        [1, 2].map(|it| order(&stage, Instruction::Transfer { to: HOT_KEY, amount: Amount(it) }));
-    stage.tamper(stage.follower(), Arc::new(Rot(Lane::Log, paid.payload.clone())));
-    stage.nodes[stage.leader()].writes.send(paid).await.unwrap();
-
-    // To the others, its nonce is used up.
-    let follow = async {
-        while let Ok((page, _)) = ledger.next_page(async || ()).await {
-            assert_eq!(page.entries, [], "it streamed a payment that was never made");
-        }
-    };
-    let (receipt, ()) = tokio::join!(victim.writes.send(rival), follow);
-    assert!(receipt.is_err(), "it acknowledged a payment that was never made");
+    assert_it_tells_of_no_false_payment(async |stage, paid, _| {
+        stage.tamper(stage.follower(), Arc::new(Rot(Lane::Log, paid.payload.clone())));
+        stage.nodes[stage.leader()].writes.send(paid).await.unwrap();
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

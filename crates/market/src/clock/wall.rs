@@ -90,8 +90,9 @@ impl WallTime {
         };
 
         let reached = quorum.reached(|member| recent(member).and_then(vote));
-        let votes = quorum.members().into_iter().filter_map(|it| recent(it).and_then(vote));
-        let advance = votes.filter(|time| *time <= self.now + MAX_CLOCK_SKEW).max().min(reached);
+        let samples = quorum.members().into_iter().filter_map(recent);
+        let times = samples.filter(|it| !it.is_behind()).map(|it| it.time);
+        let advance = times.filter(|time| *time <= self.now + MAX_CLOCK_SKEW).max().min(reached);
         let steps = self.moments().filter_map(|moment| {
             quorum.reached(|member| self.off_at(member, moment).and_then(vote))
         });

@@ -44,3 +44,19 @@ fn an_outage_makes_batches_late_and_expires_no_lease() {
         Ok(Receipt::Delivered(LeaseOutcome::Won { reward: lease.reward }))
     );
 }
+
+#[test]
+fn clocks_that_are_behind_do_not_advance_the_time_even_at_its_very_end() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let (start, near_the_end) = (world.market.now(), Timestamp(u64::MAX - 400));
+    for coordinator in COORDINATORS.repeat(3) {
+        let reading = Reading { time: near_the_end, ..world.reading(coordinator, start) };
+        world.apply(Command::Reading(reading)).unwrap();
+    }
+    assert_eq!(world.market.now(), near_the_end);
+
+    for coordinator in &COORDINATORS[..3] {
+        world.clock_reads(*coordinator, start);
+    }
+    assert_eq!(world.market.now(), near_the_end);
+}
