@@ -10,7 +10,7 @@ booked it, up to nearly a third of the fleet. New names share what is left. Age 
 yet bought proofs. A rollup whose backlog outgrows its share loses its standing. A booking holds no machine idle.
 
 The cap is a third of what all may book, so that the last of three rollups to start can book as much as the first. Among up to six names
-[shares stay equal](bug-first-names-booked-the-fleet.md).
+[shares stay equal](bug-first-names-booked-the-fleet.md), and among more a standing gives way to names that stay under an equal share.
 
 **What has no fix.** A rollup is not protected for use that it has not made before. Let 33 names start together, and each send a fifth
 of what the fleet can prove. Most must be late. Any three may be the honest rollups and the rest one attacker, and the log
@@ -19,10 +19,7 @@ chosen wrongly. Refusing batches at admission is the same choice, and only the b
 The cap is a choice of the same kind. A rollup that has used half of the fleet, and meets three new names, is either honest beside a flood
 or a flood that came first. Equal shares protect the three, and the cap keeps most of that.
 
-**Still open.** At a load of three quarters, with windows of two minutes and a flood that lasts, a few batches are some seconds late:
-`rollups_that_use_three_quarters_of_the_fleet_are_in_time_beside_a_lasting_flood` is expected to fail.
-
-**Cost.** A newcomer's share is what the others have not booked, and at least a twentieth of the fleet for all newcomers together.
+**Cost.** The share of a newcomer that sends more than an equal share is what the others have not booked, and at least a twentieth of the fleet for all newcomers together.
 As a fourth rollup on the brief's load its batches take 62 s for 59 s. Each share stores three more numbers.
 
 **Test.** `a_flood_under_many_names_makes_nobody_else_late`, `a_flood_under_many_names_that_goes_on_does_not_wear_a_standing_down`,

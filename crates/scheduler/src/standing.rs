@@ -3,10 +3,11 @@
 //! Equal shares alone would give the fleet to whoever registers the most names. What cannot be bought
 //! at once is use that has already been made of it. So a rollup that is in time books the capacity
 //! that it steadily uses, as far as others have not booked it, and keeps that for as long as it goes
-//! on using it. Its share is this *standing* or an equal part of the rest, whichever is more.
+//! on using it. That is its *standing*.
 //!
-//! Whoever comes first could book the fleet in this way. So among [a few names](FEW_NAMES) shares are
-//! equal, and a rollup that keeps its backlog full books nothing, however long its window is.
+//! Whoever comes first could book the fleet in this way. So a standing [gives way](crate::division) to
+//! every rollup that an equal share keeps in time, and among [a few names](FEW_NAMES) to all. A rollup
+//! that keeps its backlog full books nothing, however long its window is.
 //!
 //! A standing holds no machine idle. It only decides who waits when machines are short.
 
@@ -28,8 +29,16 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
-    /// The rollup has `held` this capacity for the time that has `elapsed`.
-    pub(crate) fn note_use(&mut self, held: Ratio, elapsed: Span, params: &Params) {
+    /// The rollup has `held` this capacity for the time that has `elapsed`. While it `is_waiting`, it
+    /// would have used more, so its standing does not fall for what it lends.
+    pub(crate) fn note_use(
+        &mut self,
+        held: Ratio,
+        is_waiting: bool,
+        elapsed: Span,
+        params: &Params,
+    ) {
+        let held = if is_waiting { held.max(self.steady_use) } else { held };
         self.age = (self.age + elapsed).min(params.standing_memory);
         self.steady_use.approach(held, Ratio::of(elapsed.0, self.age.0).min(Ratio::ONE));
     }
@@ -49,17 +58,5 @@ impl Standing {
     pub(crate) fn forfeit(&mut self, elapsed: Span, params: &Params) {
         let gain = Ratio::of(elapsed.0, params.usage_memory.0).min(Ratio::ONE);
         self.booked.approach(Ratio::ZERO, gain);
-    }
-}
-
-/// The share of those whose standing is below it, such that all shares add up to `capacity`.
-pub(crate) fn equal_part(mut booked: Vec<Ratio>, mut capacity: Ratio) -> Ratio {
-    booked.sort();
-    loop {
-        let part = capacity.scaled(1, booked.len() as u64);
-        match booked.pop() {
-            Some(largest) if largest > part && !booked.is_empty() => capacity = capacity - largest,
-            _ => return part,
-        }
     }
 }

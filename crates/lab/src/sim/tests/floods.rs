@@ -98,21 +98,74 @@ fn a_flood_with_long_windows_books_no_standing() {
     assert_eq!(harm_to_newcomers(3, flood), 0);
 }
 
-// Known issue: rollups that came first and are in time keep more than an equal share among seven names or more.
 #[test]
-#[should_panic(expected = "less than an equal share")]
 fn steady_names_that_came_first_leave_many_newcomers_equal_shares() {
     let flood = "count = 3, every = '22s', window = '2m', backlog_limit = 100";
     assert_eq!(harm_to_newcomers(4, flood), 0, "they had less than an equal share");
 }
 
-// Known issue: at this load a standing leaves so little to spare that a few batches are some seconds late.
 #[test]
-#[should_panic(expected = "the flood made others late")]
 fn rollups_that_use_three_quarters_of_the_fleet_are_in_time_beside_a_lasting_flood() {
     let steady = "name = 'steady', count = 3, stagger = true, every = '24s', depth = 6, \
         window = '2m', backlog_limit = 40";
     let flood = "name = 'flood', count = 30, start = '3m', every = '90s', depth = 6, \
         window = '110s', backlog_limit = 2";
     assert_eq!(harm_among(150, 12, &[steady, flood]), 0, "the flood made others late");
+}
+
+/// Three names that together use over four fifths of the fleet from the start.
+const FIRST_COMERS: &str =
+    "name = 'flood', count = 3, every = '22s', depth = 6, window = '2m', backlog_limit = 100";
+
+#[test]
+fn newcomers_under_an_equal_share_are_in_time_however_they_send() {
+    let ways = [
+        "count = 4, every = '50s', depth = 6, window = '2m', backlog_limit = 10",
+        "count = 4, every = '200s', burst = 3, depth = 6, window = '5m', backlog_limit = 10",
+        "count = 4, every = '70s', depth = 6, window = '1h', backlog_limit = 3",
+        "count = 30, every = '60s', stagger = true, depth = 4, window = '3m', backlog_limit = 10",
+    ];
+    for way in ways {
+        let new = format!("name = 'new', start = '5m', {way}");
+        assert_eq!(harm_among(150, 15, &[FIRST_COMERS, &new]), 0, "{way}");
+    }
+}
+
+#[test]
+fn tiny_names_do_not_lower_a_newcomer_s_share() {
+    let tiny = "name = 'tiny', count = 30, start = '2m', every = '100s', stagger = true, \
+        depth = 0, window = '5m', backlog_limit = 10";
+    let new = "name = 'new', start = '5m', every = '70s', depth = 6, window = '4m', \
+        backlog_limit = 10";
+    assert_eq!(harm_among(150, 15, &[FIRST_COMERS, tiny, new]), 0);
+}
+
+/// The harm to three rollups that use 60% of the fleet, from a flood that starts after three minutes.
+fn harm_to_steady_users(window: &str, flood: &str) -> u64 {
+    let steady = format!(
+        "name = 'steady', count = 3, stagger = true, every = '30s', depth = 6, \
+        window = '{window}', backlog_limit = 40"
+    );
+    harm_among(150, 20, &[&steady, &format!("name = 'flood', start = '3m', depth = 6, {flood}")])
+}
+
+#[test]
+fn a_flood_of_names_over_an_equal_share_yields_whatever_its_window() {
+    for (window, flood) in [
+        ("2m", "count = 100, every = '90s', window = '110s', backlog_limit = 2"),
+        ("10m", "count = 30, every = '90s', window = '590s', backlog_limit = 40"),
+        ("2m", "count = 30, every = '30s', window = '1h', backlog_limit = 10"),
+    ] {
+        assert_eq!(harm_to_steady_users(window, flood), 0, "{flood}");
+    }
+}
+
+/// A limit: this is the run of `steady_names_that_came_first_leave_many_newcomers_equal_shares`,
+/// with the other side called the flood.
+#[test]
+fn names_that_each_stay_under_an_equal_share_can_make_a_larger_rollup_late() {
+    let steady = FIRST_COMERS.replace("flood", "steady");
+    let flood = "name = 'flood', count = 4, start = '5m', every = '70s', depth = 6, window = '4m', \
+        backlog_limit = 10";
+    assert!(harm_among(150, 20, &[&steady, flood]) > 0);
 }
