@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coppice_consensus::LogIndex;
-use coppice_market::Quorum;
 use coppice_proof::Address;
 use itertools::Itertools;
 
@@ -54,16 +53,6 @@ pub(super) fn sound_majorities(world: &World) -> impl Iterator<Item = Vec<usize>
         let is_among = |it: Address| nodes.iter().any(|node| world.plot.address(*node) == it);
         let places = nodes.iter().copied().map(Place::Node);
         let mut links = places.clone().cartesian_product(places).filter(|(from, to)| from != to);
-        quorum.is_met(is_among)
-            && links.all(|link| world.network.is_clear(link))
-            && (!world.plot.is_wide() || anchored(world, nodes).is_met(is_among))
+        quorum.is_met(is_among) && links.all(|link| world.network.is_clear(link))
     })
-}
-
-/// A change is under way for `nodes` until one of their anchors shows it, and till then they also
-/// need a majority of the members before it. A wide seed does not wait for that before it strikes.
-fn anchored(world: &World, nodes: &[usize]) -> Quorum {
-    let anchors = nodes.iter().map(|node| world.host(*node).anchor.saved());
-    let latest = anchors.max_by_key(|anchor| anchor.present().serial).expect("they are a majority");
-    Quorum::of([latest.present().addresses()])
 }

@@ -39,7 +39,9 @@ pub(crate) struct Boot(pub(crate) u64);
 pub struct Eras {
     /// The members after the last of them.
     pub present: Members,
-    /// The members before each.
+    /// The members to come, if a change is so far on that they may be the only voters.
+    pub incoming: Members,
+    /// The members before each completed change.
     pub earlier: Vec<BTreeSet<NodeId>>,
     /// Those whom a committed membership has dropped, and who never come back.
     pub removed: BTreeSet<NodeId>,

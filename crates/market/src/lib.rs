@@ -43,7 +43,7 @@
 //! | `panel/` | whether a job that provers give back can be proved at all |
 //! | `backpressure/` | how many offers, slashes and batches the coordinators can keep up with |
 //! | `clock/` | the time |
-//! | `membership/` | the coordinators, with the two commands that change them |
+//! | `membership/` | the coordinators, with the commands that change them |
 
 mod account;
 mod amount;

@@ -4,18 +4,20 @@
 //! majority, so the genesis file alone cannot say who the members are. This is the long-range
 //! attack on proof of stake, and the anchor is its usual remedy, a weak subjectivity checkpoint
 //! (Buterin, 2014): only chains that pass through the anchor count.
+//!
+//! An anchor holds nothing without proof, so a later one can be taken from a stranger.
 
 use std::collections::BTreeSet;
 
-use coppice_market::{Agreement, Era, Membership, Proposal};
+use coppice_market::{Agreement, Era, Member, Membership, Proposal, Stage, Transition};
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::membership::{first_unsigned, signers};
+use crate::membership::{first_unsigned, is_endorsed, signers};
 use crate::{GenesisFile, Malformed, NetworkId};
 
 const HEADER: &str = "\
-# A Coppice coordinator's trust anchor: every set of members so far, and the consents to each.
+# A Coppice coordinator's trust anchor: every set of members so far, and who signed for each.
 # The node renews this file at each change of members. It is public, and the same on every member.
 # Keep it outside the data directory, and never put an older copy in its place.
 ";
@@ -26,13 +28,15 @@ const HEADER: &str = "\
 pub struct Anchor {
     network: NetworkId,
     eras: Vec<Era>,
+    /// The change that is under way, once its newcomers are promoted. It cannot be given up.
+    promoted: Option<Transition>,
 }
 
 impl Anchor {
     /// The anchor of a network whose members have never changed.
     pub fn of_founders(genesis: &GenesisFile) -> Anchor {
         let Membership { eras, .. } = Membership::founded_by(genesis.coordinators.clone());
-        Anchor { network: genesis.id(), eras }
+        Anchor { network: genesis.id(), eras, promoted: None }
     }
 
     /// The anchor at the present era of `membership`, if that continues this one, or if this one's
@@ -45,7 +49,22 @@ impl Anchor {
         let continues = first_unsigned(membership, shared.checked_sub(1)?, self.network).is_none()
             && (shared == self.eras.len() || self.is_overruled_by(&membership.eras[shared - 1..]));
         let eras = self.eras[..shared].iter().chain(&membership.eras[shared..]).cloned();
-        continues.then(|| Anchor { network: self.network, eras: eras.collect() })
+        continues.then(|| {
+            let kept = || self.promoted.clone().filter(|_| self.covers(membership));
+            let promoted = self.promotion_in(membership).or_else(kept);
+            Anchor { network: self.network, eras: eras.collect(), promoted }
+        })
+    }
+
+    /// The change under way in `membership`, if there is proof that its newcomers were promoted.
+    fn promotion_in(&self, membership: &Membership) -> Option<Transition> {
+        let change = membership.transition.as_ref()?;
+        let (before, after) = (membership.present(), &change.agreement.proposal);
+        let held = self.promoted.as_ref().filter(|it| it.agreement.proposal == *after);
+        held.filter(|_| self.covers(membership)).cloned().or_else(|| {
+            is_endorsed(before, after, Stage::Learning, &change.endorsements, self.network)
+                .then(|| Transition { stage: Stage::Joint, ready: Vec::new(), ..change.clone() })
+        })
     }
 
     /// Whether half of the present members signed for a change in `branch` that is a rival to one of
@@ -79,9 +98,26 @@ impl Anchor {
         ours.map(proposal).eq(membership.eras.iter().map(proposal))
     }
 
-    /// The same eras as the market has them.
+    /// The same as the market has it.
     pub fn membership(&self) -> Membership {
-        Membership::of_eras(self.eras.clone())
+        Membership { transition: self.promoted.clone(), ..Membership::of_eras(self.eras.clone()) }
+    }
+
+    /// The members to come, if they have their votes already.
+    pub fn incoming(&self) -> Option<&Proposal> {
+        self.promoted.as_ref().map(|change| &change.agreement.proposal)
+    }
+
+    /// The present members, and the newcomers that have been promoted.
+    pub fn voters(&self) -> impl Iterator<Item = &Member> {
+        let incoming = self.incoming().into_iter().flat_map(|it| &it.members);
+        let newcomers = incoming.filter(|it| !self.present().includes(it.address));
+        self.present().members.iter().chain(newcomers)
+    }
+
+    /// Whether `address` is among the [voters](Self::voters).
+    pub fn has_vote(&self, address: Address) -> bool {
+        self.voters().any(|member| member.address == address)
     }
 
     /// The members of the last era.
@@ -101,12 +137,18 @@ impl Anchor {
         format!("{HEADER}\n{}", toml::to_string(self).expect("an anchor has a TOML form"))
     }
 
-    /// Reads an anchor's file, and checks its consents back to the founders.
+    /// Reads an anchor's file, and checks its signatures back to the founders.
     pub fn from_toml(text: &str, genesis: &GenesisFile) -> Result<Anchor, Malformed> {
         let read: Anchor = toml::from_str(text).map_err(|error| Malformed::new(error.message()))?;
         if read.network != genesis.id() {
             return Err(Malformed::new(format!("it is of network {}", read.network)));
         }
-        genesis.check_membership(&read.membership()).map(|()| read)
+        let membership = read.membership();
+        genesis.check_membership(&membership)?;
+        let promoted = Anchor::of_founders(genesis).promotion_in(&membership);
+        match promoted == read.promoted {
+            true => Ok(read),
+            false => Err(Malformed::new("no majority promoted its newcomers")),
+        }
     }
 }

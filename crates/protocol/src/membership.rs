@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use coppice_market::{Agreement, Consent, Member, Membership, Proposal, Quorum, Timestamp};
+use coppice_market::{
+    Agreement, Consent, Endorsement, Member, Membership, Proposal, Quorum, Stage, Timestamp,
+};
 use coppice_proof::Address;
 
+use crate::log::endorsement::is_genuine;
 use crate::{GenesisFile, Malformed, NetworkId, SignedRequest};
 
 impl GenesisFile {
-    /// Checks that `membership` starts with the founders, and that a majority of each era signed
-    /// for what came next. The signatures do not cover when a change was completed.
+    /// Checks that `membership` starts with the founders, that a majority of each era signed
+    /// for what came next, and that each era's change was completed. No signature covers when.
     pub fn check_membership(&self, membership: &Membership) -> Result<(), Malformed> {
         let founded = Membership::founded_by(self.coordinators.clone());
         if membership.eras.first() != founded.eras.first() {
@@ -26,22 +29,50 @@ impl GenesisFile {
 }
 
 /// The first change after the era at index `start` for which no majority of the era before it
-/// signed. Serials have no gaps, so a change that was given up cannot be left out.
+/// signed, or that is shown as an era without proof. Serials have no gaps, so a change that was given up cannot be left out.
 pub(crate) fn first_unsigned(
     membership: &Membership,
     start: usize,
     network: NetworkId,
 ) -> Option<&Agreement> {
-    let later = membership.eras.iter().skip(1).map(|era| (&era.given_up, &era.agreement));
-    let under_way = membership.transition.iter().map(|it| (&it.given_up, &it.agreement));
+    let later = membership
+        .eras
+        .iter()
+        .skip(1)
+        .map(|era| (&era.given_up, &era.agreement, Some(&era.endorsements)));
+    let under_way = membership.transition.iter().map(|it| (&it.given_up, &it.agreement, None));
     let mut steps = membership.eras.iter().zip(later.chain(under_way)).skip(start);
-    steps.find_map(|(before, (given_up, agreement))| {
+    steps.find_map(|(before, (given_up, agreement, proof))| {
         let before = &before.agreement.proposal;
         let is_unsigned = |(after, place): &(&Agreement, u64)| {
             before.serial.checked_add(*place) != Some(after.proposal.serial)
                 || !follows(before, after, network)
         };
-        given_up.iter().chain([agreement]).zip(1..).find(is_unsigned).map(|(after, _)| after)
+        let is_unproved = |proof: &Vec<Endorsement>| {
+            let is_through =
+                |stage| is_endorsed(before, &agreement.proposal, stage, proof, network);
+            !(is_through(Stage::Learning) && is_through(Stage::Joint))
+        };
+        let unsigned = given_up.iter().chain([agreement]).zip(1..).find(is_unsigned);
+        unsigned
+            .map(|(after, _)| after)
+            .or_else(|| proof.is_some_and(is_unproved).then_some(agreement))
+    })
+}
+
+/// Whether `proof` shows that the change from `before` to `after` is through `stage`.
+pub(crate) fn is_endorsed(
+    before: &Proposal,
+    after: &Proposal,
+    stage: Stage,
+    proof: &[Endorsement],
+    network: NetworkId,
+) -> bool {
+    let signers = if stage == Stage::Learning { before } else { after };
+    let digest = after.digest();
+    Quorum::of([signers.addresses()]).is_met(|member| {
+        let word = proof.iter().find(|it| (it.coordinator, it.stage) == (member, stage));
+        word.is_some_and(|word| is_genuine(word, network, digest))
     })
 }
 

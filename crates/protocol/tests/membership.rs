@@ -1,6 +1,9 @@
 //! A client checks who the coordinators are, trusting none of them.
 
-use coppice_market::{Agreement, Consent, Era, Membership, Timestamp};
+use coppice_market::{
+    Agreement, Consent, Endorsement, Era, Membership, Proposal, Stage, Timestamp, Transition,
+};
+use coppice_protocol::log::endorse;
 use coppice_protocol::{Anchor, GenesisFile, Key, Member, SignedRequest};
 
 fn key(number: u8) -> Key {
@@ -12,6 +15,70 @@ fn member(number: u8) -> Member {
         address: key(number).address(),
         rpc_url: "http://host:1".into(),
         peer: "host:2".into(),
+    }
+}
+
+fn endorsed(
+    genesis: &GenesisFile,
+    proposal: &Proposal,
+    stage: Stage,
+    signers: &[u8],
+) -> Vec<Endorsement> {
+    signers.iter().map(|it| endorse(&key(*it), genesis.id(), proposal.digest(), stage)).collect()
+}
+
+/// An era whose change every key has endorsed.
+fn era(genesis: &GenesisFile, since: Timestamp, agreement: Agreement) -> Era {
+    let by_all = |stage| endorsed(genesis, &agreement.proposal, stage, &Vec::from_iter(0..10));
+    let endorsements = [Stage::Learning, Stage::Joint].map(by_all).concat();
+    Era { since, corrected_since: None, agreement, given_up: Vec::new(), endorsements }
+}
+
+#[test]
+fn consents_alone_give_a_newcomer_no_vote_and_begin_no_era() {
+    let genesis = GenesisFile::new("grove", [0, 1, 2].map(member).into());
+    let founders = Anchor::of_founders(&genesis);
+    let propose = |members: [u8; 3]| founders.membership().propose(members.map(member).into());
+    let (proposal, rival) = (propose([0, 3, 4]), propose([0, 3, 5]));
+    let (signed_at, lease_time) = Default::default();
+    let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
+    let sign = |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
+    let consents = [0, 1].map(|signer| sign(key(signer)).encode()).into();
+    let agreement = Agreement { proposal: proposal.clone(), consents };
+    let by = |stage, signers: &[u8]| endorsed(&genesis, &proposal, stage, signers);
+    let under_way = |endorsements| {
+        let (agreement, stage) = (agreement.clone(), Stage::Joint);
+        let change = Transition { agreement, stage, ready: vec![], given_up: vec![], endorsements };
+        founders
+            .advanced_to(&Membership { transition: Some(change), ..founders.membership() })
+            .unwrap()
+    };
+    let completed = |proof: [&[Endorsement]; 2]| {
+        let mut chain = founders.membership();
+        chain.eras.push(Era {
+            endorsements: proof.concat(),
+            ..era(&genesis, signed_at, agreement.clone())
+        });
+        founders.advanced_to(&chain)
+    };
+
+    let (promotion, completion) = (by(Stage::Learning, &[1, 2]), by(Stage::Joint, &[3, 4]));
+    let promoted = under_way(promotion.clone());
+    assert!(promoted.has_vote(key(3).address()) && promoted.removed().is_empty());
+    assert_eq!(Anchor::from_toml(&promoted.to_toml(), &genesis), Ok(promoted.clone()));
+    assert_eq!(promoted.advanced_to(&founders.membership()), Some(promoted));
+    assert!(completed([&promotion, &completion]).is_some());
+    assert_eq!(completed([&promotion, &by(Stage::Joint, &[1, 2, 3])]), None);
+
+    let relabel = |word| Endorsement { stage: Stage::Learning, ..word };
+    for forgery in [
+        vec![],
+        by(Stage::Learning, &[0, 0, 3, 4]),
+        endorsed(&genesis, &rival, Stage::Learning, &[1, 2]),
+        by(Stage::Joint, &[1, 2]).into_iter().map(relabel).collect(),
+    ] {
+        assert_eq!(completed([&forgery, &completion]), None);
+        assert_eq!(under_way(forgery), founders);
     }
 }
 
@@ -29,12 +96,7 @@ fn each_era_needs_the_signatures_of_a_majority_of_the_one_before() {
             |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
         let consents = signers.iter().map(|signer| sign(key(*signer)).encode()).collect();
         let agreement = Agreement { proposal, consents };
-        membership.eras.push(Era {
-            since: Timestamp(2),
-            corrected_since: None,
-            agreement,
-            given_up: Vec::new(),
-        });
+        membership.eras.push(era(&genesis, Timestamp(2), agreement));
         membership
     };
     let founded = || Membership::founded_by(genesis.coordinators.clone());
@@ -79,8 +141,7 @@ fn an_anchor_gives_way_to_another_branch_only_by_its_own_members_later_consent()
         let sign =
             |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
         let consents = signers.map(|signer| sign(key(signer)).encode()).into();
-        let (agreement, given_up) = (Agreement { proposal, consents }, Vec::new());
-        membership.eras.push(Era { since: signed_at, corrected_since: None, agreement, given_up });
+        membership.eras.push(era(&genesis, signed_at, Agreement { proposal, consents }));
         membership
     };
     let lost = changed(&[0, 1, 5], [0, 1, 2], 10);
@@ -109,9 +170,7 @@ fn removed_keys_cannot_graft_a_true_change_onto_a_branch_of_their_own() {
             let sign =
                 |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
             let consents = signers.iter().map(|signer| sign(key(*signer)).encode()).collect();
-            let (agreement, given_up) = (Agreement { proposal, consents }, Vec::new());
-            let era = Era { since: signed_at, corrected_since: None, agreement, given_up };
-            membership.eras.push(era);
+            membership.eras.push(era(&genesis, signed_at, Agreement { proposal, consents }));
         }
         membership
     };

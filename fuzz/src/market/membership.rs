@@ -1,6 +1,6 @@
 //! Moves that change who the coordinators are, in the middle of everything else.
 
-use coppice_market::{Command, Consent, LeaseTime, Readiness, Stage, Timestamp};
+use coppice_market::{Command, Consent, Endorsement, LeaseTime, Readiness, Stage, Timestamp};
 
 use super::clients::{Clients, signed};
 use super::genesis::coordinator;
@@ -25,6 +25,13 @@ impl Clients {
     pub(super) fn report_readiness(&mut self, dice: &mut Dice) {
         let membership = self.market().membership();
         let (serial, stage) = (membership.latest().serial, membership.stage());
+        let proposal = membership.latest().digest();
+        for stage in [Stage::Learning, Stage::Joint] {
+            for coordinator in self.most_coordinators(dice) {
+                let word = Endorsement { coordinator, stage, signature: Default::default() };
+                self.referee.apply(Command::Endorse(proposal, word));
+            }
+        }
         for coordinator in self.most_coordinators(dice) {
             let time = LeaseTime(dice.or_edge(self.market().lease_time().0, 16));
             let stage = stage.unwrap_or(Stage::Joint);

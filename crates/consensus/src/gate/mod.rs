@@ -185,11 +185,13 @@ fn set_log_floor(node: &Node, floor: Option<LogId>) {
     node.set_gate(Gate::CatchingUp(LogIndex(floor.map_or(0, |floor| floor.index))));
 }
 
-/// This node, the configured peers, and everybody that `round` names.
+/// This node, the configured peers, the transport's members, and everybody that `round` names.
 fn contacts_in(node: &Node, round: &Round) -> Members {
     let mut rosters: Vec<_> = round.values().filter_map(|report| report.roster.as_ref()).collect();
     rosters.sort_by_key(|roster| roster.entry);
     let mut contacts = node.config.peers.clone();
+    let eras = node.peers.transport.eras();
+    contacts.extend(eras.present.into_iter().chain(eras.incoming));
     let named = rosters.into_iter().flat_map(|roster| [&roster.former, &roster.members]);
     contacts.extend(named.flat_map(Members::clone));
     contacts.entry(node.config.id).or_default();

@@ -32,6 +32,11 @@ pub trait Network: Send + Sync {
     /// Sends `message` at most once.
     async fn call(&self, peer: Address, lane: Lane, message: Bytes) -> Result<Bytes, Unreachable>;
 
+    /// Sends a `message` that gets no answer, to a peer that may take no call from this key.
+    async fn introduce(&self, peer: Address, message: Bytes) {
+        let _ = self.call(peer, Lane::Control, message).await;
+    }
+
     /// How many unsent bytes keep a lane full, if this network drops each message once it is sent.
     fn unsent_limit(&self) -> Option<u32> {
         None

@@ -1,31 +1,29 @@
 //! Keeping the trust [`Anchor`] current, so that no removed key is heard.
 //!
-//! **Renewal.** A node saves a new anchor as soon as its own log shows a change complete.
+//! **Renewal.** A node saves a new anchor as soon as its own log shows newcomers promoted, or a
+//! change complete.
 //!
 //! **Confirmation.** A node may have missed a change, so while it is out of service it asks the
 //! members for their anchors. An era is confirmed when a majority of its other members
 //! know of no later one. A change is known to a majority of the era before it, so one of
 //! those who answer would have shown it. The boot gate starts only under a confirmed era.
+//! Once newcomers are promoted, a majority of the members to come will do as well. The old ones may
+//! be needed no longer, and no removal is complete until a majority of the new have saved it.
 //!
-//! The answers also name the newcomers, with the consents that let them in. One of them may be
-//! the leader, and only the leader can bring this node up to date.
-//!
-//! Consents show that a change was agreed, and not that it was completed, so a learner could make an
-//! anchor of them. A later era therefore takes a voter's word. A newcomer's will do only for a node
-//! that is *stranded*: too few of the members that it knows answer, and it cannot serve without it.
+//! A later anchor carries its own proof, so the node trusts it at once. It names the newcomers. One
+//! of them may be the leader, and only the leader can bring this node up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_consensus::{Gate, Transport};
-use coppice_market::{Member, Membership, Quorum};
+use coppice_market::{Member, Membership, Proposal};
 use coppice_proof::Address;
 use coppice_protocol::{Anchor, codec};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{GLANCE, Steward};
 use crate::peers::{Confirmation, Topic, node_id};
@@ -34,13 +32,11 @@ use crate::peers::{Confirmation, Topic, node_id};
 pub(super) const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause between rounds while the boot gate waits for them.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// How long a node does without its members before it is stranded. It is time for a slow answer.
-const STRANDED_AFTER: Duration = Duration::from_secs(2);
 
 /// What a coordinator says when it is asked who the members are.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Standing {
-    /// The eras of its saved anchor.
+    /// Its saved anchor.
     pub(super) anchored: Membership,
     /// Its market's, which may be behind the anchor or have a change under way.
     pub(super) latest: Membership,
@@ -59,7 +55,7 @@ impl Steward {
         self.ask_standing_of(member.address).await
     }
 
-    async fn ask_standing_of(&self, peer: Address) -> Option<Standing> {
+    pub(super) async fn ask_standing_of(&self, peer: Address) -> Option<Standing> {
         self.peers.ask(peer, self.peers.message(Topic::Standing, &()), ASKING_INTERVAL).await
     }
 
@@ -75,18 +71,22 @@ impl Steward {
                 status.is_settled
                     && !renewed.removed().iter().any(|it| status.includes(node_id(*it)))
             };
-            if !saved.covers(&membership)
-                && let Some(renewed) = saved.advanced_to(&membership).filter(is_dropped)
+            // Most glances find nothing new, and need check no signature.
+            let is_promoted =
+                membership.is_promoted() && saved.incoming() != Some(membership.latest());
+            if (is_promoted || !saved.covers(&membership))
+                && let Some(renewed) = saved.advanced_to(&membership)
+                && renewed != saved
+                && (saved.covers(&membership) || is_dropped(&renewed))
             {
-                if renewed.covers(&saved.membership()) {
-                    self.peers.trust(&renewed);
-                } else {
+                if !renewed.covers(&saved.membership()) {
                     tracing::warn!("the members have overruled a change that this log has lost");
-                    self.peers.trust_anew(&renewed);
                 }
+                self.peers.trust(&renewed);
                 match self.anchor.save(&renewed).await {
                     Ok(()) => tracing::info!(
                         change = renewed.present().serial,
+                        promoted = renewed.incoming().map(|it| it.serial),
                         "renewed the trust anchor"
                     ),
                     Err(error) => {
@@ -103,9 +103,8 @@ impl Steward {
         loop {
             self.replica.until_in_service_is(false).await;
             let ask = async {
-                let mut backed_at = Instant::now();
                 loop {
-                    let is_confirmed = self.confirm_once(&mut backed_at).await;
+                    let is_confirmed = self.confirm_once().await;
                     sleep(if is_confirmed { ASKING_INTERVAL } else { RETRY_PAUSE }).await;
                 }
             };
@@ -119,107 +118,55 @@ impl Steward {
         }
     }
 
-    /// Says whether the others have confirmed an era. `backed_at` is when enough members last did.
-    async fn confirm_once(&self, backed_at: &mut Instant) -> bool {
-        let saved = self.anchor.saved();
-        let (mut eras, standings) = self.survey_members().await;
-        // The survey's eras all continue the anchor as it was when it began.
-        if self.anchor.saved().present() != saved.present() {
-            return false;
+    /// Says whether the others have confirmed the trusted anchor.
+    async fn confirm_once(&self) -> bool {
+        let (anchor, standings) = self.survey_members().await;
+        // The others' markets may be further on than any anchor.
+        let (mut enrolled, mut voters) = (Vec::new(), BTreeSet::new());
+        for Standing { latest, .. } in standings.values().flatten() {
+            if let Some(proved) = anchor.advanced_to(latest) {
+                enrolled.extend(latest.enrolled().cloned());
+                voters.extend(proved.voters().map(|member| member.address));
+            }
         }
-        let tally = |era: &Anchor| tally(era, self.replica.own, &standings);
-        let is_waiting = matches!(self.log.status().borrow().gate, Gate::WaitingFor(_));
-        let is_enough = |era| match tally(era) {
-            Confirmation::ByOthers => true,
-            Confirmation::WithSelf(_) => !is_waiting,
-            Confirmation::Lacks(_) => false,
+        self.peers.expect(&enrolled, voters);
+        let tally = |members| tally(&anchor, members, self.replica.own, &standings);
+        let confirmation = match (tally(anchor.present()), anchor.incoming().map(tally)) {
+            (Confirmation::Lacks(_), Some(incoming))
+            | (_, Some(incoming @ Confirmation::ByOthers)) => incoming,
+            (present, _) => present,
         };
-        let attested = self.attested(&saved, &eras, &standings);
-        if attested.iter().any(is_enough) {
-            *backed_at = Instant::now();
-        }
-        if backed_at.elapsed() < STRANDED_AFTER {
-            eras = attested;
-        }
-        let confirmed = eras.iter().rfind(|era| !matches!(tally(era), Confirmation::Lacks(_)));
-        let era = confirmed.unwrap_or(&eras[0]);
-        self.peers.trust(era);
-        let agreed = standings.iter().filter_map(|(peer, it)| Some((*peer, &it.as_ref()?.latest)));
-        let agreed: BTreeMap<_, _> = agreed.filter(|it| era.advanced_to(it.1).is_some()).collect();
-        let enrolled: Vec<_> = agreed.values().flat_map(|it| it.enrolled()).cloned().collect();
-        self.peers.expect(&enrolled, voters(era, &agreed));
-        let confirmation = tally(confirmed.or(eras.last()).unwrap_or(era));
         let is_confirmed = confirmation == Confirmation::ByOthers;
         self.peers.set_confirmation(confirmation);
         is_confirmed
     }
 
-    /// Those of `eras` that are in this node's `saved` anchor, or in a voter's.
-    fn attested(&self, saved: &Anchor, eras: &[Anchor], standings: &Standings) -> Vec<Anchor> {
-        let logged = self.log.status().borrow().voters.clone();
-        let has_vote = |id| logged.contains_key(&id) || self.peers.is_voter(id);
-        let voters = standings.iter().filter(|(peer, _)| has_vote(node_id(**peer)));
-        let shown = voters.filter_map(|(_, it)| saved.advanced_to(&it.as_ref()?.anchored));
-        let shown: Vec<_> = shown.chain([saved.clone()]).collect();
-        let is_shown = |era: &&Anchor| shown.iter().any(|it| it.present() == era.present());
-        eras.iter().filter(is_shown).cloned().collect()
-    }
-
-    /// This node's anchor and every continuation of it that a peer holds, oldest first, and the
-    /// answers of all their members. One may be a change that was agreed and then given up.
-    pub(super) async fn survey_members(&self) -> (Vec<Anchor>, Standings) {
-        let (saved, mut standings) = (self.anchor.saved(), Standings::new());
-        // The market names a newcomer before the log does.
-        let market = self.replica.membership();
-        let named = market.transition.iter().flat_map(|it| &it.agreement.proposal.members);
-        let mut peers = self.peers.acquaintances();
-        for member in named.filter(|it| !saved.removed().contains(&it.address)) {
-            if peers.insert(member.address) {
-                self.peers.introduce(member);
+    /// The latest anchor that this node or a peer holds, and the answers of all its voters.
+    pub(super) async fn survey_members(&self) -> (Anchor, Standings) {
+        let mut standings = Standings::new();
+        loop {
+            let (anchor, mut peers) = (self.peers.trusted(), self.peers.acquaintances());
+            peers.retain(|peer| !standings.contains_key(peer));
+            if peers.is_empty() {
+                return (anchor, standings);
             }
+            let asks = peers.into_iter().map(async |peer| {
+                let standing = self.ask_standing_of(peer).await;
+                standing.iter().for_each(|it| self.peers.learn(peer, &it.anchored));
+                (peer, standing)
+            });
+            standings.extend(join_all(asks).await);
         }
-        self.ask_new(peers, &mut standings).await;
-        let anchored = standings.values().flatten().map(|standing| &standing.anchored);
-        let later = anchored.filter_map(|anchored| saved.advanced_to(anchored));
-        let mut eras: Vec<_> = [saved.clone()].into_iter().chain(later).collect();
-        eras.sort_by_key(|era| era.present().serial);
-        eras.dedup_by(|one, other| one.present() == other.present());
-
-        let newcomers = eras[1..].iter().flat_map(|era| &era.present().members);
-        let newcomers = newcomers.filter(|member| !standings.contains_key(&member.address));
-        let newcomers = newcomers.inspect(|member| self.peers.introduce(member));
-        self.ask_new(newcomers.map(|member| member.address).collect(), &mut standings).await;
-        (eras, standings)
-    }
-
-    async fn ask_new(&self, peers: BTreeSet<Address>, standings: &mut Standings) {
-        let others = peers.into_iter().filter(|peer| *peer != self.replica.own);
-        let asks = others.map(async |peer| (peer, self.ask_standing_of(peer).await));
-        standings.extend(join_all(asks).await);
     }
 }
 
-/// Who has a vote by the markets of the others. Consents do not show how far a change has come, so
-/// that takes the word of a member of `era`, or of a majority of those who were proposed.
-fn voters(era: &Anchor, markets: &BTreeMap<Address, &Membership>) -> BTreeSet<Address> {
-    let says = |witness, voter: &Address| {
-        markets.get(&witness).is_some_and(|market| market.quorum().members().contains(voter))
-    };
-    let witnessed = markets.iter().flat_map(|(&peer, market)| {
-        let proposed = Quorum::of([market.latest().addresses()]);
-        market.quorum().members().into_iter().filter(move |voter| {
-            era.present().includes(peer) || proposed.is_met(|witness| says(witness, voter))
-        })
-    });
-    witnessed.collect()
-}
-
-fn tally(era: &Anchor, own: Address, standings: &Standings) -> Confirmation {
+/// Whether enough of `members` know of no era after those of `anchor`.
+fn tally(anchor: &Anchor, members: &Proposal, own: Address, standings: &Standings) -> Confirmation {
     let knows_no_later = |member: &Address| match standings.get(member) {
-        Some(Some(standing)) => era.covers(&standing.anchored),
+        Some(Some(standing)) => anchor.covers(&standing.anchored),
         _ => false,
     };
-    let members = era.present().addresses();
+    let members = members.addresses();
     let others = members.iter().copied().filter(|member| *member != own);
     let (witnesses, missing): (Vec<_>, Vec<_>) = others.partition(knows_no_later);
     let missing: BTreeSet<_> = missing.into_iter().map(node_id).collect();

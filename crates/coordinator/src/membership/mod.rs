@@ -6,13 +6,14 @@
 //! | the market says | the leader ([`steer`]) | each proposed member ([`readiness`]) |
 //! |---|---|---|
 //! | learning | sends the log to the newcomers | fetches all the data, and says so |
-//! | joint | makes the proposed members the voters | sees that, fetches the rest, and says so |
+//! | joint, and endorsed by the old members | makes the proposed members the voters | sees that, fetches the rest, and says so |
 //! | a new era | drops those who left, who then stop ([`retirement`]) | |
 //!
 //! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
-//! its way back.
+//! its way back, if need be after an [`introduction`].
 
 mod anchor;
+mod introduction;
 mod readiness;
 mod retirement;
 mod steer;
@@ -47,11 +48,13 @@ impl Steward {
         tasks.spawn(self.peers.clone().follow_log(self.log.status()));
         // The boot gate waits for this, and the log must never wait behind proofs.
         tasks.spawn_urgent(self.clone().confirm_anchor());
+        tasks.spawn_urgent(self.clone().introduce_self());
         tasks.spawn(self.clone().renew_anchor());
         tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().brief_peers());
         tasks.spawn(self.clone().steer());
         tasks.spawn(self.clone().report_readiness());
+        tasks.spawn(self.clone().endorse_promotions());
     }
 
     async fn brief_peers(self: Arc<Self>) {

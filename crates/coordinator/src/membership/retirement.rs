@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Anchoring, Quorum};
-use coppice_protocol::Anchor;
 use coppice_protocol::log::Record;
 use tokio::time::sleep;
 
@@ -59,14 +58,14 @@ impl Steward {
     }
 
     async fn is_dismissed(&self) -> bool {
-        let (own, (eras, standings)) = (self.replica.own, self.survey_members().await);
+        let (own, (anchor, standings)) = (self.replica.own, self.survey_members().await);
         let dismisses = |member| match standings.get(&member) {
             Some(Some(standing)) => {
                 standing.anchored.is_retired(own) && standing.latest.is_shut_out(own)
             }
             _ => false,
         };
-        let is_witnessed = |era: &Anchor| Quorum::of([era.present().addresses()]).is_met(dismisses);
-        eras.iter().any(|era| era.removed().contains(&own) && is_witnessed(era))
+        anchor.removed().contains(&own)
+            && Quorum::of([anchor.present().addresses()]).is_met(dismisses)
     }
 }

@@ -74,8 +74,8 @@ fn next_step(
     };
     let (mut voters, mut learners) = split(&|member| membership.present().includes(member));
     if membership.stage() == Some(Stage::Joint) {
-        // Nobody is made a voter without being a learner first.
-        if learners.keys().all(|id| status.includes(*id)) {
+        // Nobody is made a voter without being a learner first, or without proof to show for it.
+        if membership.is_promoted() && learners.keys().all(|id| status.includes(*id)) {
             (voters, learners) = split(&|member| membership.latest().includes(member));
         }
     } else {

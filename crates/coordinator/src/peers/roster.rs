@@ -31,9 +31,9 @@ pub(crate) fn read_contact(contact: &str) -> Option<(Address, &str)> {
 
 #[derive(Default)]
 pub(super) struct Roster {
-    /// The serial of the anchor from which `anchored` and `removed` come.
-    serial: u64,
     anchored: Members,
+    /// The members to come, once the anchor shows them promoted.
+    incoming: Members,
     /// The members of that anchor's earlier eras.
     earlier: Vec<BTreeSet<NodeId>>,
     logged: Members,
@@ -56,7 +56,8 @@ impl Roster {
 
     pub(super) fn eras(&self) -> Eras {
         let removed = self.removed.iter().copied().map(node_id).collect();
-        Eras { present: self.anchored.clone(), earlier: self.earlier.clone(), removed }
+        let (present, incoming) = (self.anchored.clone(), self.incoming.clone());
+        Eras { present, incoming, earlier: self.earlier.clone(), removed }
     }
 
     /// Those on their way in and those who have left may only ask where they stand.
@@ -64,11 +65,12 @@ impl Roster {
         self.bystanders.contains(&address) || self.removed.contains(&address)
     }
 
-    /// Whether a checked chain of consents has given a member its vote.
+    /// Whether this node's market, or a checked chain of signatures, has given a member its vote.
     pub(super) fn is_voter(&self, id: NodeId) -> bool {
         let counts = |it| self.counted.contains(&it) || self.counted_elsewhere.contains(&it);
         let member = self.admitted().find(|member| member.0 == id);
-        member.is_some_and(|(_, address)| self.anchored.contains_key(&id) || counts(address))
+        let is_anchored = self.anchored.contains_key(&id) || self.incoming.contains_key(&id);
+        member.is_some_and(|(_, address)| is_anchored || counts(address))
     }
 
     pub(super) fn note(&mut self, membership: &Membership) {
@@ -81,7 +83,9 @@ impl Roster {
     fn update(&mut self, change: impl FnOnce(&mut Roster)) {
         change(self);
         self.admitted.clear();
-        for (id, contact) in self.anchored.iter().chain(&self.logged).chain(&self.expected) {
+        for (id, contact) in
+            [&self.anchored, &self.incoming, &self.logged, &self.expected].into_iter().flatten()
+        {
             if let Some((address, _)) = read_contact(contact)
                 && !self.removed.contains(&address)
                 && self.admitted.iter().all(|known| known.0 != *id && known.1 != address)
@@ -106,27 +110,51 @@ impl Peers {
         }
     }
 
-    /// Admits the members of `anchor`, and shuts out those whom it shows as removed, unless a later
-    /// anchor is trusted already.
-    pub(crate) fn trust(&self, anchor: &Anchor) {
-        self.roster.write().update(|roster| {
-            if anchor.present().serial >= roster.serial {
-                roster.serial = anchor.present().serial;
-                roster.anchored = contacts(&anchor.present().members);
-                roster.earlier = earlier_members(anchor);
-                roster.removed = anchor.removed();
-            }
-        });
+    /// The latest anchor that this node has saved, or been shown since it started.
+    pub(crate) fn trusted(&self) -> Anchor {
+        self.trusted.lock().clone()
     }
 
-    /// The same for an anchor that overrules the one before it, and so may have a lower serial.
-    pub(crate) fn trust_anew(&self, anchor: &Anchor) {
-        self.roster.write().serial = 0;
-        self.trust(anchor);
+    /// Goes by an anchor from this node's own log, unless one that continues it is trusted already.
+    pub(crate) fn trust(&self, own: &Anchor) {
+        let mut trusted = self.trusted.lock();
+        let later = own.advanced_to(&trusted.membership());
+        *trusted = later.filter(|it| it.covers(&own.membership())).unwrap_or_else(|| own.clone());
+        self.admit(&trusted);
+    }
+
+    /// Goes by the anchor that `peer` has `shown`, if that proves more than the trusted one.
+    ///
+    /// Only a voter is listened to, by either anchor. An era has its proof a moment before consensus
+    /// drops those who left, and the boot gate must not do without them until then.
+    pub(crate) fn learn(&self, peer: Address, shown: &Membership) {
+        let before = self.trusted();
+        if let Some(later) = before.advanced_to(shown)
+            && later != before
+            && (before.has_vote(peer) || later.has_vote(peer))
+            && let mut trusted = self.trusted.lock()
+            && *trusted == before
+        {
+            *trusted = later;
+            self.admit(&trusted);
+        }
+    }
+
+    /// Admits the voters of `anchor`, and shuts out those whom it shows as removed.
+    pub(super) fn admit(&self, anchor: &Anchor) {
+        anchor.voters().for_each(|member| self.introduce(member));
+        self.roster.write().update(|roster| {
+            roster.anchored = contacts(&anchor.present().members);
+            roster.incoming = contacts(anchor.incoming().iter().flat_map(|it| &it.members));
+            roster.earlier = earlier_members(anchor);
+            roster.removed = anchor.removed();
+        });
     }
 
     /// Admits `members`, and lets `voters` lead, in place of any who were expected before.
     pub(crate) fn expect(&self, members: &[Member], voters: BTreeSet<Address>) {
+        let is_new = |member: &&Member| self.id_of(member.address).is_none();
+        members.iter().filter(is_new).for_each(|member| self.introduce(member));
         self.roster.write().update(|roster| {
             (roster.expected, roster.counted_elsewhere) = (contacts(members), voters);
         });

@@ -7,8 +7,10 @@ use std::{fs, io};
 use anyhow::Result;
 use async_trait::async_trait;
 use coppice_client::{Builder, Client, Connection, Dial, Error, Tcp};
+use coppice_market::Stage::{Joint, Learning};
 use coppice_market::{Agreement, Consent, Era, Membership};
 use coppice_proof::Address;
+use coppice_protocol::log::endorse;
 use coppice_protocol::{RpcUrl, SignedRequest, proto};
 use coppice_testbed::{Cluster, Proxies, eventually};
 
@@ -81,13 +83,16 @@ async fn those_who_were_once_a_majority_cannot_speak_for_the_network() -> Result
 async fn nor_by_signing_for_successors_of_their_own() -> Result<()> {
     let stage = Stage::set().await;
     let (mut chain, key) = (stage.founders(), stage.cluster.key(0));
+    let network = stage.cluster.genesis().id();
     for _ in 0..3 {
         let proposal = chain.propose(chain.present().members.clone());
         let (signed_at, lease_time) = Default::default();
         let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
-        let consent = SignedRequest::new(key, stage.cluster.genesis().id(), key.address(), consent);
+        let consent = SignedRequest::new(key, network, key.address(), consent);
+        let sign = |stage| endorse(key, network, proposal.digest(), stage);
+        let endorsements = [Learning, Joint].map(sign).into();
         let agreement = Agreement { proposal, consents: vec![consent.encode()] };
-        chain.eras.push(Era { agreement, ..chain.eras[0].clone() });
+        chain.eras.push(Era { agreement, endorsements, ..chain.eras[0].clone() });
     }
     stage.lie(chain).await?;
     let answer = nonce(stage.client(3, 1).patience(Duration::from_secs(4))).await;

@@ -47,6 +47,22 @@ async fn three_grow_to_five_which_outlive_two_founders() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn newcomers_introduce_themselves_to_a_member_that_missed_their_addition() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(2);
+    let newcomers = [start_newcomer(&mut cluster), start_newcomer(&mut cluster)];
+    cluster.change_to(&[0, 1, 2, newcomers[0], newcomers[1]]).await;
+    for node in newcomers {
+        let is_anchored = async || cluster.status(node).await.filter(|it| it.anchor == 1);
+        eventually("the anchor to be renewed", is_anchored).await;
+    }
+    (0..2).for_each(|founder| cluster.kill(founder));
+    cluster.restart(2);
+    let serves = async || cluster.status(2).await.filter(|it| it.ready);
+    eventually("the laggard and the newcomers to serve", serves).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn five_shrink_to_three_and_then_to_one_that_has_everything() {
     let (mut cluster, mut world) = established(5).await;
     world

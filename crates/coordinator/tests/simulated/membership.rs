@@ -166,10 +166,7 @@ async fn a_node_that_was_cut_off_follows_a_leader_that_it_never_heard_of() {
     assert_eq!(membership.await.eras.len(), 2);
 }
 
-// Known issue: a member that missed a whole addition takes no call from the newcomers, and can learn
-// of them only from a member that it knows.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "gave up waiting for the laggard and the newcomers to serve")]
 async fn a_member_that_missed_an_addition_makes_a_majority_with_the_newcomers() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
     stage.behave(2, Manner::CutOff);
@@ -202,6 +199,48 @@ async fn a_member_that_saw_only_the_consents_makes_a_majority_with_the_newcomers
     let start = Instant::now();
     stage.until_these_serve(&[2]).await;
     assert!(start.elapsed() < Duration::from_secs(6), "it took {:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_new_members_start_without_the_old_though_no_anchor_shows_the_change_complete() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.start(3).await;
+    stage.start(4).await;
+    stage.agree(&[0, 3, 4]).await;
+    while !stage.has_changed() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    (0..5).for_each(|node| stage.behave(node, Manner::CutOff));
+    for node in [3, 4] {
+        stage.nodes[node].stop().await;
+        assert_eq!(stage.nodes[node].status().anchor, 0, "the test came too late");
+    }
+    for node in [3, 4] {
+        stage.restart_on(node, Some(stage.back_up(node))).await;
+    }
+    stage.until_these_serve(&[3, 4]).await;
+}
+
+/// Of the five members it knows only itself, and it has lost its log.
+#[tokio::test(start_paused = true)]
+async fn a_member_that_missed_two_changes_is_found_by_a_network_that_does_without_it() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.behave(2, Manner::CutOff);
+    stage.until_these_serve(&[0]).await;
+    for newcomer in 3..7 {
+        stage.start(newcomer).await;
+    }
+    for (serial, signers, members) in
+        [(1, [0, 1, 0], [0, 1, 2, 3, 4]), (2, [3, 4, 0], [2, 3, 4, 5, 6])]
+    {
+        stage.agree_by(&signers, &members).await;
+        let is_anchored = |node: &usize| *node == 2 || stage.nodes[*node].status().anchor == serial;
+        eventually("the change", async || members.iter().all(is_anchored).then_some(())).await;
+        stage.until_these_serve(&[3]).await;
+    }
+    (0..2).for_each(|node| stage.behave(node, Manner::CutOff));
+    stage.swap_disks(2, None).await;
+    stage.until_these_serve(&[2]).await;
 }
 
 /// While it holds, no message is answered.

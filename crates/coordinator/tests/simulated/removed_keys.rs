@@ -164,6 +164,21 @@ async fn a_fence_is_taken_from_a_member_and_never_from_a_removed_key() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_member_s_anchor_frees_a_node_from_a_key_whose_removal_it_missed() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    stage.behave(VICTIM, Manner::CutOff);
+    stage.until_these_serve(&[1]).await;
+    stage.change_members(&[0, 1, 2, 3], &[4], Victim::WasCutOff).await;
+    (2..4).for_each(|node| stage.behave(node, Manner::CutOff));
+    stage.behave(VICTIM, Manner::Sound);
+    sleep(Duration::from_secs(3)).await;
+
+    let probe = codec::encode_after(stage.nodes[1].genesis().id().0.as_bytes(), &[1_u8, 0, 1, 0]);
+    let answer = stage.nodes[VICTIM].answer_peer(key(4).address(), probe).await;
+    assert!(answer.is_err(), "it still hears the removed key");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fork_from_a_present_member_is_refused_and_reported_by_nodes_that_stay_up() {
     let stage = Stage::new(3, 0, |_| {}).await;
     let before = stage.nodes[0].inspect(|market, _| market.clone());

@@ -100,10 +100,7 @@ async fn a_learner_s_false_anchor_gives_it_no_vote() {
     }
 }
 
-// Known issue: an anchor holds no proof that its last change was completed. A node that is left
-// without a majority of its members takes a newcomer's word for that, if they are a majority together.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it follows the learner")]
 async fn a_learner_s_false_anchor_misleads_no_member_that_is_cut_off() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
     stage.start(LEARNER).await;

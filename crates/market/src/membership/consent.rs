@@ -89,6 +89,7 @@ impl Membership {
                 stage: Stage::Learning,
                 ready: Vec::new(),
                 given_up: given_up.collect(),
+                endorsements: Vec::new(),
             });
         }
         Ok(Receipt::Applied)

@@ -49,17 +49,24 @@ impl Membership {
         self.is_retired(address) && !self.exposed().any(|(_, era)| era.includes(address))
     }
 
-    /// Each member that removed keys could still mislead, with the era at which its anchor ends.
+    /// Each member that removed keys could still mislead, with the era whose keys could.
+    ///
+    /// They can show it any era from its anchor's on. It then takes that for the present one on the
+    /// word of a majority of its members, or of those who were promoted next.
     fn exposed(&self) -> impl Iterator<Item = (Address, &Proposal)> {
         let present = self.present();
-        let is_removed = |address| !present.includes(address);
-        let is_behind = move |address| self.anchor_of(address) < present.serial;
-        present.addresses().into_iter().filter_map(move |member| {
-            let mut eras = self.eras.iter().map(|era| &era.agreement.proposal);
-            let era = eras.rfind(|era| era.serial <= self.anchor_of(member))?;
-            let is_exposed = era.addresses().into_iter().any(is_removed)
-                && Quorum::of([era.addresses()]).is_met(|it| is_removed(it) || is_behind(it));
-            is_exposed.then_some((member, era))
+        let is_removed = move |address| !present.includes(address);
+        let is_unaware = move |it| is_removed(it) || self.anchor_of(it) < present.serial;
+        let may_confirm = move |era: &Proposal| Quorum::of([era.addresses()]).is_met(is_unaware);
+        let changes = self.eras.windows(2);
+        let changes =
+            changes.map(|pair| (&pair[0].agreement.proposal, &pair[1].agreement.proposal));
+        let risky = changes.filter(move |(era, next)| {
+            era.addresses().into_iter().any(is_removed) && (may_confirm(era) || may_confirm(next))
+        });
+        risky.flat_map(move |(era, next)| {
+            let members = present.addresses().into_iter();
+            members.filter(move |it| self.anchor_of(*it) < next.serial).map(move |it| (it, era))
         })
     }
 }

@@ -35,8 +35,18 @@ impl World {
         self.market.membership().stage()
     }
 
+    pub(crate) fn endorse(&mut self, coordinator: Address, stage: Stage) -> Answer {
+        let word = Endorsement { coordinator, stage, signature: Default::default() };
+        self.apply(Command::Endorse(self.market.membership().latest().digest(), word))
+    }
+
     fn get_ready(&mut self, coordinators: &[Address]) {
         let (serial, stage) = (self.market.membership().latest().serial, self.stage().unwrap());
+        if stage == Stage::Joint {
+            let old = Vec::from_iter(self.market.membership().present().addresses());
+            old.iter().for_each(|&it| _ = self.endorse(it, Stage::Learning).unwrap());
+            coordinators.iter().for_each(|&it| _ = self.endorse(it, Stage::Joint).unwrap());
+        }
         for &coordinator in coordinators {
             let readiness =
                 Readiness { coordinator, serial, stage, time: self.market.lease_time() };
@@ -120,6 +130,56 @@ fn newcomers_count_for_nothing_then_as_well_as_the_old_members_then_instead() {
     assert_eq!(world.stage(), None);
     assert_eq!(refused(world.submit_on_the_word_of(&COORDINATORS)), RefusalCode::TooFewVerdicts);
     world.submit_on_the_word_of(&NEWCOMERS).unwrap();
+}
+
+#[test]
+fn a_change_is_not_completed_before_it_has_the_proof_of_each_stage() {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.agree(&SUCCESSORS);
+    assert!(world.endorse(COORDINATORS[0], Stage::Learning).is_err(), "it may yet be given up");
+    world.get_ready(&SUCCESSORS);
+
+    assert_eq!(refused(world.endorse(NEWCOMERS[0], Stage::Learning)), RefusalCode::NotCoordinator);
+    let (coordinator, signature) = (COORDINATORS[2], Default::default());
+    let misplaced = Endorsement { coordinator, stage: Stage::Learning, signature };
+    assert!(world.apply(Command::Endorse(world.propose(&[STRANGER]).digest(), misplaced)).is_err());
+    for old in [0, 0, 1, 2] {
+        assert!(!world.market.membership().is_promoted());
+        assert!(world.endorse(NEWCOMERS[0], Stage::Joint).is_err());
+        world.endorse(COORDINATORS[old], Stage::Learning).unwrap();
+    }
+
+    assert_eq!(refused(world.endorse(COORDINATORS[0], Stage::Joint)), RefusalCode::NotCoordinator);
+    for coordinator in NEWCOMERS {
+        let time = world.market.lease_time();
+        let ready = Command::Ready(Readiness { coordinator, serial: 1, stage: Stage::Joint, time });
+        assert!(world.apply(ready.clone()).is_err());
+        world.endorse(coordinator, Stage::Joint).unwrap();
+        world.apply(ready).unwrap();
+    }
+    assert_eq!(world.market.membership().eras[1].endorsements.len(), 5);
+}
+
+#[test]
+fn a_removal_waits_for_a_member_that_could_be_shown_an_era_which_it_missed() {
+    let mut world = World::new(Policy::Timeout, 0);
+    let (sleeper, passing) = (COORDINATORS[0], [211, 212, 213, 214].map(address));
+    for members in [&[&COORDINATORS[..], &passing].concat()[..], &COORDINATORS] {
+        let (proposal, old) = (world.propose(members), world.market.membership().present().clone());
+        let signers = old.addresses().into_iter().filter(|it| *it != sleeper);
+        signers.for_each(|it| _ = world.consent(it, &proposal).unwrap());
+        while world.stage().is_some() {
+            let majority = &members[members.len() / 2..];
+            world.get_ready(majority);
+        }
+        for &coordinator in &members[1..] {
+            let anchoring = Anchoring { coordinator, serial: proposal.serial };
+            world.apply(Command::Anchored(anchoring)).unwrap();
+        }
+    }
+    // Its anchor names none of them, but with it they are five of the nine that there were.
+    assert_eq!(world.market.membership().awaited(), [sleeper].into());
+    assert!(!world.market.membership().is_shut_out(passing[0]));
 }
 
 #[test]

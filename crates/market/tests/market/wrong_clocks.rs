@@ -303,6 +303,9 @@ fn begin_era(hosts: &mut Hosts) -> Era {
         world.apply(Command::Consent(signed(*coordinator, consent))).unwrap();
     }
     while let Some(stage) = world.market.membership().stage() {
+        for over in [Stage::Learning, Stage::Joint].into_iter().filter(|_| stage == Stage::Joint) {
+            COORDINATORS[..3].iter().for_each(|&it| _ = world.endorse(it, over).unwrap());
+        }
         for &coordinator in &COORDINATORS[..3] {
             let (serial, time) = (proposal.serial, world.market.lease_time());
             world.apply(Command::Ready(Readiness { coordinator, serial, stage, time })).unwrap();

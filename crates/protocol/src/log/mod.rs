@@ -4,11 +4,13 @@
 //! because a slash's evidence is a record, and because nothing rests on who proposes one.
 
 mod accusers;
+pub(crate) mod endorsement;
 mod record;
 mod request;
 mod sealed;
 
 pub use self::accusers::accusers;
+pub use self::endorsement::endorse;
 pub use self::record::{MAX_GROUP, Record};
 pub use self::request::{Request, Terms};
 pub use self::sealed::{Attestation, Finding, Sealed, Testimony};

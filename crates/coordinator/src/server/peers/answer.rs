@@ -1,4 +1,5 @@
-//! Answering the other coordinators. A stranger gets no further than the handshake.
+//! Answering the other coordinators. A stranger gets no further than the handshake, unless it
+//! brings an [`introduction`] to a node that is out of service.
 //!
 //! Anybody can ask for a handshake, so the door has a thread of its own. Only a connection that has
 //! proved to be a coordinator's is moved to the threads of the log, or to those of proofs.
@@ -28,8 +29,11 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::room::{Room, Rooms};
-use super::{FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, read_message};
+use super::{
+    FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction, read_message,
+};
 use crate::machine::Unreachable;
+use crate::peers::Topic;
 use crate::server::door::{self, CALL, Visitor};
 use crate::{Limits, Node};
 
@@ -38,9 +42,13 @@ const PING_INTERVAL: Duration = Duration::from_secs(30);
 /// One that has been removed, or has yet to join, has only short questions, and few of them.
 const MAX_QUESTION_BYTES: usize = 1 << 10;
 const QUESTION_COST: u64 = 8 * CALL;
-/// Strangers get no further than a handshake, so they need few seats and hold no memory.
-const LIMITS: Limits =
-    Limits { connections: 768, strangers: 512, stranger_memory: 0, regular_memory: u64::MAX };
+/// Strangers need few seats, and memory only for introductions.
+const LIMITS: Limits = Limits {
+    connections: 768,
+    strangers: 512,
+    stranger_memory: 32 << 20,
+    regular_memory: u64::MAX,
+};
 
 type Stream = TlsStream<BufReader<TcpStream>>;
 
@@ -60,14 +68,38 @@ pub(in crate::server) async fn serve(
     own: Certificate,
     runtimes: Runtimes,
 ) -> Infallible {
-    let peers = node.core.peers.clone();
-    let verifier = Verifier::new(move |holder| peers.may_connect(holder));
+    let host: Arc<dyn Host> = node.clone();
+    let asked = host.clone();
+    let verifier = Verifier::new(move |holder| asked.knows(holder) || asked.takes_introductions());
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
     let rooms = Arc::new(Rooms::default());
     let talk = move |stream, sender, visitor| {
         converse(stream, node.clone(), sender, visitor, rooms.of(sender))
     };
-    keep_door(listener, TlsAcceptor::from(Arc::new(tls)), runtimes, talk).await
+    keep_door(listener, TlsAcceptor::from(Arc::new(tls)), runtimes, host, talk).await
+}
+
+/// What the door needs of its node.
+trait Host: Send + Sync {
+    fn knows(&self, holder: Address) -> bool;
+    fn takes_introductions(&self) -> bool;
+    fn hear_introduction(&self, sender: Address, message: &Bytes);
+}
+
+impl Host for Node {
+    fn knows(&self, holder: Address) -> bool {
+        self.core.peers.may_connect(holder)
+    }
+
+    fn takes_introductions(&self) -> bool {
+        self.steward.takes_introductions()
+    }
+
+    fn hear_introduction(&self, sender: Address, message: &Bytes) {
+        if let Some((Topic::Introduction, body)) = self.core.peers.open(message) {
+            self.steward.hear_introduction(sender, &body);
+        }
+    }
 }
 
 /// Hands each connection that passes its handshake to `talk`.
@@ -75,11 +107,12 @@ async fn keep_door<Talk: Future<Output = Option<()>> + Send + 'static>(
     listener: TcpListener,
     tls: TlsAcceptor,
     runtimes: Runtimes,
+    host: Arc<dyn Host>,
     talk: impl Fn(Stream, Address, Arc<Visitor>) -> Talk + Clone + Send + Sync + 'static,
 ) -> Infallible {
     let thread = runtimes.door.clone();
     let keeping = door::keep(door::arrivals(listener), LIMITS, move |visitor, socket| {
-        attend(tls.clone(), runtimes.clone(), talk.clone(), visitor, socket)
+        attend(tls.clone(), runtimes.clone(), host.clone(), talk.clone(), visitor, socket)
     });
     AbortOnDropHandle::new(thread.spawn(keeping)).await.expect("the door is kept for ever")
 }
@@ -87,6 +120,7 @@ async fn keep_door<Talk: Future<Output = Option<()>> + Send + 'static>(
 async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
     tls: TlsAcceptor,
     Runtimes { urgent, heavy, .. }: Runtimes,
+    host: Arc<dyn Host>,
     talk: impl Fn(Stream, Address, Arc<Visitor>) -> Talk,
     visitor: Arc<Visitor>,
     socket: TcpStream,
@@ -95,6 +129,11 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
     visitor.turn_to_shake_hands().await;
     let mut stream = tls.accept(buffered(socket)).await.ok()?;
     let sender = tls::holder(stream.get_ref().1.peer_certificates()?.first()?)?;
+    if stream.get_ref().1.server_name() == Some(introduction::NAME) {
+        host.hear_introduction(sender, &introduction::read(&mut stream, &visitor).await?);
+        return None;
+    }
+    host.knows(sender).then_some(())?;
     visitor.promote(sender, Default::default);
     // A lane may be silent for hours. Pings tell whether it is alive.
     let _never_idle = visitor.hold(1);
@@ -213,6 +252,20 @@ mod tests {
         assert!(ask(rogue, &long, Some(&long)).await.is_ok());
     }
 
+    struct Open;
+
+    impl Host for Open {
+        fn knows(&self, _: Address) -> bool {
+            true
+        }
+
+        fn takes_introductions(&self) -> bool {
+            false
+        }
+
+        fn hear_introduction(&self, _: Address, _: &Bytes) {}
+    }
+
     /// The test's own thread stands for those of the log.
     #[tokio::test]
     async fn handshakes_are_kept_off_the_log_s_threads_and_hold_up_no_member() {
@@ -228,7 +281,13 @@ mod tests {
             let byte = stream.read_u8().await.ok()?;
             stream.write_u8(byte).await.ok()?;
         };
-        tokio::spawn(keep_door(listener, TlsAcceptor::from(Arc::new(tls)), runtimes, echo));
+        tokio::spawn(keep_door(
+            listener,
+            TlsAcceptor::from(Arc::new(tls)),
+            runtimes,
+            Arc::new(Open),
+            echo,
+        ));
 
         let tls = TlsConnector::from(Arc::new(tls::client(Verifier::new(|_| true), Some(&member))));
         let mut stream = tls.connect(tls::SERVER_NAME.try_into().unwrap(), socket).await.unwrap();

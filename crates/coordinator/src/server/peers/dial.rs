@@ -1,6 +1,7 @@
 //! Calling the other coordinators.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,21 +9,26 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_proof::Address;
 use coppice_protocol::tls::{self, Certificate, SERVER_NAME, Verifier};
+use futures::TryFutureExt;
 use http_body_util::Full;
 use hyper::Request;
 use hyper::header::CONTENT_LENGTH;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::transport::{Channel, Endpoint};
 use tower::ServiceExt;
 
-use super::{FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, read_message};
+use super::{
+    FRAME_BYTES, HEAVY_NAME, MAX_MESSAGE_BYTES, WINDOW_BYTES, buffered, introduction, read_message,
+};
 use crate::NodeError;
 use crate::machine::{Lane, Network, Unreachable};
 
@@ -73,6 +79,11 @@ impl Dialler {
         Some(lanes.entry(lane).or_insert_with(|| self.connect(peer, place.clone(), lane)).clone())
     }
 
+    fn tls_to(&self, peer: Address) -> TlsConnector {
+        let verifier = Verifier::new(move |holder| holder == peer);
+        TlsConnector::from(Arc::new(tls::client(verifier, Some(&self.certificate))))
+    }
+
     /// After a partition TCP may wait for minutes before it tries again, so a connection that stops
     /// answering pings is replaced. A ping queues behind the data, so busy lanes are given longer.
     fn connect(&self, peer: Address, place: String, lane: Lane) -> Channel {
@@ -87,16 +98,9 @@ impl Dialler {
         };
         // The connection's tasks stay on the runtime where it is made, whoever calls through it.
         let _inside = runtime.enter();
-        let verifier = Verifier::new(move |holder| holder == peer);
-        let tls = TlsConnector::from(Arc::new(tls::client(verifier, Some(&self.certificate))));
+        let tls = self.tls_to(peer);
         let connector = tower::service_fn(move |_| {
-            let (tls, place) = (tls.clone(), place.clone());
-            async move {
-                let socket = TcpStream::connect(place).await?;
-                socket.set_nodelay(true)?;
-                let name = ServerName::try_from(name).expect("a well-formed name");
-                tls.connect(name, buffered(socket)).await.map(TokioIo::new)
-            }
+            shake_hands(tls.clone(), place.clone(), name).map_ok(TokioIo::new)
         });
         Endpoint::from_static("http://peer")
             .connect_timeout(CONNECT_TIMEOUT)
@@ -108,6 +112,16 @@ impl Dialler {
             .max_frame_size(FRAME_BYTES)
             .connect_with_connector_lazy(connector)
     }
+}
+
+async fn shake_hands(
+    tls: TlsConnector,
+    place: String,
+    name: &'static str,
+) -> io::Result<TlsStream<BufReader<TcpStream>>> {
+    let socket = TcpStream::connect(place).await?;
+    socket.set_nodelay(true)?;
+    tls.connect(ServerName::try_from(name).expect("a well-formed name"), buffered(socket)).await
 }
 
 #[async_trait]
@@ -125,6 +139,15 @@ impl Network for Dialler {
             Some(answer) if is_answer => Ok(answer),
             Some(reason) => Err(Unreachable(String::from_utf8_lossy(&reason).into())),
             None => Err(Unreachable("its answer was cut short, or is too long".into())),
+        }
+    }
+
+    async fn introduce(&self, peer: Address, message: Bytes) {
+        let place = self.routes.lock().get(&peer).map(|route| route.place.clone());
+        if let Some(place) = place
+            && let Ok(stream) = shake_hands(self.tls_to(peer), place, introduction::NAME).await
+        {
+            let _ = introduction::write(stream, &message).await;
         }
     }
 

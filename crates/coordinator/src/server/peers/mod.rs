@@ -7,6 +7,7 @@
 
 mod answer;
 mod dial;
+mod introduction;
 mod room;
 
 use bytes::{BufMut, Bytes, BytesMut};
