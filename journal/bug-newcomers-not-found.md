@@ -5,13 +5,14 @@ when the other two founders were down. It and the newcomers were a majority, and
 
 **Cause.** A node asks only the members of its anchor and of its log, and takes no call from a key that it does not know.
 
-**Fix, in part.** It also asks the newcomers that its own market names, which is from the moment that the change is agreed
-(`coordinator/src/membership/anchor.rs`).
+**Fix.** A newcomer shows its anchor to each member whose own may lack it (`coordinator/src/membership/introduction.rs`). That
+[proves its vote](bug-learner-s-false-anchor.md), and says where the newcomers are. A node that is out of service takes this one message from
+anybody, on a connection that can carry nothing else (`server/peers/introduction.rs`). The boot gate also asks the members that it learns of so.
 
-**What is open.** A member that missed the agreement too waits until a member that it knows is back. The newcomers would have
-to introduce themselves, but a stranger's handshake is refused before it can show any consents.
+**Cost.** A stranger can have a node that is out of service read 1 MiB and check an era's signatures, at a stranger's rates. A newcomer
+tries twice a second to reach a member that has not reported the present anchor. An anchor of over 1 MiB, which is about 300 changes of
+five members, cannot be shown, and a member that is stranded then needs a copy by hand.
 
-**Cost.** None.
-
-**Test.** `a_member_that_saw_only_the_consents_makes_a_majority_with_the_newcomers`. Expected to fail:
-`a_member_that_missed_an_addition_makes_a_majority_with_the_newcomers`
+**Test.** `a_member_that_missed_an_addition_makes_a_majority_with_the_newcomers`, `a_member_that_saw_only_the_consents_makes_a_majority_with_the_newcomers`,
+`a_member_that_missed_two_changes_is_found_by_a_network_that_does_without_it`, and over real sockets
+`newcomers_introduce_themselves_to_a_member_that_missed_their_addition`

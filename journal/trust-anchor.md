@@ -67,4 +67,4 @@ then stopped as *diverged*, with advice to empty its disk. Now it stops only if 
 - The commit point is in [the watermark](watermark.md), and [reaches the disk](bug-commit-point.md) within 0.1 s and a sync.
 
 Since then, a removal is [reported complete](bug-removal-reported-early.md) only when no member can be misled, and
-[a cancelled newcomer](bug-cancelled-newcomer.md) counts as removed.
+[a cancelled newcomer](bug-cancelled-newcomer.md) counts as removed. Each era also [proves that it was completed](bug-learner-s-false-anchor.md).
