@@ -5,6 +5,8 @@
 //! a majority would refuse a fork of it even after a power cut to all.
 //!
 //! Each member is asked about the latest entry, and one answer serves everybody who was waiting.
+//!
+//! A node is ready only while that works. To find out, it also gives an empty answer to itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use std::time::Duration;
 
 use coppice_proof::{Address, Digest};
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
@@ -22,6 +25,8 @@ use crate::replica::{Mark, Provenance, Replica};
 
 /// A member that has not confirmed by now is asked again, since the question may have been lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// The pause between those empty answers.
+const TRIAL_PAUSE: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = WAIT_FOR_ENTRY.saturating_add(Duration::from_secs(1));
 
 /// Has a majority confirm the entries for which answers wait.
@@ -33,6 +38,16 @@ pub(crate) struct Confirmer {
 
 impl Confirmer {
     pub(crate) async fn run(self) {
+        let try_answers = async {
+            loop {
+                sleep(TRIAL_PAUSE).await;
+                let _ = self.replica.answer(async { Ok(()) }).await;
+            }
+        };
+        join(self.gather(), try_answers).await;
+    }
+
+    async fn gather(&self) {
         let (mut wants, mut questions) = (self.replica.wanted.subscribe(), FuturesUnordered::new());
         // The last entry that each member has confirmed, and when it was last asked since.
         let mut agreed = BTreeMap::<Address, u64>::new();

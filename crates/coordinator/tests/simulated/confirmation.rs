@@ -47,9 +47,7 @@ async fn a_read_that_nobody_confirms_fails_in_the_end() {
     assert!(read.expect("a read hung").is_err());
 }
 
-// Known issue: a node is ready by its log alone, though its answers also need confirmations.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it says that it is ready")]
 async fn a_node_whose_answers_nobody_confirms_is_not_ready() {
     let stage = Stage::new(3, 0, |_| {}).await;
     let (leader, mute) = (stage.leader(), stage.follower());
@@ -58,6 +56,27 @@ async fn a_node_whose_answers_nobody_confirms_is_not_ready() {
     sleep(Duration::from_secs(1)).await;
     assert!(stage.nodes[leader].reads.market().await.is_err());
     assert!(!stage.nodes[leader].status().ready, "it says that it is ready");
+}
+
+#[tokio::test(start_paused = true)]
+async fn readiness_follows_the_confirmations_though_no_client_calls() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (leader, mute) = (stage.leader(), stage.follower());
+    let stays = async |is_ready, seconds| {
+        for _ in 0..10 * seconds {
+            assert_eq!(stage.nodes[leader].status().ready, is_ready);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    stage.behave(3 - leader - mute, Manner::CutOff);
+    stays(true, 30).await;
+    stage.tamper(mute, Arc::new(Mute));
+    stays(true, 9).await;
+    sleep(Duration::from_secs(4)).await;
+    stays(false, 30).await;
+    stage.network.tampers.lock().clear();
+    sleep(Duration::from_secs(2)).await;
+    stays(true, 30).await;
 }
 
 /// Nothing else is so short a question with a digest for an answer.

@@ -11,13 +11,14 @@ use coppice_telemetry::{Monitored, Scrape};
 
 use super::{Core, Node};
 use crate::machine::disk::Capacity;
-use crate::replica::{IN_DOUBT, spare_bytes};
+use crate::replica::{Fitness, spare_bytes};
 
 impl Monitored for Node {
     fn readiness(&self) -> Result<(), String> {
+        let fitness = self.core.replica.fitness();
+        let Some(lack) = fitness.lack() else { return Ok(()) };
         match &self.core.log.status().borrow().gate {
-            _ if self.core.replica.is_ready() => Ok(()),
-            _ if self.core.replica.is_in_service() => Err(IN_DOUBT.into()),
+            _ if fitness > Fitness::OutOfService => Err(lack.into()),
             Gate::Open => Err("out of touch with the majority, or stopping".into()),
             closed => Err(closed.to_string()),
         }
