@@ -1,11 +1,18 @@
-# A network that grows from one member to two can hang if both reboot (open)
+# A network can hang if every machine reboots just as a newcomer gets its vote
 
-**How it showed.** Wide seed 9003325 of the simulation. The sole member crashes 50 ms after the change has become joint, and both
-machines then reboot. The newcomer passes its boot gate. The member stays at "catching up", nobody is elected, and both are out of
-service 30 s later. No check finds anything lost.
+**How it showed.** Wide seed 9003325 of the simulation. A sole member crashed 50 ms after a change had become joint, and both
+machines then rebooted. The newcomer passed its boot gate. The member stayed at "catching up", and nobody was elected.
+A staged test then showed the same with two and three members, in every addition and replacement.
 
-**Cause.** Not traced. Probably the member waits for a leader that the newcomer cannot become, since only the member's log makes it a voter.
+**Cause.** A leader sends entries before it has synced them, so the newcomer can be alone in holding the entry that makes it a voter.
+The gate rightly takes that log as its floor, and then only the newcomer can be elected. But the members refused its
+campaign, as that of a learner. Their markets knew better, until the reboot took them back to before the change was joint.
 
-**Fix.** None yet.
+**Fix.** One rule serves both: whoever the gate waits for may also stand for election. That includes a newcomer from the entry
+that marks it as next to vote, which is committed before its promotion is written (`Roster::contenders`). The mark comes only after
+the market has given it a vote, so it gains no power. The gate's model always let such a newcomer campaign.
 
-**Test.** `a_network_that_grows_from_one_member_to_two_serves_after_both_have_rebooted` is expected to fail.
+**Cost.** None.
+
+**Test.** `a_network_that_grows_from_one_member_to_two_serves_after_both_have_rebooted`, and the others in
+`coordinator/tests/simulated/interruptions.rs`. They stop a change at each of its steps.

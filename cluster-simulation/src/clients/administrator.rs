@@ -24,13 +24,18 @@ pub(crate) struct Change {
 }
 
 impl Change {
-    /// Ends when the change is complete.
-    pub(crate) async fn carry_out(self, plot: Arc<Plot>, network: Network) -> Result<()> {
+    /// Begins `now`, and ends when the change is complete.
+    pub(crate) async fn carry_out(
+        self,
+        plot: Arc<Plot>,
+        network: Network,
+        now: Duration,
+    ) -> Result<()> {
         let client = connect(&plot, &network, 0);
         let members: Vec<_> = self.members.iter().map(|&it| member(it, &plot.keys[it])).collect();
         if self.has_false_start {
             // The key of an earlier false start is retired.
-            let name = format!("ghost {members:?}");
+            let name = format!("ghost {now:?}");
             let ghost = member(plot.keys.len(), &Key::from_seed(name.as_bytes()));
             agree(&plot, &client, members.iter().cloned().chain([ghost]).collect()).await?;
             sleep(SECOND_THOUGHTS).await;

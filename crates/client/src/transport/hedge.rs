@@ -3,7 +3,7 @@
 //! An attempt that fails is replaced at once. One that is merely slow is left running while another
 //! starts beside it, because a frozen coordinator and a busy one look alike. The first answer wins.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use coppice_protocol::{ApiError, ErrorCode, Wire};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -97,7 +97,7 @@ impl Transport {
                         return Ok((index, answer?));
                     }
                 },
-                () = sleep_until(hedge.wake_at()) => {}
+                () = sleep_until(hedge.set_timer()) => {}
             }
         }
     }
@@ -117,9 +117,13 @@ struct Hedge<'a> {
     running: Vec<Index>,
     launches: usize,
     failures: usize,
+    /// Those who have failed it, other than by being busy.
+    down: BTreeSet<Index>,
     last_failure: Option<String>,
     /// Set while a failed attempt waits to be replaced.
     retry_at: Option<Instant>,
+    /// When it meant to look again.
+    timer: Instant,
     /// How far hedges are put off because this process is itself behind.
     grace: Duration,
     haste: Haste,
@@ -139,8 +143,10 @@ impl<'a> Hedge<'a> {
             running: Vec::new(),
             launches: 0,
             failures: 0,
+            down: BTreeSet::new(),
             last_failure: None,
             retry_at: Some(started),
+            timer: started,
             grace: Duration::ZERO,
             haste: Haste::Usual,
         }
@@ -158,7 +164,7 @@ impl<'a> Hedge<'a> {
             let last_failure = self.last_failure.take().unwrap_or_else(silent);
             return Err(Error::Unreachable { waited: self.elapsed(), last_failure });
         }
-        self.grace = waits::grace(self.grace, now.saturating_duration_since(self.hedge_at()));
+        self.grace = waits::grace(self.grace, now.saturating_duration_since(self.timer));
         if now < self.next_attempt_at() {
             return Ok(None);
         }
@@ -197,14 +203,16 @@ impl<'a> Hedge<'a> {
         since.checked_add(self.transport.patience)
     }
 
-    fn wake_at(&self) -> Instant {
+    fn set_timer(&mut self) -> Instant {
         let next = self.next_attempt_at();
-        self.give_up_at().map_or(next, |deadline| deadline.min(next))
+        self.timer = self.give_up_at().map_or(next, |deadline| deadline.min(next));
+        self.timer
     }
 
     fn fail(&mut self, index: Index, error: &ApiError) {
         self.running.retain(|&other| other != index);
         self.failures += 1;
+        self.down.extend((!error.is(ErrorCode::Busy)).then_some(index));
         self.last_failure = Some(format!("{}: {}", self.transport.url(index), error.reason()));
 
         self.transport.trouble.notify_one();
@@ -217,8 +225,9 @@ impl<'a> Hedge<'a> {
 
     fn finish(&self, index: Index, took: Duration) {
         let note = if self.running.len() > 1 { Latency::note_in_vain } else { Latency::note };
-        // A download's time is mostly its length.
-        if self.haste != Haste::Download {
+        // A download's time is mostly its length, and that of a call through an outage is the outage's.
+        let was_outage = 2 * self.down.len() > self.transport.round_size();
+        if self.haste != Haste::Download && !was_outage {
             note(&mut self.transport.state.lock().latency, took, self.size);
         }
         if self.launches > 1 {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use openraft::EntryPayload;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -74,6 +75,13 @@ impl SimulatedDisk {
     /// The term of the entry at `index`, if one would be there after a power cut.
     pub fn synced_term(&self, index: LogIndex) -> Option<u64> {
         self.0.lock().log.entries.get(&index.0).map(|entry| entry.log_id.leader_id.term)
+    }
+
+    /// The last entry about the members that would be there after a power cut.
+    pub fn synced_membership(&self) -> Option<LogIndex> {
+        let is_membership = |entry: &&Entry| matches!(entry.payload, EntryPayload::Membership(_));
+        let device = self.0.lock();
+        device.log.entries.values().rfind(is_membership).map(|entry| LogIndex(entry.log_id.index))
     }
 
     /// Whether the saved snapshot stands for the entry at `index`.

@@ -153,7 +153,7 @@ pub(crate) async fn catch_up(
         }
     }
     node.log.watermark().activate()?;
-    node.terms.take_word_for(BTreeSet::new());
+    node.terms.take_word_for(Members::new());
     *node.log_floor.lock() = None;
     *node.leader_seen.lock() = Instant::now();
     raft.runtime_config().elect(true);

@@ -24,6 +24,9 @@ pub(crate) struct Roster {
     pub(super) former: Members,
     /// Those of `members` and `former` that can neither lead nor campaign.
     pub(super) excused: BTreeSet<NodeId>,
+    /// The last set of `voters` is not the entry's, and only has to answer: see [`Self::widen_to`].
+    #[serde(skip)]
+    pub(super) is_widened: bool,
 }
 
 impl Roster {
@@ -42,6 +45,7 @@ impl Roster {
             members: members(stored),
             former: members(committed),
             excused: seats().map(|(id, _)| *id).filter(only_learns).collect(),
+            is_widened: false,
         })
     }
 
@@ -56,10 +60,11 @@ impl Roster {
         self.excused.extend(left);
     }
 
-    /// If this roster may be from before the present era, that era's members count as voters too.
+    /// If this roster may be from before the present era, that era's members must answer as voters do.
     ///
     /// The disks that were a majority then may be a minority now, and all old. A majority of the
-    /// present members holds a later roster, so their answers bring one to light.
+    /// present members holds a later roster, so their answers bring one to light. It may also be from
+    /// after that era, if a change returns to an earlier era's members.
     pub(super) fn widen_to(&mut self, eras: &Eras) {
         let present: BTreeSet<NodeId> = eras.present.keys().copied().collect();
         let is_past = |voters: &BTreeSet<NodeId>| {
@@ -69,6 +74,7 @@ impl Roster {
             self.excused.retain(|id| !present.contains(id));
             self.members.extend(eras.present.clone());
             self.voters.push(present);
+            self.is_widened = true;
         }
     }
 
@@ -77,8 +83,14 @@ impl Roster {
         members.keys().copied().filter(|id| !self.excused.contains(id))
     }
 
+    /// The members that may lead or campaign.
+    pub(super) fn contenders(&self) -> Members {
+        self.needed(&self.members).map(|id| (id, self.members[&id].clone())).collect()
+    }
+
+    /// Whether the entry itself gives `id` a vote.
     pub(super) fn is_voter(&self, id: NodeId) -> bool {
-        self.voters.iter().any(|voters| voters.contains(&id))
+        self.voters.iter().rev().skip(self.is_widened.into()).any(|voters| voters.contains(&id))
     }
 
     pub(super) fn has_majority(&self, round: &Round, counts: impl Fn(&Report) -> bool) -> bool {

@@ -32,10 +32,13 @@ impl Floor {
     }
 
     /// A learner cannot campaign, so a floor that only it reaches would block every election. Its
-    /// log counts only if it was leading, on its way out.
+    /// log counts only if it was leading, on its way out. A newcomer is a learner until its own log
+    /// says otherwise, and whatever it has helped to commit by then is with most of the old voters.
     pub(super) fn of_survey(earlier: &Round, latest: &Round, newest: &Roster) -> Self {
-        let voters =
-            latest.iter().filter(|(id, _)| newest.is_voter(**id)).map(|(_, report)| report);
+        let can_campaign = |(id, report): &(&NodeId, &Report)| {
+            newest.is_voter(**id) && report.roster.as_ref().is_some_and(|own| own.is_voter(**id))
+        };
+        let voters = latest.iter().filter(can_campaign).map(|(_, report)| report);
         let leaders = earlier.values().chain(latest.values()).filter(|report| report.leading);
         Self {
             vote: earlier.values().chain(latest.values()).filter_map(|report| report.vote).max(),

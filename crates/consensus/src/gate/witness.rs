@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use super::incarnation::{Incarnations, Run, dismiss_superseded, is_announced, is_vouched_for};
 use super::survey::{Report, Round, newest_roster, steady};
 use super::{
-    Freshness, PROBE_PATIENCE, ROUND_PAUSE, contacts_in, counts_itself, probe, round_of,
+    Freshness, PROBE_PATIENCE, ROUND_PAUSE, Roster, contacts_in, counts_itself, probe, round_of,
     unconfirmed,
 };
 use crate::node::Node;
@@ -101,12 +101,14 @@ pub(super) fn take_in(node: &Node, round: &mut Round) {
 }
 
 /// This node may lack the entries that made somebody a voter, and have to take another's word.
+///
+/// Whoever the gate waits for may also stand for election. A newcomer that is next to vote may be
+/// alone in holding its promotion, and then only it can reach the floor.
 fn take_word_for_voters(node: &Node, round: &Round) {
     let known = round.iter().filter(|(id, _)| node.terms.is_known_voter(**id));
     let rosters = known.filter_map(|(_, report)| report.roster.as_ref());
     let newest = rosters.max_by_key(|roster| roster.entry);
-    node.terms
-        .take_word_for(newest.iter().flat_map(|it| it.voters.iter().flatten()).copied().collect());
+    node.terms.take_word_for(newest.map(Roster::contenders).unwrap_or_default());
 }
 
 /// Tells every member of this run, and stops the node if it hears of a later one.

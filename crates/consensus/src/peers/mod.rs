@@ -16,7 +16,7 @@ use std::io;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Eras, Member, NodeId};
+use crate::{Eras, Member, Members, NodeId};
 
 /// No request or response is larger than this. One that is, is refused unread.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -62,6 +62,10 @@ pub trait Transport: Send + Sync + 'static {
     fn is_voter(&self, _peer: NodeId) -> bool {
         true
     }
+
+    /// From now on `members` must be able to call this node, though its log may not name them. They
+    /// take the place of any who were admitted before.
+    fn take_calls_from(&self, _members: &Members) {}
 
     /// Signs a statement of this node's, which others will pass on.
     fn sign(&self, _statement: &[u8]) -> Bytes {

@@ -4,7 +4,7 @@
 //! election again. So every request and answer that carries a term passes here first.
 //!
 //! - **Only a voter moves the term:** one by this node's own log, or by the transport's word. Behind
-//!   the boot gate or without a leader, also one by the log of another voter.
+//!   the boot gate or without a leader, also whoever may lead or campaign by the log of any voter.
 //! - **No term counts that is beyond the *horizon*.** That starts one [`STEP`] ahead of the node's
 //!   own term. A voter that names a later term is refused, and moves the horizon by one step, at
 //!   most once a second.
@@ -14,7 +14,6 @@
 //! its term, but only as fast as the others' horizons can follow. So the members always meet again,
 //! in one election, and the terms last for millions of years.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +23,7 @@ use tokio::time::Instant;
 
 use crate::peers::wire::{Answer, Refusal};
 use crate::raft::{LeaderId, Vote};
-use crate::{NodeId, Status, Transport};
+use crate::{Members, NodeId, Status, Transport};
 
 /// In terms. A node that has missed more elections than this waits a second for each further step.
 const STEP: u64 = 1 << 16;
@@ -35,8 +34,8 @@ const LEARNER_INTERVAL: Duration = Duration::from_mins(1);
 pub(crate) struct Terms {
     status: watch::Receiver<Status>,
     transport: Arc<dyn Transport>,
-    /// The voters by the newest roster of a voter, while this node may have missed a promotion.
-    hearsay: Mutex<BTreeSet<NodeId>>,
+    /// Who may vote by the newest roster of a voter, while this node may have missed a promotion.
+    hearsay: Mutex<Members>,
     horizon: Mutex<Horizon>,
     /// When this node may next give way to a learner.
     learners_turn: Mutex<Instant>,
@@ -66,11 +65,12 @@ impl Terms {
     }
 
     pub(crate) fn is_voter(&self, peer: NodeId) -> bool {
-        self.is_known_voter(peer) || self.hearsay.lock().contains(&peer)
+        self.is_known_voter(peer) || self.hearsay.lock().contains_key(&peer)
     }
 
     /// This node may lack the entries that made some of them `voters`, and need them to get those.
-    pub(crate) fn take_word_for(&self, voters: BTreeSet<NodeId>) {
+    pub(crate) fn take_word_for(&self, voters: Members) {
+        self.transport.take_calls_from(&voters);
         *self.hearsay.lock() = voters;
     }
 

@@ -4,6 +4,7 @@
 mod boot_gate;
 mod censorship;
 mod chaos;
+mod churn;
 mod failover;
 mod files;
 mod harness;

@@ -38,6 +38,8 @@ pub(super) struct Roster {
     earlier: Vec<BTreeSet<NodeId>>,
     logged: Members,
     expected: Members,
+    /// Those in another voter's log, while this node has no leader.
+    reported: Members,
     /// All of the above, but for those removed. It is read for every message.
     admitted: Vec<(NodeId, Address)>,
     pub(super) removed: BTreeSet<Address>,
@@ -83,9 +85,8 @@ impl Roster {
     fn update(&mut self, change: impl FnOnce(&mut Roster)) {
         change(self);
         self.admitted.clear();
-        for (id, contact) in
-            [&self.anchored, &self.incoming, &self.logged, &self.expected].into_iter().flatten()
-        {
+        let lists = [&self.anchored, &self.incoming, &self.logged, &self.expected, &self.reported];
+        for (id, contact) in lists.into_iter().flatten() {
             if let Some((address, _)) = read_contact(contact)
                 && !self.removed.contains(&address)
                 && self.admitted.iter().all(|known| known.0 != *id && known.1 != address)
@@ -149,6 +150,10 @@ impl Peers {
             roster.earlier = earlier_members(anchor);
             roster.removed = anchor.removed();
         });
+    }
+
+    pub(super) fn admit_reported(&self, members: &Members) {
+        self.roster.write().update(|roster| roster.reported = members.clone());
     }
 
     /// Admits `members`, and lets `voters` lead, in place of any who were expected before.

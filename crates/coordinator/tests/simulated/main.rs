@@ -9,6 +9,7 @@ mod daemon;
 mod divergence;
 mod expiry;
 mod guises;
+mod interruptions;
 mod lying_gateway;
 mod membership;
 mod network;

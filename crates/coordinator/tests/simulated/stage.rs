@@ -117,8 +117,12 @@ impl Stage {
 
     /// Five nodes that allow for one old disk, and so take fences.
     pub(crate) async fn with_partial_surveys() -> Stage {
-        let mut genesis = GenesisFile::new("stage", (0..5).map(member).collect());
-        (genesis.faucet, genesis.old_disks) = (Some(FUNDS), Some(1));
+        Stage::allowing_for(Some(1), 5).await
+    }
+
+    pub(crate) async fn allowing_for(old_disks: Option<u8>, size: usize) -> Stage {
+        let mut genesis = GenesisFile::new("stage", (0..size).map(member).collect());
+        (genesis.faucet, genesis.old_disks) = (Some(FUNDS), old_disks);
         Stage::of(genesis, Duration::ZERO, 0).await
     }
 
@@ -178,12 +182,17 @@ impl Stage {
 
     /// The nodes lose what they had not synced, and start again.
     pub(crate) async fn cut_power(&mut self, numbers: &[usize]) {
+        numbers.iter().for_each(|number| self.memories[*number] = SimulatedMemory::default());
+        self.restart_processes(numbers).await;
+    }
+
+    /// The same, but their machines keep their watermarks.
+    pub(crate) async fn restart_processes(&mut self, numbers: &[usize]) {
         numbers.iter().for_each(|number| self.behave(*number, Manner::CutOff));
         for &number in numbers {
             self.log_disks[number].cut_power();
             self.nodes[number].stop().await;
             self.disks[number].with(|platter| platter.cut_power());
-            self.memories[number] = SimulatedMemory::default();
         }
         for &number in numbers {
             self.nodes[number] = self.boot(number).await;

@@ -170,3 +170,18 @@ async fn a_false_overload_does_not_keep_an_urgent_call_from_a_majority_for_a_who
     let outcome = hedge_with(Haste::Urgent, &transport, &[Freeze, Freeze, AnswerAfter(10)]).await;
     assert_eq!((outcome.attempts, outcome.millis), (3, 6_010));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_that_fails_late_does_not_make_a_client_think_that_it_is_starved() {
+    let script = [FailAfter(4_000), Freeze, Freeze, Freeze, AnswerAfter(10)];
+    assert_eq!(hedge(&transport(0), &script).await.millis, 10_010);
+}
+
+/// A machine that comes back answers the attempt that has waited for it all along.
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_most_coordinators_does_not_make_the_frozen_ones_cost_more_afterwards() {
+    let transport = transport(0);
+    hedge(&transport, &[AnswerAfter(9_000), Fail, Fail, Fail, Freeze]).await.winner.unwrap();
+    let outcome = hedge(&transport, &[Freeze, Freeze, AnswerAfter(10)]).await;
+    assert_eq!((outcome.attempts, outcome.millis), (3, 1_510));
+}

@@ -27,6 +27,7 @@ enum Reaction {
     UploadFor(u64),
     Refuse,
     Fail,
+    FailAfter(u64),
     /// Says that it is busy, and to come back in a day.
     PutOff,
     Freeze,
@@ -59,6 +60,10 @@ async fn hedge_with(haste: Haste, transport: &Arc<Transport>, script: &[Reaction
                 }
                 Refuse => return Err(Refusal::OwnerOnly.into()),
                 Fail => return Err(ApiError::unavailable("no majority")),
+                FailAfter(millis) => {
+                    sleep(Duration::from_millis(millis)).await;
+                    return Err(ApiError::unavailable("the connection was reset"));
+                }
                 PutOff => {
                     let retry_after = Some(Span::seconds(86_400));
                     return Err(ApiError { retry_after, ..ApiError::busy("no time") });

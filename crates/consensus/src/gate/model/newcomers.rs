@@ -55,3 +55,21 @@ fn a_newcomer_that_is_still_learning_is_not_awaited() {
 fn the_gate_survives_a_lost_disk_while_a_node_is_added() {
     assert_eq!(explore(Design::Real, Shape::Adding, ADDING), None);
 }
+
+/// The newcomer is a voter by an entry that it lacks, and so cannot campaign.
+#[test]
+fn an_entry_that_only_a_newcomer_without_its_promotion_holds_is_not_in_the_floor() {
+    use Step::{Raft, Recovery};
+    let change = || vec![Raft(RaftStep::ChangeMembership(2))];
+    let probe = Recovery(RecoveryStep::Probe { by: 0, answered: true });
+    let steps = [
+        // Only the leader gets the joint membership. The next leader's entry reaches only the newcomer.
+        [change(), send(2, &[0, 1, 2]), change(), send(2, &[2])].concat(),
+        vec![Raft(RaftStep::Campaign(0)), Raft(RaftStep::Vote { by: 1, candidate: 0 })],
+        [send(0, &[3]), vec![Recovery(RecoveryStep::PowerCut)], vec![probe; 6]].concat(),
+    ];
+    let budget = Budget { power_cuts: 1, ..ADDING };
+    let cluster = Cluster { design: Design::Real, shape: Shape::Adding, budget };
+    let world = cluster.replay(steps.concat());
+    assert_eq!(world.nodes[0].phase, Phase::CatchingUp { floor: world.nodes[2].end() });
+}

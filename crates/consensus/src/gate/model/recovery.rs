@@ -302,6 +302,7 @@ impl Answer {
                 voters: membership.voters.map(|voters| ids(voters).collect()).into(),
                 members: members(membership.members),
                 excused: ids(membership.learning).collect(),
+                is_widened: false,
             }),
             is_roster_synced: !self.is_stage_unsynced,
             leading: self.leading,

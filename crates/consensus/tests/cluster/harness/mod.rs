@@ -245,7 +245,7 @@ impl Cluster {
         assert_eq!(self.record.lock().violations, Vec::<String>::new());
     }
 
-    fn statuses(&self) -> Vec<String> {
+    pub(crate) fn statuses(&self) -> Vec<String> {
         let describe = |id: &u64| {
             let Status { gate, leader, term, .. } = self.status(*id);
             format!(
