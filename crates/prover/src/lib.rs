@@ -11,7 +11,8 @@
 //!
 //! The work starts while the claim is in flight, and stops as soon as the claim is declined or the
 //! lease ends. Heartbeats name every lease that is still making progress. A job that cannot be proved
-//! is given back, so that the market offers it again at once.
+//! is given back, so that the market offers it again at once. A daemon with [`Caution`] claims large
+//! inputs only when they have come and have been checked.
 //!
 //! The daemon keeps nothing on disk. Every work stream opens with the prover's present offers and
 //! leases, so a restart and a change of coordinator are the same thing, and proofs under way
@@ -45,4 +46,5 @@ pub use daemon::{Config, Daemon, DaemonError};
 pub use honest::HonestWorker;
 pub use observer::{Observer, Step};
 pub use prudence::{Caution, Qualm};
+pub use retry::until_answered;
 pub use worker::{GaveUp, Job, LeaseTimes, Worker};

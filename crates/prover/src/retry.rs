@@ -6,7 +6,7 @@ use coppice_client::Error;
 ///
 /// The lease clock stands still while the market is down, so a proof is worth delivering however
 /// long that takes. The client paces the attempts.
-pub(crate) async fn until_answered<T, Call>(mut call: impl FnMut() -> Call) -> Result<T, Error>
+pub async fn until_answered<T, Call>(mut call: impl FnMut() -> Call) -> Result<T, Error>
 where
     Call: Future<Output = Result<T, Error>>,
 {

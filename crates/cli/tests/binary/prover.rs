@@ -54,6 +54,17 @@ fn a_node_and_a_daemon_go_on_though_their_logs_cannot_be_written() {
     owner.run("coppice batch submit --wait batch.txt");
 }
 
+#[test]
+fn a_daemon_that_starts_during_an_outage_waits_for_its_end() {
+    let mut network = Network::start(1);
+    let owner = network.newcomer();
+    network.nodes.clear();
+    let prover = owner.start("coppice prover run --stake 1000000 --timeout 1s");
+    eventually("its patience has run out", || prover.log().contains("still trying"));
+    let _node = network.start_node(0);
+    prover.read_until("Proving for");
+}
+
 /// Makes a second of declared work into minutes of real hashing, so that no job gets finished.
 pub(crate) const HOPELESS: (&str, u64) = ("hashes_per_second", 10_000_000_000);
 

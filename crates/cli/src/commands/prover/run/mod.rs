@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestWorker};
+use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestWorker, until_answered};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -31,7 +31,7 @@ With neither, it holds one job at a time, and leaves its stake as it is.
 Any number of daemons may work for one account, on one host or on many. Each gets its own jobs.
 
 On SIGTERM or Ctrl-C it takes no more jobs, and finishes those that it holds. A second signal stops
-it at once. Once it has started, it waits out any outage of the network.
+it at once. It waits out any outage of the network, also as it starts.
 
 Examples:
   coppice prover run --stake 5000000 --slots 4 --max-at-risk 200000
@@ -62,7 +62,8 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
     let signer = signing.signer_with(key, *owner)?;
     let (account, client) = (signer.account(), signer.client().clone());
-    let (genesis, slots) = (client.genesis().await?, settings.slots.unwrap_or(1));
+    let (genesis, slots) =
+        (until_answered(|| client.genesis()).await?, settings.slots.unwrap_or(1));
     tokio::spawn(client.clone().follow_membership());
     let mut name = match settings.machine {
         Some(machine) => Name::given(account, machine)?,

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use coppice_client::Client;
 use coppice_market::MAX_MACHINES;
 use coppice_proof::{Address, Digest, MachineName};
+use coppice_prover::until_answered;
 
 use crate::failure::{Failure, Outcome};
 
@@ -37,14 +38,17 @@ impl Name {
 
     /// A default name. One that has leases comes first, since its daemon has crashed.
     pub(super) async fn at_start(client: &Client, account: Address) -> Outcome<Name> {
-        let open = client.prover(account).await?.map(|it| it.assignments).unwrap_or_default();
+        let open = until_answered(|| client.prover(account))
+            .await?
+            .map(|it| it.assignments)
+            .unwrap_or_default();
         let has_leases = |name: &MachineName| open.iter().any(|it| it.machine == Some(*name));
         Name::first_free(account, defaults().filter(has_leases).chain(defaults()))
     }
 
     /// A default name that is not in service on any host.
     pub(super) async fn unused(client: &Client, account: Address) -> Outcome<Name> {
-        let machines = client.prover_report(account).await?.machines;
+        let machines = until_answered(|| client.prover_report(account)).await?.machines;
         let is_used = |name| machines.iter().any(|it| it.name == Some(name) && it.slots > 0);
         Name::first_free(account, defaults().filter(|&name| !is_used(name)))
     }
