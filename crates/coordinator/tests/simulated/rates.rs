@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use coppice_market::{Claim, FailureCause, GiveBack, Instruction, Order};
+use coppice_market::{Announcement, Claim, FailureCause, GiveBack, Instruction, Order};
 use coppice_protocol::{Hello, Key, SignedRequest, WatchQuery, Wire, proto};
+use coppice_testbed::eventually;
 use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{sleep, timeout};
@@ -52,9 +53,7 @@ async fn a_long_job_that_is_given_back_at_once_earns_no_traffic() {
     assert!(credit < MIB as i64, "{credit} bytes were earned for nothing");
 }
 
-// Known issue: a loan is owed by a work stream, so whoever spends it and closes the stream owes nothing.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "were earned for nothing")]
 async fn a_long_job_that_is_given_back_between_two_streams_earns_no_traffic() {
     let stage = Stage::new(1, 0, |_| {}).await;
     let (prover, node) = (stage.hire("prover", 1).await, &stage.nodes[0]);
@@ -75,6 +74,36 @@ async fn a_long_job_that_is_given_back_between_two_streams_earns_no_traffic() {
         credit += letters.unwrap().unwrap().iter().map(|letter| letter.credit).sum::<i64>();
     }
     assert!(credit < MIB as i64, "{credit} bytes were earned for nothing");
+}
+
+/// Each stream is closed before it can be charged, so only the credits count.
+#[tokio::test(start_paused = true)]
+async fn a_prover_that_sheds_its_bill_gets_no_new_loan_until_its_debt_is_over() {
+    let stage = Stage::new(1, 0, |_| {}).await;
+    let (prover, node) = (stage.hire("prover", 1).await, &stage.nodes[0]);
+    stage.submit(&stage.operator, batch_of(8 * MIB, 7)).await.unwrap();
+    let is_lent = async || {
+        let hello = stage.sign(&prover, Hello::default());
+        let mut stream = node.work.letters(hello, stream::pending()).await.unwrap();
+        let leased = async || stage.lease_offers(&prover).await.first().map(|it| it.lease);
+        let lease = eventually("a lease", leased).await;
+        let mut is_lent = false;
+        while let Ok(letters) = timeout(Duration::from_millis(100), stream.next()).await {
+            is_lent |= letters.unwrap().unwrap().iter().any(|it| it.credit > MIB as i64);
+        }
+        drop(stream);
+        let report = GiveBack { lease, terms: None, cause: FailureCause::Other };
+        node.writes.send(stage.sign(&prover, report)).await.unwrap();
+        is_lent
+    };
+    assert!(is_lent().await);
+    assert!(!is_lent().await, "it was lent more while it was in debt");
+    sleep(Duration::from_secs(4)).await;
+    // The offer has lapsed meanwhile.
+    let systems = node.genesis().market().systems.into_iter().collect();
+    let said = Announcement { serial: 2, slots: 1, systems, machine: None, instance: 0 };
+    node.writes.send(stage.sign(&prover, said)).await.unwrap();
+    assert!(is_lent().await);
 }
 
 async fn is_closed_soon(line: &mut DuplexStream) -> bool {
