@@ -15,7 +15,8 @@ rides on an existing call so that it passes proxies that know only the older sch
 A request also has an expiry on the lease clock, which the market checks after it has looked for a repeat. So a kept
 order, batch, abandon, consent, announcement or hello is of no use a minute later. The SDK takes the clock from a majority
 (`client/expiry.rs`), signs again if a request expires on its way, and ends a doubt when a majority says `expired` of its
-latest copy. A repeat from another process cannot know that expiry, and so still ends in status 5.
+latest copy. A repeat from another process cannot know that expiry, and so still ends in status 5. That is
+true, and the repeat is safe: some other run may have signed a later copy. To end the doubt at once, use the nonce for another order.
 A prover whose machine has slept drops its reading of the clock at the first `expired`. At first it kept the reading until a majority
 gave another, and so could open no stream while it reached only one coordinator.
 

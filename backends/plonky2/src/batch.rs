@@ -40,6 +40,7 @@ pub(crate) fn describe(
         start,
         merges: commitments[leaves.len()..].iter().copied().map(to_digest).collect(),
         leaves,
+        inputs: Vec::new(),
         transaction_count: transactions.count(),
         merge_work: MERGE_WORK,
     })

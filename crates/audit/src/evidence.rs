@@ -54,6 +54,7 @@ pub fn check_slash(
             let claim = SignedRequest::decode(claim.clone())?.open::<Claim>(genesis.id())?;
             let claimed = (claim.account, claim.request.lease);
             ensure!(claimed == (slash.prover, slash.lease), "the claim is for another lease");
+            ensure!(!claim.request.is_renewal, "the claim only renews the offer");
             ensure!(*settled_at >= term.expires_at + rules.slash_delay, "it settled too soon");
             ensure!(slash.amount <= largest_bond, "it took more than any bond");
             Ok(Grounds::Expiry { signer: claim.signer, allowed: term.expires_at - term.claimed_at })

@@ -79,7 +79,8 @@ macro_rules! proof_system {
                 let call = call::Kind::Describe(batch(profile, start, transactions));
                 let manifest = Manifest::try_from(expect!(Manifest, self.enquire(call)?));
                 let manifest = manifest.map_err(nonsense)?;
-                check_shape(&manifest, profile, start, transactions).map(|()| manifest)
+                check_shape(&manifest, profile, start, transactions)?;
+                Ok(manifest.with_input_digests(transactions))
             }
 
             fn prove_leaf(

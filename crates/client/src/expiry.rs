@@ -10,13 +10,11 @@ use coppice_market::{LeaseTime, Span};
 use coppice_protocol::MarketStatus;
 use tokio::time::{Instant, timeout};
 
-use crate::transport::{decode, no_answer};
+use crate::transport::{decode, longest_upload, no_answer};
 use crate::{Client, Error};
 
 /// How long a request may take to apply, besides the time for its upload.
 const LIFETIME: Span = Span::seconds(60);
-/// The slowest upload that a coordinator waits for.
-const SLOWEST_BYTES_PER_MILLISECOND: u64 = 16;
 /// Coordinators answer at different moments. So one liar can move an expiry by this much.
 const TOLERANCE: Span = Span::seconds(10);
 /// How long a prover waits for a majority's clock. It has to work with one coordinator in reach.
@@ -44,10 +42,14 @@ impl Client {
         Ok(now)
     }
 
+    /// Whether a majority answers promptly.
+    pub(crate) async fn is_in_service(&self) -> bool {
+        matches!(timeout(TOLERANCE.into(), Box::pin(self.agreed_lease_time())).await, Ok(Ok(_)))
+    }
+
     /// The expiry for a request that is signed now, and comes with `size` bytes.
     pub(crate) async fn expiry(&self, size: usize) -> Result<LeaseTime, Error> {
-        let upload = Span(size as u64 / SLOWEST_BYTES_PER_MILLISECOND);
-        Ok(self.agreed_lease_time().await? + LIFETIME + upload)
+        Ok(self.agreed_lease_time().await? + LIFETIME + longest_upload(size).into())
     }
 
     /// The expiry for an announcement or a hello, which must not wait. It counts on from the last

@@ -2,8 +2,6 @@
 //!
 //! Each is one coordinator's word. Those in `majority` are not.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use coppice_market::{AccountView, BatchView, LeaseId, ProverReport, ProverView, RollupView};
 use coppice_proof::{Address, BatchQuery, JobId, RollupName};
@@ -103,9 +101,7 @@ impl Client {
     /// A final batch's proof, unchecked. [`crate::Operator::verified_proof`] checks it too.
     pub async fn final_proof(&self, batch: impl Into<BatchQuery>) -> Result<Bytes, Error> {
         let batch: BatchQuery = batch.into();
-        self.transport
-            .download(0, |_| {}, |meter, channel| final_proof(meter, channel, batch))
-            .await
+        self.transport.download(|meter, channel| final_proof(meter, channel, batch)).await
     }
 
     /// A page of the ledger, which is empty only at its end.
@@ -119,27 +115,16 @@ impl Client {
             let query = tonic::Request::new(lease.to_wire());
             decode(meter.stub(channel).get_slash(query).await?.into_inner())
         };
-        self.transport.download(0, |_| {}, ask).await
+        self.transport.download(ask).await
     }
 
     /// What a job is proved from.
     pub async fn inputs(&self, job: JobId) -> Result<JobInputs, Error> {
-        self.inputs_with_forecasts(job, 0, |_| {}).await
-    }
-
-    /// The same. While they are on their way, `foresee` is told how much longer they should take.
-    /// An answer of under `least_bytes` gives no forecast.
-    pub async fn inputs_with_forecasts(
-        &self,
-        job: JobId,
-        least_bytes: u64,
-        foresee: impl Fn(Duration),
-    ) -> Result<JobInputs, Error> {
         let ask = |meter: Meter, channel| async move {
             let query = tonic::Request::new(job.to_wire());
             decode(meter.stub(channel).get_inputs(query).await?.into_inner())
         };
-        self.transport.download(least_bytes, foresee, ask).await
+        self.transport.download(ask).await
     }
 }
 

@@ -10,6 +10,9 @@
 //!
 //! A signature cannot be taken back. So from step 2 on the request is *in doubt*, until a majority
 //! says that it has applied, or refuses it for a reason that lasts, or says that it has expired.
+//!
+//! A batch's copies share the client's line, and on a thin one they starve each other. So a batch
+//! that has not got through to a network that is in service is signed again, and sent *alone*.
 
 use std::collections::VecDeque;
 
@@ -24,8 +27,10 @@ use crate::{Client, Error, Signer};
 
 /// How many requests a signer keeps in doubt for a caller that may repeat them. The oldest goes first.
 const MOST_DOUBTS: usize = 1_024;
-/// How often one call signs its request again because it expired on its way.
+/// How often one call signs its request again because it expired on its way, or did not get through.
 const MOST_RENEWALS: usize = 3;
+/// So many bytes get through the slowest line in time, though every coordinator is sent a copy.
+const LIGHT_BYTES: usize = 16 << 10;
 
 /// The requests that were signed and have had no final answer, each with its copies' latest expiry.
 #[derive(Debug, Default)]
@@ -90,11 +95,17 @@ impl Signer {
         action: Action,
         data: Option<&Bytes>,
     ) -> Result<Receipt, Error> {
-        let mut answer = Box::pin(self.look_send_and_confirm(&action, data)).await;
+        let is_heavy = data.is_some_and(|data| data.len() > LIGHT_BYTES);
+        let mut answer = Box::pin(self.look_send_and_confirm(&action, data, false)).await;
         for _ in 0..MOST_RENEWALS {
-            if answer.as_ref().is_err_and(|error| error.is(RefusalCode::Expired)) {
-                answer = Box::pin(self.look_send_and_confirm(&action, data)).await;
+            let is_renewed = match &answer {
+                Err(Error::Unreachable { .. }) => is_heavy && self.client().is_in_service().await,
+                answer => answer.as_ref().is_err_and(|error| error.is(RefusalCode::Expired)),
+            };
+            if !is_renewed {
+                break;
             }
+            answer = Box::pin(self.look_send_and_confirm(&action, data, is_heavy)).await;
         }
         match answer {
             Err(Error::Api(it)) if !is_final(&it) => {
@@ -113,6 +124,7 @@ impl Signer {
         &self,
         action: &Action,
         data: Option<&Bytes>,
+        is_alone: bool,
     ) -> Result<Receipt, Error> {
         let expiry = self.client().expiry(data.map_or(0, Bytes::len)).await?;
         self.look(action, expiry).await?;
@@ -121,7 +133,7 @@ impl Signer {
         self.doubts.lock().add(action, expiry);
         match (action, data) {
             (Action::Submit(submission), Some(data)) => {
-                self.client().submit_and_confirm(&request, submission, data).await
+                self.client().submit_and_confirm(&request, submission, data, is_alone).await
             }
             _ => self.client().send_and_confirm(&request).await,
         }
@@ -179,8 +191,15 @@ impl Client {
         request: &SignedRequest,
         submission: &Submission,
         data: &Bytes,
+        is_alone: bool,
     ) -> Result<Receipt, Error> {
-        if let Err(error @ Error::Unreachable { .. }) = self.submit(request, data.clone()).await {
+        let sent = if is_alone {
+            let attempt = |stub, progress| upload(stub, request.clone(), data.clone(), progress);
+            self.transport.alone(data.len(), attempt).await
+        } else {
+            self.submit(request, data.clone()).await
+        };
+        if let Err(error @ Error::Unreachable { .. }) = sent {
             return Err(error);
         }
         let confirm = |stub: Stub, progress: Progress| async move {

@@ -164,6 +164,11 @@ impl Signer {
         }
     }
 
+    /// Asks that an offer be kept open while its inputs are fetched. That promises nothing.
+    pub async fn renew(&self, offer: impl Into<Claim>) -> Result<(), Error> {
+        self.send(Claim { is_renewal: true, ..offer.into() }).await.map(drop)
+    }
+
     /// Delivers a proof, which ends its lease.
     pub async fn deliver(
         &self,

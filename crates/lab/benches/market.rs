@@ -161,6 +161,7 @@ impl World {
             start: rollup.state,
             leaves: vec![leaf; 256],
             merges: Vec::new(),
+            inputs: Vec::new(),
             transaction_count: 1,
             merge_work: Work(4_000),
         };

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Depth, Digest, Mismatch, Position, State, Statement, Work};
+use crate::{BatchId, Depth, Digest, Mismatch, Position, State, Statement, Transactions, Work};
 
 /// A batch as its proof system describes it on admission.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct Manifest {
     /// The commitment to each merge's transactions, in the order of [`Depth::positions`], for a
     /// system whose circuits have a hash of their own. Empty if [`Statement::merge`]'s will do.
     pub merges: Vec<Digest>,
+    /// The plain digest of each leaf's bytes. Empty if the leaves' commitments are just that.
+    /// A backend leaves it empty, and its caller [fills it in](Manifest::with_input_digests).
+    pub inputs: Vec<Digest>,
     /// How many transactions the batch has.
     pub transaction_count: u32,
     /// What each merge takes to prove. Ask [`Manifest::work`].
@@ -70,6 +73,21 @@ impl Manifest {
         start as usize..self.leaves[usize::from(index)].input_end as usize
     }
 
+    /// The plain digest of those bytes. Panics if there is no such leaf.
+    pub fn input_digest(&self, index: u16) -> Digest {
+        let index = usize::from(index);
+        self.inputs.get(index).copied().unwrap_or(self.leaves[index].transactions)
+    }
+
+    /// Notes the digests of its leaves' bytes, which must lie within `transactions`.
+    #[must_use]
+    pub fn with_input_digests(self, transactions: &Transactions) -> Self {
+        let digest = |index| Digest::of(&transactions.bytes()[self.input_range(index as u16)]);
+        let inputs: Vec<_> = (0..self.leaves.len()).map(digest).collect();
+        let are_known = self.leaves.iter().map(|leaf| &leaf.transactions).eq(&inputs);
+        Self { inputs: if are_known { Vec::new() } else { inputs }, ..self }
+    }
+
     /// The state after the batch, in which the rollup's next batch starts.
     pub fn end(&self) -> State {
         self.leaves.last().map_or(self.start, |leaf| leaf.after)
@@ -104,6 +122,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_leaf_s_input_digest_is_of_its_bytes_whatever_the_system_commits_to() {
+        let transactions = Transactions::new(["one", "two"]).unwrap();
+        let (start, bytes) = (State(Digest::ZERO), transactions.bytes());
+        let leaf =
+            |input_end| Leaf { transactions: Digest::ZERO, after: start, input_end, work: Work(1) };
+        let manifest = Manifest {
+            start,
+            leaves: vec![leaf(7), leaf(14)],
+            merges: Vec::new(),
+            inputs: Vec::new(),
+            transaction_count: 2,
+            merge_work: Work(1),
+        };
+        let manifest = manifest.with_input_digests(&transactions);
+        let digests = [0, 1].map(|index| manifest.input_digest(index));
+        assert_eq!(digests, [&bytes[..7], &bytes[7..]].map(Digest::of));
+    }
+
+    #[test]
     fn a_merge_takes_the_systems_own_commitment_if_there_is_one() {
         let (batch, start) = ("kestrel/0".parse().unwrap(), State(Digest::ZERO));
         let leaf = Leaf { transactions: Digest::ZERO, after: start, input_end: 0, work: Work(1) };
@@ -111,6 +148,7 @@ mod tests {
             start,
             leaves: vec![leaf; 4],
             merges: Vec::new(),
+            inputs: Vec::new(),
             transaction_count: 1,
             merge_work: Work(1),
         };

@@ -72,4 +72,9 @@ impl Task {
     pub fn digest(&self) -> Digest {
         Digest::of_value("task", self)
     }
+
+    /// Commits to a merge's inputs: each child's task, and the digest of its proof's bytes.
+    pub fn digest_of_children(children: [(&Task, Digest); 2]) -> Digest {
+        Digest::of_value("children", &children)
+    }
 }

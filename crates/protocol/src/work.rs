@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppice_market::{Assignment, LeaseId, LeaseRecord, LeaseTime, ProverView, Receipt, Span};
-use coppice_proof::{Address, JobId, MachineName, Proof};
+use coppice_proof::{Address, Digest, JobId, MachineName, Proof, Task};
 
 use crate::{ApiError, ProofUpload, SignedRequest};
 
@@ -138,4 +138,16 @@ pub enum JobInputs {
     Leaf(Bytes),
     /// A merge's accepted children, the left one first.
     Merge(Box<[Proof; 2]>),
+}
+
+impl JobInputs {
+    /// What the [assignment](Assignment::input_digest) says, if these are its inputs.
+    pub fn digest(&self) -> Digest {
+        match self {
+            JobInputs::Leaf(input) => Digest::of(input),
+            JobInputs::Merge(children) => Task::digest_of_children(
+                children.each_ref().map(|child| (&child.task, Digest::of(&child.bytes))),
+            ),
+        }
+    }
 }

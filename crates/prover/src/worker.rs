@@ -6,18 +6,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Client;
 use coppice_market::{Assignment, FailureCause, LeaseTime};
-use coppice_proof::SystemName;
-use coppice_protocol::{AttemptsQuery, JobInputs, MAX_ENCLOSED_BYTES};
+use coppice_proof::{Digest, SystemName};
+use coppice_protocol::{AttemptsQuery, JobInputs};
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use crate::Qualm;
 use crate::retry::until_answered;
-
-/// How long a claim waits for the first bytes of its inputs. A download is given up after as long.
-const LONGEST_HOLD: Duration = Duration::from_secs(20);
-/// How long a download that is too slow gets to gather speed, or to find a quicker coordinator.
-const TIME_TO_GATHER_SPEED: Duration = Duration::from_secs(3);
 
 /// Does jobs, as many at once as the daemon has slots.
 #[async_trait]
@@ -80,31 +74,63 @@ pub struct Job {
     assignment: Assignment,
     client: Client,
     inputs: Mutex<Option<JobInputs>>,
-    arrival: watch::Sender<Arrival>,
+    arrival: watch::Sender<Option<Arrival>>,
+    /// The downloads that must end before its own begins.
+    ahead: parking_lot::Mutex<Vec<watch::Receiver<Option<Arrival>>>>,
     taken_at: Instant,
 }
 
-/// When a job's inputs come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Arrival {
-    Unknown,
-    In(Duration),
-    Came(Instant),
+/// Inputs that have come whole, and have the digest that their offer names.
+#[derive(Clone, Debug)]
+pub(crate) struct Arrival {
+    inputs: JobInputs,
+    digest: Digest,
+    /// How long their download took, if they had one.
+    took: Option<Duration>,
+    at: Instant,
+}
+
+impl Arrival {
+    pub(crate) fn bytes(&self) -> u64 {
+        match &self.inputs {
+            JobInputs::Leaf(input) => input.len() as u64,
+            JobInputs::Merge(children) => children.iter().map(|it| it.bytes.len() as u64).sum(),
+        }
+    }
 }
 
 impl Job {
+    /// A job whose inputs may have come with its offer.
     pub(crate) fn new(assignment: Assignment, client: Client, inputs: Option<JobInputs>) -> Self {
-        let taken_at = Instant::now();
-        // No honest gateway encloses large inputs. False ones would pass for a finished download.
-        let inputs = inputs.filter(|_| assignment.input_bytes <= Some(MAX_ENCLOSED_BYTES));
-        let arrival = inputs.as_ref().map_or(Arrival::Unknown, |_| Arrival::Came(taken_at));
+        let arrival = inputs.as_ref().and_then(|inputs| check(&assignment, inputs, None));
         Self {
             assignment,
             client,
             inputs: Mutex::new(inputs),
             arrival: watch::Sender::new(arrival),
-            taken_at,
+            ahead: parking_lot::Mutex::default(),
+            taken_at: Instant::now(),
         }
+    }
+
+    /// Takes over the inputs that came for another offer, if they are its own.
+    pub(crate) fn inherit(&mut self, arrival: &Arrival) {
+        if let Some(inputs) = self.adopt(arrival) {
+            *self.inputs.get_mut() = Some(inputs);
+        }
+    }
+
+    fn adopt(&self, arrival: &Arrival) -> Option<JobInputs> {
+        (Some(arrival.digest) == self.assignment.input_digest).then(|| {
+            let own = Arrival { took: None, at: Instant::now(), ..arrival.clone() };
+            self.arrival.send_replace(Some(own));
+            arrival.inputs.clone()
+        })
+    }
+
+    /// Has its download wait until that of `other` has ended.
+    pub(crate) fn give_way_to(&self, other: &Job) {
+        self.ahead.lock().push(other.arrival.subscribe());
     }
 
     /// What to prove, and on what terms.
@@ -118,9 +144,16 @@ impl Job {
         if let Some(fetched) = &*inputs {
             return Ok(fetched.clone());
         }
-        let foresee = |left| _ = self.arrival.send_replace(Arrival::In(left));
-        let (job, bytes) = (self.assignment.lease.job, self.assignment.input_bytes.unwrap_or(0));
-        let fetch = || until_answered(|| self.client.inputs_with_forecasts(job, bytes, foresee));
+        let ahead = std::mem::take(&mut *self.ahead.lock());
+        for mut other in ahead {
+            // The wait also ends when that job is dropped.
+            let arrival = other.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+            if let Some(adopted) = arrival.and_then(|arrival| self.adopt(&arrival)) {
+                return Ok(inputs.insert(adopted).clone());
+            }
+        }
+        let began = Instant::now();
+        let fetch = || until_answered(|| self.client.inputs(self.assignment.lease.job));
         let mut fetched = fetch().await;
         // Giving up costs the bond, so one coordinator's "no" is not enough.
         if fetched.is_err() {
@@ -128,55 +161,41 @@ impl Job {
             fetched = fetch().await;
         }
         let fetched = fetched.map_err(GaveUp::because)?;
-        // Short inputs say nothing of the true ones. But the size may be the lie, so they are tried.
-        if size_of_inputs(&fetched) >= bytes {
-            self.arrival.send_replace(Arrival::Came(Instant::now()));
+        // The digest may be the lie, so inputs that do not have it are tried all the same.
+        if let Some(arrival) = check(&self.assignment, &fetched, Some(began.elapsed())) {
+            self.arrival.send_replace(Some(arrival));
         }
         Ok(inputs.insert(fetched).clone())
     }
 
+    /// Its inputs, if they have come and have passed their check.
+    pub(crate) fn arrival(&self) -> Option<Arrival> {
+        self.arrival.borrow().clone()
+    }
+
+    pub(crate) fn is_fetching(&self) -> bool {
+        self.arrival.borrow().is_none()
+    }
+
+    /// Waits for its [arrival](Job::arrival), or until the job is dropped.
+    pub(crate) fn until_fetched(&self) -> impl Future<Output = ()> + use<> {
+        let mut arrival = self.arrival.subscribe();
+        async move { _ = arrival.wait_for(Option::is_some).await }
+    }
+
     /// How long the worker has had the inputs, if they have come.
     pub(crate) fn proving_time(&self) -> Option<Duration> {
-        if let Arrival::Came(at) = *self.arrival.borrow() { Some(at.elapsed()) } else { None }
+        self.arrival.borrow().as_ref().map(|arrival| arrival.at.elapsed())
     }
 
-    /// How long its inputs took, if they have come and did not come with the offer.
+    /// How long its inputs took, if they have come by a download of its own.
     pub(crate) fn fetching_time(&self) -> Option<Duration> {
-        let Arrival::Came(at) = *self.arrival.borrow() else { return None };
-        (at > self.taken_at).then(|| at - self.taken_at)
-    }
-
-    /// How much longer its inputs should take, if they are on their way.
-    pub(crate) fn download_left(&self) -> Option<Duration> {
-        if let Arrival::In(left) = *self.arrival.borrow() { Some(left) } else { None }
+        self.arrival.borrow().as_ref()?.took
     }
 
     /// How long ago the daemon took the job up.
     pub(crate) fn age(&self) -> Duration {
         self.taken_at.elapsed()
-    }
-
-    /// Watches the download begin, and says whether it will end within `most`. Without its first
-    /// bytes the answer is no.
-    pub(crate) fn foresee(
-        &self,
-        most: Duration,
-    ) -> impl Future<Output = Result<(), Qualm>> + use<> {
-        let (mut arrival, allowed) = (self.arrival.subscribe(), self.assignment.time_allowed);
-        let judge = move |arrival: &Arrival| match *arrival {
-            Arrival::Unknown => Err(Qualm::NoInputs),
-            Arrival::In(left) if left > most => {
-                Err(Qualm::TooLargeToFetch { expected: left.into(), allowed })
-            }
-            Arrival::In(_) | Arrival::Came(_) => Ok(()),
-        };
-        async move {
-            // Either wait also ends when the job is dropped.
-            if timeout(LONGEST_HOLD, arrival.wait_for(|it| *it != Arrival::Unknown)).await.is_ok() {
-                _ = timeout(TIME_TO_GATHER_SPEED, arrival.wait_for(|it| judge(it).is_ok())).await;
-            }
-            judge(&arrival.borrow())
-        }
     }
 
     /// The longest proof that the network takes.
@@ -210,59 +229,7 @@ impl Job {
     }
 }
 
-fn size_of_inputs(inputs: &JobInputs) -> u64 {
-    match inputs {
-        JobInputs::Leaf(input) => input.len() as u64,
-        JobInputs::Merge(children) => children.iter().map(|child| child.bytes.len() as u64).sum(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use coppice_market::Span;
-    use tokio::time::sleep;
-
-    use super::*;
-
-    /// What comes of a lease of 70 s, if these forecasts of its inputs come so many seconds `apart`.
-    async fn verdict(forecasts: &[u64], apart: u64) -> Result<(), Qualm> {
-        let offer = Assignment { time_allowed: Span::seconds(70), ..*crate::book::tests::offer(0) };
-        let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
-        let download = async {
-            for &seconds in forecasts {
-                sleep(Duration::from_secs(apart)).await;
-                job.arrival.send_replace(Arrival::In(Duration::from_secs(seconds)));
-            }
-        };
-        tokio::join!(job.foresee(Duration::from_secs(60)), download).0
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_download_shares_the_line_only_if_half_of_it_would_do() {
-        let offer = Assignment { time_allowed: Span::seconds(20), ..*crate::book::tests::offer(0) };
-        let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
-        let prudence = crate::prudence::Prudence::new(crate::Caution::default());
-        job.arrival.send_replace(Arrival::In(Duration::from_secs(7)));
-        assert!(prudence.can_share(&job));
-        sleep(Duration::from_secs(5)).await;
-        assert!(!prudence.can_share(&job));
-    }
-
-    fn too_large(seconds: u64) -> Result<(), Qualm> {
-        Err(Qualm::TooLargeToFetch { expected: Span::seconds(seconds), allowed: Span::seconds(70) })
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_download_that_stays_too_slow_rules_a_job_out() {
-        assert_eq!(verdict(&[120, 119], 1).await, too_large(119));
-        for (forecasts, apart) in [(&[15][..], 1), (&[120, 15], 1), (&[15], 10)] {
-            assert_eq!(verdict(forecasts, apart).await, Ok(()));
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_download_that_begins_late_and_is_too_slow_rules_a_job_out() {
-        assert_eq!(verdict(&[120], 2).await, too_large(120), "it was claimed");
-        assert_eq!(verdict(&[], 0).await, Err(Qualm::NoInputs), "it was claimed");
-    }
+fn check(assignment: &Assignment, inputs: &JobInputs, took: Option<Duration>) -> Option<Arrival> {
+    let digest = assignment.input_digest.filter(|&digest| digest == inputs.digest())?;
+    Some(Arrival { inputs: inputs.clone(), digest, took, at: Instant::now() })
 }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::future::ready;
 use std::io;
+use std::time::Duration;
 
 use coppice_market::{
     AccountView, Amount, Announcement, Claim, GiveBack, LeaseOutcome, LeaseRecord, Receipt, Refusal,
@@ -16,8 +17,11 @@ use coppice_protocol::{
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
 use tonic::server::Grpc;
@@ -43,6 +47,8 @@ pub enum Lie {
     FinalProof(&'static [u8]),
     /// Gives so many false bytes for every job's inputs.
     Inputs(usize),
+    /// Sends true inputs ever more slowly: at each moment, the rest would take this much longer.
+    DragsInputs(Duration),
     /// Sends one false byte with every offer, as its inputs.
     EnclosesInputs,
     /// Drops each announcement that this picks, and says that it was applied.
@@ -169,6 +175,7 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
         | Lie::KeepsGiveBacks(_)
         | Lie::FinalProof(_)
         | Lie::Inputs(_)
+        | Lie::DragsInputs(_)
         | Lie::SwallowsAnnouncements(_)
         | Lie::HidesStake
         | Lie::Refuses(_) => {}
@@ -240,6 +247,7 @@ async fn answer(
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(spoil), call).await
         }
+        (Lie::DragsInputs(left), "GetInputs") => drag(left, pass_on(node, call).await).await,
         (Lie::SwallowsProofs, "Deliver") => {
             let swallow = |_: Request<proto::ProofUpload>| async move {
                 Ok(Response::<proto::Receipt>::new(WON.to_wire()))
@@ -261,8 +269,28 @@ async fn answer(
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
         }
-        _ => {
-            node.clone().oneshot(call).await.unwrap_or_else(|_| Status::unavailable("").into_http())
-        }
+        _ => pass_on(node, call).await,
     }
+}
+
+async fn pass_on(node: Channel, call: http::Request<Body>) -> http::Response<Body> {
+    node.oneshot(call).await.unwrap_or_else(|_| Status::unavailable("").into_http())
+}
+
+/// Sends `answer` at such a rate that its rest would always take the time that is `left`.
+async fn drag(left: Duration, answer: http::Response<Body>) -> http::Response<Body> {
+    const PIECE_BYTES: usize = 1_000;
+    let (head, body) = answer.into_parts();
+    let body = body.collect().await.expect("both ends are sound");
+    let (trailers, bytes) = (body.trailers().cloned(), body.to_bytes());
+    let pieces = stream::iter((0..bytes.len()).step_by(PIECE_BYTES)).then(move |from| {
+        let rest = bytes.slice(from..);
+        async move {
+            let piece = rest.slice(..rest.len().min(PIECE_BYTES));
+            sleep(left.mul_f64(piece.len() as f64 / rest.len() as f64)).await;
+            Frame::data(piece)
+        }
+    });
+    let frames = pieces.chain(stream::iter(trailers.map(Frame::trailers))).map(Ok::<_, Status>);
+    http::Response::from_parts(head, Body::new(StreamBody::new(frames)))
 }

@@ -184,6 +184,7 @@ fn vectors() -> Result<Value> {
         expires_at: Some(LeaseTime(14_310)),
         machine: None,
         input_bytes: None,
+        input_digest: None,
     };
     let sealed_at = Timestamp(1_800_000_000_000);
     let cause = FailureCause::OutOfMemory;

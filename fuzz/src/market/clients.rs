@@ -140,6 +140,7 @@ impl Clients {
             start: rollup.state,
             leaves,
             merges: Vec::new(),
+            inputs: Vec::new(),
             transaction_count: 1,
             merge_work,
         };

@@ -147,6 +147,7 @@ impl TryFrom<wire::Manifest> for Manifest {
                 .iter()
                 .map(|it| fixed("merges", it))
                 .collect::<Result<_, _>>()?,
+            inputs: Vec::new(),
             transaction_count: manifest.transaction_count,
             merge_work: Work(manifest.merge_work_ms),
         })

@@ -25,12 +25,9 @@ use crate::Error;
 const USUAL_BYTES: usize = 1 << 20;
 /// How often a copy's progress is looked at.
 const LOOK: Duration = Duration::from_millis(100);
-/// A rate is taken over the last second. It takes three looks to forecast, and six to win a race.
+/// A rate is taken over the last second. It takes six looks to win a race.
 const LOOKS_KEPT: usize = 11;
-const LOOKS_TO_FORECAST: usize = 3;
 const LOOKS_TO_RACE: usize = 6;
-/// Bytes come in frames of 16 kB. With fewer than four of them, a forecast waits for the whole second.
-const BYTES_TO_FORECAST: usize = 64 << 10;
 /// A copy does not withdraw for one that is so many times slower. That takes little of the line, and
 /// could seem about to end for as long as it liked, by slowing down as it goes.
 const LAGGARD: f64 = 4.0;
@@ -76,18 +73,15 @@ impl Meter {
 }
 
 impl Transport {
-    /// Makes attempts until one is answered. `foresee` is told how much longer that should take,
-    /// by the copies that have `least_bytes`.
+    /// Makes attempts until one is answered.
     pub(crate) async fn download<Answer, Attempt>(
         self: &Arc<Self>,
-        least_bytes: u64,
-        foresee: impl Fn(Duration),
         attempt: impl Fn(Meter, Channel) -> Attempt,
     ) -> Result<Answer, Error>
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
-        let race = &Race { transport: self, copies: Mutex::default(), least_bytes, foresee };
+        let race = &Race { transport: self, copies: Mutex::default() };
         let copy = |index, _, progress| {
             let meter = Meter::default();
             let call = attempt(meter.clone(), self.channel(index));
@@ -115,20 +109,17 @@ impl Transport {
     where
         Attempt: Future<Output = Result<Answer, ApiError>>,
     {
-        let race =
-            Race { transport: self, copies: Mutex::default(), least_bytes: 0, foresee: |_| {} };
+        let race = Race { transport: self, copies: Mutex::default() };
         let meter = Meter::default();
         let call = attempt(meter.clone(), self.channel(index));
         race.run(index, &meter, &progress, call).await.expect("a copy that is alone cannot lose")
     }
 }
 
-struct Race<'a, Foresee> {
+struct Race<'a> {
     transport: &'a Transport,
     /// Those that have had their first bytes.
     copies: Mutex<BTreeMap<Index, Copy>>,
-    least_bytes: u64,
-    foresee: Foresee,
 }
 
 /// Takes a copy out of its race, however it ends.
@@ -140,7 +131,7 @@ impl Drop for Place<'_> {
     }
 }
 
-impl<Foresee: Fn(Duration)> Race<'_, Foresee> {
+impl Race<'_> {
     /// Gives nothing if the copy has lost, and withdraws.
     async fn run<Answer>(
         &self,
@@ -176,19 +167,6 @@ impl<Foresee: Fn(Duration)> Race<'_, Foresee> {
         own.length = length;
         own.looks.truncate(LOOKS_KEPT - 1);
         own.looks.push_front((Instant::now(), left));
-
-        // One copy alone will have the whole line.
-        let moved: usize = copies.values().map(Copy::moved).sum();
-        let line =
-            moved as f64 / copies.values().map(Copy::span).fold(LOOK, Duration::max).as_secs_f64();
-        let looks = copies[&index].looks.len();
-        let is_measured =
-            looks == LOOKS_KEPT || (looks >= LOOKS_TO_FORECAST && moved >= BYTES_TO_FORECAST);
-        let is_whole = |copy: &&Copy| copy.length as u64 >= self.least_bytes;
-        if is_measured && is_whole(&&copies[&index]) {
-            let least = copies.values().filter(is_whole).map(Copy::left).min().unwrap_or(left);
-            (self.foresee)(time_for(least, line));
-        }
 
         let least_rate = copies[&index].rate() / LAGGARD;
         let is_racing = |copy: &Copy| {

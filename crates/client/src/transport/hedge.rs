@@ -66,7 +66,30 @@ impl Transport {
         self.hedge_with(Haste::Usual, size, attempt).await
     }
 
-    /// The same, with more or less than the usual `haste`.
+    /// Makes one attempt with no copy beside it, and gives it time for the slowest upload. If it
+    /// fails, the next call starts elsewhere.
+    pub(crate) async fn alone<Answer, Attempt>(
+        self: &Arc<Self>,
+        size: usize,
+        attempt: impl FnOnce(Stub, Progress) -> Attempt,
+    ) -> Result<Answer, Error>
+    where
+        Attempt: Future<Output = Result<Answer, ApiError>>,
+    {
+        let (ticket, started) = (self.ticket(), Instant::now());
+        let limit = waits::attempt_limit(0, waits::longest_upload(size));
+        let attempt = attempt(self.stub(ticket.index), Progress::since(started));
+        match self.limit(ticket.index, limit, attempt).await {
+            Err(error) if error.retryable => {
+                self.leave(ticket.index);
+                let last_failure = format!("{}: {}", self.url(ticket.index), error.reason());
+                Err(Error::Unreachable { waited: started.elapsed(), last_failure })
+            }
+            answer => Ok(answer?),
+        }
+    }
+
+    /// The same as [`Transport::hedge`], with more or less than the usual `haste`.
     pub(crate) async fn hedge_with<Answer, Attempt>(
         self: &Arc<Self>,
         haste: Haste,

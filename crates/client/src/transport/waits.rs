@@ -26,6 +26,8 @@ const LONGEST_DOWNLOAD: Duration = Duration::from_hours(1);
 const USUAL_BYTES_PER_SECOND: f64 = 4e6;
 /// The rate of the thinnest link that still has to work.
 const THIN_BYTES_PER_SECOND: f64 = 1e5;
+/// The slowest upload that a coordinator waits for.
+const SLOWEST_BYTES_PER_SECOND: f64 = 16e3;
 
 /// How soon a call is tried elsewhere too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,6 +174,11 @@ pub(super) fn requested_pause(asked: Duration) -> Duration {
 /// How long an attempt may take. It grows as the call ages, in case the answer is merely huge.
 pub(super) fn attempt_limit(size: usize, elapsed: Duration) -> Duration {
     SHORTEST_ATTEMPT + time_for(size, THIN_BYTES_PER_SECOND) + elapsed
+}
+
+/// How long so many bytes may take to upload, on a line that they have to themselves.
+pub(crate) fn longest_upload(size: usize) -> Duration {
+    time_for(size, SLOWEST_BYTES_PER_SECOND)
 }
 
 fn time_for(size: usize, bytes_per_second: f64) -> Duration {

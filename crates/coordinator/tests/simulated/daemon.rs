@@ -17,7 +17,7 @@ use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker}
 use coppice_testbed::{FUNDS, Lie, Road, eventually};
 use futures::{StreamExt, channel::mpsc};
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy, duplex, split};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, duplex, split};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::transport::Endpoint;
 use tower::service_fn;
 
-use crate::stage::{Stage, batch_of, first_batch, member, transactions};
+use crate::stage::{Stage, first_batch, member, transactions};
 
 const NODES: usize = 3;
 const PACKET_BYTES: usize = 1_500;
@@ -59,6 +59,8 @@ impl Door {
 pub(crate) struct Line {
     doors: Vec<Door>,
     byte_time: Arc<Mutex<Duration>>,
+    /// The same for its calls.
+    upward_byte_time: Arc<Mutex<Duration>>,
 }
 
 impl Line {
@@ -66,12 +68,23 @@ impl Line {
         Line {
             doors: stage.nodes.iter().map(Door::of).collect(),
             byte_time: Arc::new(Mutex::new(byte_time)),
+            upward_byte_time: Arc::default(),
         }
+    }
+
+    pub(crate) fn with_a_slow_way_up(self, byte_time: Duration) -> Line {
+        Line { upward_byte_time: Arc::new(Mutex::new(byte_time)), ..self }
     }
 
     /// Puts a liar in front of node 0.
     pub(crate) fn with_a_liar(mut self, lie: Lie, road: Road) -> Line {
         self.doors[0] = self.doors[0].clone().behind(lie, road);
+        self
+    }
+
+    /// Puts one in front of every node, so that the lie is told wherever the client turns.
+    pub(crate) fn with_liars(mut self, lie: Lie) -> Line {
+        self.doors = self.doors.into_iter().map(|door| door.behind(lie, Road::Stream)).collect();
         self
     }
 
@@ -86,26 +99,33 @@ impl Line {
 impl Dial for Line {
     async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
         let node = (0..NODES).find(|&node| member(node).rpc_url.ends_with(address)).unwrap();
-        let (mut answers, mut to_node) = split(self.doors[node].knock()?);
+        let (answers, to_node) = split(self.doors[node].knock()?);
         let (near, far) = duplex(PACKET_BYTES);
-        let ((mut calls, mut to_client), line) = (split(far), self.byte_time.clone());
-        let down = async move {
-            let mut packet = [0; PACKET_BYTES];
-            while let Ok(length @ 1..) = answers.read(&mut packet).await {
-                let byte_time = line.lock().await;
-                sleep(*byte_time * length as u32).await;
-                drop(byte_time);
-                _ = to_client.write_all(&packet[..length]).await;
-            }
-        };
+        let (calls, to_client) = split(far);
+        let up = carry(calls, to_node, self.upward_byte_time.clone());
+        let down = carry(answers, to_client, self.byte_time.clone());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                _ = copy(&mut calls, &mut to_node) => {}
+                () = up => {}
                 () = down => {}
             }
         });
         Ok(Box::new(near))
+    }
+}
+
+async fn carry(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    line: Arc<Mutex<Duration>>,
+) {
+    let mut packet = [0; PACKET_BYTES];
+    while let Ok(length @ 1..) = from.read(&mut packet).await {
+        let byte_time = line.lock().await;
+        sleep(*byte_time * length as u32).await;
+        drop(byte_time);
+        _ = to.write_all(&packet[..length]).await;
     }
 }
 
@@ -415,25 +435,6 @@ async fn a_running_daemon_that_is_too_slow_loses_no_more_than_its_limit_and_can_
             Evidence::Expiry { .. }
         ));
     }
-}
-
-/// The first leaf needs 17 s of its lease of 23 s. The second would have time enough on half of the line.
-#[tokio::test(start_paused = true)]
-async fn a_new_job_does_not_take_the_line_from_a_download_that_needs_it() {
-    let (stage, address) = stage_with_a_stake().await;
-    let _daemon = start(&stage, Line::to(&stage, Duration::from_micros(10)), None);
-    let reads = &stage.nodes[0].reads;
-    eventually("its announcement", async || reads.prover(address).await.ok()).await;
-    for (rollup, bytes) in [("heron", 1_600_000), ("egret", 800_000)] {
-        submit_to(&stage, rollup, (0, 1_000), batch_of(bytes, 1)).await;
-        sleep(Duration::from_secs(1)).await;
-    }
-    eventually("both jobs to be won", async || {
-        let prover = reads.prover(address).await.unwrap();
-        assert_eq!(prover.waiting_bonds, [], "a job ran out of time");
-        (prover.tally.won == 2).then_some(())
-    })
-    .await;
 }
 
 /// One copy of so many bytes takes 40 s, so copies that share the line outlast a client's patience.

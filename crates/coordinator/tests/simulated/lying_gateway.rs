@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coppice_client::Signer;
 use coppice_market::*;
+use coppice_proof::Digest;
 use coppice_protocol::{Key, Notice};
 use coppice_prover::{Config, Daemon, HonestWorker};
 use coppice_testbed::{FUNDS, Lie, Road, eventually};
@@ -30,11 +31,15 @@ async fn a_leaf_costs_no_bond(bytes: u64, lie: Lie) {
 
 /// A daemon on a slow line is offered a leaf of so many `bytes`. A quick rival comes later.
 async fn costs_no_bond_with_a_rival_after(seconds: u64, bytes: u64, lies: &[Lie]) {
+    let tell = |line: Line, &lie: &Lie| line.with_a_liar(lie, Road::Stream);
+    costs_no_bond(seconds, bytes, |line| lies.iter().fold(line, tell)).await;
+}
+
+async fn costs_no_bond(seconds: u64, bytes: u64, spoil: impl Fn(Line) -> Line) {
     let (stage, address) = stage_with_a_stake().await;
     let (reads, rival) = (&stage.nodes[0].reads, Key::from_seed(b"rival"));
     stage.open_account(&rival, Instruction::Stake(FUNDS)).await;
-    let tell = |line: Line, &lie: &Lie| line.with_a_liar(lie, Road::Stream);
-    let _daemon = start(&stage, lies.iter().fold(Line::to(&stage, BYTE_TIME), tell), None);
+    let _daemon = start(&stage, spoil(Line::to(&stage, BYTE_TIME)), None);
     sleep(Duration::from_secs(3)).await;
     let batch = submit_to(&stage, "heron", (0, 1_000), batch_of(bytes, 1)).await;
     sleep(Duration::from_secs(seconds)).await;
@@ -98,14 +103,36 @@ async fn false_inputs_of_the_right_size_cost_no_bond() {
     a_leaf_costs_no_bond(FITS_ONCE, Lie::Inputs(FITS_ONCE as usize)).await;
 }
 
-// Known issue: once nobody else has taken a job, the daemon claims it with time for only one download.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was slashed")]
 async fn false_inputs_of_the_right_size_cost_no_bond_though_the_rival_comes_late() {
     const IS_EARLY: fn(&Notice) -> bool =
         |it| matches!(it, Notice::Offered(offer) if offer.lease.attempt < 8);
     let hide = Lie::Notices(|it| unless(it, IS_EARLY));
     costs_no_bond_with_a_rival_after(32, 1_200_000, &[hide, Lie::Inputs(1_200_000)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_that_is_dragged_out_costs_no_bond() {
+    let lie = Lie::DragsInputs(Duration::from_secs(6));
+    costs_no_bond_with_a_rival_after(30, 700_000, &[lie]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_inputs_that_fit_a_false_digest_cost_no_bond() {
+    let vouch = Lie::Notices(|mut notice| {
+        if let Notice::Offered(offer) = &mut notice {
+            offer.input_digest = Some(Digest::of(&vec![7; FITS_ONCE as usize]));
+        }
+        vec![notice]
+    });
+    let spoil = |line: Line| line.with_liars(vouch).with_liars(Lie::Inputs(FITS_ONCE as usize));
+    costs_no_bond(25, FITS_ONCE, spoil).await;
+}
+
+/// There is no time to fetch the inputs again, once the daemon has found that it holds the lease.
+#[tokio::test(start_paused = true)]
+async fn a_claim_that_is_denied_after_a_long_download_costs_no_bond() {
+    costs_no_bond(45, TOO_LARGE, |line| line.with_liars(Lie::DENIED_CLAIM)).await;
 }
 
 /// The daemon is the only prover.

@@ -29,6 +29,8 @@ pub struct Assignment {
     pub machine: Option<MachineName>,
     /// The least size of its inputs. They are larger only if they hold padding.
     pub input_bytes: Option<u64>,
+    /// The digest of its inputs, by which they can be checked before the claim.
+    pub input_digest: Option<Digest>,
 }
 
 impl Assignment {
@@ -37,7 +39,8 @@ impl Assignment {
         self.task.prover
     }
 
-    /// Commits to everything but the expiry, which the claim sets, the machine, and the inputs' size.
+    /// Commits to everything but the expiry, which the claim sets, the machine, and what it says of
+    /// the inputs.
     pub fn terms(&self) -> Digest {
         let Assignment { lease, task, work, reward, bond, offered_at, time_allowed, .. } = self;
         let expires_at = None::<LeaseTime>;

@@ -1,7 +1,7 @@
 //! Offers and leases, and each way in which they end.
 
 use coppice_market::*;
-use coppice_proof::{BatchId, Depth, StandInSettings};
+use coppice_proof::{BatchId, Depth, Digest, StandInSettings};
 
 use crate::world::*;
 
@@ -224,6 +224,45 @@ fn a_claim_that_reckons_with_a_false_size_of_its_inputs_is_refused() {
     };
     assert_eq!(refused(claim(offer.input_bytes.map(|it| it + 1))), RefusalCode::WrongTerms);
     assert!(matches!(claim(offer.input_bytes), Ok(Receipt::Leased { .. })));
+}
+
+#[test]
+fn a_claim_on_inputs_with_a_false_digest_is_refused() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let offer = world.offer_to(ADA);
+    let mut claim = |input_digest| {
+        world.apply(Command::Claim(signed(ADA, Claim { input_digest, ..Claim::from(&offer) })))
+    };
+    assert_eq!(refused(claim(Some(Digest([7; 32])))), RefusalCode::WrongTerms);
+    assert!(matches!(claim(offer.input_digest), Ok(Receipt::Leased { .. })));
+}
+
+#[test]
+fn a_renewal_keeps_an_offer_once_for_as_long_as_its_inputs_need_and_binds_nobody() {
+    for (bytes, kept_for) in
+        [(99, Some(Span::ZERO)), (500_000, Some(Span(5_000))), (50_000_000, None)]
+    {
+        let mut world = World::new(Policy::Timeout, 0);
+        world.join(ADA, 1);
+        let mut batch = world.submission(kestrel(0), "data");
+        batch.finding.manifest.leaves[0].input_end = bytes;
+        world.apply(Command::Submit(batch)).unwrap();
+        let offer = world.offer_to(ADA);
+        let renewal =
+            Command::Claim(signed(ADA, Claim { is_renewal: true, ..Claim::from(&offer) }));
+        let lifetime = world.market.rules().offer_lifetime + kept_for.unwrap_or(offer.time_allowed);
+
+        assert_eq!(world.apply(renewal.clone()), Ok(Receipt::Applied));
+        world.wait(lifetime - Span(500));
+        assert_eq!(world.apply(renewal), Ok(Receipt::Applied));
+        assert_eq!(world.assignments(ADA), [offer]);
+        world.wait(Span(1_000));
+        assert_eq!(world.assignments(ADA), []);
+        world.wait(Span::seconds(200));
+        assert!(world.slashes().is_empty());
+    }
 }
 
 #[test]

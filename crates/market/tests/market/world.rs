@@ -233,6 +233,7 @@ impl World {
             start: rollup.state,
             leaves: (0..profile.depth.leaves()).map(leaf).collect(),
             merges: Vec::new(),
+            inputs: Vec::new(),
             transaction_count: 1,
             merge_work: MERGE,
         };

@@ -34,6 +34,7 @@ pub(crate) fn offer(index: u16) -> Box<Assignment> {
         expires_at: None,
         machine: None,
         input_bytes: None,
+        input_digest: None,
     })
 }
 

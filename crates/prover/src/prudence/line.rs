@@ -5,10 +5,15 @@ use std::time::Duration;
 
 /// A line that is slower than this cannot upload to a coordinator either.
 const SLOWEST_BYTES_PER_SECOND: f64 = 16_000.0;
+/// No more is counted on, however quick a download was. Its coordinator may be the only near one.
+const QUICKEST_BYTES_PER_SECOND: f64 = 200_000.0;
 /// The quickest of this many downloads counts, so that one outage is not held against the line.
 const SAMPLES: usize = 3;
-/// A download speaks for one of at most this many times its size, at that part of its speed.
-const MARGIN: u64 = 4;
+/// A download speaks for one of at most this many times its size.
+const MAX_EXTRAPOLATION: u64 = 4;
+/// There must be time for so many downloads. Each coordinator of a minority can send a false copy,
+/// stop short of the end, or take a share of the line.
+const DOWNLOADS: f64 = 8.0;
 
 #[derive(Default)]
 pub(super) struct Line {
@@ -23,9 +28,10 @@ impl Line {
     }
 
     pub(super) fn surely_brings(&self, bytes: u64, within: Duration) -> bool {
-        let comparable = self.latest.iter().filter(|(size, _)| bytes / MARGIN <= *size);
-        let rates = comparable.map(|(size, took)| (size / MARGIN) as f64 / took.as_secs_f64());
-        bytes as f64 <= rates.fold(SLOWEST_BYTES_PER_SECOND, f64::max) * within.as_secs_f64()
+        let comparable = self.latest.iter().filter(|(size, _)| bytes / MAX_EXTRAPOLATION <= *size);
+        let rates = comparable.map(|(size, took)| *size as f64 / took.as_secs_f64());
+        let rate = rates.fold(SLOWEST_BYTES_PER_SECOND, f64::max).min(QUICKEST_BYTES_PER_SECOND);
+        DOWNLOADS * bytes as f64 <= rate * within.as_secs_f64()
     }
 }
 
@@ -34,12 +40,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_small_inputs_or_those_like_a_recent_quick_download_are_sure_to_come() {
+    fn only_small_inputs_are_sure_to_come_however_quick_the_line_has_been() {
         let (mut line, lease) = (Line::default(), Duration::from_secs(9));
-        assert!(line.surely_brings(100_000, lease) && !line.surely_brings(1_000_000, lease));
-        line.learn(1_000_000, Duration::from_secs(3));
-        assert!(!line.surely_brings(1_000_000, lease));
+        assert!(line.surely_brings(10_000, lease) && !line.surely_brings(100_000, lease));
+        line.learn(100_000, Duration::from_secs(3));
+        assert!(!line.surely_brings(100_000, lease));
         line.learn(1_000_000, Duration::from_millis(10));
-        assert!(line.surely_brings(4_000_000, lease) && !line.surely_brings(60_000_000, lease));
+        assert!(line.surely_brings(200_000, lease) && !line.surely_brings(1_000_000, lease));
     }
 }

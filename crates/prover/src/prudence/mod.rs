@@ -28,11 +28,6 @@ use crate::{Job, Step};
 const SHORTEST_REST: Duration = Duration::from_secs(10);
 /// A job with a smaller bond than any so far may be waiting.
 const LONGEST_REST: Duration = Duration::from_secs(40);
-/// By what part of itself a forecast may be too hopeful. On a slow line the bytes come in lumps.
-const FORECAST_ERROR: f64 = 0.5;
-/// So many offers of a job must have time for two downloads, since the first may be false or stop
-/// short of its end. After those one will do, or a job would stay unproved if all lines were slow.
-const CHOOSY_ATTEMPTS: u32 = 8;
 
 /// How careful a prover's owner wants it to be.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -52,12 +47,12 @@ pub enum Qualm {
     TooMuchAtRisk { bond: Amount, bonded: Amount, lost: Amount },
     #[error("it would take this machine about {expected}, and the lease allows {allowed}")]
     TooSlow { expected: Span, allowed: Span },
-    #[error("its inputs would take about {expected} to fetch, too long for a lease of {allowed}")]
-    TooLargeToFetch { expected: Span, allowed: Span },
-    #[error("its inputs did not begin to come")]
-    NoInputs,
-    #[error("the inputs of another job need the whole line")]
-    LineIsBusy,
+    #[error("its proof would take about {expected} to send, too long for a lease of {allowed}")]
+    TooLargeToSend { expected: Span, allowed: Span },
+    #[error("it failed before it was claimed")]
+    Failed,
+    #[error("the daemon is leaving")]
+    Leaving,
 }
 
 struct Taken {
@@ -130,6 +125,7 @@ impl Prudence {
     pub(crate) fn report(&self, offer: &Assignment, qualm: Qualm) -> Option<FailureCause> {
         match qualm {
             Qualm::TooSlow { .. } if self.speed.rules_out(offer) => Some(FailureCause::OutOfTime),
+            Qualm::TooLargeToSend { .. } => Some(FailureCause::OutOfTime),
             Qualm::TooMuchAtRisk { bond, .. } if bond > self.risk.as_ref()?.limit => {
                 Some(FailureCause::BondTooHigh)
             }
@@ -137,24 +133,32 @@ impl Prudence {
         }
     }
 
-    /// How long the offer's inputs may take. A tenth of its lease is kept for the delivery.
-    pub(crate) fn time_to_fetch(&self, offer: &Assignment) -> Duration {
+    /// How long the offer's bytes may take. A tenth of its lease is kept for the delivery's check.
+    fn time_to_move(&self, offer: &Assignment) -> Duration {
         let proving = self.speed.expect(offer).unwrap_or_default();
         Duration::from(offer.time_allowed.scaled(9, 10)).saturating_sub(proving.into())
     }
 
-    /// The worst forecast of its inputs on which the offer is claimed.
-    pub(crate) fn worst_forecast(&self, offer: &Assignment) -> Duration {
-        let downloads = if offer.lease.attempt < CHOOSY_ATTEMPTS { 2.0 } else { 1.0 };
-        self.time_to_fetch(offer).div_f64(downloads + FORECAST_ERROR)
+    /// Whether the proof of a job whose inputs have come could be sent in time. Only a merge's
+    /// length is known: it is much like a child's, which is half of the inputs.
+    pub(crate) fn check_line(&self, job: &Job) -> Result<(), Qualm> {
+        let offer = job.assignment();
+        match job.fetching_time().filter(|_| offer.task.children.is_some()) {
+            Some(took) if took / 2 > self.time_to_move(offer) => Err(Qualm::TooLargeToSend {
+                expected: (took / 2).into(),
+                allowed: offer.time_allowed,
+            }),
+            _ => Ok(()),
+        }
     }
 
-    /// Whether the inputs of all the `fetching` jobs are so small that each will come in time.
+    /// Whether the inputs of all the `fetching` jobs are so small that each will come in time,
+    /// whatever a minority of the coordinators does.
     pub(crate) fn is_sure_to_fetch<'j>(&self, fetching: impl Iterator<Item = &'j Job>) -> bool {
         let (mut bytes, mut within) = (0u64, Duration::MAX);
         for job in fetching {
             bytes = bytes.saturating_add(job.assignment().input_bytes.unwrap_or(u64::MAX));
-            within = within.min(self.time_to_fetch(job.assignment()).saturating_sub(job.age()));
+            within = within.min(self.time_to_move(job.assignment()).saturating_sub(job.age()));
         }
         self.line.surely_brings(bytes, within)
     }
@@ -164,13 +168,6 @@ impl Prudence {
         if let Some((bytes, took)) = job.assignment().input_bytes.zip(job.fetching_time()) {
             self.line.learn(bytes, took);
         }
-    }
-
-    /// Whether the job's inputs would still come in time, if another download took half of the line.
-    pub(crate) fn can_share(&self, job: &Job) -> bool {
-        job.download_left().is_none_or(|left| {
-            left <= self.time_to_fetch(job.assignment()).saturating_sub(job.age()) / 2
-        })
     }
 
     /// Whether its bonds and losses rule out even the least job, which the limit itself allows.

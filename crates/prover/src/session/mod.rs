@@ -1,8 +1,9 @@
 //! The async shell around the [`Book`]: it feeds in what happens, and carries out what follows.
 
+mod inputs;
 mod offers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::panic::resume_unwind;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use self::inputs::Kept;
 use crate::book::{Action, Book};
 use crate::promises::{Finding, Promises};
 use crate::prudence::{Audit, Prudence, Statement};
@@ -27,8 +29,8 @@ use crate::{GaveUp, Job, Observer, Qualm, Step, Worker};
 
 /// What a task brings back.
 enum Done {
-    /// Whether the inputs will come in time for the job to be claimed.
-    Forecast(Result<(), Qualm>),
+    /// The inputs for which a claim waits have come, or their job has been dropped.
+    Fetch,
     Claim(Result<Option<LeaseTime>, Error>),
     /// With the time since the inputs came.
     Proof(Result<Bytes, GaveUp>, Option<Duration>),
@@ -60,6 +62,10 @@ pub(crate) struct Session<'a> {
     /// ended its lease, because cutting it off would save the coordinator nothing.
     tasks: JoinSet<(LeaseId, Done)>,
     proving: BTreeMap<LeaseId, (AbortHandle, Arc<Job>)>,
+    /// Those among them whose claim waits for their inputs.
+    unclaimed: BTreeSet<LeaseId>,
+    /// Oldest first.
+    kept: Vec<Kept>,
     /// The machine's totals at the latest welcome.
     tally: Option<Tally>,
     is_welcomed: bool,
@@ -90,6 +96,8 @@ impl<'a> Session<'a> {
             audits: JoinSet::new(),
             tasks: JoinSet::new(),
             proving: BTreeMap::new(),
+            unclaimed: BTreeSet::new(),
+            kept: Vec::new(),
             tally: None,
             is_welcomed: false,
         }
@@ -106,7 +114,7 @@ impl<'a> Session<'a> {
                 && self.has_room_for_an_offer();
             tokio::select! {
                 biased;
-                () = draining.cancelled(), if !self.book.is_draining() => self.book.drain(),
+                () = draining.cancelled(), if !self.book.is_draining() => self.drain(),
                 Some(joined) = self.tasks.join_next() => match joined {
                     Ok((lease, done)) => self.finish(lease, done),
                     Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
@@ -141,6 +149,13 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
+    fn drain(&mut self) {
+        self.book.drain();
+        for lease in self.unclaimed.clone() {
+            self.leave_unclaimed(lease, Qualm::Leaving, None);
+        }
+    }
+
     fn act(&mut self) {
         while let Some(action) = self.book.next_action() {
             self.carry_out(action);
@@ -160,6 +175,7 @@ impl<'a> Session<'a> {
             );
             self.change_gateway();
         }
+        self.forget_inputs(&binding);
         binding.into_iter().for_each(|assignment| self.book.reopened(assignment));
     }
 
@@ -231,8 +247,12 @@ impl<'a> Session<'a> {
 
     fn finish(&mut self, lease: LeaseId, done: Done) {
         match done {
-            Done::Forecast(_) if !self.book.is_claiming(lease) => self.upkeep.review(),
-            Done::Forecast(forecast) => self.claim_or_pass(lease, forecast),
+            Done::Fetch => match self.proving.get(&lease).map(|(_, job)| Arc::clone(job)) {
+                Some(job) if !job.is_fetching() => self.claim_if_waiting(&job),
+                // Its offer may have lapsed, and no claim will lift the pause.
+                _ if !self.book.is_claiming(lease) => self.upkeep.review(),
+                _ => {}
+            },
             Done::PassReported => {}
             Done::Claim(Ok(Some(expires_at))) => {
                 self.report(lease, Step::Leased { expires_at });
@@ -275,9 +295,13 @@ impl<'a> Session<'a> {
             prudence.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
         }
         match proof {
-            Ok(proof) => self.book.proved(lease, proof),
+            Ok(proof) => {
+                job.iter().for_each(|job| self.claim_if_waiting(job));
+                self.book.proved(lease, proof)
+            }
             Err(reason) => {
                 tracing::info!(%lease, %reason, "gave up");
+                self.leave_unclaimed(lease, Qualm::Failed, reason.cause);
                 match reason.cause {
                     Some(cause) => self.book.failed(lease, cause),
                     None => self.book.gave_up(lease),
@@ -289,10 +313,11 @@ impl<'a> Session<'a> {
     fn carry_out(&mut self, action: Action) {
         match action {
             Action::Prove(assignment) => self.prove(*assignment),
-            Action::Claim(lease) => self.claim_if_in_reach(lease),
+            Action::Claim(lease) => self.claim_or_fetch_first(lease),
             Action::Deliver(lease, proof) => self.deliver(lease, proof),
             Action::GiveBack(lease, cause) => self.give_back(lease, cause),
             Action::StopProving(lease) => {
+                self.unclaimed.remove(&lease);
                 self.proving.remove(&lease).iter().for_each(|(task, _)| task.abort())
             }
             Action::Conclude(lease, outcome) => self.conclude(lease, outcome),
@@ -304,8 +329,7 @@ impl<'a> Session<'a> {
         let step = if assignment.expires_at.is_some() { Step::Resumed } else { Step::Offered };
         self.report(lease, step(&assignment));
         self.promises.make(&assignment);
-        let inputs = self.work.take_inputs(lease.job);
-        let job = Arc::new(Job::new(assignment, self.signer.client().clone(), inputs));
+        let job = Arc::new(self.prepare(assignment));
         let (worker, kept) = (Arc::clone(&self.worker), Arc::clone(&job));
         let task = self.tasks.spawn(async move {
             let proof = worker.prove(&job).await;

@@ -1,15 +1,17 @@
 //! Which offers the session takes, puts off or passes on.
 
-use coppice_market::{Assignment, Claim, FailureCause, LeaseId};
+use coppice_market::{Assignment, Claim, FailureCause};
 use tokio::time::Instant;
 
 use super::{Done, Session};
 use crate::prudence::Prudence;
 use crate::retry::until_answered;
-use crate::{Job, Qualm, Step};
+use crate::{Qualm, Step};
 
 /// How many offers may wait, and how many requests may be under way, beyond those for the slots.
 const SPARE: usize = 16;
+/// How much may be kept of the inputs of jobs that are said to have ended.
+const MOST_SPARE_INPUT_BYTES: u64 = 1 << 30;
 
 impl Session<'_> {
     /// How many more jobs may be started on one coordinator's word.
@@ -21,15 +23,7 @@ impl Session<'_> {
     }
 
     pub(super) fn has_room_for_an_offer(&self) -> bool {
-        self.room() > 0 && self.has_line_to_spare(self.jobs())
-    }
-
-    fn has_line_to_spare<'j>(&self, mut jobs: impl Iterator<Item = &'j Job>) -> bool {
-        self.prudence.as_ref().is_none_or(|prudence| jobs.all(|job| prudence.can_share(job)))
-    }
-
-    fn jobs(&self) -> impl Iterator<Item = &Job> {
-        self.proving.values().map(|(_, job)| &**job)
+        self.room() > 0 && self.spare_input_bytes() < MOST_SPARE_INPUT_BYTES
     }
 
     pub(super) fn most_postponed(&self) -> usize {
@@ -99,36 +93,5 @@ impl Session<'_> {
                 (audit, agreed)
             });
         }
-    }
-
-    /// A careful daemon sees the download begin, unless it is sure to end in time.
-    pub(super) fn claim_if_in_reach(&mut self, lease: LeaseId) {
-        let fetching = self.proving.get(&lease).filter(|(_, job)| job.proving_time().is_none());
-        let Some((prudence, (_, job))) = self.prudence.as_ref().zip(fetching) else {
-            return self.claim(lease);
-        };
-        if prudence.is_sure_to_fetch(self.jobs().filter(|job| job.proving_time().is_none())) {
-            return self.claim(lease);
-        }
-        let forecast = job.foresee(prudence.worst_forecast(job.assignment()));
-        self.tasks.spawn(async move { (lease, Done::Forecast(forecast.await)) });
-    }
-
-    pub(super) fn claim_or_pass(&mut self, lease: LeaseId, forecast: Result<(), Qualm>) {
-        let others = || self.jobs().filter(|job| job.assignment().lease != lease);
-        let is_alone = others().all(|job| job.download_left().is_none());
-        let qualm = match forecast {
-            Ok(()) if self.has_line_to_spare(others()) => return self.claim(lease),
-            Ok(()) => Qualm::LineIsBusy,
-            Err(qualm) => qualm,
-        };
-        let terms = self.promises.withdraw(lease);
-        self.report(lease, Step::Passed(qualm));
-        self.book.release(lease);
-        // A download that shared the line says nothing about the job.
-        if is_alone && matches!(qualm, Qualm::TooLargeToFetch { .. }) {
-            self.report_pass(terms, FailureCause::OutOfTime);
-        }
-        self.upkeep.review();
     }
 }

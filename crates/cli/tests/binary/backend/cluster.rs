@@ -244,12 +244,17 @@ fn a_backend_that_passes_its_test_and_fails_every_real_job_stops_claiming() {
     operator.run("coppice batch watch real/0 && coppice batch watch other/0");
 }
 
+/// The report counts however long this machine stalls. That it leaves before the expiry is tested
+/// in paused time, by `a_job_that_never_finishes_is_given_back_before_its_lease_expires`.
 #[test]
-fn a_job_that_never_finishes_is_given_back_before_its_lease_expires() {
-    let network = Network::with_backend(3, &[("lease_allowance", 25_000)]);
+fn a_job_that_a_backend_never_finishes_is_given_back() {
+    let network =
+        Network::with_backend(3, &[("lease_allowance", 25_000), ("slash_delay", 300_000)]);
     let (operator, prover) = (operator(&network), Prover::start(&network, "never-finishes"));
     operator.run("coppice rollup register bad --system example --depth 0 && echo poison > bad.txt");
     operator.run("coppice batch submit --rollup bad bad.txt");
     eventually("its bond waits", || prover.view()["waiting_bonds"][0].is_object());
-    assert!(prover.terminal.log().contains("giving the job back: out of time"));
+    eventually("it says why", || {
+        prover.terminal.log().contains("giving the job back: out of time")
+    });
 }

@@ -22,10 +22,9 @@ struct Sender {
 const HONEST: Sender =
     Sender { length: 60 * MEGABYTE, rate: usize::MAX, stops_after: usize::MAX, drag: 0 };
 
-/// How many seconds a download takes, and the first forecast of that. The first coordinator does
-/// as it likes, and the rest are honest.
-async fn download(line: usize, first: Sender) -> (u64, u64) {
-    let (started, forecast) = (Instant::now(), Cell::new(None));
+/// How many seconds a download takes. The first coordinator does as it likes, and the rest are honest.
+async fn download(line: usize, first: Sender) -> u64 {
+    let started = Instant::now();
     let (is_first, sharers) = (Cell::new(true), Arc::new(()));
     let attempt = |meter: Meter, _| {
         let sender = if is_first.replace(false) { first } else { HONEST };
@@ -46,38 +45,29 @@ async fn download(line: usize, first: Sender) -> (u64, u64) {
             if sent < sender.length { pending().await } else { Ok(()) }
         }
     };
-    let foresee = |left: Duration| forecast.set(forecast.get().or(Some(left.as_secs())));
-    transport(0).download(0, foresee, attempt).await.unwrap();
-    (started.elapsed().as_secs(), forecast.get().unwrap())
+    transport(0).download(attempt).await.unwrap();
+    started.elapsed().as_secs()
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_large_answer_on_a_steady_line_is_downloaded_about_once() {
-    assert_eq!(download(4 * MEGABYTE, HONEST).await, (15, 14));
+    assert_eq!(download(4 * MEGABYTE, HONEST).await, 15);
     // That is far longer than the client's patience.
-    assert_eq!(download(MEGABYTE / 4, HONEST).await, (240, 239));
+    assert_eq!(download(MEGABYTE / 4, HONEST).await, 240);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_coordinator_cannot_hold_a_download_up_by_sending_slowly_or_stopping() {
     let slow = Sender { rate: MEGABYTE / 10, ..HONEST };
-    assert!(download(4 * MEGABYTE, slow).await.0 <= 17);
+    assert!(download(4 * MEGABYTE, slow).await <= 17);
     let stops = Sender { stops_after: 59 * MEGABYTE, ..HONEST };
-    assert!(download(4 * MEGABYTE, stops).await.0 <= 35);
+    assert!(download(4 * MEGABYTE, stops).await <= 35);
     let short = Sender { length: MEGABYTE, rate: 1_000, ..HONEST };
-    assert!(download(4 * MEGABYTE, short).await.0 <= 35);
+    assert!(download(4 * MEGABYTE, short).await <= 35);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_coordinator_cannot_hold_a_download_up_by_sending_ever_more_slowly() {
-    let (seconds, _) = download(4 * MEGABYTE, Sender { drag: 14, ..HONEST }).await;
+    let seconds = download(4 * MEGABYTE, Sender { drag: 14, ..HONEST }).await;
     assert!(seconds <= 60, "it took {seconds} s");
-}
-
-// Known issue: a daemon leaves time for two downloads and a half, and a liar can use up more.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it took")]
-async fn a_coordinator_cannot_make_a_download_outlast_the_margin_of_its_forecast() {
-    let (seconds, forecast) = download(4 * MEGABYTE, Sender { drag: 14, ..HONEST }).await;
-    assert!(2 * seconds <= 5 * forecast, "it took {seconds} s");
 }

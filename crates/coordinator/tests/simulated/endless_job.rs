@@ -1,0 +1,49 @@
+//! A daemon whose job goes on for longer than its lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_client::Signer;
+use coppice_market::Span;
+use coppice_proof::SystemName;
+use coppice_protocol::Key;
+use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker};
+use coppice_testbed::eventually;
+use tokio_util::sync::CancellationToken;
+
+use crate::daemon::{Line, stage_with_a_stake, submit_to};
+use crate::stage::transactions;
+
+/// Never finishes a job, and watches the time as the stock worker does.
+struct Endless(HonestWorker);
+
+#[async_trait]
+impl Worker for Endless {
+    fn systems(&self) -> Vec<SystemName> {
+        self.0.systems()
+    }
+
+    async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
+        Err(HonestWorker::run_out_of_time(job).await)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_never_finishes_is_given_back_before_its_lease_expires() {
+    let (stage, address) = stage_with_a_stake().await;
+    let worker = Arc::new(Endless(HonestWorker::new(stage.nodes[0].genesis().systems())));
+    let client = Line::to(&stage, Duration::ZERO).client();
+    let signer = Signer::new(client.clone(), Key::from_seed(b"prover"));
+    let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
+    tokio::spawn(daemon.with_caution(Caution::default()).run(CancellationToken::new()));
+    submit_to(&stage, "heron", (0, 1_000), transactions().bytes().clone()).await;
+
+    let view = async || stage.nodes[0].reads.prover(address).await.ok();
+    let expiry =
+        eventually("a lease", async || view().await?.assignments.first()?.expires_at).await;
+    eventually("its bond to wait", async || view().await?.waiting_bonds.first().map(drop)).await;
+    let left = expiry - client.market().await.unwrap().lease_time;
+    assert!((Span(500)..=Span(3_000)).contains(&left), "it was given back with {left} left");
+}

@@ -1,0 +1,97 @@
+//! Large jobs and batches on lines that are slow, where nobody lies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_client::Signer;
+use coppice_market::*;
+use coppice_proof::Transactions;
+use coppice_protocol::Key;
+use coppice_prover::{Caution, Config, Daemon, HonestWorker};
+use coppice_testbed::{FUNDS, eventually};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::daemon::{Line, stage_with_a_stake, start, submit_to};
+use crate::stage::{Stage, batch_of, first_batch};
+
+/// 100 kB a second.
+const BYTE_TIME: Duration = Duration::from_micros(10);
+
+/// The first leaf needs 17 s of a lease of 23 s that an earlier run has claimed.
+#[tokio::test(start_paused = true)]
+async fn a_new_job_does_not_take_the_line_from_a_download_that_needs_it() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, reads) = (stage.hire("prover", 2).await, &stage.nodes[0].reads);
+    submit_to(&stage, "heron", (0, 1_000), batch_of(1_600_000, 1)).await;
+    stage.lease_offers(&prover).await;
+    let _daemon = start(&stage, Line::to(&stage, BYTE_TIME), None);
+    sleep(Duration::from_secs(1)).await;
+    submit_to(&stage, "egret", (0, 1_000), batch_of(800_000, 1)).await;
+    eventually("both jobs to be won", async || {
+        let prover = reads.prover(prover.address()).await.unwrap();
+        assert_eq!(prover.waiting_bonds, [], "a job ran out of time");
+        (prover.tally.won == 2).then_some(())
+    })
+    .await;
+}
+
+/// The first leaf needs 17 s of its lease of 23 s. The second would have time enough on half of the line.
+#[tokio::test(start_paused = true)]
+async fn two_large_jobs_that_come_together_are_both_won() {
+    let (stage, address) = stage_with_a_stake().await;
+    let _daemon = start(&stage, Line::to(&stage, BYTE_TIME), None);
+    let reads = &stage.nodes[0].reads;
+    eventually("its announcement", async || reads.prover(address).await.ok()).await;
+    for (rollup, bytes) in [("heron", 1_600_000), ("egret", 800_000)] {
+        submit_to(&stage, rollup, (0, 1_000), batch_of(bytes, 1)).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    eventually("both jobs to be won", async || {
+        let prover = reads.prover(address).await.unwrap();
+        assert_eq!(prover.waiting_bonds, [], "a job ran out of time");
+        (prover.tally.won == 2).then_some(())
+    })
+    .await;
+}
+
+/// Each offer would lapse long before its inputs had come, and the next daemon would have the job by then.
+#[tokio::test(start_paused = true)]
+async fn large_leaves_and_merges_do_not_go_round_a_fleet_of_slow_lines() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    for number in 0..30 {
+        let key = Key::from_seed(&[number]);
+        stage.open_account(&key, Instruction::Stake(FUNDS)).await;
+        let signer = Signer::new(Line::to(&stage, BYTE_TIME).client(), key);
+        let worker = Arc::new(HonestWorker::new(stage.nodes[0].genesis().systems()).inline());
+        let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
+        tokio::spawn(daemon.with_caution(Caution::default()).run(CancellationToken::new()));
+    }
+    sleep(Duration::from_secs(3)).await;
+    let leaves = Transactions::new([vec![1; 500_000], vec![2; 500_000]]).unwrap();
+    let batch = submit_to(&stage, "heron", (1, 250_000), leaves.bytes().clone()).await;
+    let (began, reads) = (Instant::now(), &stage.nodes[0].reads);
+    eventually("finality", async || reads.batch(batch).await.unwrap().record.finality).await;
+    assert!(began.elapsed() < Duration::from_secs(15), "it took {:?}", began.elapsed());
+}
+
+async fn is_accepted(bytes: usize, bytes_per_second: u32) {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let byte_time = Duration::from_secs(1) / bytes_per_second;
+    let client = Line::to(&stage, Duration::ZERO).with_a_slow_way_up(byte_time).client();
+    let operator = Signer::new(client, stage.operator.clone());
+    let transactions = Transactions::new([vec![1; bytes]]).unwrap();
+    let answer = operator.submit(first_batch(), &transactions, stage.clocks[0].true_time()).await;
+    assert_eq!(answer.map(drop), Ok(()), "{bytes} bytes at {bytes_per_second} a second");
+}
+
+/// Three copies would each be slower than a coordinator allows.
+#[tokio::test(start_paused = true)]
+async fn a_batch_gets_through_the_slowest_line_that_a_coordinator_waits_for() {
+    is_accepted(300_000, 20_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_takes_longer_than_a_usual_attempt_gets_through() {
+    is_accepted(2_000_000, 60_000).await;
+}

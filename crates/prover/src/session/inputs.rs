@@ -1,0 +1,117 @@
+//! A careful daemon risks a bond only on inputs that it has, or that are very small.
+//!
+//! Any coordinator can spoil a download: it can slow down, stop, or send false bytes. So the daemon
+//! fetches first, checks the inputs by the offer's digest, and then claims with that digest, which
+//! the market checks in turn. Meanwhile it renews the offer. It keeps the inputs for as long as its
+//! claim may bind it, since a gateway that feigns an ending could otherwise force a second download.
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::time::Duration;
+
+use coppice_market::{Assignment, FailureCause, LeaseId};
+use coppice_proof::JobId;
+use tokio::time::sleep;
+
+use super::{Done, Session};
+use crate::worker::Arrival;
+use crate::{Job, Qualm, Step};
+
+/// A download that is quicker needs no renewal. The rest of an offer's 2 s are for that to apply.
+const RENEW_AFTER: Duration = Duration::from_millis(300);
+
+/// The inputs on which an offer was claimed.
+pub(super) struct Kept {
+    job: JobId,
+    arrival: Arrival,
+}
+
+impl Session<'_> {
+    /// Makes the job for an assignment, and decides whether its claim waits for its inputs.
+    pub(super) fn prepare(&mut self, assignment: Assignment) -> Job {
+        let (lease, is_offer) = (assignment.lease, assignment.expires_at.is_none());
+        let enclosed = self.work.take_inputs(lease.job);
+        let mut job = Job::new(assignment, self.signer.client().clone(), enclosed);
+        let same_job = self.kept.iter().filter(|kept| kept.job == lease.job);
+        same_job.for_each(|kept| job.inherit(&kept.arrival));
+
+        let fetching = || self.proving.values().map(|(_, it)| &**it).filter(|it| it.is_fetching());
+        let careful = self.prudence.as_ref().filter(|_| is_offer && job.is_fetching());
+        if careful.is_some_and(|it| !it.is_sure_to_fetch(fetching().chain([&job]))) {
+            // It takes the line from no download that a bond depends on, and repeats none.
+            let goes_first = |it: LeaseId| !self.unclaimed.contains(&it) || it.job == lease.job;
+            let ahead = fetching().filter(|other| goes_first(other.assignment().lease));
+            ahead.for_each(|other| job.give_way_to(other));
+            self.unclaimed.insert(lease);
+        }
+        job
+    }
+
+    pub(super) fn claim_or_fetch_first(&mut self, lease: LeaseId) {
+        if !self.unclaimed.contains(&lease) {
+            return self.claim(lease);
+        }
+        let fetched = self.proving[&lease].1.until_fetched();
+        let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
+        self.tasks.spawn(async move {
+            // If the renewal fails, the offer lapses, and may still be claimed late.
+            let renew = async {
+                sleep(RENEW_AFTER).await;
+                _ = signer.renew(terms).await;
+                pending().await
+            };
+            tokio::select! {
+                biased;
+                () = fetched => {}
+                () = renew => {}
+            }
+            (lease, Done::Fetch)
+        });
+    }
+
+    /// Claims an offer that has waited for its inputs, now that they have come or its proof is made.
+    pub(super) fn claim_if_waiting(&mut self, job: &Job) {
+        let offer = job.assignment();
+        let Some(prudence) =
+            self.prudence.as_ref().filter(|_| self.unclaimed.contains(&offer.lease))
+        else {
+            return;
+        };
+        if let Err(qualm) = prudence.check_line(job) {
+            return self.leave_unclaimed(offer.lease, qualm, prudence.report(offer, qualm));
+        }
+        self.unclaimed.remove(&offer.lease);
+        self.kept.extend(job.arrival().map(|arrival| Kept { job: offer.lease.job, arrival }));
+        self.claim(offer.lease);
+    }
+
+    /// Lets go of an offer that waits for its inputs, if it does. The market is told of any `cause`.
+    pub(super) fn leave_unclaimed(
+        &mut self,
+        lease: LeaseId,
+        qualm: Qualm,
+        cause: Option<FailureCause>,
+    ) {
+        if self.unclaimed.remove(&lease) {
+            let terms = self.promises.withdraw(lease);
+            self.report(lease, Step::Passed(qualm));
+            self.book.release(lease);
+            cause.into_iter().for_each(|cause| self.report_pass(terms, cause));
+            self.upkeep.review();
+        }
+    }
+
+    /// Call it when a look has ended. The latest inputs stay: if their claim came too late, their
+    /// job may be offered again.
+    pub(super) fn forget_inputs(&mut self, binding: &[Assignment]) {
+        let latest = self.kept.last().map(|kept| kept.job);
+        let may_bind = self.promises.leases().chain(binding.iter().map(|it| it.lease));
+        let needed: BTreeSet<_> = may_bind.map(|lease| lease.job).chain(latest).collect();
+        self.kept.retain(|kept| needed.contains(&kept.job));
+    }
+
+    /// How much is kept, beyond the latest inputs for each slot.
+    pub(super) fn spare_input_bytes(&self) -> u64 {
+        self.kept.iter().rev().skip(self.slots as usize).map(|kept| kept.arrival.bytes()).sum()
+    }
+}
