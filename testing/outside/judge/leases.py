@@ -1,0 +1,142 @@
+"""Offers, requests, hot keys, proofs of jobs, and how leases end."""
+import itertools, math
+from collections import defaultdict
+
+from record import *
+from .verdict import check
+
+
+@check
+def offers(r, want):
+    for c, offer in r.told:
+        key = lease_key(offer.lease)
+        want.same("P14 a lease has one holder and one set of terms", key, (c.who, terms(offer)))
+        want(not c.who.startswith("unstaked"), "P17 no stake, no offer", key)
+        want(offer.machine == (c.who.replace("/", "-") if c.who.startswith(("farm", "hot")) else ""), "P42 a lease is told only to its machine", key, c.who)
+    if not r.rested: return
+    latest, load_ends = {c.who: c.start for c, _ in r.told}, r.calls["setup"][0].end + r.setup["seconds"]
+    for who, joined in first((c.who, c.start) for c in r.good("announce")).items():
+        if joined < load_ends - 60 and not who.startswith("hot"): want(who in latest, "P17 a newcomer gets work", who)  # A hot key may not last that minute.
+    for stop in r.calls["stopped"]:
+        if stop.end < load_ends - 60: want(any(at > stop.end + 5 for who, at in latest.items() if who.startswith("farm")), "P42 a machine that stops idles no other")
+
+
+@check
+def welcomes(r, want):
+    opened, held = grouped((c.who, c.start) for c in r.calls["stream"] if c.request == "Work"), defaultdict(list)
+    for key, calls in r.claims.items():
+        if key in r.leases and (done := [c for c in calls if c.answer is not None and kind(c.answer) == "leased" and not c.who.startswith("replayer")]):
+            held[done[0].who].append((key, done[0].end, min(r.leases[key].ended_at, r.leases[key].term.expires_at)))
+    for c in r.good("Work"):
+        for welcome in [notice.welcome for notice in c.answer.notices if kind(notice) == "welcome"]:
+            since = max((start for start in opened[c.who] if start <= c.start), default=0)
+            listed = {lease_key(it.lease) for it in [*welcome.prover.assignments, *welcome.prover.waiting_bonds]}
+            for key, claimed, over in held[c.who]:
+                if claimed < since and welcome.now < over: want(key in listed, "P27 a welcome lists all that the machine holds", key, c.who, c.node, r.after(c.start))
+
+
+@check
+def requests(r, want):
+    for name in "claim", "deliver", "give_back":
+        for c in r.good(name):
+            request = getattr(action(c), name)
+            if (key := lease_key(request.lease)) not in r.offers or kind(c.answer) == "not_needed": continue
+            want(r.is_by(c, r.offers[key].task.prover), "P36 only the holder claims, delivers or gives back", name, key, c.who)
+            want(request.terms in (b"", r.terms[key]), "P36 other terms have no effect", name, key)
+    for name in "order", "submit", "abandon", "claim", "give_back", "deliver":
+        for calls in grouped(((c.request.payload, c.request.signature), c) for c in r.calls[name]).values():
+            done = min((c for c in calls if c.answer is not None and kind(c.answer) != "not_needed"), key=lambda c: c.end, default=None)
+            revoked = r.names.get(calls[0].request.signer, "").startswith("hot")
+            for c in calls if done else []:
+                if c is not done and (c.answer is not None or c.refusal and c.start > done.end and not (revoked and c.refusal == "not_authorized")):
+                    want(c.answer == done.answer, "P28 a repeat gets the first answer", name, c.op, c.node, c.refusal or kind(c.answer), f"{c.start - done.end:.1f} s later")
+    for c in r.calls["order"]:
+        if c.who == "impostor" and (name := action(c).order.instruction.register.name): want(c.answer is None, "P59 a look-alike name is refused", name)
+        elif c.who == "impostor": want(c.answer is None, "P57 a signature has one form and one network", c.node)
+    for c in r.good("submit", "abandon"):
+        name = action(c).submit.batch.rollup or action(c).abandon.rollup
+        want(r.is_by(c, r.rollups[name].operator), "P30 only the operator submits or abandons", name, c.who)
+
+
+@check
+def hot_keys(r, want):
+    for c in r.calls["order"]:
+        if c.request.signer != account(c): want(c.answer is None, "P41 a hot key gives no order", c.who)
+    changes = sorted((action(c).order.nonce, c.end, action(c).order.instruction.authorize.address) for c in r.good("order")
+                     if c.who == "owner" and kind(action(c).order.instruction) == "authorize")
+    for (_, _, key), (_, revoked, _) in itertools.pairwise(changes):
+        for calls in grouped((c.request.payload, c) for name in ("announce", "claim", "deliver") for c in r.calls[name] if c.request.signer == key).values():
+            if min(c.start for c in calls) > revoked: want(all(c.answer is None for c in calls), "P41 a revoked key's requests are refused", r.names[key])
+        for c in r.calls["stream"]:  # A node that is cut off hears of it late, and ends its streams within 10 s.
+            if c.who == r.names.get(key): want(c.start < revoked and c.end < revoked + 10.5, "P41 a revoked key's streams end", c.who, c.node, c.start - revoked, c.end - revoked)
+
+
+@check
+def proofs_of_jobs(r, want):
+    won = {}
+    for key, calls in r.deliveries.items():
+        for c in calls:
+            if c.answer is None: continue
+            want((kind(c.answer.delivered) == "forged") != bool(proof_id(r.offers[key].task, c.data)), "P11 the verdict on a proof is right", key)
+            if kind(c.answer.delivered) == "won": won[key[:4]] = c.data
+    fetchers = {(c.who, lease_key(offer.lease)[:4]): offer for c, offer in r.told}
+    holder = {lease_key(offer.lease): c.who for c, offer in r.told}  # Others may replay its delivery.
+    delivered = {(c.who, key[:4]): c.start for key, calls in r.deliveries.items() for c in calls if c.answer is not None and c.who == holder[key]}
+    for c in r.calls["GetInputs"]:
+        job = job_key(c.request)
+        if delivered.get((c.who, job), 0) > c.end: want(not c.refusal, "P36 the inputs can be fetched while the lease is held", job, c.refusal, c.node)
+        if c.answer is None: continue
+        if kind(c.answer) == "leaf": want(blob(c.answer.leaf).digest == fetchers[c.who, job].task.statement.transactions, "P36 a leaf's input is that of its task", job, c.node)
+        for child in (c.answer.merge.left, c.answer.merge.right) if kind(c.answer) == "merge" else ():
+            key = job_key(child.task.statement.job)
+            want(proof_id(child.task, child.bytes), "P11 a merge's inputs are valid", key, c.node)
+            want(won.get(key, child.bytes) == child.bytes, "P12 an accepted child is kept", key)
+
+
+@check
+def lease_records(r, want):
+    for c in r.good("whole WatchTree") if r.rested else []:
+        want.same("P15 all nodes give the same lease records", batch_key(c.request), sorted(e.SerializeToString() for update in c.answer for e in update.ended), c.node)
+    endings = [(lease_key(n.ended.lease), n.ended.outcome) for c in r.good("Work") for n in c.answer.notices if kind(n) == "ended"]
+    endings += [(lease_key(action(c).deliver.lease), c.answer.delivered) for c in r.good("deliver")]
+    for key, outcome in endings + [(key, lease.outcome) for key, lease in r.leases.items()]: want.same("P14 a lease ends once", key, outcome)
+    for key, calls in r.claims.items():
+        for expiry in {c.answer.leased.expires_at for c in calls if c.answer is not None and kind(c.answer) == "leased"} if r.rested else ():
+            want(key in r.leases and r.leases[key].term.expires_at == expiry, "P4 an acknowledged claim is in the lease's record", key)
+    for job, leases in grouped((key[:4], lease) for key, lease in r.leases.items()).items():
+        held, winner, batch = [lease for lease in leases if lease.HasField("term")], r.winners.get(job), r.batches.get(job[:2], pb.Batch())
+        want(all(sum(b.term.claimed_at <= a.term.claimed_at < min(b.ended_at, b.term.expires_at) for b in held) <= 18 for a in held), "P14 a job has at most 18 live leases", job)
+        if winner:
+            want(all(lease.term.claimed_at <= winner.ended_at for lease in held), "P14 a proved job gets no new lease", job)
+            want(all(lease.offered_at <= winner.ended_at for lease in leases), "P12 accepted work is never offered again", job)
+        for child in [(*job[:2], job[2] - 1, 2 * job[3] + side) for side in (0, 1)] if job[2] else []:
+            want(child in r.winners and r.winners[child].ended_at <= min(lease.offered_at for lease in leases), "P11 a merge is offered only over accepted children", job)
+        for lease in held:
+            key, outcome = lease_key(lease.lease), kind(lease.outcome)
+            want(lease.term.expires_at - lease.term.claimed_at >= 10_000, "P39 a lease lasts at least 10 s", key)
+            want(outcome != "excused", "P44 no proof of the stand-in goes unchecked", key)
+            if outcome == "cancelled" and not winner and want(batch.HasField("abandonment"), "P13 a lease is cancelled only if it is beaten or abandoned", key):
+                want(lease.ended_at >= lease.term.expires_at, "P37 an abandon leaves a held lease its time", key)
+            if outcome == "given_back" and key in r.offers: want(r.give_backs[key], "P13 only a give-back ends a lease as given back", key)
+    for c in r.good("abandon"):  # The first lease time that was read after an abandon is no earlier than the abandon.
+        abandon, after = action(c).abandon, min((m.answer.lease_time for m in r.good("GetMarket") if m.who == "wren" and m.start > c.end), default=math.inf)
+        for key, entries in r.slashes.items():
+            batch, lease = r.batches.get(key[:2], pb.Batch()), r.leases.get(key)
+            if lease and rollup_of(key) == abandon.rollup and batch.abandonment.next_epoch == abandon.epoch + 1 and kind(lease.outcome) == "expired" and not r.give_backs[key]:
+                want(lease.term.expires_at <= after, "P37 a lease that expires after an abandon is not slashed", key)
+
+
+@check
+def give_backs(r, want):
+    looks = grouped(((*job_key(c.request.job), getattr(c.request, "from")), c) for c in r.good("ListAttempts"))
+    for key, calls in r.give_backs.items():
+        if not (taken := min((c.end for c in calls if c.answer is not None), default=0)) or key not in r.leases: continue
+        lease, dues = r.leases[key], [it.due_at for c in looks[key] for it in c.answer.open if lease_key(it.lease) == key]
+        then = min((c.answer.lease_time for c in looks[key] if c.start > taken), default=math.inf)
+        if not lease.HasField("term") or dues and then < lease.offered_at + (min(dues) - lease.offered_at) // 4:
+            want(key not in r.slashes, "P38 an early give-back is free", key)
+        if key in r.slashes:
+            want(kind(lease.outcome) == "expired" and key[:4] in r.winners, "P38 a late give-back costs the bond only if the job is proved", key)
+            want(lease.ended_at >= lease.term.expires_at, "P7 a late give-back is not slashed before its expiry", key, f"{lease.term.expires_at - lease.ended_at} ms early")
+        for c in r.deliveries[key]:
+            if c.start > taken: want(c.answer is None, "P38 no delivery is taken after a give-back", key)
