@@ -25,6 +25,8 @@ class Broken(Exception):
 
 
 class Churn(Council):
+    most = 7  # Members.
+
     def __init__(self):
         super().__init__("churn", 12000, int(SIZE), KEYS - int(SIZE), links=True)
         self.rng, self.present, self.spares = random.Random(SEED), list(self.founders), list(self.nodes[int(SIZE) :])
@@ -139,8 +141,8 @@ class Churn(Council):
 
     async def change(self):
         rng, old = self.rng, list(self.present)
-        how = rng.choice(["add"] * 2 * (len(old) < 7) + ["remove"] * 2 * (len(old) > 1) + ["replace", "replace", "cancel", "none"])
-        count = dict(add=rng.randint(1, max(1, min(3, 7 - len(old)))), replace=1, cancel=1).get(how, 0)
+        how = rng.choice(["add"] * 2 * (len(old) < self.most) + ["remove"] * 2 * (len(old) > 1) + ["replace", "replace", "cancel", "none"])
+        count = dict(add=rng.randint(1, max(1, min(3, self.most - len(old)))), replace=1, cancel=1).get(how, 0)
         newcomers = [self.spares.pop(0) for _ in range(count)]
         leavers = rng.sample(old, dict(remove=rng.randint(1, max(1, min(3, len(old) - 1))), replace=1).get(how, 0))
         new = old if how == "cancel" else [n for n in old + newcomers if n not in leavers]

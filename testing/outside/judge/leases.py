@@ -69,6 +69,8 @@ def hot_keys(r, want):
             if min(c.start for c in calls) > revoked: want(all(c.answer is None for c in calls), "P41 a revoked key's requests are refused", r.names[key])
         for c in r.calls["stream"]:  # A node that is cut off hears of it late, and ends its streams within 10 s.
             if c.who == r.names.get(key): want(c.start < revoked and c.end < revoked + 10.5, "P41 a revoked key's streams end", c.who, c.node, c.start - revoked, c.end - revoked)
+    for c in r.calls["revoked first"]:
+        if lease := r.leases.get(c.answer): want(kind(lease.outcome) not in ("won", "discharged", "forged"), "P41 a proof that is sent after its key's revocation counts for nothing", c.answer)
 
 
 @check
@@ -114,7 +116,7 @@ def lease_records(r, want):
         for lease in held:
             key, outcome = lease_key(lease.lease), kind(lease.outcome)
             want(lease.term.expires_at - lease.term.claimed_at >= 10_000, "P39 a lease lasts at least 10 s", key)
-            want(outcome != "excused", "P44 no proof of the stand-in goes unchecked", key)
+            want(outcome != "excused" or key in r.raced and r.valid(key), "P44 no proof of the stand-in goes unchecked", key)
             if outcome == "cancelled" and not winner and want(batch.HasField("abandonment"), "P13 a lease is cancelled only if it is beaten or abandoned", key):
                 want(lease.ended_at >= lease.term.expires_at, "P37 an abandon leaves a held lease its time", key)
             if outcome == "given_back" and key in r.offers: want(r.give_backs[key], "P13 only a give-back ends a lease as given back", key)

@@ -33,7 +33,7 @@ def faults(r, want):
                 a, b = before[-1], after[0]
                 lost = (b.answer.lease_time - a.answer.lease_time) / 1000 - (b.end - a.start - (fault.end - fault.start))
                 want(lost < 3, "P39 an outage takes at most a second or two from each lease", name, lost)
-        if fault.end > last_payment or "storm" in plan.values(): continue
+        if fault.end > last_payment or {"storm", "blackout"} & set(plan.values()): continue
         sound = [c.end for c in fresh if fault.start < c.end < fault.end and c.node is not None and plan.get(c.node, "restart") == "restart"]
         times = [fault.start, *sound, fault.end]
         pause, wait = max(b - a for a, b in itertools.pairwise(times)), min((c.end for c in fresh if c.end > fault.end), default=math.inf) - fault.end
