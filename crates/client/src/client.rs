@@ -10,7 +10,7 @@ use tokio::{sync::OnceCell, time::Instant};
 
 use crate::{
     Dial, Error, Roots,
-    electorate::Chains,
+    electorate::{Chains, noted_urls},
     transport::{Connector, Stub, Transport, decode, insist, no_answer, parse_url},
 };
 
@@ -171,11 +171,15 @@ impl Builder {
         }
         let seed = self.seed.unwrap_or_else(rand::random);
         let order_ids = SmallRng::seed_from_u64(self.order_id_seed.unwrap_or_else(rand::random));
+        let transport = Arc::new(Transport::new(urls, self.connector, self.patience, seed));
+        if let Some((folder, network)) = self.anchors.as_ref().zip(self.network) {
+            transport.enlist(&noted_urls(folder, network));
+        }
         Ok(Client {
             chains: Arc::new(Mutex::new(Chains::kept_in(self.anchors))),
             lease_clock: Arc::default(),
             order_ids: Arc::new(Mutex::new(order_ids)),
-            transport: Arc::new(Transport::new(urls, self.connector, self.patience, seed)),
+            transport,
             known: Arc::new(Known {
                 id: OnceCell::new_with(self.network),
                 genesis: OnceCell::new(),

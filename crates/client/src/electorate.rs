@@ -16,7 +16,7 @@ use std::{fs, io};
 
 use coppice_market::{Membership, Proposal};
 use coppice_proof::Digest;
-use coppice_protocol::{Anchor, ApiError, GenesisFile, RpcUrl, durable};
+use coppice_protocol::{Anchor, ApiError, GenesisFile, NetworkId, RpcUrl, durable};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -249,9 +249,7 @@ impl Client {
     fn recall(&self, genesis: &GenesisFile) {
         let chains = &mut *self.chains.lock();
         let Some(folder) = &chains.folder else { return };
-        let files = fs::read_dir(folder.join(genesis.id().to_string())).into_iter().flatten();
-        let paths = files.flatten().map(|file| file.path());
-        for path in paths.filter(|path| path.extension().is_some_and(|it| it == "toml")) {
+        for path in notes(folder, genesis.id()) {
             match read(&path, genesis) {
                 Ok(chain) if chains.is_news(&chain) => chains.confirm(chain),
                 Ok(_) => {}
@@ -272,6 +270,20 @@ impl Client {
             chains.confirm(chain);
         }
     }
+}
+
+fn notes(folder: &Path, network: NetworkId) -> impl Iterator<Item = PathBuf> + use<> {
+    let files = fs::read_dir(folder.join(network.to_string())).into_iter().flatten();
+    let paths = files.flatten().map(|file| file.path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "toml"))
+}
+
+/// Where the members were when an earlier process last heard of them. All that the user named may
+/// have left since.
+pub(crate) fn noted_urls(folder: &Path, network: NetworkId) -> Vec<RpcUrl> {
+    let hints =
+        notes(folder, network).filter_map(|it| Anchor::hint_in(&fs::read_to_string(it).ok()?));
+    hints.max_by_key(|members| members.serial).as_ref().map(urls_of).unwrap_or_default()
 }
 
 fn read(path: &Path, genesis: &GenesisFile) -> io::Result<Membership> {

@@ -137,6 +137,11 @@ impl Anchor {
         format!("{HEADER}\n{}", toml::to_string(self).expect("an anchor has a TOML form"))
     }
 
+    /// The members that an anchor's file names last. Nothing is checked, so they are only worth dialling.
+    pub fn hint_in(text: &str) -> Option<Proposal> {
+        Some(toml::from_str::<Anchor>(text).ok()?.eras.pop()?.agreement.proposal)
+    }
+
     /// Reads an anchor's file, and checks its signatures back to the founders.
     pub fn from_toml(text: &str, genesis: &GenesisFile) -> Result<Anchor, Malformed> {
         let read: Anchor = toml::from_str(text).map_err(|error| Malformed::new(error.message()))?;

@@ -12,7 +12,7 @@ use coppice_market::{Agreement, Consent, Era, Membership};
 use coppice_proof::Address;
 use coppice_protocol::log::endorse;
 use coppice_protocol::{RpcUrl, SignedRequest, proto};
-use coppice_testbed::{Cluster, Proxies, eventually};
+use coppice_testbed::{Cluster, PATIENCE, Proxies, eventually};
 
 const PAYEE: Address = Address([7; 20]);
 
@@ -170,6 +170,17 @@ async fn a_damaged_note_of_a_change_is_written_again() -> Result<()> {
     assert_eq!(nonce(client()).await?, 0);
     stage.lie(stage.founders()).await?;
     assert_eq!(nonce(client()).await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_client_finds_the_members_in_its_notes_though_all_that_it_was_given_are_gone()
+-> Result<()> {
+    let (stage, folder) = (Stage::set().await, tempfile::tempdir()?);
+    assert_eq!(nonce(stage.client(1, 0).anchors(folder.path().into())).await?, 0);
+    let gone = Client::builder(["http://127.0.0.1:1"]).network(stage.cluster.genesis().id());
+    let client = gone.anchors(folder.path().into()).patience(PATIENCE).build()?;
+    assert_eq!(client.agreed_nonce(PAYEE).await?, 0);
     Ok(())
 }
 

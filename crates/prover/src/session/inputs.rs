@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use coppice_market::{Assignment, FailureCause, LeaseId};
 use coppice_proof::JobId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Done, Session};
 use crate::worker::Arrival;
@@ -24,6 +24,8 @@ const RENEW_AFTER: Duration = Duration::from_millis(300);
 pub(super) struct Kept {
     job: JobId,
     arrival: Arrival,
+    /// When a lease on them would have run out, if it was granted at once.
+    until: Instant,
 }
 
 impl Session<'_> {
@@ -81,7 +83,12 @@ impl Session<'_> {
             return self.leave_unclaimed(offer.lease, qualm, prudence.report(offer, qualm));
         }
         self.unclaimed.remove(&offer.lease);
-        self.kept.extend(job.arrival().map(|arrival| Kept { job: offer.lease.job, arrival }));
+        let until = Instant::now() + offer.time_allowed.into();
+        self.kept.extend(job.arrival().map(|arrival| Kept {
+            job: offer.lease.job,
+            arrival,
+            until,
+        }));
         self.claim(offer.lease);
     }
 
@@ -102,12 +109,15 @@ impl Session<'_> {
     }
 
     /// Call it when a look has ended. The latest inputs stay: if their claim came too late, their
-    /// job may be offered again.
+    /// job may be offered again. A doubt alone keeps none for good, since with one coordinator in
+    /// reach no look ever settles it.
     pub(super) fn forget_inputs(&mut self, binding: &[Assignment]) {
         let latest = self.kept.last().map(|kept| kept.job);
-        let may_bind = self.promises.leases().chain(binding.iter().map(|it| it.lease));
+        let may_bind = self.promises.open().chain(binding.iter().map(|it| it.lease));
         let needed: BTreeSet<_> = may_bind.map(|lease| lease.job).chain(latest).collect();
-        self.kept.retain(|kept| needed.contains(&kept.job));
+        let doubted: BTreeSet<_> = self.promises.doubted().map(|lease| lease.job).collect();
+        let is_doubted = |kept: &Kept| doubted.contains(&kept.job) && Instant::now() < kept.until;
+        self.kept.retain(|kept| needed.contains(&kept.job) || is_doubted(kept));
     }
 
     /// How much is kept, beyond the latest inputs for each slot.
