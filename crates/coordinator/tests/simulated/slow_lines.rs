@@ -6,14 +6,14 @@ use std::time::Duration;
 use coppice_client::Signer;
 use coppice_market::*;
 use coppice_proof::Transactions;
-use coppice_protocol::Key;
+use coppice_protocol::{JobInputs, Key};
 use coppice_prover::{Caution, Config, Daemon, HonestWorker};
 use coppice_testbed::{FUNDS, eventually};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::daemon::{Line, stage_with_a_stake, start, submit_to};
-use crate::stage::{Stage, batch_of, first_batch};
+use crate::stage::{Stage, batch_of, first_batch, transactions};
 
 /// 100 kB a second.
 const BYTE_TIME: Duration = Duration::from_micros(10);
@@ -73,6 +73,25 @@ async fn large_leaves_and_merges_do_not_go_round_a_fleet_of_slow_lines() {
     let (began, reads) = (Instant::now(), &stage.nodes[0].reads);
     eventually("finality", async || reads.batch(batch).await.unwrap().record.finality).await;
     assert!(began.elapsed() < Duration::from_secs(15), "it took {:?}", began.elapsed());
+}
+
+/// Otherwise a careful daemon would claim a long job only when its proof was made.
+#[tokio::test(start_paused = true)]
+async fn a_merge_s_inputs_have_the_digest_of_its_offer_though_they_are_padded() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (prover, reads) = (stage.hire("prover", 1).await, &stage.nodes[0].reads);
+    submit_to(&stage, "heron", (1, 250_000), transactions().bytes().clone()).await;
+    let systems = stage.nodes[0].genesis().systems();
+    for _ in 0..3 {
+        let held = eventually("a lease", async || stage.lease_offers(&prover).await.pop()).await;
+        let inputs = reads.inputs(held.lease.job).await.unwrap();
+        assert_eq!(Some(inputs.digest()), held.input_digest);
+        if let JobInputs::Leaf(input) = inputs {
+            let system = systems.get(held.task.profile.system).unwrap();
+            let proof = system.prove_leaf(&held.task, &input, &|| false).unwrap();
+            stage.deliver(0, &prover, held.lease, proof).await.unwrap();
+        }
+    }
 }
 
 async fn is_accepted(bytes: usize, bytes_per_second: u32) {
