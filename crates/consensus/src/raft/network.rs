@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
-use super::{Snapshot, SnapshotData, Types, Vote, transfer};
+use super::{LogId, Snapshot, SnapshotData, Types, Vote, transfer};
 use crate::fork::Lineage;
 use crate::gate::Report;
 use crate::member::Seat;
@@ -102,6 +102,18 @@ impl Link {
         sent(if is_outnumbered { Err(Refusal::NotLeader) } else { Ok(()) })
     }
 
+    /// A learner gets a leader's own entries only once the first of them is committed.
+    ///
+    /// Otherwise a newcomer could be left alone with the latest log. It could not campaign, and would
+    /// refuse the vote that a voter with an earlier leader's joint membership needs.
+    fn check_voters_are_ahead(&self, append: &AppendEntriesRequest<Types>) -> Sent<()> {
+        let is_own = |entry: LogId| entry.leader_id == append.vote.leader_id;
+        let is_early = append.entries.last().is_some_and(|last| is_own(last.log_id))
+            && !append.leader_commit.is_some_and(is_own)
+            && !self.network.status.borrow().voters.contains_key(&self.to.id);
+        sent(if is_early { Err(Refusal::Electing) } else { Ok(()) })
+    }
+
     /// Gives the peer this node's incarnations, and takes in the peer's.
     ///
     /// After a new membership is sent, so that the leader knows what a majority of the old voters
@@ -124,6 +136,7 @@ impl Link {
         } else {
             APPEND_PATIENCE
         };
+        self.check_voters_are_ahead(&append)?;
         self.check_in_earshot().await?;
         let has_membership =
             append.entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));

@@ -124,6 +124,52 @@ async fn run(seed: u64) {
     }
 }
 
+/// The first leader alone holds the joint membership, and needs the newcomer's vote under it.
+#[test]
+fn a_cold_start_elects_somebody_though_a_newcomer_was_the_first_to_hear_from_the_last_leader() {
+    simulate(async {
+        let mut cluster = Cluster::started(3).await;
+        let (first, others) = (cluster.leader().await, cluster.followers().await);
+        let voters = members([first, 4]);
+        cluster.start(4).await;
+        cluster.replica(first).change_members(members(1..=3), members([4])).await.unwrap();
+        cluster.settle().await;
+        [others[0], others[1], 4]
+            .iter()
+            .for_each(|id| cluster.disk(*id).set_sync_time(SECOND / 10));
+        // The newcomer is seated once more, it is marked, and then the change is joint.
+        let joint = LogIndex(cluster.replica(first).applied().0 + 3);
+        tokio::select! {
+            _ = cluster.replica(first).change_members(voters.clone(), Members::new()) => panic!(),
+            () = until(|| cluster.disks[&first].synced_membership() == Some(joint)) => {}
+        }
+        (1..=4).for_each(|id| cluster.kill_process(id));
+        cluster.disk(4).set_sync_time(GLANCE);
+        for id in [others[0], others[1], 4] {
+            cluster.start(id).await;
+        }
+        until(|| cluster.disks[&4].synced_term(joint).is_some()).await;
+        assert_ne!(cluster.disk(4).synced_term(joint), cluster.disk(first).synced_term(joint));
+
+        (1..=4).for_each(|id| cluster.kill(id));
+        let has_heard = |id: &u64| cluster.disks[id].synced_term(joint).is_some();
+        others.iter().copied().find(has_heard).inspect(|id| cluster.wipe(*id));
+        for id in 1..=4 {
+            cluster.start(id).await;
+        }
+        cluster.settle().await;
+    });
+}
+
+async fn until(is_so: impl Fn() -> bool) {
+    let wait = async {
+        while !is_so() {
+            sleep(GLANCE).await;
+        }
+    };
+    timeout(60 * SECOND, wait).await.expect("it happens");
+}
+
 #[test]
 fn a_change_of_members_ends_whoever_starts_again_during_it() {
     let seeds = std::env::var("CHURN_SEEDS").unwrap_or("0..40".into());

@@ -17,6 +17,9 @@ use tokio::sync::watch;
 
 use super::{Peers, contacts, node_id};
 
+/// Far more than the members of two eras. It bounds what a voter that lies can add.
+const MOST_REPORTED: usize = 256;
+
 /// A member's contact, as consensus carries it: `address@host:port`. It holds the address because a
 /// node must know a member's certificate before its market has heard of that member.
 pub(crate) fn contact(address: Address, place: &str) -> String {
@@ -153,7 +156,8 @@ impl Peers {
     }
 
     pub(super) fn admit_reported(&self, members: &Members) {
-        self.roster.write().update(|roster| roster.reported = members.clone());
+        let members = members.iter().take(MOST_REPORTED).map(|(id, it)| (*id, it.clone()));
+        self.roster.write().update(|roster| roster.reported = members.collect());
     }
 
     /// Admits `members`, and lets `voters` lead, in place of any who were expected before.
