@@ -11,7 +11,7 @@ still be saved. The two attacks now cause about 7%.
 
 Counting leaves that have been let down against the allowance too took `hard-jobs` from 66% extra work to 35%, but
 `gang-sandbags-and-drags` from about 330 s to 450 s of its 600. An overdue leaf is a hard job or a stall, and only its winner
-tells which. Deadlines come first, so those stay exempt. **Still open:** `jobs_that_are_far_harder_than_declared_cause_little_extra_work` is expected to fail.
+tells which. Deadlines come first, so those stay exempt. Hard jobs have [a rule of their own](bug-hard-jobs-were-raced-many-times.md).
 
 **Cost.** A hurried batch of a few very long leaves is slower when one of them stalls. Each rollup and attempt stores one more number.
 

@@ -9,7 +9,7 @@
 //! | a batch's first few merges, which have the most slack | one that is owed a trial |
 //! | a job that finds only slow machines idle | one that is owed a trial, and may be fast |
 //! | a job that the trusted machines would make late | a far faster one, whatever its misses |
-//! | a job that has failed three times | that of any prover with few misses and time for it, by lot |
+//! | a job that has failed three times, or seems hard | that of any prover with few misses and time for it, by lot |
 //! | a thrifty batch's job | any that has time for it, by lot |
 //! | a merge with time to spare | one of about the usual pace, by lot |
 //! | a job's third offer, and later ones | the best of a few by lot, so that no owner holds every copy |
@@ -236,7 +236,8 @@ impl Candidate<'_> {
     /// let down goes to any prover that has time for it.
     fn by_head(&self) -> Option<Scored> {
         let forecast @ Forecast { params, fleet, now, .. } = self.forecast;
-        if self.is_race || self.job.failures() < params.failures_to_draw {
+        let is_hard = || race::seems_hard(forecast, self.batch, self.id.position);
+        if self.is_race || self.job.failures() < params.failures_to_draw && !is_hard() {
             return None;
         }
         let path = self.path();
