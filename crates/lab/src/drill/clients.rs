@@ -57,6 +57,13 @@ impl Clients {
         Ok(())
     }
 
+    /// Waits until every rollup that starts before this `moment` has had its first batch answered.
+    pub(super) async fn wait_for_first_answers(&self, moment: Duration) {
+        for operator in &self.operators {
+            operator.wait_for_first_answer(moment).await;
+        }
+    }
+
     /// An overdue lease stays binding past finality, and its slash belongs in the report. So does
     /// the slash of a lease that was given back, which holds no slot.
     pub(super) async fn wait_for_last_lease(&self, stage: &Stage) -> Result<()> {

@@ -19,6 +19,8 @@ use crate::scenario::{Fault, FaultKind, Role, Target};
 const ROLLBACK_AGE: Duration = Duration::from_mins(1);
 /// How long a fault waits for an election to tell it whom to strike, in real time.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a skew waits for the first batches that were sealed before it, in real time.
+const ADMISSION_TIMEOUT: Duration = Duration::from_mins(1);
 const ELECTION_POLL: Duration = Duration::from_millis(20);
 
 pub(super) struct Faults<'a> {
@@ -52,6 +54,11 @@ impl<'a> Faults<'a> {
         }
         if !comes(fault.at).await {
             return Ok(());
+        }
+        if fault.kind == FaultKind::Skew {
+            // Otherwise the speed of the machine would decide which clock gives them their deadlines.
+            let admitted = self.drill.clients.wait_for_first_answers(fault.at);
+            _ = timeout(ADMISSION_TIMEOUT, admitted).await;
         }
         let targets = self.targets(fault).await;
         let end = clock.now() + fault.duration;
