@@ -15,7 +15,7 @@ mod market;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::decoders::{backend, files, proofs, protobuf, replication};
+use self::decoders::{anchor, backend, files, proofs, protobuf, replication};
 use self::dice::Dice;
 pub use self::market::behaviour;
 
@@ -57,6 +57,7 @@ pub const TARGETS: &[Target] = &[
     target("json", protobuf::json, protobuf::json_seeds),
     target("record", replication::record, replication::record_seeds),
     target("snapshot", replication::snapshot, replication::snapshot_seeds),
+    target("anchor", anchor::anchor, anchor::seeds),
     target("raft", cluster::raft::messages, cluster::raft::seeds),
     target("peers", cluster::garbled_peer, dice_seeds),
     target("storage", cluster::storage::damaged_disk, dice_seeds),

@@ -25,6 +25,7 @@ briefly! {
     json: 1_000,
     record: 1_000,
     snapshot: 300,
+    anchor: 1_000,
     raft: 300,
     peers: 8,
     storage: 100,

@@ -56,7 +56,10 @@ impl Steward {
     }
 
     pub(super) async fn ask_standing_of(&self, peer: Address) -> Option<Standing> {
-        self.peers.ask(peer, self.peers.message(Topic::Standing, &()), ASKING_INTERVAL).await
+        let question = self.peers.message(Topic::Standing, &());
+        let standing: Standing = self.peers.ask(peer, question, ASKING_INTERVAL).await?;
+        // Every membership has the founders' era, and its methods rely on that.
+        (!standing.anchored.eras.is_empty() && !standing.latest.eras.is_empty()).then_some(standing)
     }
 
     /// Saves each era once consensus has dropped those who left. Until then a boot gate may need

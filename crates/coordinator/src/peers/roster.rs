@@ -133,7 +133,10 @@ impl Peers {
     /// drops those who left, and the boot gate must not do without them until then.
     pub(crate) fn learn(&self, peer: Address, shown: &Membership) {
         let before = self.trusted();
-        if let Some(later) = before.advanced_to(shown)
+        // This spares a stranger's replay of the public chain any check of signatures.
+        let names_peer = || shown.agreements().any(|it| it.proposal.includes(peer));
+        if (before.has_vote(peer) || names_peer())
+            && let Some(later) = before.advanced_to(shown)
             && later != before
             && (before.has_vote(peer) || later.has_vote(peer))
             && let mut trusted = self.trusted.lock()

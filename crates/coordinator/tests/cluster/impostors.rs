@@ -53,6 +53,16 @@ async fn the_peer_port_opens_only_to_the_holder_of_a_member_s_key() {
     knock(&cluster, thief).await.unwrap_err();
 }
 
+/// Such a node lets a stranger finish the handshake, which may bring an introduction.
+#[tokio::test]
+async fn a_node_that_is_out_of_service_takes_no_call_from_a_stranger_either() {
+    let mut cluster = Cluster::start(3).await;
+    (1..3).for_each(|node| cluster.kill(node));
+    eventually("it to be alone", async || cluster.status(0).await.filter(|it| !it.ready)).await;
+    knock(&cluster, showing(Some(&Certificate::new(cluster.key(1))))).await.unwrap();
+    knock(&cluster, showing(Some(&Certificate::new(&Key::random())))).await.unwrap_err();
+}
+
 #[tokio::test]
 async fn a_member_does_not_pass_for_another_by_sitting_at_its_place() {
     let mut cluster = Cluster::start(3).await;

@@ -307,6 +307,19 @@ impl Tamper for FalseStanding {
     }
 }
 
+#[tokio::test(start_paused = true, unhandled_panic = "shutdown_runtime")]
+async fn a_member_that_shows_no_era_at_all_stops_no_newcomer_and_no_leaver() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    stage.start(NEWCOMER).await;
+    stage.tamper(1, Arc::new(FalseStanding(Membership::of_eras(Vec::new()))));
+    stage.agree(&[0, 1, NEWCOMER]).await;
+    let end = timeout(Duration::from_mins(1), stage.nodes[2].failed()).await.unwrap();
+    assert!(end.to_string().contains("has been removed"));
+    stage.behave(0, Manner::CutOff);
+    stage.cut_power(&[NEWCOMER]).await;
+    sleep(Duration::from_secs(3)).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_founder_that_was_removed_gets_nobody_back_into_consensus() {
     let mut stage = Stage::new(3, 0, |_| {}).await;
