@@ -5,7 +5,8 @@ gate whose anchor lacked the removal, cut off or not. In a test, such a node sti
 
 **Cause.** A later anchor had no proof, so a node trusted it only once a majority of its members had answered.
 
-**Fix.** An anchor [proves itself](bug-learner-s-false-anchor.md), so one member's answer shuts the key out. The check now excuses a node only
+**Fix.** An anchor [proves itself](bug-learner-s-false-anchor.md), so one member's answer shuts the key out. A node asks
+whenever it is not ready, even if its leader keeps it in service. The check now excuses a node only
 while it is cut off from all who have the latest anchor, and for the 3 s that it may take to ask again.
 
 **The limit that stays.** A node that is past its gate, and hears only one member, follows it. That member may be a true leader that needs this
@@ -14,4 +15,4 @@ passed on by every leader all the time, would tell them apart. It answers no cli
 
 **Cost.** None.
 
-**Test.** `one_member_s_anchor_frees_a_node_from_a_key_whose_removal_it_missed`
+**Test.** `one_member_s_anchor_frees_a_node_from_a_key_whose_removal_it_missed`, `a_node_whose_answers_nobody_confirms_asks_who_the_members_are`

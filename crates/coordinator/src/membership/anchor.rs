@@ -3,7 +3,7 @@
 //! **Renewal.** A node saves a new anchor as soon as its own log shows newcomers promoted, or a
 //! change complete.
 //!
-//! **Confirmation.** A node may have missed a change, so while it is out of service it asks the
+//! **Confirmation.** A node may have missed a change, so while it is not ready it asks the
 //! members for their anchors. An era is confirmed when a majority of its other members
 //! know of no later one. A change is known to a majority of the era before it, so one of
 //! those who answer would have shown it. The boot gate starts only under a confirmed era.
@@ -101,10 +101,11 @@ impl Steward {
         }
     }
 
-    /// Confirms the anchor again and again, for as long as this node is out of service.
+    /// Confirms the anchor again and again, for as long as this node is not ready. To be in service
+    /// is not enough, since a removed key that leads this node can log its readings.
     pub(super) async fn confirm_anchor(self: Arc<Self>) {
         loop {
-            self.replica.until_in_service_is(false).await;
+            self.replica.until_ready_is(false).await;
             let ask = async {
                 loop {
                     let is_confirmed = self.confirm_once().await;
@@ -113,7 +114,7 @@ impl Steward {
             };
             tokio::select! {
                 biased;
-                () = self.replica.until_in_service_is(true) => {}
+                () = self.replica.until_ready_is(true) => {}
                 () = ask => {}
             }
             self.peers.expect(&[], BTreeSet::new());
@@ -139,8 +140,12 @@ impl Steward {
             | (_, Some(incoming @ Confirmation::ByOthers)) => incoming,
             (present, _) => present,
         };
-        let is_confirmed = confirmation == Confirmation::ByOthers;
-        self.peers.set_confirmation(confirmation);
+        let is_confirmed = confirmation == Confirmation::ByOthers || self.replica.is_in_service();
+        self.peers.set_confirmation(if is_confirmed {
+            Confirmation::ByOthers
+        } else {
+            confirmation
+        });
         is_confirmed
     }
 

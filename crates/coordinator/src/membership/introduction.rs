@@ -46,9 +46,9 @@ impl Steward {
         }
     }
 
-    /// A node in service has a leader, which tells it of every change.
+    /// A node that is ready has a true leader, which tells it of every change.
     pub(crate) fn takes_introductions(&self) -> bool {
-        !self.replica.is_in_service()
+        !self.replica.is_ready()
     }
 
     /// `sender` may be anybody.

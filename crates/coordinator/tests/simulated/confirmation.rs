@@ -1,6 +1,7 @@
 //! Answers wait for a majority's confirmation. That must hang no client, and has a limit.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -77,6 +78,29 @@ async fn readiness_follows_the_confirmations_though_no_client_calls() {
     stage.network.tampers.lock().clear();
     sleep(Duration::from_secs(2)).await;
     stays(true, 30).await;
+}
+
+/// Confirms nothing, and counts how often it is asked who the members are.
+#[derive(Default)]
+struct Asked(AtomicUsize);
+
+impl Tamper for Asked {
+    fn answer(&self, lane: Lane, message: &Bytes, answer: Bytes) -> Bytes {
+        const STANDING: u8 = 5;
+        self.0.fetch_add(usize::from(message[33] == STANDING), Ordering::Relaxed);
+        Mute.answer(lane, message, answer)
+    }
+}
+
+/// A removed key can keep a node in service, by logging its readings.
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_answers_nobody_confirms_asks_who_the_members_are() {
+    let stage = Stage::new(3, 0, |_| {}).await;
+    let (leader, mute, asked) = (stage.leader(), stage.follower(), Arc::new(Asked::default()));
+    stage.behave(3 - leader - mute, Manner::CutOff);
+    stage.tamper(mute, asked.clone());
+    sleep(Duration::from_secs(15)).await;
+    assert!(asked.0.load(Ordering::Relaxed) > 0, "it never asks");
 }
 
 /// Nothing else is so short a question with a digest for an answer.

@@ -1,5 +1,5 @@
 //! Answering the other coordinators. A stranger gets no further than the handshake, unless it
-//! brings an [`introduction`] to a node that is out of service.
+//! brings an [`introduction`] to a node that is not ready.
 //!
 //! Anybody can ask for a handshake, so the door has a thread of its own. Only a connection that has
 //! proved to be a coordinator's is moved to the threads of the log, or to those of proofs.
