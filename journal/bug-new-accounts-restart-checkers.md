@@ -1,30 +1,28 @@
-# Whoever could crash a backend kept its checkers restarting with new accounts
+# Whoever could crash a backend failed other provers' checks
 
-**How it showed.** Found by reading, and then shown by the test.
+**How it showed.** Found by reading, and then shown by the tests. New accounts, and later accounts with 256 good proofs, each killed the main
+checker, and every check failed until it was back. The second process also validated each batch's profile, so poison there refused batches.
 
-**Cause.** Suspicion was for each account, so each new one killed the main checker once.
+**Cause.** Many provers' calls were open in one process. Two earlier fixes tried to guess who could be let in, and no record can show that.
 
-**Fix.** Once two accounts have each crashed the second process, a prover's proofs go there until enough of them have passed their checks.
-At first one was enough, so each account with one good proof could still kill the main checker. Now it takes more than twice as many as
-any poisoner had, up to 256. So each restart costs twice the honest work of the last. The poisoner also
-[keeps its strike](bug-give-back-avoids-the-strike.md).
+**Fix.** A checker is a pool of processes, and each works for one sender at a time. So a death has one cause, and fails only that sender's calls.
+Other calls take the processes in the order in which they came, and wait for a start. Suspects, sieges and second tries are gone.
 
-Two ways round that were found later. A poisoner kept its record, so it was trusted again after 30 minutes, and could do the same for
-nothing. It now loses the record, and gets it back only if the very call that failed then passes. And a suspect was cleared by any one of
-its calls that had been open at the crash, so a good proof beside the poison could clear it. Now all of them must pass.
+A start can take minutes, so a crowd of accounts could still keep every process starting. Three rules say who may put which at risk:
 
-**What is left is a known issue.** 256 good proofs buy one restart. Take an account's next proof in two runs: good in one, and poison in the other.
-Only a checker can tell them apart, and it dies of that. So the process that checks a proven prover's good proofs also gets its poison,
-whichever process that is. Raising the cap only moves that: every honest prover would then share the second process with every newcomer's
-poison, and the main one would live because it did nothing.
+- A sender whose call has failed is confined to a process of the poisoners' own, for 30 minutes or until that very call passes. It also
+  [keeps its strike](bug-give-back-avoids-the-strike.md).
+- The main process is kept for provers with more good proofs than all the confined ones had together.
+- A profile that has never passed can be sent by anybody for nothing, so it may use only one process.
 
-That shows that some process must die, and not that others must suffer. If no process ever had two provers' calls open, poison would
-fail only its sender's checks. That costs memory and start-ups, and has not been tried. A siege also ends after 30 minutes, and new accounts
-can then kill the main checker again.
+**What remains.** Each account can make one process start again. If a crowd does that to all but the main one, provers with short records wait
+for a start. Those that wait never take a node's last thread: a further call is told to try again. With a bounded number of processes this cannot
+be avoided, since only a checker can tell a newcomer's poison from a newcomer's good proof.
 
-**Cost.** For 30 minutes after such an attack, provers with short records have their proofs checked one at a time, beside the poison.
-So are those of an innocent prover, if one of its calls that met a crash is never made again.
+A backend is not told whose batch it describes. So two rollups with the same profile and the same state count as one sender.
 
-**Test.** `new_accounts_cannot_keep_the_main_checker_restarting`, `accounts_with_one_good_proof_each_cannot_keep_the_main_checker_restarting`.
-`a_long_record_buys_one_restart_and_is_not_won_back_by_waiting`, `a_good_proof_that_was_open_beside_its_sender_s_poison_does_not_clear_it`.
-What is left is shown by `accounts_with_long_records_cannot_keep_the_main_checker_restarting`, which is expected to fail.
+**Cost.** A coordinator runs three processes for each backend instead of two, and up to nine under load. At most eight provers' proofs are checked at once.
+
+**Test.** `accounts_with_long_records_cannot_keep_the_main_checker_restarting`,
+`nobody_s_check_fails_while_accounts_with_and_without_records_send_poison`, `a_known_prover_is_served_while_poison_hangs_in_every_other_process`,
+`new_accounts_cannot_keep_the_main_checker_restarting`, and those in `backend/src/pool/senders.rs`.

@@ -1,11 +1,11 @@
 //! A proof system whose work is done by a program.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use coppice_proof::{Cancelled, CheckError, ProveError, SystemName};
+use coppice_proof::{Cancelled, ProveError, SystemName};
 
-use crate::quarantine::Quarantine;
+use crate::pool::Pool;
 use crate::rehearsal::Repertoire;
 use crate::remote::Remote;
 use crate::supervisor::{Orders, Supervisor};
@@ -13,15 +13,20 @@ use crate::wire::{call, reply};
 use crate::{Deadlines, Pin, Program, Purpose};
 
 /// A [`ProofSystem`](coppice_proof::ProofSystem) that keeps its program running, and uses it only
-/// if it is the one that was pinned. While the program is down, every call is unavailable at once.
+/// if it is the one that was pinned. While the program is broken, every call is unavailable at once.
 #[derive(Debug)]
 pub struct Backend {
     name: SystemName,
     pin: Pin,
-    supervisor: Supervisor,
+    processes: Processes,
     repertoire: Arc<Repertoire>,
-    /// A checker's input comes from strangers. A prover's has been accepted by the network.
-    quarantine: Option<Quarantine>,
+}
+
+/// A checker's input comes from strangers. A prover's has been accepted by the network.
+#[derive(Debug)]
+enum Processes {
+    One(Supervisor),
+    Many(Box<Pool>),
 }
 
 impl Backend {
@@ -36,44 +41,25 @@ impl Backend {
         let repertoire = Arc::<Repertoire>::default();
         let orders =
             Orders { name, pin, program, purpose, deadlines, repertoire: repertoire.clone() };
-        let quarantine =
-            (purpose == Purpose::Check).then(|| Quarantine::new(Supervisor::start(orders.clone())));
-        Self { name, pin, supervisor: Supervisor::start(orders), repertoire, quarantine }
+        let processes = match purpose {
+            Purpose::Check => Processes::Many(Box::new(Pool::start(orders))),
+            Purpose::Prove => Processes::One(Supervisor::start(orders)),
+        };
+        Self { name, pin, processes, repertoire }
     }
 
     /// A system of the network for which this machine has no program. It can still assemble.
     pub fn missing(name: SystemName, pin: Pin) -> Self {
         let advice = format!("no program is set for it; give one with --backend {name}=PROGRAM");
-        let supervisor = Supervisor::without_a_program(advice);
-        Self { name, pin, supervisor, repertoire: Arc::default(), quarantine: None }
+        let processes = Processes::One(Supervisor::without_a_program(advice));
+        Self { name, pin, processes, repertoire: Arc::default() }
     }
 
-    pub(crate) fn supervisor(&self) -> &Supervisor {
-        &self.supervisor
-    }
-
-    fn route(
-        &self,
-        call: &call::Kind,
-        cancelled: Cancelled<'_>,
-    ) -> Result<reply::Kind, ProveError> {
-        if let Some(quarantine) = self.quarantine.as_ref().filter(|it| it.holds(call)) {
-            return quarantine.call(call);
-        }
-        let reply = self.supervisor.process(Duration::ZERO)?.call(call.clone(), cancelled);
-        match (&self.quarantine, reply) {
-            (Some(quarantine), Ok(reply)) => {
-                quarantine.note_success(call);
-                Ok(reply)
-            }
-            (Some(quarantine), Err(failure @ ProveError::Failed(CheckError::Unavailable(_)))) => {
-                quarantine.suspect(call);
-                quarantine.call(call).map_err(|again| match again {
-                    ProveError::Failed(CheckError::Rejected(_)) => again,
-                    _ => failure,
-                })
-            }
-            (_, reply) => reply,
+    /// There is at least one.
+    pub(crate) fn supervisors(&self) -> Vec<&Supervisor> {
+        match &self.processes {
+            Processes::One(supervisor) => vec![supervisor],
+            Processes::Many(pool) => pool.supervisors().collect(),
         }
     }
 }
@@ -85,7 +71,13 @@ impl Remote for Backend {
 
     fn ask(&self, call: call::Kind, cancelled: Cancelled<'_>) -> Result<reply::Kind, ProveError> {
         let began = Instant::now();
-        let reply = self.route(&call, cancelled);
+        let reply = match &self.processes {
+            Processes::One(supervisor) => supervisor
+                .process()
+                .map_err(ProveError::from)
+                .and_then(|shift| shift.call(call.clone(), cancelled)),
+            Processes::Many(pool) => pool.call(&call),
+        };
         self.repertoire.note(call, reply.as_ref().ok(), began.elapsed());
         reply
     }

@@ -12,7 +12,7 @@
 //! | `remote` | each method of a proof system as one of those calls |
 //! | `supervisor` | keeps a process running, and knows whether it is fit for work |
 //! | `rehearsal` | how a process shows that it is |
-//! | `quarantine` | a second process, for input that may have killed the first |
+//! | `pool` | a checker's processes, each of which works for one sender at a time |
 //!
 //! Only a reply of `rejected` is ever a verdict. Whatever else goes wrong, from a missing file to
 //! a reply that makes no sense, comes out as
@@ -20,9 +20,9 @@
 
 mod backend;
 mod pin;
+mod pool;
 mod process;
 mod program;
-mod quarantine;
 mod rehearsal;
 mod remote;
 mod serve;
@@ -31,6 +31,7 @@ pub mod wire;
 
 pub use backend::Backend;
 pub use pin::{Greeting, Pin};
+pub use pool::checking_threads;
 pub use process::{Deadlines, Process};
 pub use program::{InvalidProgram, Program, Programs};
 pub use serve::serve;

@@ -6,6 +6,7 @@ use coppice_proof::{
     ProveError, State, SystemName, Task, Transactions,
 };
 
+use crate::supervisor::Supervisor;
 use crate::wire::{self, call, reply};
 use crate::{Backend, Pin, Process};
 
@@ -144,15 +145,16 @@ proof_system!(Process {
 
 proof_system!(Backend {
     fn outage(&self) -> Option<String> {
-        self.supervisor().outage()
+        let outages = self.supervisors().into_iter().map(Supervisor::outage);
+        outages.reduce(|first, next| next.and(first))?
     }
 
     fn doubt(&self) {
-        self.supervisor().doubt();
+        self.supervisors().into_iter().for_each(Supervisor::doubt);
     }
 
     fn wait_until_started(&self) {
-        self.supervisor().wait_until_started();
+        self.supervisors().into_iter().for_each(Supervisor::wait_until_started);
     }
 });
 

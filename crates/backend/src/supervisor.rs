@@ -30,6 +30,20 @@ pub(crate) struct Orders {
     pub(crate) repertoire: Arc<Repertoire>,
 }
 
+/// How far a supervisor has come with its latest process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Condition {
+    /// The first is starting.
+    #[default]
+    New,
+    /// It has passed its first test.
+    Living,
+    /// It had, and has ended. The next is starting.
+    Restarting,
+    /// It ended before it had.
+    Broken,
+}
+
 /// Dropping it ends the process, and the thread that minds it.
 #[derive(Debug)]
 pub(crate) struct Supervisor(Arc<Post>);
@@ -46,16 +60,16 @@ struct State {
     process: Option<Arc<Process>>,
     /// Why it is not fit for work. It stays until a rehearsal has gone well.
     outage: Option<String>,
-    has_started: bool,
+    condition: Condition,
     is_doubted: bool,
-    /// Whether this process has answered a call that was not its supervisor's own.
+    /// Whether this process has answered a call that was not its supervisor's own, or taken a stranger's.
     has_served: bool,
     is_dismissed: bool,
 }
 
 impl Supervisor {
     pub(crate) fn start(orders: Orders) -> Self {
-        let supervisor = Self::vacant("it is starting".into(), false);
+        let supervisor = Self::vacant("it is starting".into(), Condition::New);
         let minder = Minder { post: supervisor.0.clone(), orders, earlier: Vec::new() };
         match thread::Builder::new().name("supervisor".into()).spawn(|| minder.run()) {
             Ok(_) => supervisor,
@@ -65,11 +79,11 @@ impl Supervisor {
 
     /// One that is out for good, for `reason`.
     pub(crate) fn without_a_program(reason: String) -> Self {
-        Self::vacant(reason, true)
+        Self::vacant(reason, Condition::Broken)
     }
 
-    fn vacant(outage: String, has_started: bool) -> Self {
-        let state = State { outage: Some(outage), has_started, ..State::default() };
+    fn vacant(outage: String, condition: Condition) -> Self {
+        let state = State { outage: Some(outage), condition, ..State::default() };
         Self(Arc::new(Post { state: Mutex::new(state), changed: Condvar::new() }))
     }
 
@@ -87,19 +101,37 @@ impl Supervisor {
 
     /// Waits until the first attempt to start it has succeeded or failed.
     pub(crate) fn wait_until_started(&self) {
-        self.0.changed.wait_while(&mut self.0.state.lock(), |state| !state.has_started);
+        self.0.changed.wait_while(&mut self.0.state.lock(), |it| it.condition == Condition::New);
     }
 
-    /// The living process, if there is one within `patience`.
-    pub(crate) fn process(&self, patience: Duration) -> Result<Shift<'_>, CheckError> {
-        let living = |state: &State| state.process.clone().filter(|it| it.death().is_none());
-        let mut state = self.0.state.lock();
-        self.0.changed.wait_while_for(&mut state, |state| living(state).is_none(), patience);
-        let process = living(&state);
-        drop(state);
+    pub(crate) fn condition(&self) -> Condition {
+        let state = self.0.state.lock();
+        match state.condition {
+            Condition::Living if state.living().is_none() => Condition::Restarting,
+            condition => condition,
+        }
+    }
+
+    /// The living process, if there is one.
+    pub(crate) fn process(&self) -> Result<Shift<'_>, CheckError> {
+        let process = self.0.state.lock().living();
         process.map(|process| Shift { supervisor: self, process }).ok_or_else(|| {
             CheckError::Unavailable(self.outage().unwrap_or_else(|| "it has just restarted".into()))
         })
+    }
+
+    /// The process, if it is fit for work, so that a failure can be blamed on the call.
+    pub(crate) fn for_a_stranger(&self) -> Option<Shift<'_>> {
+        let mut state = self.0.state.lock();
+        let process = state.living().filter(|_| state.outage.is_none())?;
+        state.has_served = true;
+        Some(Shift { supervisor: self, process })
+    }
+}
+
+impl State {
+    fn living(&self) -> Option<Arc<Process>> {
+        self.process.clone().filter(|it| it.death().is_none())
     }
 }
 
@@ -158,7 +190,11 @@ impl Minder {
                 tracing::warn!(%system, "a backend is out, and will be started again: {reason}");
             }
             state.process.take().inspect(|process| process.kill(&reason));
-            (state.outage, state.has_started) = (Some(reason), true);
+            state.outage = Some(reason);
+            state.condition = match state.condition {
+                Condition::Living => Condition::Restarting,
+                _ => Condition::Broken,
+            };
             // A program that works until something kills it is wanted back at once.
             let has_served = std::mem::take(&mut state.has_served);
             pause = if has_served { LEAST_PAUSE } else { MOST_PAUSE.min(2 * pause) };
@@ -185,7 +221,7 @@ impl Minder {
             process.death().map_or(Ok(()), Err)?;
             if std::mem::take(&mut self.post.state.lock().is_doubted) {
                 repertoire.rehearse(&process, *purpose, deadlines.batch, &is_dismissed)?;
-                self.change(|state| (state.outage, state.has_started) = (None, true));
+                self.change(|state| (state.outage, state.condition) = (None, Condition::Living));
                 let version = &process.greeting().version;
                 tracing::info!(system = %name, version, "a backend is fit for work");
                 *reported = None;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use coppice_backend::{Backend, Deadlines, Pin, Process, Program, Purpose};
+use coppice_backend::{Backend, Deadlines, Pin, Process, Program, Purpose, checking_threads};
 use coppice_lab::conformance::Example;
 use coppice_proof::*;
 use nix::sys::signal::kill;
@@ -238,9 +238,7 @@ fn accounts_with_one_good_proof_each_cannot_keep_the_main_checker_restarting() {
     poison_after_good_proofs(1);
 }
 
-// Known issue: trusted provers share a process, so the first poison of one fails the checks of all.
 #[test]
-#[should_panic(expected = "the main checker was killed again")]
 fn accounts_with_long_records_cannot_keep_the_main_checker_restarting() {
     poison_after_good_proofs(256);
 }
@@ -267,4 +265,43 @@ fn poison_after_good_proofs(count: usize) {
     assert!(running.into_iter().any(is_running), "the main checker was killed again");
     let honest = proved(Address([9; 20]));
     eventually("a newcomer is served", || backend.check(&honest.task, &honest.bytes).is_ok());
+}
+
+#[test]
+fn nobody_s_check_fails_while_accounts_with_and_without_records_send_poison() {
+    let bench = Bench::new("dies-of-poison");
+    let backend = bench.patient_backend(Purpose::Check);
+    // Each of the first four has more good proofs than all before it, and so reaches any process.
+    for (account, count) in (2..).zip([1, 2, 4, 8]) {
+        let good = proved(Address([account; 20]));
+        (0..count).for_each(|_| _ = backend.check(&good.task, &good.bytes).unwrap());
+    }
+    let poison = |account| backend.check(&leaf(Address([account; 20])).0, b"poison");
+    std::thread::scope(|scope| {
+        let attack = scope.spawn(|| (2..10).all(|account| is_unavailable(poison(account))));
+        for prover in (100..=u8::MAX).cycle().take_while(|_| !attack.is_finished()) {
+            let honest = proved(Address([prover; 20]));
+            backend.check(&honest.task, &honest.bytes).expect("it has done no harm");
+        }
+        assert!(attack.join().unwrap());
+    });
+}
+
+#[test]
+fn a_known_prover_is_served_while_poison_hangs_in_every_other_process() {
+    let bench = Bench::new("hangs-on-poison");
+    let (backend, known) = (&bench.patient_backend(Purpose::Check), proved(ADA));
+    backend.check(&known.task, &known.bytes).unwrap();
+    let others = checking_threads().min(8) - 1;
+    std::thread::scope(|scope| {
+        let poison = |account| move || backend.check(&leaf(Address([account; 20])).0, b"poison");
+        let hung = Vec::from_iter((2..).take(others).map(|account| scope.spawn(poison(account))));
+        eventually("more processes are started", || bench.starts().len() > others);
+        let answer = backend.check(&known.task, &known.bytes);
+
+        bench.set("dies-of-poison");
+        bench.starts().into_iter().for_each(|it| _ = kill(it, nix::sys::signal::SIGKILL));
+        assert!(hung.into_iter().all(|it| is_unavailable(it.join().unwrap())));
+        answer.expect("it has a process of its own");
+    });
 }
