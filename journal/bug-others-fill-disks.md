@@ -1,34 +1,41 @@
 # Another program filled the disks, and the nodes stopped
 
 **How it showed.** By reading, and then on real processes: `dd` filled each node's file system, and the nodes exited within
-seconds. With a little space left they stayed up, but no open batch finished.
+seconds. With a little space left they stayed up, but no open batch finished. After a first fix, a program that went on taking every
+freed byte still stopped them within 30 s.
 
-**Cause.** Space was reserved only in a node's own accounts. Nothing kept it from other programs.
+**Cause.** Space was reserved only in a node's own accounts. The first fix held it in a *ballast* file, and shortened that just before each write.
+To free space and then write is a race, and a program that does nothing else wins it.
 
-**Fix.** A *ballast* file holds what the open batches have yet to store, and three small margins. It counts as free.
+**Fix.** What has to be written on a full disk goes into space that is never free.
 
-- Each writer (the log, snapshots, blobs and history) makes room just before it writes. We did not free it on a timer: the log would
-  meet the full disk first, and a `dd` that is still running would take whatever was freed.
+- The ballast is a folder of *spares*: empty files with 4.25 MiB allocated ahead. It holds what the open batches have yet to store, and three
+  small margins, and counts as free. A spare is renamed into the next file of the log, or the next segment of blobs. No format changes.
+- fjall makes its own files, so it cannot use spares. But the log holds all that history and snapshots would say. So while there is no room, history
+  is kept in memory, a sync of it is answered with "not now", and no snapshot is saved. Nothing is vouched for, and no log is dropped, until it has been synced.
+- A disk that was filled only once should not leave those waiting. So a spare is given to the file system each second while a write lacks room.
+  Once one has been taken by somebody else, no more are given for 15 minutes.
 - While a majority is short, the watermarks for blobs and history go by margins of 16 MiB, not 256. Otherwise every node would need 768 MiB of ballast.
-- A program can still take the room between its making and the write. The node then starts again by itself, while it has ballast.
+- The last byte can still go between a look at the disk and a write. The node then starts again by itself, in a spare. With no space and no spare
+  it stays up, answers nobody, and starts again once there is any.
 
-What remains: a program that goes on taking each free byte gets 128 KiB or more of the ballast each time, and when that is gone the node stops.
-That can be prevented, but raft-log and fjall would have to write inside files that are allocated already. Until then, a quota or a file system
-of the node's own does it.
+**What remains.** A ballast is finite, and the log grows by about 8 MiB in a quarter of an hour even at rest. While a program takes all that is freed,
+the log cannot be dropped. So proofs are stored for about 20 minutes if little is reserved, and after about an hour the node waits for space.
 
-At first the ballast took at most half of the free space, which failed in two ways. It did not cover a large reserve. And nodes that shared a disk
-heard of a batch at once, each took its half, and together they took the last byte. Now it may take what lies above the watermark for new work, which is
-all that the node has voted for, and it measures the disk again after each 16 MiB.
+**The ballast's size.** It may take what lies above the watermark for new work, which is all that the node has voted for. It measures the disk again after
+each 16 MiB, since nodes that share a disk hear of a batch at once. Local clusters keep none (`ballast = false`).
 
-A backend's batch reserves up to 2 GiB, so five nodes on one disk used up 15 GB with six small batches, and refused the next. Nodes now see that they share
-a file system, and keep 256 MiB each at most. Local clusters keep none (`ballast = false`).
+Nodes that share a file system keep 256 MiB each at most, and that is a limit. A backend's batch may store 4 MiB for each job, which is 2 GiB at depth 8.
+Five nodes with six batches of depth 6 need 15 GB, and a disk of that size cannot both take those batches and hold their worst case.
+We take them, since real proofs are far shorter. Such nodes also fail together when their disk is filled, so they never had the independence that the
+guarantees assume. If only a minority shares one, the rest finish the batches.
 
-A node did not start again if the write that failed was of history, and the state machine was the first to report it. It now does.
+**Cost.** Up to 51 MiB of each node's disk, and what is reserved, are really taken. A `statvfs` before each write. On a full disk, up to 64 MiB of history
+in memory, and the log is read again for each spare that it fills. A new folder in the data directory, and a new setting.
 
-**Cost.** Up to 48 MiB of each node's disk, and what is reserved, are really taken. A `statvfs` before each write. A new file in the data directory, and a new setting.
-
-**Test.** `an_open_batch_finishes_though_other_programs_fill_a_majority_of_the_disks`,
-`a_whole_tree_is_proved_on_large_disks_of_which_other_programs_take_the_last_byte`, and on real disks the case `others_fill_disks`.
-Its variant `refused` makes syncs fail, and `greedy` shows what remains. For the ballast's size,
-`nodes_on_one_file_system_do_not_each_take_all_that_is_reserved`, `all_that_is_reserved_is_allocated_on_a_nearly_full_disk` and
+**Test.** `on_a_full_disk_it_writes_only_into_spares_and_loses_nothing`, `blobs_go_into_the_ballast_s_own_files_and_are_found_there_after_a_restart`,
+`history_is_read_from_memory_and_not_called_synced_until_the_disk_has_room`, `a_program_that_takes_whatever_is_freed_gets_one_spare`,
+`a_node_with_no_byte_and_no_ballast_stays_up_and_starts_again_once_there_is_space`, and on a simulated disk
+`a_whole_tree_is_proved_on_large_disks_of_which_other_programs_take_the_last_byte`. On real disks, the case `others_fill_disks` and its variants.
+For the size, `nodes_on_one_file_system_do_not_each_take_all_that_is_reserved`, `all_that_is_reserved_is_allocated_on_a_nearly_full_disk` and
 `nodes_that_share_a_disk_and_hear_of_a_batch_at_once_leave_each_other_room_for_proofs`.

@@ -42,7 +42,10 @@ mod status;
 
 pub use bundler::Haste;
 pub use config::Config;
-pub use disk::{Disk, Headroom, SimulatedDisk, SimulatedMemory, WatermarkPlace, sweep_watermarks};
+pub use disk::{
+    Disk, Headroom, SimulatedDisk, SimulatedMemory, WatermarkPlace, allocated_ahead,
+    sweep_watermarks,
+};
 pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
 pub use member::{Eras, Member, Members, NodeId};

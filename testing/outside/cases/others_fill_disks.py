@@ -2,8 +2,9 @@
 taking whatever comes free: for a second at once, and then twice a second. One node is then killed and started again.
 
 Must hold (docs/guarantees.md): the nodes stay up, a hot key can be revoked, and the open batches finish. Once there is space, all is whole.
-With `greedy`, a known issue, the program takes every byte at once for longer than the ballast lasts.
-With `refused`, strace also fails a sync of each node's log or history, as if the room made for it had been taken. The node must start again by itself.
+With `greedy`, the program takes every byte at once for 25 s. With `endless` it never pauses, and all the nodes are killed.
+With `bare`, it is greedy and the nodes have no ballast. They must stay up, and go on by themselves once there is space.
+With `refused`, strace also fails a sync of each node's log, as if the room made for it had been taken. The node must start again by itself.
 It needs root, for tmpfs, and 3 GiB of memory.
 """
 
@@ -12,15 +13,16 @@ import math
 from storage_lab import *
 
 own_mounts()
-L = DiskLab("others_fill_disks", 21900, disks={n: 512 for n in NODES})
-GREEDY_SECONDS = 25 if "greedy" in sys.argv else 1
+L = DiskLab("others_fill_disks", 21900, "ballast = false" * ("bare" in sys.argv), disks={n: 512 for n in NODES})
+GREEDY_SECONDS = 25 if {"greedy", "bare"} & set(sys.argv) else 1
+is_over = False
 
 
 def fill(n, for_seconds):
     """Writes until the disk is full, and then tries again without a pause for so long."""
     with open(L.folder / f"n{n}/data/filler", "ab", buffering=0) as filler:
         zeros, until = bytes(1 << 20), math.inf
-        while time.time() < until:
+        while time.time() < until and not is_over:
             try:
                 filler.write(zeros)
             except OSError:
@@ -28,7 +30,7 @@ def fill(n, for_seconds):
 
 
 async def keep_filling(n):
-    await asyncio.to_thread(fill, n, GREEDY_SECONDS)
+    await asyncio.to_thread(fill, n, math.inf if "endless" in sys.argv else GREEDY_SECONDS)
     while True:
         await asyncio.sleep(0.5)
         await asyncio.to_thread(fill, n, 0)
@@ -39,15 +41,32 @@ def fresh_starts(n):
 
 
 async def refuse_a_sync(n):
-    """That of the history's journal on three nodes, and whichever comes first on the rest."""
-    only = [word for path in (L.folder / f"n{n}/data/history").glob("*.jnl") for word in ("-P", path) if n >= 2]
+    """Whichever comes first. A full disk's history is not synced at all."""
     before, injection = fresh_starts(n), ["-e", "trace=fdatasync", "-e", "inject=fdatasync:error=ENOSPC"]
-    with subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(L.running[f"n{n}"].pid), *only, *injection]) as tracer:
+    with subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(L.running[f"n{n}"].pid), *injection]) as tracer:
         await L.until(lambda: fresh_starts(n) > before or L.dead(), 30)
         tracer.terminate()
 
 
+async def make_space(filling):
+    global is_over
+    is_over = True
+    for task in filling:
+        task.cancel()
+    await asyncio.sleep(1)
+    for n in NODES:
+        (L.folder / f"n{n}/data/filler").unlink(missing_ok=True)
+
+
 async def main():
+    filling = []
+    try:
+        return await scene(filling)
+    finally:
+        await make_space(filling)
+
+
+async def scene(filling):
     op, honest, thief = map(L.client, ["kestrel", "honest/0", "thief"])
     assert await L.up() is not None
     assert (await op.order(register=actors.registration("kestrel", 3, 200_000, 600_000, 20, 200))).answer
@@ -55,7 +74,7 @@ async def main():
     for sequence in range(3):
         assert (await actors.submit(op, "kestrel", sequence, [os.urandom(1 << 16)] * 8)).answer
     await asyncio.sleep(1)
-    filling = [L.create_task(keep_filling(n)) for n in NODES]
+    filling += [L.create_task(keep_filling(n)) for n in NODES]
     await L.until(lambda: max(map(L.free, NODES)) < 1 << 20, 30)
     await asyncio.sleep(GREEDY_SECONDS + 4)
     if "refused" in sys.argv:
@@ -64,8 +83,12 @@ async def main():
     say("MiB of ballast:", L.mib("ballast"), "free:", [L.free(n) for n in NODES], "exited:", L.dead())
     if L.dead():
         return [f"{L.dead()} stopped: {L.last_words(int(min(L.dead())[1]))}"]
-    L.kill(0)
-    L.start(0)
+    for n in NODES if "endless" in sys.argv else [0]:
+        L.kill(n)
+        L.start(n)
+    if "bare" in sys.argv:
+        await asyncio.sleep(5)
+        await make_space(filling)
     if not (await asyncio.wait_for(op.order(authorize={}), 30)).answer:
         return ["the hot key could not be revoked"]
     L.prover(honest)
@@ -76,11 +99,7 @@ async def main():
     is_done = await L.until(are_final, 60)
     say("MiB of ballast:", L.mib("ballast"), "exited:", L.dead())
     say("fresh starts:", list(map(fresh_starts, NODES)))
-    for task in filling:
-        task.cancel()
-    await asyncio.sleep(1)
-    for n in NODES:
-        os.remove(L.folder / f"n{n}/data/filler")
+    await make_space(filling)
     breaches = ["the open batches were not finished"] * (not is_done) + [f"{name} stopped: {L.last_words(int(name[1]))}" for name in L.dead()]
     return breaches or ["a node is not whole"] * (await L.healthy(60) is None)
 

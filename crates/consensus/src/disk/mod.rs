@@ -19,7 +19,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use openraft::{EntryPayload, Membership};
 
-pub use self::headroom::Headroom;
+pub use self::headroom::{Headroom, allocated_ahead};
 pub use self::simulated::{SimulatedDisk, SimulatedMemory};
 use self::watermark_file::WatermarkFile;
 pub use self::watermark_file::{WatermarkPlace, sweep_watermarks};
@@ -129,6 +129,7 @@ pub(crate) struct Summary {
 /// Holds one snapshot, and replaces it atomically and durably.
 #[async_trait]
 pub(crate) trait SnapshotStore: Send + Sync {
+    /// Fails with [`io::ErrorKind::WouldBlock`], and changes nothing, while the disk has no room.
     async fn save(&self, snapshot: SavedSnapshot) -> io::Result<()>;
     async fn load(&self) -> io::Result<SavedSnapshot>;
 }

@@ -38,7 +38,8 @@ impl SnapshotFile {
         let header = postcard::to_extend(&(&snapshot.meta, &snapshot.lineage), vec![VERSION])
             .map_err(io::Error::other)?;
         let hash = blake3::Hasher::new().update(&header).update(&snapshot.state).finalize();
-        let _room = self.headroom.make((header.len() + snapshot.state.len()) as u64);
+        let room = self.headroom.make((header.len() + snapshot.state.len()) as u64);
+        let _room = room.ok_or(io::ErrorKind::WouldBlock)?;
         let draft = self.path.with_extension("draft");
         let mut file = File::create(&draft)?;
         file.write_all(hash.as_bytes())?;

@@ -160,10 +160,12 @@ fn open_own(path: &Path) -> Option<(File, Vec<u8>)> {
     Some((file, contents))
 }
 
-/// A torn id matches no watermark, so it is written in place.
+/// A torn id matches no watermark, so it is written in place, which a full disk allows too.
 fn renew_id(directory: &Path, Boot(random): Boot) -> io::Result<()> {
-    let mut file = File::create(directory.join(ID_FILE))?;
-    writeln!(file, "{random:016x}")?;
+    let (path, id) = (directory.join(ID_FILE), format!("{random:016x}\n"));
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(id.as_bytes())?;
+    file.set_len(id.len() as u64)?;
     file.sync_all()?;
     sync_directory(directory)
 }

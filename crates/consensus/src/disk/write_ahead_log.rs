@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::{io, iter, mem};
+use std::{io, iter, mem, slice};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -75,7 +75,7 @@ impl WriteAheadLog {
 
     pub(super) fn with_headroom(directory: &Path, headroom: Arc<dyn Headroom>) -> io::Result<Self> {
         let files = LogFiles::open(directory)?;
-        let (recent, first_index) = (files.contents(), files.first_index()?.unwrap_or(u64::MAX));
+        let (recent, first_index) = (files.contents()?, files.first_index()?.unwrap_or(u64::MAX));
         let (files, (unwritten, progress)) = (Mutex::new(files), Default::default());
         let shared = Arc::new(Shared { files, unwritten, progress });
         let ((commits, queue), theirs) = (mpsc::channel(), shared.clone());
@@ -185,10 +185,13 @@ impl Shared {
     }
 
     fn write(&self, group: &mut [Commit], headroom: &dyn Headroom) -> io::Result<()> {
-        let _room = headroom.make(group.iter().map(|commit| commit.load.bytes).sum());
+        let room = headroom.make(group.iter().map(|commit| commit.load.bytes).sum());
         let (mut files, (done, synced)) = (self.files.lock(), mpsc::channel());
         let mut changes = group.iter_mut().flat_map(|commit| mem::take(&mut commit.changes));
-        changes.try_for_each(|change| files.write(change))?;
+        changes.try_for_each(|change| {
+            files.prepare(Load::of(slice::from_ref(&change)).bytes, room.is_some(), headroom)?;
+            files.write(change)
+        })?;
         files.sync(Box::new(move |outcome| _ = done.send(outcome)))?;
         drop(files);
         synced.recv().map_err(|_| writer_has_stopped())?
@@ -201,11 +204,15 @@ fn writer_has_stopped() -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
     use std::fs;
+    use std::path::PathBuf;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
     use openraft::EntryPayload;
     use rand::prelude::*;
     use rand_chacha::ChaCha8Rng;
+    use rustix::fs::{FallocateFlags, fallocate};
 
     use super::super::log_files;
     use super::*;
@@ -311,8 +318,56 @@ mod tests {
     /// The writer lags for some steps of each round, and the rounds fill several files.
     #[test]
     fn whatever_the_changes_and_the_lag_it_reads_like_a_log_in_memory() {
-        let folder = tempfile::tempdir().unwrap();
-        let mut log = WriteAheadLog::open(folder.path()).unwrap();
+        reads_like_a_log_in_memory(tempfile::tempdir().unwrap().path(), Arc::new(()), |_| {});
+    }
+
+    /// Lends files that have room for about 700 blank entries.
+    #[derive(Default)]
+    struct Spares {
+        is_full: AtomicBool,
+        lent: Mutex<BTreeSet<PathBuf>>,
+    }
+
+    const SPARE_BYTES: u64 = 88 << 10;
+
+    impl Headroom for Spares {
+        fn make(&self, _: u64) -> Option<Box<dyn Send + '_>> {
+            if self.is_full.load(Relaxed) { None } else { Some(Box::new(())) }
+        }
+
+        fn lend(&self, path: &Path) -> io::Result<bool> {
+            fallocate(fs::File::create_new(path)?, FallocateFlags::KEEP_SIZE, 0, SPARE_BYTES)?;
+            Ok(self.lent.lock().insert(path.into()))
+        }
+    }
+
+    #[test]
+    fn on_a_full_disk_it_writes_only_into_spares_and_loses_nothing() {
+        let (folder, spares) = (tempfile::tempdir().unwrap(), Arc::new(Spares::default()));
+        let mut before = BTreeMap::new();
+        reads_like_a_log_in_memory(folder.path(), spares.clone(), |round| {
+            let files = fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path());
+            // One may just have been purged.
+            let files = files.filter_map(|path| Some((fs::metadata(&path).ok()?.len(), path)));
+            let now = BTreeMap::from_iter(files.map(|(length, path)| (path, length)));
+            if spares.is_full.swap(round % 13 > 3, Relaxed) {
+                for (path, length) in now.iter().filter(|it| before.get(it.0) != Some(it.1)) {
+                    let is_own = spares.lent.lock().contains(path) && *length <= SPARE_BYTES;
+                    assert!(is_own, "it has written into free space");
+                }
+            }
+            before = now;
+        });
+        assert!(spares.lent.lock().len() > 4);
+    }
+
+    fn reads_like_a_log_in_memory(
+        folder: &Path,
+        headroom: Arc<dyn Headroom>,
+        mut before_round: impl FnMut(u32),
+    ) {
+        let open = || WriteAheadLog::with_headroom(folder, headroom.clone()).unwrap();
+        let mut log = open();
         let (mut model, mut dice, mut term) =
             (Contents::default(), ChaCha8Rng::seed_from_u64(1), 1);
         let check = |log: &WriteAheadLog, model: &Contents| {
@@ -320,6 +375,7 @@ mod tests {
             assert!(log.summary() == model.summary && ids(log.read(0..u64::MAX)) == expected);
         };
         for round in 0..40 {
+            before_round(round);
             let (release, held) = mpsc::channel::<()>();
             log.sync(Box::new(move |_| _ = held.recv())).unwrap();
             let mut release = Some(release);
@@ -349,7 +405,7 @@ mod tests {
             sync(&mut log).recv().unwrap().unwrap();
             if round % 3 == 0 {
                 drop(log);
-                log = WriteAheadLog::open(folder.path()).unwrap();
+                log = open();
             }
             check(&log, &model);
         }

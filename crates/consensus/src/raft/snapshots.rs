@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -12,6 +13,7 @@ use crate::error::Alarm;
 
 /// Replaying a byte of the log, with its signatures, costs at least as much as saving this many.
 const REPLAY_COST: u64 = 8;
+const ROOM_PAUSE: Duration = Duration::from_secs(1);
 
 /// Raft asks for the current snapshot between two applies, which is no time to read a large file.
 pub(crate) enum SnapshotData {
@@ -93,14 +95,25 @@ impl Snapshots {
         progress.latest_bytes = snapshot.state.len() as u64;
     }
 
+    /// Waits for room on the disk, and meanwhile the last snapshot can be read.
     pub(super) async fn save(&self, snapshot: &SavedSnapshot) -> io::Result<()> {
+        while !self.save_if_room(snapshot).await? {
+            tokio::time::sleep(ROOM_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    async fn save_if_room(&self, snapshot: &SavedSnapshot) -> io::Result<bool> {
         let store = self.0.store.lock().await;
         let store = store.as_ref().ok_or_else(closed)?;
         if self.latest().is_none_or(|latest| latest.last_log_id <= snapshot.meta.last_log_id) {
-            store.save(snapshot.clone()).await.map_err(|error| self.0.alarm.raise(error))?;
-            self.note_saved(snapshot);
+            match store.save(snapshot.clone()).await {
+                Ok(()) => self.note_saved(snapshot),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                Err(error) => return Err(self.0.alarm.raise(error)),
+            }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Fails if the snapshot has been replaced, or is damaged; then a new one is asked for.

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use coppice_consensus::Fatal;
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
+use nix::errno::Errno;
 
 use crate::chores::Divergence;
 use crate::config::TlsFiles;
@@ -84,6 +85,12 @@ impl NodeError {
                 | Self::DataDirectory(_)
                 | Self::Consensus(Fatal::Disk(_) | Fatal::StateMachine(_))
         )
+    }
+
+    /// It goes by the text, since that is all that Raft and the table pass on.
+    pub(crate) fn says_disk_is_full(&self) -> bool {
+        let says = |cause| self.to_string().contains(&io::Error::from(cause).to_string());
+        says(Errno::ENOSPC) || says(Errno::EDQUOT)
     }
 
     /// Whether the config, the key or the genesis file is at fault, rather than the machine.

@@ -26,8 +26,6 @@ pub(super) async fn open_log(
     let owner = format!("coordinator {coordinator} of network {network}");
     let (data_dir, directory) = (&config.data_dir, config.watermark_dir.clone());
     let place = WatermarkPlace { directory, owner: owner.clone(), is_enabled: config.watermark };
-    // A start writes a few small files.
-    drop(headroom.make(0));
     let layout = format!("layout {LAYOUT}");
     let note = claim(data_dir, &format!("{owner}\n{layout}")).map_err(NodeError::DataDirectory)?;
     let mut lines = note.lines();
@@ -54,7 +52,17 @@ pub(super) async fn open_storage(
 
 /// Leaves a copy of the coordinator's certificate, to be handed to users of stock gRPC clients.
 pub(super) fn publish(data_dir: &Path, certificate: &Certificate) -> Result<(), NodeError> {
-    fs::write(data_dir.join("certificate.pem"), certificate.pem()).map_err(NodeError::DataDirectory)
+    let (path, pem) = (data_dir.join("certificate.pem"), certificate.pem());
+    // In place, since a full disk might not give the space back. Nor does a node need the copy.
+    let file = fs::File::options().write(true).create(true).truncate(false).open(path);
+    let write = |mut file: fs::File| {
+        file.write_all(pem.as_bytes())?;
+        file.set_len(pem.len() as u64)
+    };
+    match file.and_then(write) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+        outcome => outcome.map_err(NodeError::DataDirectory),
+    }
 }
 
 /// Reads the directory's note, which says `ours` from now on if there was none, or if it was ours

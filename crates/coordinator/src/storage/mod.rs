@@ -200,8 +200,8 @@ impl Storage {
         self.history.room().await
     }
 
-    /// Makes all that has been recorded survive a power cut.
-    pub async fn flush(&self) -> Result<(), Stopped> {
+    /// Makes all that has been recorded survive a power cut, and says whether the disk had room for that.
+    pub async fn flush(&self) -> Result<bool, Stopped> {
         self.history.sync().await
     }
 }

@@ -134,7 +134,7 @@ async fn a_node_carries_on_while_corruption_keeps_its_history_from_taking_writes
 
     world.disks[0].with(|disk| disk.has_rotten_table = true);
     commit_payments(&mut world, 50..100);
-    assert_eq!(world.node(0).flush().await, Ok(()));
+    assert_eq!(world.node(0).flush().await, Ok(true));
     world.disks[0].with(|disk| disk.has_rotten_table = false);
     assert!(world.node(0).ledger(60, None, 1).await.is_err());
 

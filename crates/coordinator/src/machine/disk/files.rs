@@ -12,11 +12,11 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_consensus::Headroom;
+use coppice_consensus::{Headroom, allocated_ahead};
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::{Ballast, Capacity, SegmentId, Segments, blocking};
+use super::{Ballast, Capacity, SegmentId, Segments, ballast::SPARE_BYTES, blocking};
 
 const SUFFIX: &str = ".segment";
 
@@ -57,7 +57,10 @@ impl SegmentFiles {
         let (path, open) = (self.path(segment), self.open.lock().pop(&segment));
         let ballast = self.ballast.clone();
         let open = blocking(move || {
-            let _room = ballast.make(new_bytes);
+            let room = ballast.make(new_bytes);
+            if room.is_none() && new_bytes > 0 && !fits_in_a_spare(&path, new_bytes, &ballast)? {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
             let mut open = match open {
                 Some(open) => open,
                 None => {
@@ -115,6 +118,10 @@ impl Segments for SegmentFiles {
         .await
     }
 
+    fn are_scarce(&self) -> bool {
+        !self.ballast.is_spared_by(SPARE_BYTES)
+    }
+
     async fn sync(&self, segment: SegmentId) -> io::Result<()> {
         let directory = self.directory.clone();
         self.with_open(segment, 0, move |open| {
@@ -160,6 +167,12 @@ impl Segments for SegmentFiles {
         })
         .await
     }
+}
+
+/// Whether the segment at `path` has space of its own for `bytes`. One that does not exist yet is given some.
+fn fits_in_a_spare(path: &Path, bytes: u64, ballast: &Ballast) -> io::Result<bool> {
+    let exists = path.try_exists()? || bytes <= SPARE_BYTES && ballast.lend(path)?;
+    Ok(exists && bytes <= allocated_ahead(&fs::metadata(path)?))
 }
 
 #[cfg(target_os = "linux")]

@@ -61,7 +61,7 @@ pub(super) fn cut_to_sound_prefix(directory: &Path) -> io::Result<u64> {
 }
 
 /// Oldest first.
-pub(super) fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
+fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let number =
         |path: &Path| path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok();
     let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path()));

@@ -43,7 +43,7 @@ impl Storage {
     }
 
     /// Syncs this node's copies, all at once, and only then tells peers that it holds them. Returns
-    /// those of which it had a copy.
+    /// those of which it had a copy, if the disk had room.
     pub(super) async fn vouch(&self, keepsakes: Vec<Keepsake>) -> Result<Vec<Keepsake>, Stopped> {
         let view = &self.history.view().await?;
         let rows = stream::iter(keepsakes).map(|keepsake| async move {
@@ -53,11 +53,10 @@ impl Storage {
         });
         let (held, rows): (Vec<_>, _) =
             rows.buffered(OBTAINED_AT_ONCE).filter_map(ready).unzip().await;
-        if !held.is_empty() {
-            self.history.sync().await?;
-            view.change(rows).await?;
+        if held.is_empty() || !self.history.sync().await? {
+            return Ok(Vec::new());
         }
-        Ok(held)
+        view.change(rows).await.map(|()| held)
     }
 
     /// Deletes the keepsakes' pending rows, unless the table has lost the copies meanwhile. Returns

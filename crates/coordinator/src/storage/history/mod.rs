@@ -103,8 +103,11 @@ impl History {
         Ok(())
     }
 
-    pub(super) async fn sync(&self) -> Result<(), Stopped> {
-        self.perform(Step::Sync).await
+    /// Makes all that is queued survive a power cut, and says whether the disk had room for that.
+    pub(super) async fn sync(&self) -> Result<bool, Stopped> {
+        let (syncer, is_synced) = oneshot::channel();
+        self.queue(Step::Sync(syncer));
+        is_synced.await.map_err(|_| Stopped)
     }
 
     pub(super) async fn fill(&self, excerpt: Excerpt) -> Result<(), Stopped> {

@@ -28,9 +28,9 @@ impl Storage {
                 }
                 let has_no_backlog = self.work_off_backlog().await?;
                 // This node is about to count as a holder of what it copied.
-                self.history.sync().await?;
+                let is_synced = self.history.sync().await?;
                 let mut repair = self.repair.lock();
-                if has_no_gaps && has_no_backlog && repair.skips == skips {
+                if has_no_gaps && has_no_backlog && is_synced && repair.skips == skips {
                     repair.stage = Stage::Reconciled;
                 }
             }
