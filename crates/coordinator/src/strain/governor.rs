@@ -5,6 +5,10 @@
 //! out just before the queues grew, and it creeps up while they are short. The limit is the capacity
 //! scaled down by the present delay, which acts at once and leaves nothing behind.
 //!
+//! A swing in the rate hardly shows in the delay, since the proofs of a crest come in a trough. But
+//! a fall in capacity that comes at a crest finds more proofs under way. So a slight delay never takes
+//! the capacity below the long mean of the rate, and after any delay it grows very slowly at first.
+//!
 //! The capacity has a floor. A node that cannot bear even that would swing, since it would be asked
 //! for twice its fill whenever no proofs were coming. So at the floor a delay that is *growing*
 //! counts twice. One that stands still, as it does when offers are not its cause, counts only once.
@@ -19,14 +23,19 @@ use super::TARGET;
 const LEAST_CAPACITY: f64 = 128.0;
 /// Over how many seconds the rate of offers is averaged. A batch's leaves all go out together.
 const AVERAGING: f64 = 4.0;
+/// The same for the mean rate, which has to span most of a swing.
+const LONG_AVERAGING: f64 = 15.0;
+/// The least capacity as a share of the mean rate: at a delay just over the target, and at an endless one.
+const SHARES_OF_MEAN: (f64, f64) = (1.02, 0.816);
 /// The share of itself by which the peak rate fades in a second.
-const FADING: f64 = 0.05;
+const FADING: f64 = 0.03;
 /// The share of itself by which the capacity grows in a second: at half the target, and at most.
 const GROWTH: f64 = 0.03;
 const FASTEST_GROWTH: f64 = 0.2;
 /// Just after offers have filled the queues, short ones only mean that the proofs have yet to come.
-/// So the fastest growth starts from nothing, and takes this many seconds to return.
-const CAUTION: f64 = 45.0;
+/// So growth starts from a small share of itself, and takes this many seconds to return, most of it late.
+const CAUTION: f64 = 60.0;
+const LEAST_DARING: f64 = 0.02;
 /// Over about how many seconds a longer delay becomes the usual one. It is a proving time.
 const HABITUATION: f64 = 10.0;
 /// A longer step means that the log stood still, which says nothing about capacity.
@@ -36,9 +45,10 @@ pub(super) struct Governor {
     /// When it last looked, and how many offers had been made by then.
     last: Option<(Instant, u64)>,
     rate: f64,
+    mean_rate: f64,
     peak_rate: f64,
     capacity: f64,
-    /// The share of the fastest growth that it dares.
+    /// The share of its caution that has passed.
     boldness: f64,
     /// In seconds, while the queues are long. It follows the delay down at once, and up slowly.
     usual_delay: Option<f64>,
@@ -49,6 +59,7 @@ impl Default for Governor {
         Governor {
             last: None,
             rate: 0.0,
+            mean_rate: 0.0,
             peak_rate: 0.0,
             capacity: f64::INFINITY,
             boldness: 1.0,
@@ -64,19 +75,24 @@ impl Governor {
         let step = (now - then).min(LONGEST_STEP).as_secs_f64();
         if now - then <= 10 * LONGEST_STEP {
             let offers = offers_made.saturating_sub(before) as f64;
-            let weight = (-(now - then).as_secs_f64() / AVERAGING).exp();
-            self.rate = self.rate * weight + offers / AVERAGING;
+            let average = |rate: f64, over: f64| {
+                rate * (-(now - then).as_secs_f64() / over).exp() + offers / over
+            };
+            self.rate = average(self.rate, AVERAGING);
+            self.mean_rate = average(self.mean_rate, LONG_AVERAGING);
         }
         self.peak_rate = self.rate.max(self.peak_rate * (1.0 - FADING * step));
 
         let room = TARGET.div_duration_f64(delay);
         if room < 1.0 {
-            self.capacity = self.capacity.min(self.peak_rate).max(LEAST_CAPACITY);
+            let share = SHARES_OF_MEAN.0 * room + SHARES_OF_MEAN.1 * (1.0 - room);
+            let borne = self.peak_rate.max(share * self.mean_rate);
+            self.capacity = self.capacity.min(borne).max(LEAST_CAPACITY);
             self.boldness = if self.peak_rate > LEAST_CAPACITY { 0.0 } else { 1.0 };
         } else {
             self.boldness = (self.boldness + step / CAUTION).min(1.0);
-            let fastest = FASTEST_GROWTH * self.boldness;
-            self.capacity *= 1.0 + (GROWTH * (room - 1.0)).min(fastest) * step;
+            let daring = LEAST_DARING + (1.0 - LEAST_DARING) * self.boldness.powi(4);
+            self.capacity *= 1.0 + (GROWTH * (room - 1.0)).min(FASTEST_GROWTH) * daring * step;
         }
         let steadiness = self.steadiness(delay, step);
         let damping = if self.capacity > LEAST_CAPACITY { 1.0 } else { steadiness };
@@ -153,9 +169,7 @@ mod tests {
         }
     }
 
-    // Known issue: the rate swings, so at a crest more proofs are under way than a busy node needs.
     #[test]
-    #[should_panic(expected = "the queues are still long")]
     fn whenever_a_steep_fall_comes_queues_are_short_after_110_seconds() {
         for moment in 0..60 {
             let mut model = busy_for(moment);
