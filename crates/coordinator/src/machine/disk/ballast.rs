@@ -30,7 +30,8 @@ use super::{Capacity, SPARE_PAYLOAD_BYTES};
 /// Its payload, with room for headers and checksums.
 pub(super) const SPARE_BYTES: u64 = SPARE_PAYLOAD_BYTES + (256 << 10);
 /// What a write may need beside its own bytes: whole blocks, a new file, and the file system's index.
-const SLACK_BYTES: u64 = 128 << 10;
+/// ext4 can refuse a write while it shows half of this as free.
+const SLACK_BYTES: u64 = 1 << 20;
 /// A memtable of the history.
 const LONG_WRITE_BYTES: u64 = 16 << 20;
 /// The most that a node takes of a file system that has other nodes too. They all reserve for the same
