@@ -1,23 +1,26 @@
 # A proof that a majority had was slashed, on the word of a coordinator that had lost its disk
 
-**How it showed.** Found by reading, and then shown by the test. Three of five had a proof in time. One of them lost its disk and recovered, and then
-the other two were down at the expiry. The prover was slashed 10 s later, though never more than a minority had failed.
+**How it showed.** Found by reading, and then shown by the tests. Two of three had a proof in time. One of them lost its disk and recovered, and then
+the other stayed down. The prover was slashed, though never more than a minority had failed.
 
-**Cause.** Where nobody had named a request, any majority's word was enough, even with [one that may have forgotten](bug-restart-forgets-a-proof.md).
+**Cause.** A node counted as recovered without knowing what its disk had lost. The market made up for that by counting boots, and by waiting 150 s for
+the members that were down. That saved no proof from a longer absence, and [let stallers off](bug-withheld-proof-in-doubt.md).
 
-**Fix.** If that majority needs a coordinator that has restarted during the lease, the slash waits until every member has cleared the
-expiry, for up to 150 s (`Lease::wait_for_absent`). One name is then enough to put the lease [in doubt](bug-withheld-proof-in-doubt.md).
+**Fix.** Every node that starts asks the others which punctual requests they hold, and reads in the log which have been named or doubted
+(`chores/inquiry.rs`). For each that it lacks, it puts a *doubt* in the log: it cannot deny that lease's deliveries, or its give-backs.
+Until then it clears no expiry, and its status says `repairing`. While only a minority has failed, it hears of every request that a majority had.
+Those who are asked also send their requests round again, so most such proofs are simply paid. The count of boots and the wait are gone.
 
-**What is left is a known issue.** If they stay down for longer, those that are up see just what they would see of a staller. To excuse it would let
-every staller off after a restart, for as long as those members are away. To wait without a bound would let a dead machine lock stake for good.
+A doubt is not a name. If a node took its peers' memos for its own, one liar and some restarts could have a late proof paid.
 
-But they need not see the same. A node that has lost its disk could copy its peers' memos before it counts as recovered. While only a minority
-has failed, it reaches at least one other holder. That needs a new exchange between peers, and has not been written.
-A majority that is down or cut off is no such case: the lease clock stands still, and the proof is paid afterwards.
+**What no rule can save.** Take two runs. In both, A loses its disk and recovers, and B later gets a proof that it cannot pass on, and is gone for good.
+In the first A had that proof before, when nobody else did. In the second it never had. A and C see the same in both, and also beside a plain staller,
+who must be slashed. So a holder counts only if it still had the proof when some other holder got it, or had not yet recovered by then.
 
-**Cost.** While a member is down, a restart of others can put a staller's slash off by 150 s. The job is reissued on time.
+**Cost.** A new message between peers, and the format of a checkup. A node that starts waits up to 10 s for peers that are down, if the rest are
+no majority without it. A slash that needs its word waits too.
 
-**Test.** `a_proof_that_a_majority_had_is_not_slashed_on_the_word_of_one_that_has_forgotten_it`,
-`a_staller_is_slashed_after_a_restart_whether_or_not_the_absent_coordinators_return`,
-`a_proof_is_paid_though_the_majority_that_had_it_is_away_for_minutes`. What is left is shown by
-`a_proof_is_not_slashed_if_one_holder_loses_its_disk_and_then_the_other_stays_down`, which is expected to fail.
+**Test.** `a_proof_is_not_slashed_if_one_holder_loses_its_disk_and_then_the_other_stays_down`, `a_proof_is_not_slashed_though_every_disk_is_lost_in_turn`,
+`a_proof_is_not_slashed_if_it_never_reaches_the_holder_that_lost_it_and_the_other_dies`,
+`a_staller_is_slashed_on_time_though_one_node_has_lost_its_disk_and_another_is_down`,
+`a_doubt_saves_only_its_own_lease_and_only_until_a_majority_can_deny_without_it`

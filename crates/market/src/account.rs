@@ -14,6 +14,8 @@ use crate::{AccountView, Amount, LeaseTime, Pot, Refusal, Span, Timestamp};
 struct Account {
     next_nonce: u64,
     hot_key: Option<Address>,
+    /// When the hot key last changed.
+    authorized_at: LeaseTime,
     /// Each unbonding restarts the delay for all of the account's unbonding stake.
     withdrawable_at: LeaseTime,
     /// The time that this was expected to be.
@@ -36,6 +38,17 @@ impl Accounts {
         }
     }
 
+    /// Whether `signer` has been able to work for `account` without a break since that `time`.
+    pub(crate) fn may_work_since(
+        &self,
+        account: Address,
+        signer: Address,
+        time: LeaseTime,
+    ) -> bool {
+        let Account { hot_key, authorized_at, .. } = self.get(account);
+        signer == account || hot_key == Some(signer) && authorized_at <= time
+    }
+
     /// An account takes memory on every replica, so a key that never had money cannot open one.
     pub(crate) fn check_authorize(&self, account: Address, ledger: &Ledger) -> Result<(), Refusal> {
         if self.0.contains_key(&account) {
@@ -46,8 +59,11 @@ impl Accounts {
     }
 
     /// Names a hot key, which lives on the proving machine and cannot take money off it.
-    pub(crate) fn authorize(&mut self, account: Address, hot_key: Option<Address>) {
-        self.0.entry(account).or_default().hot_key = hot_key;
+    pub(crate) fn authorize(&mut self, account: Address, hot_key: Option<Address>, now: LeaseTime) {
+        let state = self.0.entry(account).or_default();
+        if state.hot_key != hot_key {
+            (state.hot_key, state.authorized_at) = (hot_key, now);
+        }
     }
 
     pub(crate) fn use_nonce(&mut self, account: Address) {

@@ -77,6 +77,11 @@ impl Market {
         self.accounts.may_work(account, signer)
     }
 
+    /// Whether it has been able to, without a break, since that `time`.
+    pub fn may_work_since(&self, account: Address, signer: Address, time: LeaseTime) -> bool {
+        self.accounts.may_work_since(account, signer, time)
+    }
+
     /// What applying this consent would do.
     pub fn preview_consent(&self, signed: &Signed<Consent>) -> Result<Preview<()>, Refusal> {
         self.membership.preview_consent(signed, &self.clock)

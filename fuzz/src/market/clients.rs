@@ -206,6 +206,7 @@ impl Clients {
                 rates,
                 abstentions: Vec::new(),
                 punctual: Vec::new(),
+                doubts: Vec::new(),
             };
             self.referee.apply(Command::Checkup(checkup));
         }

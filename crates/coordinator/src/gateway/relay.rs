@@ -11,27 +11,31 @@ use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::Writes;
+use crate::replica::Memory;
 
 /// For this long after the expiry, the proof's own gateway may still be gathering verdicts.
 const PATIENCE: Span = Span::seconds(30);
 const INTERVAL: Duration = Duration::from_secs(5);
+const GLANCE: Duration = Duration::from_millis(50);
 /// How many proofs are read from the disk and sent round at once.
 const AT_ONCE: usize = 8;
 
 impl Writes {
     /// Does that for ever, beginning with what this node had in hand when it last stopped.
     pub(crate) async fn relay_punctual_requests(&self) {
-        let mut stranded = self.witness.recall().await;
+        while self.replica.holdings.lock().memory == Memory::Unread {
+            sleep(GLANCE).await;
+        }
         loop {
-            let relay = |(envelope, proof)| async move { _ = self.relay(envelope, proof).await };
-            stream::iter(stranded).for_each_concurrent(AT_ONCE, relay).await;
-            sleep(INTERVAL).await;
             let find = |market: &Market| {
                 // However short the rules make the wait for a request, most of it is left.
                 let patience = PATIENCE.min(market.rules().longest_slash_delay().scaled(1, 4));
                 self.replica.holdings.lock().stranded(market, patience)
             };
-            stranded = self.replica.look(find).await;
+            let stranded = self.replica.look(find).await;
+            let relay = |(envelope, proof)| async move { _ = self.relay(envelope, proof).await };
+            stream::iter(stranded).for_each_concurrent(AT_ONCE, relay).await;
+            sleep(INTERVAL).await;
         }
     }
 

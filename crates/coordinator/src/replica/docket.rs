@@ -7,7 +7,10 @@ use coppice_market::{Amount, LeaseTime};
 use coppice_protocol::log::Finding;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+
+use super::hindsight::Past;
 
 /// What one coordinator makes of a request's bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +37,7 @@ impl Opinion {
 /// What this node remembers of a request that may be sent to it again.
 #[derive(Debug, Default)]
 pub(crate) struct Docket {
-    /// When it first came with its bytes, which may decide whether its lease is slashed.
-    received_at: Mutex<Option<LeaseTime>>,
+    arrival: Mutex<Arrival>,
     /// Clients resend when answers are slow. If that cost another check, a network that was short
     /// of CPU would spend it all on repeats.
     opinion: Mutex<Option<Opinion>>,
@@ -49,12 +51,39 @@ pub(crate) struct Docket {
     has_failed: AtomicBool,
 }
 
+#[derive(Debug)]
+struct Arrival {
+    /// When it first came with its bytes, which may decide whether its lease is slashed.
+    time: Option<LeaseTime>,
+    /// That was no sooner than this, unless an earlier run had it.
+    heard_of: Option<Instant>,
+}
+
+impl Default for Arrival {
+    fn default() -> Arrival {
+        Arrival { time: None, heard_of: Some(Instant::now()) }
+    }
+}
+
 impl Docket {
     /// Notes that the bytes were here at `time`, and says when they first were.
     pub(crate) fn receive(&self, time: LeaseTime) -> LeaseTime {
-        let mut first = self.received_at.lock();
-        let earliest = first.map_or(time, |first| first.min(time));
-        *first.insert(earliest)
+        let first = &mut self.arrival.lock().time;
+        *first.insert(first.map_or(time, |first| first.min(time)))
+    }
+
+    /// Notes that an earlier run had the bytes at `time`.
+    pub(super) fn recall(&self, time: LeaseTime) {
+        self.arrival.lock().heard_of = None;
+        self.receive(time);
+    }
+
+    /// Moves the time of its arrival on, if that was read from a stale market, and gives it.
+    pub(super) fn correct(&self, past: &Past) -> Option<LeaseTime> {
+        let Arrival { time, heard_of } = &mut *self.arrival.lock();
+        let least = heard_of.and_then(|instant| past.reached(instant.elapsed()));
+        *time = time.and((*time).max(least));
+        *time
     }
 
     /// The opinion, if it has been formed. This never blocks.
@@ -78,6 +107,11 @@ impl Docket {
     /// Whether its check is queued or running.
     pub(super) fn is_being_checked(&self) -> bool {
         self.turn.try_lock().is_err()
+    }
+
+    /// Whether no check of it is under way, and no backend has failed at it.
+    pub(super) fn is_idle(&self) -> bool {
+        !self.is_being_checked() && !self.is_unchecked(false)
     }
 
     pub(crate) fn refer_to_backend(&self) {

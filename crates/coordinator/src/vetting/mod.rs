@@ -26,6 +26,7 @@ mod courier;
 mod duty_rota;
 mod examine;
 mod gather;
+mod leftovers;
 mod queues;
 mod room;
 mod tally;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Blob, LeaseId, LeaseTime, Market, Preview};
+use coppice_market::{LeaseId, LeaseTime, Market, Preview, RequestKind, Rules};
 use coppice_proof::Digest;
 use coppice_protocol::log::Request;
 use coppice_protocol::{Opener, SignedRequest, codec};
@@ -29,6 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const MEMO_UNIT_BYTES: usize = 389;
 /// Enough for the longest signed request.
 const LONGEST_MEMO_BYTES: usize = 7 * MEMO_UNIT_BYTES;
+const _: () = assert!((LONGEST_MEMO_BYTES as u64) < Rules::MEMO_BYTES_PER_LEASE);
 
 #[derive(Serialize, Deserialize)]
 struct Memo {
@@ -86,8 +87,7 @@ impl Witness {
     /// Syncs a memo of a request that was held at `held_at`, if it came in time and there is space.
     pub(crate) async fn write_memo(&self, request: &Request, held_at: LeaseTime) {
         let make = |lease, envelope: &Bytes, received_at| {
-            let content = self.encode(&Memo { lease, envelope: envelope.clone(), received_at });
-            (content.blob().digest, content)
+            self.encode(&Memo { lease, envelope: envelope.clone(), received_at })
         };
         let memo = self.replica.holdings.lock().keep_memo(request, make);
         if let Some(memo) = memo {
@@ -95,17 +95,16 @@ impl Witness {
         }
     }
 
-    /// Holds again what came in time during an earlier run, and gives those requests with their proofs.
-    pub(crate) async fn recall(&self) -> Vec<(Bytes, Option<Blob>)> {
+    /// Holds again what came in time during an earlier run.
+    pub(super) async fn recall(&self) {
         let may_be_memo =
             |length: usize| length.is_multiple_of(MEMO_UNIT_BYTES) && length <= LONGEST_MEMO_BYTES;
         let blobs = self.storage.read_all_of_length(may_be_memo);
         let memos: Vec<_> = blobs.filter_map(|bytes| ready(self.decode(&bytes))).collect().await;
         self.replica.until_in_service_is(true).await;
-        let mut recalled = Vec::new();
         for Memo { lease, envelope, received_at } in memos {
             let hold = |market: &Market| {
-                market.expiry(lease)?;
+                market.awaits(lease, RequestKind::Delivery)?;
                 let sealed = SignedRequest::decode(envelope.clone()).ok()?;
                 let request = Request::open(&sealed, &self.opener).ok()?;
                 self.replica.holdings.lock().recall(&request, received_at, market);
@@ -113,11 +112,8 @@ impl Witness {
             };
             if let Some((request, now)) = self.replica.look(hold).await {
                 self.write_memo(&request, now).await;
-                recalled.push((envelope, request.blob()));
             }
         }
-        self.replica.holdings.lock().finish_recall();
-        recalled
     }
 
     /// Clients choose the bytes of other blobs, so a memo is stamped.

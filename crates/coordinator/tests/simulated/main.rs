@@ -18,6 +18,7 @@ mod old_disks;
 mod overload;
 mod punctual;
 mod rates;
+mod recollection;
 mod removed_keys;
 mod rogue;
 mod silence;

@@ -18,7 +18,7 @@ use crate::vetting::has_won;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Three nodes, and a prover that holds two short leases.
-async fn two_leases() -> (Stage, Key, Vec<Assignment>) {
+pub(crate) async fn two_leases() -> (Stage, Key, Vec<Assignment>) {
     let stage = Stage::new(3, 1, |rules| (rules.speedup, rules.slash_delay) = (60, Span(1_000)));
     let stage = stage.await;
     let (prover, leases) = stage.lease_leaves("prover").await;
@@ -34,7 +34,7 @@ async fn strand(stage: &Stage, upload: impl Fn(usize) -> ProofUpload) {
     behave(Manner::Sound);
 }
 
-async fn is_slashed(stage: &Stage, held: &Assignment) -> bool {
+pub(crate) async fn is_slashed(stage: &Stage, held: &Assignment) -> bool {
     stage.nodes[0].reads.slash(held.lease).await.is_ok()
 }
 
@@ -329,21 +329,19 @@ async fn a_proof_that_the_coordinators_hold_is_paid_after_its_first_names_have_r
 }
 
 /// Gives these nodes the `upload`, which goes no further. It does not wait for their checks.
-async fn leave_with(stage: &Stage, nodes: &[usize], upload: &ProofUpload) {
+pub(crate) async fn leave_with(stage: &Stage, nodes: &[usize], upload: &ProofUpload) {
     let behave = |manner| (0..stage.nodes.len()).for_each(|node| stage.behave(node, manner));
     behave(Manner::MissesProofs);
     let sent = nodes.iter().map(|&node| stage.nodes[node].writes.deliver(upload.clone()));
     let _ = timeout(SECOND, join_all(sent)).await;
 }
 
-async fn leave_free(stage: &Stage, nodes: &[usize], free: u64) {
+pub(crate) async fn leave_free(stage: &Stage, nodes: &[usize], free: u64) {
     nodes.iter().for_each(|&node| stage.disks[node].with(|it| it.leave_free(free, 16 << 20)));
     sleep(SECOND).await;
 }
 
-// Known issue: on a short disk a proof's memo is written only after its check.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a punctual proof was forgotten")]
 async fn a_proof_that_is_being_checked_on_short_disks_is_remembered_through_a_power_cut() {
     let mut stage = Stage::with_checks_of(3 * SECOND, 3, 0, |rules| rules.speedup = 60).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
@@ -388,9 +386,7 @@ async fn a_proof_is_paid_though_the_majority_that_had_it_is_away_for_minutes() {
     assert_eq!(stage.nodes[0].reads.prover(prover.address()).await.unwrap().tally.won, 1);
 }
 
-// Known issue: a node that has lost its disk counts as recovered without its peers' memos.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a punctual proof was slashed")]
 async fn a_proof_is_not_slashed_if_one_holder_loses_its_disk_and_then_the_other_stays_down() {
     let mut stage = Stage::new(3, 0, |rules| rules.speedup = 30).await;
     let (prover, leases) = stage.lease_leaves("prover").await;
@@ -431,10 +427,8 @@ async fn a_proof_is_not_slashed_if_its_hot_key_is_revoked_while_it_is_being_chec
     assert!(!is_slashed(&stage, &leases[0]).await, "a punctual proof was slashed");
 }
 
-// Known issue: a give-back voids a proof that came before it. A restarted daemon knows nothing of
-// that proof, begins the job again, and sends this report just before the expiry.
+/// A restarted daemon knows nothing of its proof, begins the job again, and sends this report.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a punctual proof was slashed")]
 async fn a_proof_is_not_slashed_if_a_restarted_daemon_then_runs_out_of_time_for_its_job() {
     let stage = Stage::new(3, 0, |rules| rules.speedup = 60).await;
     let (prover, leases) = stage.lease_leaves("prover").await;

@@ -199,6 +199,12 @@ impl Stage {
         }
     }
 
+    /// The process starts again, on the same disks and with its watermark.
+    pub(crate) async fn restart(&mut self, number: usize) {
+        self.nodes[number].stop().await;
+        self.nodes[number] = self.boot(number).await;
+    }
+
     /// A copy of a node's log.
     pub(crate) fn back_up(&self, number: usize) -> SimulatedDisk {
         self.log_disks[number].backup()

@@ -26,7 +26,11 @@ pub enum Space {
 }
 
 impl Rules {
-    /// The bytes to reserve for a new batch: its data, its proofs and its history.
+    /// The most that a coordinator writes to remember which requests of one lease came in time, in
+    /// bytes. It holds the longest request, or six of the usual length. Each job reserves it once.
+    pub const MEMO_BYTES_PER_LEASE: u64 = 3 << 10;
+
+    /// The bytes to reserve for a new batch: its data, its proofs, their memos and its history.
     pub fn space_for_batch(&self, profile: &Profile, data_bytes: u64) -> u64 {
         self.space_for_jobs(profile, profile.depth.jobs() as u64).saturating_add(data_bytes)
     }
@@ -36,7 +40,10 @@ impl Rules {
     fn space_for_jobs(&self, profile: &Profile, jobs: u64) -> u64 {
         let settings = StandInSettings::of(profile);
         let proof_bytes = settings.map_or(self.max_proof_bytes, |it| it.proof_length() as u64);
-        (jobs + 1).saturating_mul(proof_bytes.saturating_add(HISTORY_BYTES_PER_JOB))
+        let memos = jobs.saturating_mul(Rules::MEMO_BYTES_PER_LEASE);
+        (jobs + 1)
+            .saturating_mul(proof_bytes.saturating_add(HISTORY_BYTES_PER_JOB))
+            .saturating_add(memos)
     }
 }
 

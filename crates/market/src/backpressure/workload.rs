@@ -17,8 +17,8 @@ const NO_ANSWER: Span = Span(u64::MAX);
 /// How one coordinator's vetting stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
-    /// It has named, or abstained on, every request that it had in time for a lease that expired
-    /// before this. That is about the past, so it stays true when its coordinator stops.
+    /// It has named, abstained on or doubted every request that it had in time for a lease that
+    /// expired before this. That is about the past, so it stays true when its coordinator stops.
     pub cleared_until: LeaseTime,
     /// How many proofs it can take in and check in a second, or zero while it works off a backlog.
     pub checks_per_second: u32,

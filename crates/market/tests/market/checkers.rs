@@ -139,6 +139,7 @@ fn an_old_checkup_or_a_strangers_does_nothing() {
             rates,
             abstentions,
             punctual: Vec::new(),
+            doubts: Vec::new(),
         })
     };
     world.wait(Span::seconds(1));

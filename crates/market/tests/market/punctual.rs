@@ -17,17 +17,23 @@ fn two_expired_leases() -> (World, Assignment, Assignment) {
 }
 
 fn name(world: &mut World, coordinator: Address, lease: &Assignment, request: Digest) {
-    say(
-        world,
-        coordinator,
-        Name { lease: lease.lease, request, received_at: Some(lease.offered_at) },
-    );
+    let (kind, received_at) = (RequestKind::Delivery, Some(lease.offered_at));
+    say(world, coordinator, Name { lease: lease.lease, request, kind, received_at });
 }
 
 fn say(world: &mut World, coordinator: Address, name: Name) {
-    let (signed_at, punctual) = (world.market.lease_time(), vec![name]);
-    let (rates, abstentions) = (Vec::new(), Vec::new());
-    let checkup = Checkup { coordinator, signed_at, rates, abstentions, punctual };
+    check_up(world, coordinator, vec![name], Vec::new());
+}
+
+/// The coordinator has restarted, and found that another had a delivery which it lacks.
+fn doubt(world: &mut World, coordinator: Address, lease: &Assignment) {
+    let doubt = Doubt { lease: lease.lease, kind: RequestKind::Delivery };
+    check_up(world, coordinator, Vec::new(), vec![doubt]);
+}
+
+fn check_up(world: &mut World, coordinator: Address, punctual: Vec<Name>, doubts: Vec<Doubt>) {
+    let (signed_at, rates, abstentions) = (world.market.lease_time(), Vec::new(), Vec::new());
+    let checkup = Checkup { coordinator, signed_at, rates, abstentions, punctual, doubts };
     world.apply(Command::Checkup(checkup)).unwrap();
 }
 
@@ -185,7 +191,11 @@ fn a_name_that_is_taken_back_saves_no_lease_though_it_is_replayed() {
     name_delivery(&mut world, 5, &ada);
     let request = world.delivery(&ada, true).signed.digest;
     for &by in &COORDINATORS[..3] {
-        say(&mut world, by, Name { lease: ada.lease, request, received_at: None });
+        say(
+            &mut world,
+            by,
+            Name { lease: ada.lease, request, kind: RequestKind::Delivery, received_at: None },
+        );
     }
     name_delivery(&mut world, 5, &ada);
     world.wait(world.market.rules().slash_delay);
@@ -198,6 +208,7 @@ fn a_coordinator_that_has_restarted_does_not_deny_what_others_had() {
     name_delivery(&mut world, 2, &ada);
     let reading = world.reading(COORDINATORS[2], world.market.now());
     world.apply(Command::Reading(Reading { boot: BootId(2), ..reading })).unwrap();
+    doubt(&mut world, COORDINATORS[2], &ada);
     world.wait(world.market.rules().longest_slash_delay());
     assert!(is_slashed(&world, &ben));
     assert_eq!(world.outcome(&ada), Some(LeaseOutcome::Excused));
@@ -284,7 +295,12 @@ fn name_give_back(world: &mut World, count: usize, lease: &Assignment, after: Sp
     let report = GiveBack { lease: lease.lease, terms: None, cause: FailureCause::Other };
     let report = signed(lease.prover(), report);
     let received_at = Some(lease.offered_at + after);
-    let name = Name { lease: lease.lease, request: report.digest, received_at };
+    let name = Name {
+        lease: lease.lease,
+        request: report.digest,
+        kind: RequestKind::GiveBack,
+        received_at,
+    };
     COORDINATORS[..count].iter().for_each(|&by| say(world, by, name));
     Command::GiveBack(report)
 }
@@ -340,10 +356,7 @@ fn a_restart_after_a_coordinator_has_cleared_an_expiry_excuses_nobody() {
     assert!(is_slashed(&world, &ada));
 }
 
-// Known issue: a coordinator that has restarted during a lease cannot deny a proof, though its disk is
-// whole. So one that lags, and takes a late proof for a punctual one, is enough for a doubt.
 #[test]
-#[should_panic(expected = "a late proof cost no bond")]
 fn a_late_proof_that_one_coordinator_names_costs_its_bond_though_most_have_restarted() {
     let mut world = World::new(Policy::Timeout, 1);
     world.join(ADA, 1);
@@ -357,14 +370,18 @@ fn a_late_proof_that_one_coordinator_names_costs_its_bond_though_most_have_resta
     assert!(is_slashed(&world, &ada), "a late proof cost no bond");
 }
 
-/// The third coordinator loses its disk during a lease. The first two are down at its expiry.
-fn expired_after_a_restart_with_two_down() -> (World, Assignment) {
+/// The third coordinator loses its disk during a lease, and asks the others what they had. The first
+/// two are down at its expiry.
+fn expired_after_a_restart_with_two_down(had_a_proof: bool) -> (World, Assignment) {
     let mut world = World::new(Policy::Timeout, 1);
     world.join(ADA, 1);
     world.submit(kestrel(0)).unwrap();
     let ada = world.take(ADA);
     world.wait(Span::seconds(2));
     world.boots.insert(COORDINATORS[2], BootId(2));
+    if had_a_proof {
+        doubt(&mut world, COORDINATORS[2], &ada);
+    }
     let down = COORDINATORS[..2].iter().map(|&it| (it, Workload::idle(ada.offered_at)));
     world.workloads.extend(down);
     world.wait(ada.time_allowed + Span::seconds(60));
@@ -373,7 +390,7 @@ fn expired_after_a_restart_with_two_down() -> (World, Assignment) {
 
 #[test]
 fn a_proof_that_a_majority_had_is_not_slashed_on_the_word_of_one_that_has_forgotten_it() {
-    let (mut world, ada) = expired_after_a_restart_with_two_down();
+    let (mut world, ada) = expired_after_a_restart_with_two_down(true);
     name_delivery(&mut world, 2, &ada);
     world.workloads.clear();
     world.wait(world.market.rules().longest_slash_delay());
@@ -383,9 +400,55 @@ fn a_proof_that_a_majority_had_is_not_slashed_on_the_word_of_one_that_has_forgot
 #[test]
 fn a_staller_is_slashed_after_a_restart_whether_or_not_the_absent_coordinators_return() {
     for do_they_return in [true, false] {
-        let (mut world, ada) = expired_after_a_restart_with_two_down();
+        let (mut world, ada) = expired_after_a_restart_with_two_down(false);
         world.workloads.retain(|_, _| !do_they_return);
         world.wait(if do_they_return { Span::seconds(2) } else { Name::LIFETIME });
         assert!(is_slashed(&world, &ada));
     }
+}
+
+#[test]
+fn a_doubt_saves_only_its_own_lease_and_only_until_a_majority_can_deny_without_it() {
+    let (mut world, ada, ben) = two_expired_leases();
+    let down = COORDINATORS[3..].iter().map(|&it| (it, Workload::idle(ada.offered_at)));
+    world.workloads.extend(down);
+    doubt(&mut world, COORDINATORS[0], &ada);
+    world.wait(Span::seconds(300));
+    assert!(is_slashed(&world, &ben) && world.ended(&ada).is_none());
+
+    world.workloads.clear();
+    world.wait(Span::seconds(2));
+    assert!(is_slashed(&world, &ada));
+}
+
+/// Ada gives her job back late, and it is proved. So many coordinators say that they had her proof.
+fn given_back_after_a_proof(holders: usize) -> (World, Assignment) {
+    let (mut world, ada, _) = two_expired_leases();
+    let report = name_give_back(&mut world, 5, &ada, ada.time_allowed - Span(1));
+    world.apply(report).unwrap();
+    name(&mut world, COORDINATORS[4], &ada, Digest::ZERO);
+    COORDINATORS[..holders].iter().for_each(|&by| name(&mut world, by, &ada, Digest::of(b"proof")));
+    rescue(&mut world);
+    (world, ada)
+}
+
+#[test]
+fn a_give_back_costs_no_bond_if_a_majority_had_a_proof_first() {
+    let (world, ada) = given_back_after_a_proof(2);
+    assert!(is_slashed(&world, &ada));
+
+    let (mut world, ada) = given_back_after_a_proof(3);
+    world.wait(Name::LIFETIME);
+    assert_eq!(world.outcome(&ada), Some(LeaseOutcome::GivenBack));
+}
+
+#[test]
+fn a_give_back_is_slashed_after_all_if_its_proof_turns_out_to_be_forged() {
+    let (mut world, ada) = given_back_after_a_proof(5);
+    let (request, kind) = (Digest::of(b"proof"), RequestKind::Delivery);
+    for &by in &COORDINATORS[..3] {
+        say(&mut world, by, Name { lease: ada.lease, request, kind, received_at: None });
+    }
+    world.wait(Span::seconds(2));
+    assert!(is_slashed(&world, &ada));
 }

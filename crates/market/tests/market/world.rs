@@ -202,6 +202,7 @@ impl World {
                 rates,
                 abstentions: abstentions.into(),
                 punctual: Vec::new(),
+                doubts: Vec::new(),
             };
             self.apply(Command::Checkup(checkup)).expect("a member may report");
         }

@@ -2,29 +2,31 @@
 //!
 //! | it | when |
 //! |---|---|
-//! | names a delivery | at its lease's expiry, even if its check is still to come |
+//! | names a delivery | at its lease's expiry, even if its check is still to come, or the job has been given back since |
 //! | names a give-back | at once, since its price depends on when it came |
 //! | names either again | now and then after the expiry, while somebody still works on it |
-//! | takes the name back | if the proof turns out bad, or the key that signed a give-back is revoked |
+//! | takes the name back | if it turns out [late](crate::replica::hindsight) or forged, or the key that signed a give-back is revoked |
 //! | abstains | if a backend has failed at the proof, or is still at it at the expiry |
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coppice_market::{
-    Abstention, Blob, GiveBack, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime, Market, Name, Rules,
-    Signed, Span,
+    Abstention, Blob, GiveBack, LeaseId, LeaseOutcome, LeaseRecord, LeaseTime, Market, Name,
+    RequestKind, Rules, Signed, Span,
 };
-use coppice_proof::{Address, Digest};
+use coppice_proof::{Address, Digest, Task};
 use coppice_protocol::log::Request;
 
-use super::{Holding, Holdings, lease_of};
+use super::{Holding, Holdings, Memory};
 use crate::replica::Docket;
+use crate::replica::hindsight::Past;
+use crate::storage::Content;
 
 /// How often a name is renewed. Several renewals may be lost before it runs out.
 const RENEWAL_INTERVAL: Span = Span(Name::LIFETIME.0 / 5);
 
-/// A request that was here before its lease's expiry.
+/// A request that was here before its lease's expiry, or seemed so when it came.
 pub(super) struct Punctual {
     pub(super) lease: LeaseId,
     expiry: LeaseTime,
@@ -38,6 +40,8 @@ pub(super) struct Punctual {
     seen_at: LeaseTime,
     /// The blob from which the next run would learn of it.
     pub(super) memo: Option<Digest>,
+    /// Whether it is to be sent round again, since this node or a peer has restarted.
+    pub(super) is_asked_for: bool,
 }
 
 /// A backend's check of a proof whose lease has been given back meanwhile.
@@ -47,14 +51,25 @@ pub(super) struct Orphan {
     pub(super) expires_at: LeaseTime,
 }
 
+fn kind_with(proof: Option<Blob>) -> RequestKind {
+    proof.map_or(RequestKind::GiveBack, |_| RequestKind::Delivery)
+}
+
 impl Punctual {
-    fn has_lost_its_key(&self, market: &Market) -> bool {
-        market.may_work(self.account, self.signer).is_err()
+    pub(super) fn kind(&self) -> RequestKind {
+        kind_with(self.proof)
+    }
+
+    fn is_in_time(&self) -> bool {
+        self.received_at < self.expiry
     }
 
     /// Whether a revocation has stopped it. A delivery that was here first still counts.
+    ///
+    /// It stays void if the key is authorized again. Otherwise a prover could park an early give-back
+    /// behind a revocation, stall, and then have it count.
     fn is_void(&self, market: &Market) -> bool {
-        self.proof.is_none() && self.has_lost_its_key(market)
+        self.proof.is_none() && !market.may_work_since(self.account, self.signer, self.received_at)
     }
 }
 
@@ -69,28 +84,39 @@ impl Holding {
     ) {
         let seen_at = market.lease_time();
         let received_at = self.docket.receive(seen_at);
-        let (&Signed { account, signer, .. }, envelope) = (signed, signed.envelope.clone());
-        let memo = self.punctual.as_ref().and_then(|it| it.memo);
-        self.punctual = market.expiry(lease).filter(|expiry| received_at < *expiry).map(|expiry| {
-            Punctual { lease, expiry, account, signer, envelope, proof, received_at, seen_at, memo }
+        if let Some(it) = &mut self.punctual {
+            (it.received_at, it.seen_at) = (received_at, seen_at);
+            return;
+        }
+        let expiry = market.awaits(lease, kind_with(proof)).filter(|expiry| received_at < *expiry);
+        self.punctual = expiry.map(|expiry| Punctual {
+            lease,
+            expiry,
+            account: signed.account,
+            signer: signed.signer,
+            envelope: signed.envelope.clone(),
+            proof,
+            received_at,
+            seen_at,
+            memo: None,
+            is_asked_for: false,
         });
     }
 
-    /// Its request, if that came in time and is neither revoked nor known to be a forgery.
+    /// Its request, if that came in time and is not known to be a forgery.
     pub(super) fn saves(&self) -> Option<&Punctual> {
-        self.punctual.as_ref().filter(|_| !self.is_revoked && self.docket.validity() != Some(false))
+        self.punctual.as_ref().filter(|it| it.is_in_time() && self.docket.validity() != Some(false))
     }
 
-    /// The same, if the market would also take its signature.
-    fn may_apply(&self, market: &Market) -> Option<&Punctual> {
-        self.saves().filter(|it| !it.is_void(market))
+    /// The same, if it also matters to the market.
+    pub(super) fn counts(&self, market: &Market) -> Option<&Punctual> {
+        let is_awaited = |it: &Punctual| market.awaits(it.lease, it.kind()).is_some();
+        self.saves().filter(|it| is_awaited(it) && !it.is_void(market))
     }
 
     /// Its request, if the market has yet to hear of it from this node.
     fn untold(&self, request: Digest, market: &Market, own: Address) -> Option<&Punctual> {
-        self.may_apply(market).filter(|it| {
-            market.heeds_name(own, it.lease, request) && market.heeds_abstention(own, it.lease)
-        })
+        self.counts(market).filter(|it| market.heeds_name(own, it.lease, request))
     }
 
     /// What there is to tell the market of it, besides an abstention.
@@ -99,16 +125,18 @@ impl Holding {
         if it.proof.is_some() && now < it.expiry {
             return None;
         }
-        let received_at = self.may_apply(market).map(|it| it.received_at);
+        let received_at = self.counts(market).map(|it| it.received_at);
+        // An abstention saves the bond only until the job is given back.
+        let abstains = || self.docket.is_unchecked(true) && market.expiry(it.lease).is_some();
         let is_news = match market.named_at(own, it.lease, request) {
-            None => self.untold(request, market, own).is_some() && !self.docket.is_unchecked(true),
+            None => self.untold(request, market, own).is_some() && !abstains(),
             Some(_) if received_at.is_none() => true,
             Some(named_at) => {
                 now >= named_at.max(it.expiry) + RENEWAL_INTERVAL
                     && (it.seen_at > named_at || self.docket.is_being_checked())
             }
         };
-        is_news.then_some(Name { lease: it.lease, request, received_at })
+        is_news.then_some(Name { lease: it.lease, request, kind: it.kind(), received_at })
     }
 }
 
@@ -122,60 +150,50 @@ impl Holdings {
         held.map(|held| held.witness(signed, lease, None, market)).is_some()
     }
 
-    /// Holds a request again that an earlier run had at `received_at`.
-    pub(crate) fn recall(&mut self, request: &Request, received_at: LeaseTime, market: &Market) {
-        let blob = request.blob().unwrap_or_else(|| Blob::of(&[]));
-        let Some(docket) = self.hold(request, blob, market) else { return };
-        docket.receive(received_at);
-        match request {
-            Request::GiveBack(signed) => _ = self.admit_give_back(signed, market),
-            _ => _ = self.admit(request, blob, market),
-        }
-    }
-
-    pub(crate) fn finish_recall(&mut self) {
-        self.has_recalled = true;
-    }
-
-    /// Whether it cannot yet tell if `request` came in time, since an earlier run may have had it.
-    pub(crate) fn has_yet_to_recall(&self, request: &Request, market: &Market) -> bool {
-        let expiry = lease_of(request).and_then(|lease| market.expiry(lease));
-        !self.has_recalled && expiry.is_some_and(|expiry| expiry <= market.lease_time())
-    }
-
-    /// Vouches no more for the give-backs of `account`'s former hot key. Otherwise a prover could park
-    /// an early one behind a revocation, stall, and then authorize the key again.
-    pub(crate) fn note_revocation(&mut self, account: Address, market: &Market) {
-        let holdings = self.accounts.get_mut(&account).into_iter();
-        for held in holdings.flat_map(|it| it.holdings.values_mut()) {
-            held.is_revoked |= held.punctual.as_ref().is_some_and(|it| it.is_void(market));
-        }
-    }
-
     /// If the request came in time, keeps the blob that `make` makes of its lease, envelope and time.
-    pub(crate) fn keep_memo<T>(
+    /// Gives it, unless the lease's other memos have left it no space.
+    pub(crate) fn keep_memo(
         &mut self,
         request: &Request,
-        make: impl FnOnce(LeaseId, &Bytes, LeaseTime) -> (Digest, T),
-    ) -> Option<T> {
-        let it = self.find_mut(request)?.punctual.as_mut()?;
-        let (digest, memo) = make(it.lease, &it.envelope, it.received_at);
-        it.memo = Some(digest);
+        make: impl FnOnce(LeaseId, &Bytes, LeaseTime) -> Content,
+    ) -> Option<Content> {
+        let account = self.accounts.get_mut(&request.account())?;
+        let it = account.holdings.get_mut(&request.digest())?.punctual.as_mut()?;
+        let memo = make(it.lease, &it.envelope, it.received_at);
+        if it.memo != Some(memo.blob().digest) {
+            let taken = &mut account.deliveries.get_mut(&it.lease)?.memo_bytes;
+            let sum = *taken + memo.stored_length();
+            *taken = (sum <= Rules::MEMO_BYTES_PER_LEASE).then_some(sum)?;
+            it.memo = Some(memo.blob().digest);
+        }
         Some(memo)
     }
 
-    fn find_mut(&mut self, request: &Request) -> Option<&mut Holding> {
+    /// Dates anew what came while this node's market was behind.
+    pub(crate) fn correct_dates(&mut self, past: &Past) {
+        for Holding { punctual, docket, .. } in self.all_mut() {
+            if let Some(it) = punctual {
+                it.received_at = docket.correct(past).unwrap_or(it.received_at);
+            }
+        }
+    }
+
+    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut Holding> {
+        self.accounts.values_mut().flat_map(|account| account.holdings.values_mut())
+    }
+
+    pub(super) fn find_mut(&mut self, request: &Request) -> Option<&mut Holding> {
         self.accounts.get_mut(&request.account())?.holdings.get_mut(&request.digest())
     }
 
-    fn by_request(&self) -> impl Iterator<Item = (Digest, &Holding)> {
+    pub(super) fn by_request(&self) -> impl Iterator<Item = (Digest, &Holding)> {
         let all = self.accounts.values().flat_map(|account| &account.holdings);
         all.map(|(request, held)| (*request, held))
     }
 
     /// See [`coppice_market::Workload::cleared_until`]. It waits only until the market has heard of a request.
     pub(crate) fn cleared_until(&self, market: &Market, own: Address) -> LeaseTime {
-        if !self.has_recalled {
+        if self.memory != Memory::Whole {
             return market.coordinator(own).unwrap_or_default().workload.cleared_until;
         }
         let now = market.lease_time();
@@ -193,24 +211,38 @@ impl Holdings {
 
     /// The signed requests to send again, with their proofs: each give-back, and each delivery that a
     /// majority has named and that the log still lacks so long `after` its lease's expiry. One whose
-    /// key is revoked does not wait, since its prover will not send it again.
-    pub(crate) fn stranded(&self, market: &Market, after: Span) -> Vec<(Bytes, Option<Blob>)> {
+    /// key is revoked does not wait, since its prover will not send it again. After a restart of
+    /// this node or a peer each goes once in any case, so that nobody need stay in doubt.
+    pub(crate) fn stranded(&mut self, market: &Market, after: Span) -> Vec<(Bytes, Option<Blob>)> {
         let stranded = |(request, held): (Digest, &Holding)| {
-            let it = held.may_apply(market).filter(|it| market.expiry(it.lease).is_some())?;
+            let it = held.counts(market).filter(|it| market.expiry(it.lease).is_some())?;
+            let is_overdue = it.expiry + after <= market.lease_time()
+                || market.may_work(it.account, it.signer).is_err();
             let is_stranded = it.proof.is_none()
-                || (it.expiry + after <= market.lease_time() || it.has_lost_its_key(market))
-                    && market.is_named_by_majority(it.lease, request)
-                    && !held.docket.is_being_checked()
-                    && !held.docket.is_unchecked(false);
+                || (it.is_asked_for
+                    || is_overdue && market.is_named_by_majority(it.lease, request))
+                    && held.docket.is_idle();
             is_stranded.then(|| (it.envelope.clone(), it.proof))
         };
-        self.by_request().filter_map(stranded).collect()
+        let stranded = self.by_request().filter_map(stranded).collect();
+        self.all_mut().flat_map(|held| &mut held.punctual).for_each(|it| it.is_asked_for = false);
+        stranded
+    }
+
+    /// The proofs that would save a bond, and that nobody has checked or is checking.
+    pub(crate) fn unjudged(&self, market: &Market) -> Vec<(Task, Blob, Arc<Docket>)> {
+        let unjudged = |held: &Holding| {
+            let it = held.counts(market)?;
+            (held.docket.is_idle() && held.docket.validity().is_none()).then_some(())?;
+            Some((market.task(it.lease)?, it.proof?, held.docket.clone()))
+        };
+        self.all().filter_map(unjudged).collect()
     }
 
     /// The punctual proofs that a backend has not been able to check.
     pub(crate) fn unchecked(&self, now: LeaseTime) -> impl Iterator<Item = Abstention> {
         let held = self.all().filter_map(move |held| {
-            let it = held.punctual.as_ref()?;
+            let it = held.saves()?;
             let abstention = Abstention { lease: it.lease, proof: it.proof?.digest };
             held.docket.is_unchecked(it.expiry <= now).then_some(abstention)
         });

@@ -107,7 +107,7 @@ impl Market {
                 if self.account(account).hot_key != hot_key {
                     self.stop_machines_of_hot_key(account);
                 }
-                self.accounts.authorize(account, hot_key);
+                self.accounts.authorize(account, hot_key, self.clock.lease_time());
             }
             Instruction::Register(registration) => {
                 self.scheduler.add_rollup(registration.name, register::terms(&registration));

@@ -1,0 +1,138 @@
+//! Asks the others, after a start, which punctual requests this node's disk may have lost.
+//!
+//! If a majority had a request, and only a minority has failed, then one that has not failed either
+//! has it still, or has put a doubt in the log. So a node that hears from all those, and reads the
+//! log afterwards, misses none. It waits a while for the rest too: many may have merely crashed.
+//!
+//! A change of members loses disks too. So each node asks again while both the old and the new members
+//! count, and only then says that it is ready to go on without the old.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::{Checkup, Doubt, LeaseTime, Market, Stage};
+use coppice_proof::{Address, Digest};
+use coppice_protocol::codec;
+use coppice_protocol::log::Record;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::checkups::MAX_PROOFS;
+use crate::log::{Identity, Log};
+use crate::peers::{Peers, Topic};
+use crate::replica::{Memory, Replica};
+
+const PAUSE: Duration = Duration::from_millis(100);
+const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+/// A peer that gives no answer for this long, while the log goes on, has failed. A slash that needs
+/// this node's word waits meanwhile, so this is well below the time after which a lease is excused.
+const FAILED_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    requests: Vec<(Doubt, Digest)>,
+    /// Whether its own inquiry is over.
+    is_whole: bool,
+}
+
+pub(crate) struct Inquirer {
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+}
+
+/// There is no answer until this node has read its own memos.
+pub(crate) async fn answer_inquiry(replica: &Replica) -> Option<Bytes> {
+    let answer = |market: &Market| {
+        let mut holdings = replica.holdings.lock();
+        let is_whole = holdings.memory == Memory::Whole;
+        (holdings.memory != Memory::Unread)
+            .then(|| Answer { requests: holdings.list_for_peer(market), is_whole })
+    };
+    Some(codec::encode(&replica.look(answer).await?))
+}
+
+impl Inquirer {
+    pub(crate) async fn run(self) {
+        self.inquire().await;
+        self.replica.holdings.lock().memory = Memory::Whole;
+        loop {
+            let membership = self.replica.membership();
+            let change =
+                (membership.stage() == Some(Stage::Joint)).then(|| membership.latest().serial);
+            if change.is_some() && change != self.replica.holdings.lock().taken_over {
+                self.inquire().await;
+                self.replica.holdings.lock().taken_over = change;
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    async fn inquire(&self) {
+        let listed = self.ask_around().await;
+        let (coordinator, holdings) = (self.replica.own, &self.replica.holdings);
+        while holdings.lock().memory == Memory::Unread || self.log.barrier().await.is_err() {
+            sleep(PAUSE).await;
+        }
+        let checkup = |market: &Market| {
+            let holdings = holdings.lock();
+            let since = match holdings.memory {
+                Memory::Whole => LeaseTime::default(),
+                // What an earlier run has cleared, it has said all about.
+                _ => holdings.cleared_until(market, coordinator),
+            };
+            let doubts = holdings.doubts(&listed, since, market, coordinator);
+            let doubts = Vec::from_iter(doubts.into_iter().take(MAX_PROOFS));
+            let (signed_at, (rates, abstentions, punctual)) =
+                (market.lease_time(), Default::default());
+            let has_doubts = !doubts.is_empty();
+            has_doubts.then_some(Checkup {
+                coordinator,
+                signed_at,
+                rates,
+                abstentions,
+                punctual,
+                doubts,
+            })
+        };
+        while let Some(checkup) = self.replica.look(checkup).await {
+            let record = Record::Checkup(self.identity.seal(checkup));
+            if !matches!(self.log.commit(&record).await.as_deref(), Ok([Ok(_)])) {
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    /// It begins at once, since those who let this node through its gate may fail soon after.
+    async fn ask_around(&self) -> Vec<(Doubt, Digest)> {
+        let (mut answers, mut waited) = (BTreeMap::<Address, Answer>::new(), Duration::ZERO);
+        loop {
+            let (began, was_in_service) = (Instant::now(), self.replica.is_in_service());
+            let unheard = self.peers.acquaintances().into_iter();
+            let unheard = Vec::from_iter(unheard.filter(|peer| !answers.contains_key(peer)));
+            let question = self.peers.message(Topic::Inquiry, &());
+            answers.extend(self.peers.ask_each(unheard, question, ANSWER_PATIENCE).await);
+            if self.replica.is_in_service() {
+                let (own, quorum) = (self.replica.own, self.replica.membership().quorum());
+                let is_heard = |it: &Address| *it == own || answers.contains_key(it);
+                let is_whole = |member| match answers.get(&member) {
+                    Some(answer) => answer.is_whole,
+                    None => member == own && self.replica.holdings.lock().memory == Memory::Whole,
+                };
+                if quorum.members().iter().all(is_heard)
+                    || quorum.is_met(is_whole)
+                    || waited >= FAILED_AFTER
+                {
+                    return answers.into_values().flat_map(|answer| answer.requests).collect();
+                }
+            }
+            sleep(PAUSE).await;
+            if was_in_service && self.log.barrier().await.is_ok() {
+                waited += began.elapsed().min(ANSWER_PATIENCE + PAUSE);
+            }
+        }
+    }
+}

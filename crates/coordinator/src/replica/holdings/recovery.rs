@@ -1,0 +1,76 @@
+//! How a node that starts learns what came in time during its earlier runs.
+//!
+//! It reads its own memos first. But its disk may be old, empty or damaged, so it then asks what the
+//! others have, and tells the market that it is in doubt wherever it lacks that. Only then does it
+//! clear any further expiry, or count as recovered.
+
+use std::collections::BTreeSet;
+
+use coppice_market::{Blob, Doubt, LeaseTime, Market};
+use coppice_proof::{Address, Digest};
+use coppice_protocol::log::Request;
+
+use super::{Holdings, lease_of};
+
+/// How much a node knows of what came in time before it started.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Memory {
+    Unread,
+    /// What its disk had.
+    Own,
+    /// The market has also heard of all that the disk may have lost.
+    Whole,
+}
+
+impl Holdings {
+    /// Holds a request again that an earlier run had at `received_at`.
+    pub(crate) fn recall(&mut self, request: &Request, received_at: LeaseTime, market: &Market) {
+        let blob = request.blob().unwrap_or_else(|| Blob::of(&[]));
+        let Some(docket) = self.hold(request, blob, market) else { return };
+        docket.recall(received_at);
+        match request {
+            Request::GiveBack(signed) => _ = self.admit_give_back(signed, market),
+            _ => _ = self.admit(request, blob, market),
+        }
+        if let Some(it) = self.find_mut(request).and_then(|held| held.punctual.as_mut()) {
+            it.is_asked_for = true;
+        }
+    }
+
+    /// Whether it cannot yet tell if `request` came in time, since an earlier run may have had it.
+    pub(crate) fn has_yet_to_recall(&self, request: &Request, market: &Market) -> bool {
+        let expiry = lease_of(request).and_then(|lease| market.expiry(lease));
+        self.memory == Memory::Unread && expiry.is_some_and(|expiry| expiry <= market.lease_time())
+    }
+
+    /// Each request that this node had in time and that the log lacks, for a peer that has started.
+    pub(crate) fn list_for_peer(&mut self, market: &Market) -> Vec<(Doubt, Digest)> {
+        self.all_mut().flat_map(|held| &mut held.punctual).for_each(|it| it.is_asked_for = true);
+        let list = self.by_request().filter_map(|(request, held)| {
+            held.counts(market).map(|it| (Doubt { lease: it.lease, kind: it.kind() }, request))
+        });
+        list.collect()
+    }
+
+    /// The doubts that the market has yet to hear, given what the peers have `listed`. They are only
+    /// of leases that expire `since` then.
+    pub(crate) fn doubts(
+        &self,
+        listed: &[(Doubt, Digest)],
+        since: LeaseTime,
+        market: &Market,
+        own: Address,
+    ) -> BTreeSet<Doubt> {
+        let held = self.by_request().filter_map(|(request, held)| {
+            let it = held.punctual.as_ref()?;
+            let about = Doubt { lease: it.lease, kind: it.kind() };
+            Some([(about, Some(request)), (about, None)])
+        });
+        let held: BTreeSet<_> = held.flatten().collect();
+        // All who had a request may have lost it, one after another. Then their doubts are in the log.
+        let heard = listed.iter().map(|&(it, request)| (it, Some(request))).chain(market.rumours());
+        let lacked = heard.filter(|it| !held.contains(it)).map(|(doubt, _)| doubt);
+        let is_recent = |it: &Doubt| market.awaits(it.lease, it.kind) >= Some(since);
+        lacked.filter(|doubt| is_recent(doubt) && market.heeds_doubt(own, *doubt)).collect()
+    }
+}

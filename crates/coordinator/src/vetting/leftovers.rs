@@ -1,0 +1,43 @@
+//! Checks the proofs that a restart has left unchecked.
+//!
+//! After a give-back or a revocation they cannot be sent round again, and a forgery must not save a bond.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::Market;
+use coppice_protocol::log::Terms;
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+use super::Examiner;
+use crate::replica::Memory;
+
+/// How often it looks for them, and how long it waits for their checks, which are then seen through.
+const INTERVAL: Duration = Duration::from_secs(2);
+const AT_ONCE: usize = 8;
+
+impl Examiner {
+    /// Reads this node's memos back, and then checks for ever what they leave open.
+    pub(crate) async fn check_leftovers(self: Arc<Self>) {
+        self.witness.recall().await;
+        // The peers are told of no forgery that is quickly found out, since their doubts would stay.
+        self.check_unjudged().await;
+        self.replica.holdings.lock().memory = Memory::Own;
+        loop {
+            sleep(INTERVAL).await;
+            self.check_unjudged().await;
+        }
+    }
+
+    async fn check_unjudged(&self) {
+        let find = |market: &Market| self.replica.holdings.lock().unjudged(market);
+        let check = |(task, proof, docket)| async move {
+            if let Some(bytes) = self.storage.read_own(proof).await {
+                self.check_once(Terms::Proof(Box::new(task)), bytes, docket, false).await;
+            }
+        };
+        let unjudged = stream::iter(self.replica.look(find).await);
+        let _ = timeout(INTERVAL, unjudged.for_each_concurrent(AT_ONCE, check)).await;
+    }
+}
