@@ -8,7 +8,7 @@
 restart it reads its memos back, and sends those requests again, before it clears any further expiry or calls any proof late. A memo is a blob, so it shares
 its proof's sync and is swept like any other. It is stamped with the node's key, since clients choose the bytes of other blobs.
 
-A disk may also come back old or empty. So a coordinator that has restarted [does not deny](bug-slash-on-a-forgetful-word.md) what another had by then.
+A disk may also come back old or empty. So a coordinator that has rebooted [does not deny](bug-slash-on-a-forgetful-word.md) what another had by then.
 
 **What is left.** A request that a crash caught before its sync was never received, as far as anybody can know.
 

@@ -6,7 +6,7 @@ the other stayed down. The prover was slashed, though never more than a minority
 **Cause.** A node counted as recovered without knowing what its disk had lost. The market made up for that by counting boots, and by waiting 150 s for
 the members that were down. That saved no proof from a longer absence, and [let stallers off](bug-withheld-proof-in-doubt.md).
 
-**Fix.** Every node that starts asks the others which punctual requests they hold, and reads in the log which have been named or doubted
+**Fix.** A node that starts, unless [its watermark shows](bug-late-proof-excused-after-restarts.md) that no memo is lost, asks the others which punctual requests they hold, and reads in the log which have been named or doubted
 (`chores/inquiry.rs`). For each that it lacks, it puts a *doubt* in the log: it cannot deny that lease's deliveries, or its give-backs.
 Until then it clears no expiry, and its status says `repairing`. While only a minority has failed, it hears of every request that a majority had.
 Those who are asked also send their requests round again, so most such proofs are simply paid. The count of boots and the wait are gone.
@@ -15,9 +15,9 @@ A doubt is not a name. If a node took its peers' memos for its own, one liar and
 
 **What no rule can save.** Take two runs. In both, A loses its disk and recovers, and B later gets a proof that it cannot pass on, and is gone for good.
 In the first A had that proof before, when nobody else did. In the second it never had. A and C see the same in both, and also beside a plain staller,
-who must be slashed. So a holder counts only if it still had the proof when some other holder got it, or had not yet recovered by then.
+who must be slashed. If B stays up, the second run is a withheld proof, which must be slashed too. So a holder counts only if it still had the proof when some other holder got it, or had not yet recovered by then.
 
-**Cost.** A new message between peers, and the format of a checkup. A node that starts waits up to 10 s for peers that are down, if the rest are
+**Cost.** A new message between peers, and the format of a checkup. A node that has rebooted waits up to 10 s for peers that are down, if the rest are
 no majority without it. A slash that needs its word waits too.
 
 **Test.** `a_proof_is_not_slashed_if_one_holder_loses_its_disk_and_then_the_other_stays_down`, `a_proof_is_not_slashed_though_every_disk_is_lost_in_turn`,

@@ -5,7 +5,7 @@
 **Why no rule can slash it.** Take two runs. In the first, a prover withholds its proof, so that only A and B have it in time. In the second, an
 honest prover's proof also reaches E in time, and E crashes before it can say so. A, B, C and D see the same bytes at the same times in
 both. In the second a majority had the proof, so it must never be slashed. While E is away, then, the first cannot be slashed either.
-To wait for E without a bound would let one dead machine lock an honest prover's stake for good. If E has restarted since the proof came, its disk may be
+To wait for E without a bound would let one dead machine lock an honest prover's stake for good. If E has rebooted since the proof came, its disk may be
 an old one, or the crash may have come just before its sync. So it can confirm the proof and cannot deny it, unless it had cleared the expiry first.
 
 **Fix,** of what can be fixed. The lease waits for E for up to 60 slash delays, and E's word then has it paid or slashed. If it is excused, that
@@ -19,7 +19,4 @@ it by no more than any staller can. [A revoked key](bug-revoked-delivery-keeps-i
 `a_restart_after_a_coordinator_has_cleared_an_expiry_excuses_nobody`. The limit is shown by
 `a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down`, which is expected to fail.
 
-**Still open, and no limit.** After a reboot an old disk looks like any other. But if only E's process has restarted, its watermark could show that
-no memo is lost, and E could deny the proof. The watermark covers only the log so far, and the memos lie beside it, where they can be lost alone.
-So E is in doubt after any restart. `a_proof_that_one_node_has_saves_no_bond_though_the_others_processes_then_restart` is expected to fail.
-[A restart before the proof came](bug-late-proof-excused-after-restarts.md) no longer matters.
+A restart of only the process, or a reboot before the proof came, [no longer matters](bug-late-proof-excused-after-restarts.md).

@@ -48,6 +48,7 @@ pub use disk::{
 };
 pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
+pub use gate::Footnote;
 pub use member::{Eras, Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
 pub use propose::MAX_COMMAND_BYTES;

@@ -3,7 +3,7 @@
 //! ```text
 //! 0    a checksum
 //! 32   the mark, in postcard, padded with zeros
-//! 144  the path of the replica's directory, for `sweep_watermarks`
+//! 176  the path of the replica's directory, for `sweep_watermarks`
 //! ```
 //!
 //! The checksum also covers three things that are not in the file, and so fails if one has changed:
@@ -34,8 +34,8 @@ const ID_FILE: &str = "watermark-id";
 const KERNEL_BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// From `linux/magic.h`.
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
-/// Three tags and ten integers of up to 10 bytes each take 103.
-const MARK_BYTES: usize = 112;
+/// Four tags and thirteen integers of up to 10 bytes each take 134.
+const MARK_BYTES: usize = 144;
 const SLOT_BYTES: usize = blake3::OUT_LEN + MARK_BYTES;
 /// The slot and the longest path that Linux allows.
 const MAX_FILE_BYTES: u64 = SLOT_BYTES as u64 + 4096;
@@ -184,6 +184,7 @@ mod tests {
     const LEADER: LeaderId = LeaderId { term: u64::MAX, node_id: NodeId(u64::MAX) };
     const LAST: Option<LogId> = Some(LogId { leader_id: LEADER, index: u64::MAX });
     const LONGEST: Mark = Mark {
+        footnote: Some([u64::MAX; 3]),
         synced: Floor { vote: Some(LEADER), log: LAST },
         applied: LAST,
         incarnation: u32::MAX,

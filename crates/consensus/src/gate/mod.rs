@@ -44,6 +44,7 @@ pub(crate) use self::incarnation::{Incarnation, Incarnations, Run, Stamp};
 pub(crate) use self::roster::Roster;
 pub(crate) use self::survey::{Floor, Report};
 use self::survey::{Round, conclude};
+pub use self::watermark::Footnote;
 pub(crate) use self::watermark::{Freshness, Mark, Watermark};
 use crate::disk::Change;
 use crate::node::Node;

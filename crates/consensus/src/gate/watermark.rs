@@ -14,6 +14,8 @@
 //! It also holds the last entry that was applied. Raft does not save its commit point, so without
 //! that a restarted node would let a leader overwrite entries which clients have seen: see `fork`.
 //! The log takes a copy of that with each sync, for when the machine reboots.
+//!
+//! And it holds a [`Footnote`], by which the log's owner can check what it keeps beside the log.
 
 use std::io;
 use std::sync::Arc;
@@ -47,6 +49,9 @@ impl Freshness {
     }
 }
 
+/// What the log's owner says of its other files. It means nothing here.
+pub type Footnote = [u64; 3];
+
 /// The contents of a watermark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
@@ -56,6 +61,7 @@ pub(crate) struct Mark {
     pub(crate) incarnation: Incarnation,
     /// The total of the incarnations that are synced.
     pub(crate) witnessed: u64,
+    pub(crate) footnote: Option<Footnote>,
 }
 
 /// The default keeps none.
@@ -74,6 +80,9 @@ struct State {
     applied: Option<LogId>,
     incarnation: Incarnation,
     witnessed: u64,
+    /// This run's, and that with which the last one ended.
+    footnote: Option<Footnote>,
+    last_footnote: Option<Footnote>,
 }
 
 impl Watermark {
@@ -99,15 +108,28 @@ impl Watermark {
         // prefix of the applied entries.
         let applied = mark.and_then(|mark| mark.applied).max(committed).min(log);
         let incarnation = mark.map_or(0, |mark| mark.incarnation);
-        let mut state =
-            State { store, is_active, vote, log, snapshot: None, applied, incarnation, witnessed };
+        let (footnote, last_footnote) = (None, mark.and_then(|mark| mark.footnote));
+        let mut state = State {
+            store,
+            is_active,
+            vote,
+            log,
+            snapshot: None,
+            applied,
+            incarnation,
+            witnessed,
+            footnote,
+            last_footnote,
+        };
         state.save()?;
         Ok((Self(Arc::new(Mutex::new(state))), freshness))
     }
 
     /// Call it when the disk turns out to be old after all, and before Raft starts.
     pub(super) async fn give_up(&self, boot: Boot) -> io::Result<()> {
-        self.update(|state| (state.is_active, state.incarnation) = (false, 0))?;
+        self.update(|state| {
+            (state.is_active, state.incarnation, state.last_footnote) = (false, 0, None)
+        })?;
         let Some(mut store) = self.0.lock().store.take() else { return Ok(()) };
         store.erase(boot).await?;
         self.update(|state| state.store = Some(store))
@@ -163,6 +185,15 @@ impl Watermark {
         self.0.lock().applied
     }
 
+    pub(crate) fn set_footnote(&self, footnote: Footnote) -> io::Result<()> {
+        let is_news = self.0.lock().footnote != Some(footnote);
+        if is_news { self.update(|state| state.footnote = Some(footnote)) } else { Ok(()) }
+    }
+
+    pub(crate) fn last_footnote(&self) -> Option<Footnote> {
+        self.0.lock().last_footnote
+    }
+
     fn update(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let mut state = self.0.lock();
         change(&mut state);
@@ -173,8 +204,8 @@ impl Watermark {
 impl State {
     fn save(&mut self) -> io::Result<()> {
         let synced = Floor { vote: self.vote, log: self.log.max(self.snapshot) };
-        let Self { applied, incarnation, witnessed, .. } = *self;
-        let mark = Mark { synced, applied, incarnation, witnessed };
+        let Self { applied, incarnation, witnessed, footnote, .. } = *self;
+        let mark = Mark { synced, applied, incarnation, witnessed, footnote };
         self.store.as_mut().filter(|_| self.is_active).map_or(Ok(()), |store| store.save(mark))
     }
 }

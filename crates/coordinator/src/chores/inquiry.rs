@@ -1,4 +1,4 @@
-//! Asks the others, after a start, which punctual requests this node's disk may have lost.
+//! Asks the others which punctual requests this node's disk may have lost, after a start that cannot rule that out.
 //!
 //! If a majority had a request, and only a minority has failed, then one that has not failed either
 //! has it still, or has put a doubt in the log. So a node that hears from all those, and reads the
@@ -57,24 +57,30 @@ pub(crate) async fn answer_inquiry(replica: &Replica) -> Option<Bytes> {
 
 impl Inquirer {
     pub(crate) async fn run(self) {
-        self.inquire().await;
-        self.replica.holdings.lock().memory = Memory::Whole;
+        let memory = || self.replica.holdings.lock().memory;
+        let listed = self.ask_around(|| memory() == Memory::Whole).await;
+        while memory() == Memory::Unread {
+            sleep(PAUSE).await;
+        }
+        if memory() == Memory::Own {
+            self.report_doubts(&listed).await;
+            self.replica.holdings.lock().memory = Memory::Whole;
+        }
         loop {
             let membership = self.replica.membership();
             let change =
                 (membership.stage() == Some(Stage::Joint)).then(|| membership.latest().serial);
             if change.is_some() && change != self.replica.holdings.lock().taken_over {
-                self.inquire().await;
+                self.report_doubts(&self.ask_around(|| false).await).await;
                 self.replica.holdings.lock().taken_over = change;
             }
             sleep(PAUSE).await;
         }
     }
 
-    async fn inquire(&self) {
-        let listed = self.ask_around().await;
+    async fn report_doubts(&self, listed: &[(Doubt, Digest)]) {
         let (coordinator, holdings) = (self.replica.own, &self.replica.holdings);
-        while holdings.lock().memory == Memory::Unread || self.log.barrier().await.is_err() {
+        while self.log.barrier().await.is_err() {
             sleep(PAUSE).await;
         }
         let checkup = |market: &Market| {
@@ -84,7 +90,7 @@ impl Inquirer {
                 // What an earlier run has cleared, it has said all about.
                 _ => holdings.cleared_until(market, coordinator),
             };
-            let doubts = holdings.doubts(&listed, since, market, coordinator);
+            let doubts = holdings.doubts(listed, since, market, coordinator);
             let doubts = Vec::from_iter(doubts.into_iter().take(MAX_PROOFS));
             let (signed_at, (rates, abstentions, punctual)) =
                 (market.lease_time(), Default::default());
@@ -107,7 +113,7 @@ impl Inquirer {
     }
 
     /// It begins at once, since those who let this node through its gate may fail soon after.
-    async fn ask_around(&self) -> Vec<(Doubt, Digest)> {
+    async fn ask_around(&self, is_needless: impl Fn() -> bool) -> Vec<(Doubt, Digest)> {
         let (mut answers, mut waited) = (BTreeMap::<Address, Answer>::new(), Duration::ZERO);
         loop {
             let (began, was_in_service) = (Instant::now(), self.replica.is_in_service());
@@ -124,6 +130,7 @@ impl Inquirer {
                 };
                 if quorum.members().iter().all(is_heard)
                     || quorum.is_met(is_whole)
+                    || is_needless()
                     || waited >= FAILED_AFTER
                 {
                     return answers.into_values().flat_map(|answer| answer.requests).collect();

@@ -11,7 +11,6 @@ use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use super::Examiner;
-use crate::replica::Memory;
 
 /// How often it looks for them, and how long it waits for their checks, which are then seen through.
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -20,11 +19,13 @@ const AT_ONCE: usize = 8;
 impl Examiner {
     /// Reads this node's memos back, and then checks for ever what they leave open.
     pub(crate) async fn check_leftovers(self: Arc<Self>) {
-        self.witness.recall().await;
+        let memory = self.witness.recall().await;
         // The peers are told of no forgery that is quickly found out, since their doubts would stay.
         self.check_unjudged().await;
-        self.replica.holdings.lock().memory = Memory::Own;
+        self.replica.holdings.lock().memory = memory;
         loop {
+            self.replica.holdings.lock().forget_memos();
+            self.witness.list_memos();
             sleep(INTERVAL).await;
             self.check_unjudged().await;
         }

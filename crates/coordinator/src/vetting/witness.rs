@@ -2,25 +2,28 @@
 //!
 //! A delivery reaches every coordinator by being vetted. A give-back needs no vetting, so its gateway
 //! passes it on for this purpose alone. Each coordinator then syncs a *memo* of when it had the
-//! request, beside the proof, and reads its memos back after a restart.
+//! request, beside the proof, and reads its memos back after a restart. The watermark lists them, so a
+//! process that restarts knows whether its disk has lost any.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{LeaseId, LeaseTime, Market, Preview, RequestKind, Rules};
+use coppice_market::{BootId, LeaseId, LeaseTime, Market, Preview, RequestKind, Rules};
 use coppice_proof::Digest;
 use coppice_protocol::log::Request;
 use coppice_protocol::{Opener, SignedRequest, codec};
 use futures::StreamExt;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::log::Identity;
+use crate::log::{Identity, Log};
 use crate::machine::Tasks;
 use crate::peers::{Peers, Topic};
-use crate::replica::Replica;
+use crate::replica::{Memory, Replica};
 use crate::storage::{Content, Storage};
 
 /// How long a peer has to catch up with the gateway, and to answer it.
@@ -36,6 +39,8 @@ struct Memo {
     lease: LeaseId,
     envelope: Bytes,
     received_at: LeaseTime,
+    /// The run that wrote it, and its serial among that run's.
+    number: (BootId, u64),
 }
 
 #[derive(Clone)]
@@ -43,6 +48,7 @@ pub(crate) struct Witness {
     pub(crate) identity: Arc<Identity>,
     pub(crate) opener: Arc<Opener>,
     pub(crate) peers: Arc<Peers>,
+    pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
     pub(crate) tasks: Tasks,
@@ -86,34 +92,54 @@ impl Witness {
 
     /// Syncs a memo of a request that was held at `held_at`, if it came in time and there is space.
     pub(crate) async fn write_memo(&self, request: &Request, held_at: LeaseTime) {
-        let make = |lease, envelope: &Bytes, received_at| {
-            self.encode(&Memo { lease, envelope: envelope.clone(), received_at })
+        let make = |lease, envelope: &Bytes, received_at, serial| {
+            let number = (self.identity.boot, serial);
+            self.encode(&Memo { lease, envelope: envelope.clone(), received_at, number })
         };
         let memo = self.replica.holdings.lock().keep_memo(request, make);
-        if let Some(memo) = memo {
+        if let Some((memo, serial)) = memo {
             let _ = self.storage.put_if_space(memo, held_at).await;
+            self.replica.holdings.lock().note_memo(serial);
+            self.list_memos();
         }
     }
 
-    /// Holds again what came in time during an earlier run.
-    pub(super) async fn recall(&self) {
+    /// Tells the next run which memos it must find.
+    pub(super) fn list_memos(&self) {
+        let holdings = self.replica.holdings.lock();
+        if let Some(serials) = holdings.needed_memos() {
+            self.log.consensus.set_footnote([self.identity.boot.0, serials.start, serials.end]);
+        }
+    }
+
+    /// Holds again what came in time during an earlier run, and says whether that is surely all.
+    pub(super) async fn recall(&self) -> Memory {
         let may_be_memo =
             |length: usize| length.is_multiple_of(MEMO_UNIT_BYTES) && length <= LONGEST_MEMO_BYTES;
         let blobs = self.storage.read_all_of_length(may_be_memo);
         let memos: Vec<_> = blobs.filter_map(|bytes| ready(self.decode(&bytes))).collect().await;
         self.replica.until_in_service_is(true).await;
-        for Memo { lease, envelope, received_at } in memos {
+        let found = BTreeSet::from_iter(memos.iter().map(|memo| memo.number));
+        let mut is_whole = self.log.consensus.last_footnote().is_some_and(|[boot, start, end]| {
+            (start..end).all(|serial| found.contains(&(BootId(boot), serial)))
+        });
+        let mut recalled = Vec::new();
+        for Memo { lease, envelope, received_at, .. } in memos {
             let hold = |market: &Market| {
                 market.awaits(lease, RequestKind::Delivery)?;
-                let sealed = SignedRequest::decode(envelope.clone()).ok()?;
+                let sealed = SignedRequest::decode(envelope).ok()?;
                 let request = Request::open(&sealed, &self.opener).ok()?;
-                self.replica.holdings.lock().recall(&request, received_at, market);
+                // A give-back that has been applied matters no more.
+                (request.blob().is_some() || market.expiry(lease).is_some()).then_some(())?;
+                let held = self.replica.holdings.lock().recall(&request, received_at, market);
+                is_whole &= held.is_some();
                 Some((request, market.lease_time()))
             };
-            if let Some((request, now)) = self.replica.look(hold).await {
-                self.write_memo(&request, now).await;
-            }
+            recalled.extend(self.replica.look(hold).await);
         }
+        // They become this run's own.
+        join_all(recalled.iter().map(|(request, now)| self.write_memo(request, *now))).await;
+        if is_whole { Memory::Whole } else { Memory::Own }
     }
 
     /// Clients choose the bytes of other blobs, so a memo is stamped.

@@ -48,6 +48,12 @@ async fn outcome(stage: &Stage, node: usize, held: &Assignment) -> LeaseOutcome 
     panic!("the lease has not ended");
 }
 
+/// Whether it is slashed well within any wait for a doubt.
+async fn is_slashed_soon(stage: &Stage, held: &Assignment) -> bool {
+    until_expiry(stage, 0, held, Span::ZERO).await;
+    timeout(15 * SECOND, outcome(stage, 0, held)).await == Ok(slash_of(held))
+}
+
 async fn until_recovered(stage: &Stage, node: usize) {
     let status = || stage.nodes[node].status();
     eventually("recovery", async || (status().ready && status().repairing.is_none()).then_some(()))
@@ -112,19 +118,27 @@ async fn a_proof_that_one_node_has_saves_no_bond_though_all_have_restarted_befor
     assert_eq!(outcome(&stage, 0, &held).await, slash_of(&held));
 }
 
-// Known issue: the watermark does not cover the memos, so a node that starts cannot deny what a peer holds.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a withheld proof cost no bond")]
-async fn a_proof_that_one_node_has_saves_no_bond_though_the_others_processes_then_restart() {
+/// The `holders` have a proof. Node 2 restarts with its watermark, on its own blobs or on none.
+async fn restart_the_process(holders: &[usize], loses_blobs: bool) -> bool {
     let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
-    leave_with(&stage, &[1], &guise(&stage, &prover, &held, 0)).await;
-    stage.restart(2).await;
-    stage.behave(2, Manner::MissesProofs);
+    leave_with(&stage, holders, &guise(&stage, &prover, &held, 0)).await;
+    for loses_blobs in [false, loses_blobs] {
+        sleep(3 * SECOND).await;
+        stage.restart(2, loses_blobs).await;
+        stage.behave(2, Manner::MissesProofs);
+    }
+    is_slashed_soon(&stage, &held).await
+}
 
-    assert_eq!(outcome(&stage, 0, &held).await, slash_of(&held), "a withheld proof cost no bond");
+#[tokio::test(start_paused = true)]
+async fn a_process_that_restarts_can_deny_a_proof_unless_its_disk_has_lost_a_memo() {
+    assert!(restart_the_process(&[1], false).await, "a withheld proof cost no bond");
+    assert!(!restart_the_process(&[1, 2], false).await);
+    assert!(!restart_the_process(&[1, 2], true).await, "it trusted a disk that lacks a memo");
 }
 
 /// These nodes are `cut_off` just before the expiry. The first is sent the proof so long `after` that.
+/// Says whether its name for the proof stands in the end.
 async fn deliver_in_a_stall(cut_off: &[usize], after: Duration) -> (Stage, Assignment, bool) {
     let (stage, prover, held) = one_lease(3, Duration::ZERO).await;
     let cut_off = Vec::from_iter(cut_off.iter().map(|it| (stage.follower() + it) % 3));
@@ -135,14 +149,21 @@ async fn deliver_in_a_stall(cut_off: &[usize], after: Duration) -> (Stage, Assig
     sleep(after).await;
     let _ = timeout(SECOND / 10, node.writes.deliver(upload)).await;
     (0..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
-    sleep(5 * SECOND).await;
-    let named_at = node.inspect(|it, _| it.named_at(node.address(), held.lease, request.digest()));
-    (stage, held, named_at.is_some())
+    let (lease, request, mut is_named) = (held.lease, request.digest(), false);
+    for _ in 0..100 {
+        sleep(SECOND / 20).await;
+        node.inspect(|market, _| {
+            if market.expiry(lease).is_some() {
+                is_named = market.named_at(node.address(), lease, request).is_some();
+            }
+        });
+    }
+    (stage, held, is_named)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_has_stalled_does_not_vouch_for_a_late_proof() {
-    for after_ms in [900, 2_000] {
+    for after_ms in [900, 1_800] {
         let (stage, held, is_named) =
             deliver_in_a_stall(&[0], Duration::from_millis(after_ms)).await;
         assert!(!is_named, "it went by its stale lease clock");
@@ -188,7 +209,7 @@ async fn give_back_after(upload: impl Fn(&Stage, &Key, &Assignment) -> ProofUplo
     let offered = async || stage.lease_offers(&rescuer).await.pop();
     let rescue = eventually("an offer", offered).await;
     assert!(has_won(&stage.deliver(0, &rescuer, rescue.lease, proof_for(&rescue)).await));
-    outcome(&stage, 0, &held).await == slash_of(&held)
+    is_slashed_soon(&stage, &held).await
 }
 
 #[tokio::test(start_paused = true)]

@@ -199,9 +199,12 @@ impl Stage {
         }
     }
 
-    /// The process starts again, on the same disks and with its watermark.
-    pub(crate) async fn restart(&mut self, number: usize) {
+    /// The process starts again, with its log and its watermark.
+    pub(crate) async fn restart(&mut self, number: usize, loses_storage: bool) {
         self.nodes[number].stop().await;
+        if loses_storage {
+            self.disks[number] = MemoryDisk::default();
+        }
         self.nodes[number] = self.boot(number).await;
     }
 

@@ -38,8 +38,8 @@ pub(super) struct Punctual {
     received_at: LeaseTime,
     /// When it last came, from its prover or from a coordinator that relays it.
     seen_at: LeaseTime,
-    /// The blob from which the next run would learn of it.
-    pub(super) memo: Option<Digest>,
+    /// The blob from which the next run would learn of it, and that memo's serial.
+    pub(super) memo: Option<(Digest, u64)>,
     /// Whether it is to be sent round again, since this node or a peer has restarted.
     pub(super) is_asked_for: bool,
 }
@@ -150,23 +150,25 @@ impl Holdings {
         held.map(|held| held.witness(signed, lease, None, market)).is_some()
     }
 
-    /// If the request came in time, keeps the blob that `make` makes of its lease, envelope and time.
-    /// Gives it, unless the lease's other memos have left it no space.
+    /// If the request came in time, keeps the blob that `make` makes of its lease, envelope, time
+    /// and serial. Gives it and that serial, unless the lease's other memos have left it no space.
     pub(crate) fn keep_memo(
         &mut self,
         request: &Request,
-        make: impl FnOnce(LeaseId, &Bytes, LeaseTime) -> Content,
-    ) -> Option<Content> {
+        make: impl FnOnce(LeaseId, &Bytes, LeaseTime, u64) -> Content,
+    ) -> Option<(Content, u64)> {
         let account = self.accounts.get_mut(&request.account())?;
         let it = account.holdings.get_mut(&request.digest())?.punctual.as_mut()?;
-        let memo = make(it.lease, &it.envelope, it.received_at);
-        if it.memo != Some(memo.blob().digest) {
+        let serial = it.memo.map_or(self.next_memo, |(_, serial)| serial);
+        let memo = make(it.lease, &it.envelope, it.received_at, serial);
+        if it.memo != Some((memo.blob().digest, serial)) {
             let taken = &mut account.deliveries.get_mut(&it.lease)?.memo_bytes;
             let sum = *taken + memo.stored_length();
             *taken = (sum <= Rules::MEMO_BYTES_PER_LEASE).then_some(sum)?;
-            it.memo = Some(memo.blob().digest);
+            it.memo = Some((memo.blob().digest, serial));
+            self.next_memo = self.next_memo.max(serial + 1);
         }
-        Some(memo)
+        Some((memo, serial))
     }
 
     /// Dates anew what came while this node's market was behind.

@@ -1,10 +1,12 @@
 //! How a node that starts learns what came in time during its earlier runs.
 //!
-//! It reads its own memos first. But its disk may be old, empty or damaged, so it then asks what the
-//! others have, and tells the market that it is in doubt wherever it lacks that. Only then does it
-//! clear any further expiry, or count as recovered.
+//! It reads its own memos first. They are numbered, and the watermark says which of them must be there.
+//! If some are not, or a reboot has erased the watermark, its disk may be old, empty or damaged. It then
+//! asks what the others have, and tells the market that it is in doubt wherever it lacks that. Only
+//! then does it clear any further expiry, or count as recovered.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use coppice_market::{Blob, Doubt, LeaseTime, Market};
 use coppice_proof::{Address, Digest};
@@ -18,23 +20,41 @@ pub(crate) enum Memory {
     Unread,
     /// What its disk had.
     Own,
-    /// The market has also heard of all that the disk may have lost.
+    /// The disk has lost nothing, or the market has heard of all that it may have lost.
     Whole,
 }
 
 impl Holdings {
-    /// Holds a request again that an earlier run had at `received_at`.
-    pub(crate) fn recall(&mut self, request: &Request, received_at: LeaseTime, market: &Market) {
+    /// Holds a request again that an earlier run had at `received_at`. Gives nothing if it cannot.
+    pub(crate) fn recall(
+        &mut self,
+        request: &Request,
+        received_at: LeaseTime,
+        market: &Market,
+    ) -> Option<()> {
         let blob = request.blob().unwrap_or_else(|| Blob::of(&[]));
-        let Some(docket) = self.hold(request, blob, market) else { return };
-        docket.recall(received_at);
+        self.hold(request, blob, market)?.recall(received_at);
         match request {
             Request::GiveBack(signed) => _ = self.admit_give_back(signed, market),
             _ => _ = self.admit(request, blob, market),
         }
-        if let Some(it) = self.find_mut(request).and_then(|held| held.punctual.as_mut()) {
-            it.is_asked_for = true;
-        }
+        self.find_mut(request)?.punctual.as_mut().map(|it| it.is_asked_for = true)
+    }
+
+    /// Notes that the memo with this `serial` is on the disk, or never will be.
+    pub(crate) fn note_memo(&mut self, serial: u64) {
+        self.written.end = self.written.end.max(serial + 1);
+    }
+
+    /// Lets the next run do without the memos that matter no more, and so may be swept.
+    pub(crate) fn forget_memos(&mut self) {
+        let serials = self.all().filter_map(|held| Some(held.saves()?.memo?.1));
+        self.written.start = serials.fold(self.written.end, u64::min);
+    }
+
+    /// The memos that the next run must find to know all that this one does, once that is all.
+    pub(crate) fn needed_memos(&self) -> Option<Range<u64>> {
+        (self.memory == Memory::Whole).then(|| self.written.clone())
     }
 
     /// Whether it cannot yet tell if `request` came in time, since an earlier run may have had it.
