@@ -18,3 +18,8 @@ It now sends the report then too (`prover/src/book/mod.rs`).
 
 **Test.** `a_report_of_running_out_of_time_that_an_election_held_up_counts_like_one_in_time`,
 `a_job_whose_lease_expired_out_of_sight_is_still_given_back`
+
+**The short delay.** The simulation's hostile seeds were given the default `slash_delay` of 10 s after these failures. They have their 3 or 5 s again.
+In 300 such seeds no daemon that could reach a majority was slashed. In some hundreds more, one was (20000462, at 0fddd21). Its proof was ready at 33.92 s,
+just after all five coordinators had crashed, and the lease clock passed the expiry as they came back. So it was cut off until expiry, and no delay
+would have saved it. The check missed that outage, since it ends its look at the last glance before the expiry.
