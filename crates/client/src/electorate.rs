@@ -56,7 +56,7 @@ impl Chains {
     }
 
     /// The present members of each chain, the latest first, unless a confirmed one continues it.
-    /// An earlier chain counts too, because one liar can show an agreed change as complete.
+    /// An earlier chain counts too, because those who were a majority can sign for an era that never began.
     fn electorates(&self) -> Vec<Electorate> {
         let mut electorates = Vec::new();
         for chain in self.all() {
