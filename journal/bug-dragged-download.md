@@ -14,6 +14,7 @@ brought the download under 60 s.
 - If the download takes over 300 ms, the daemon *renews* the offer, so that the job does not go round the whole fleet meanwhile.
 - It keeps the inputs until other coordinators have confirmed the lease's end, so a false ending forces no second download.
 - It still claims at once if there is time for eight downloads, at the rate that it has seen and at most 200 kB/s. That is up to 225 kB in a lease of 10 s.
+  Until it has seen a download of about that size it presumes 128 kB/s, so that the slowest line has time for one.
   Other downloads wait for such a one, and for that of a lease from an earlier run.
 
 Two other ways were weighed. Pieces that can be checked as they come would still leave a claim on a forecast, and the only near
@@ -25,6 +26,7 @@ without a bond, for a second for each 100 kB of inputs and at most for the lease
 On a line under 100 kB/s the offer may lapse first. The daemon then claims late, or at the job's next offer.
 
 **What remains.** A daemon that is restarted while it holds a lease must fetch the inputs again, in the time that is left.
+And on a line far under the 100 kB/s that has to work, a liar can still spoil the first small download, before the line has been measured.
 
 **Test.** `a_download_that_is_dragged_out_costs_no_bond`, `false_inputs_that_fit_a_false_digest_cost_no_bond`,
 `a_claim_that_is_denied_after_a_long_download_costs_no_bond`, `large_leaves_and_merges_do_not_go_round_a_fleet_of_slow_lines`,
