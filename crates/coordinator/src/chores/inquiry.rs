@@ -117,10 +117,16 @@ impl Inquirer {
         let (mut answers, mut waited) = (BTreeMap::<Address, Answer>::new(), Duration::ZERO);
         loop {
             let (began, was_in_service) = (Instant::now(), self.replica.is_in_service());
-            let unheard = self.peers.acquaintances().into_iter();
-            let unheard = Vec::from_iter(unheard.filter(|peer| !answers.contains_key(peer)));
+            let mut asked = self.peers.acquaintances();
+            asked.retain(|peer| !answers.get(peer).is_some_and(|answer| answer.is_whole));
             let question = self.peers.message(Topic::Inquiry, &());
-            answers.extend(self.peers.ask_each(unheard, question, ANSWER_PATIENCE).await);
+            let heard: Vec<(_, Answer)> =
+                self.peers.ask_each(asked, question, ANSWER_PATIENCE).await;
+            // A peer's own inquiry adds doubts to the log, and nothing to its list.
+            for (peer, answer) in heard {
+                let is_whole = answer.is_whole;
+                answers.entry(peer).or_insert(answer).is_whole = is_whole;
+            }
             if self.replica.is_in_service() {
                 let (own, quorum) = (self.replica.own, self.replica.membership().quorum());
                 let is_heard = |it: &Address| *it == own || answers.contains_key(it);

@@ -196,6 +196,21 @@ fn a_network_that_grows_from_one_member_to_two_serves_after_both_have_rebooted()
     interrupt(1, &[0, 1]);
 }
 
+/// Each node waits 10 s to hear what the dead member had. It need not do so again for the change.
+#[tokio::test(start_paused = true)]
+async fn a_change_waits_only_once_for_a_dead_member_after_a_cold_start() {
+    let mut stage = Stage::allowing_for(Some(0), 3).await;
+    stage.agree_by(&[0, 1], &[0, 1]).await;
+    while stage.nodes[0].reads.local_membership().stage() != Some(Joint) {
+        sleep(Duration::from_millis(2)).await;
+    }
+    stage.behave(2, Manner::CutOff);
+    stage.cut_power(&[0, 1]).await;
+    let start = Instant::now();
+    stage.until_served_by(&[0, 1]).await;
+    assert!(start.elapsed() < Duration::from_secs(18), "it took {:?}", start.elapsed());
+}
+
 #[test]
 fn one_member_becomes_three() {
     interrupt(1, &[0, 1, 2]);
