@@ -142,6 +142,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A restore from one backup waited for ever, and nothing said why](bug-restore-from-one-backup.md)
 - [A restarted node logged "dropped a corrupt blob" on a sound disk](bug-corrupt-blob-on-a-sound-disk.md)
 - [After old backups were restored, no later change of members renewed the anchors](bug-anchor-of-a-lost-change.md)
+- [Keys that came and went while a member was away can mislead it, though their removal was reported complete](bug-era-between-anchors.md)
+- [A node that missed a removal goes on hearing the removed key after it is back in touch](bug-thief-outlasts-the-cut.md)
 
 ## Wrong answers
 
@@ -173,6 +175,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A job whose bond no prover would risk waited, and nobody was told why](bug-bond-above-every-limit.md)
 - [A newcomer that is still learning passes for a voter](bug-learner-s-false-anchor.md)
 - [A command pays, and then fails because it cannot write](bug-paid-but-cannot-print.md)
+- [Clocks that were behind could move the time on, at its very end](bug-end-of-time.md)
 
 ## Crashes, hangs, and resources that anybody could use up
 
@@ -197,7 +200,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A lone broken prover seemed to give one job back for ever](bug-lone-broken-prover.md)
 - [One coordinator idled a daemon for good, by making losses up](bug-made-up-losses.md)
 - [One coordinator could fill the memory of all the others](bug-member-fills-memory.md)
-- [Whoever could crash a backend kept its checkers restarting with new accounts](bug-new-accounts-restart-checkers.md)
+- [Whoever could crash a backend failed other provers' checks](bug-new-accounts-restart-checkers.md)
 - [A stolen key could not be revoked while the disks were full](bug-no-revocation-on-full-disks.md)
 - [One coordinator that refused twice stopped a daemon](bug-one-refusal-stops-daemon.md)
 - [A leader that reaches only one follower delays the election by seconds](bug-partly-cut-leader.md)
@@ -233,7 +236,16 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A node or a daemon crashed when its log could not be written](bug-unwritable-log.md)
 - [A node crashed if its anchor was renewed while it asked who the members are](bug-anchor-renewed-during-a-survey.md)
 - [A newcomer became a member before it could answer clients](bug-promoted-in-doubt.md)
-- [A network that grows from one member to two can hang if both reboot (open)](bug-growing-from-one-hangs.md)
+- [A network can hang if every machine reboots just as a newcomer gets its vote](bug-growing-from-one-hangs.md)
+- [After reboots beside a dead member, a change of members takes half a minute](bug-change-waits-twice.md)
+- [After a power cut during a change, the members wait for an entry that only a learner holds](bug-floor-that-nobody-reaches.md)
+- [Just after a change of members, a majority of the new ones cannot start without the old](bug-new-members-wait-for-the-old.md)
+- [A node says that it is ready while every call to it fails after 10 s](bug-ready-though-unconfirmed.md)
+- [A restarted daemon never found a network whose members had all been replaced](bug-restart-after-all-members-left.md)
+- [After an outage a client waits 20 s for two dead coordinators](bug-slow-client-after-an-outage.md)
+- [A batch never got through a slow line](bug-slow-upload.md)
+- [One member's malformed answer crashes a node that is leaving](bug-standing-without-an-era.md)
+- [A member that missed a replacement keeps the newcomer out, and nobody serves](bug-voter-not-admitted.md)
 
 ## Slashes
 
@@ -258,7 +270,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [With a very short `slash_delay`, a staller was excused and not slashed](bug-staller-excused-early.md)
 - [A leader that refused the checks on it could keep long records out of the log](bug-censor-of-long-records.md)
 - [A give-back that a leader kept out of the log cost the bond](bug-censored-give-back.md)
-- [One coordinator could drag a download out to eleven times its length](bug-dragged-download.md)
+- [One coordinator could cost a daemon its bond by dragging a download out](bug-dragged-download.md)
 - [One coordinator could have a daemon on a slow line slashed, by making a large job look small](bug-false-input-size.md)
 - [A node that started on an empty disk does not help to replace its first leader](bug-first-leader-unwatched.md)
 - [While disks were short, a forgery cost only its bond](bug-forgery-on-short-disks.md)
@@ -274,9 +286,14 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A proof that a majority had was slashed, on the word of a coordinator that had lost its disk](bug-slash-on-a-forgetful-word.md)
 - [One lease's slash waited while another's proof was being checked](bug-slash-waits-for-another-check.md)
 - [While a coordinator is down, a prover can withhold a valid proof and keep its bond (a limit)](bug-withheld-proof-in-doubt.md)
-- [A restarted daemon can give back a job that it has already proved, and lose the bond (open)](bug-give-back-voids-a-proof.md)
-- [While disks were short, a power cut makes the coordinators forget a proof that they are checking (open)](bug-no-memo-on-short-disks.md)
+- [A restarted daemon could give back a job that it had already proved, and lose the bond](bug-give-back-voids-a-proof.md)
+- [While disks were short, a power cut made the coordinators forget a proof that they were checking](bug-no-memo-on-short-disks.md)
 - [Revoking a hot key just after it had delivered a valid proof cost the bond](bug-revocation-voids-a-proof.md)
+- [A change of members had a punctual proof slashed](bug-change-of-members-slashes-a-proof.md)
+- [A daemon that was restarted during an outage gave up, and lost its bond](bug-daemon-starts-in-an-outage.md)
+- [After a slow start, a staller was slashed minutes late](bug-first-leases-lasted-minutes.md)
+- [After a restart, junk from a revoked key saved a staller's bond](bug-forgery-unchecked-after-a-restart.md)
+- [After restarts of most coordinators, a late proof at a lagging one saved its bond](bug-late-proof-excused-after-restarts.md)
 
 ## Late batches
 
@@ -305,9 +322,12 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [My long jobs never started while another rollup kept the fleet busy](bug-reserve-starved-long-jobs.md)
 - [A rollup got its batches sooner by declaring a window that it could not keep](bug-short-window-jumped-the-queue.md)
 - [A rollup that paid for a third of its work was served as fast as one that paid in full](bug-understated-work-was-served-as-well.md)
+- [Jobs far harder than declared were each started a dozen times](bug-hard-jobs-were-raced-many-times.md)
+- [On a busy fleet, a lasting flood under many names still made my batches late](bug-tiny-shares-took-whole-slots.md)
 
 ## Tests and tools
 
 - [Tests could hang with no limit, or fail for starting too early](bug-tests-hang-or-race.md)
 - [The check could fail on a newer Rust](bug-unpinned-toolchain.md)
 - [A drill no longer notices one coordinator's wrong answer to a batch](bug-drills-outvoted-a-node.md)
+- [The drill of skewed clocks had one second to admit its first batch](bug-skew-drill-raced-its-admission.md)

@@ -15,7 +15,7 @@ turns, of which the last was the quietest. The cost was not traced to one fix. T
 
 | kind | cost | for |
 |---|---|---|
-| format | The layout is 24 and the rules' version is 3. An older directory is refused, and cannot be converted | many |
+| format | The layout is 25 and the rules' version is 4. An older directory is refused, and cannot be converted | many |
 | protocol | Peers have new messages, so old and new coordinators cannot be mixed. New fields of `coppice.v1` are optional | many |
 | availability | Signing, an audit, and a batch's status or proof need a majority in the client's own reach | [one coordinator's word](bug-one-coordinator-answers.md) |
 | availability | A repeat with `--nonce` or `--sequence` that is refused for a reason that can pass has status 5, not 3 | [refused, then applied](bug-refused-then-applied.md) |
@@ -39,4 +39,11 @@ turns, of which the last was the quietest. The cost was not traced to one fix. T
 | speed | A job is shown as failing after 32 reports, not 16 | [panels](bug-sound-job-shown-as-failing.md) |
 | speed | The policies `timeout` and `duplicate` notice a stall 9 s later, so their published figures are too good | [short leases](bug-leases-too-short-for-the-network.md) |
 | money | A backend's open batch locks a deposit: at the default rules 40,000 a job, or 20.4 million at depth 8 | [reserved space](bug-unpriced-backend-space.md) |
+| format | A trust anchor holds the proof of each era, so older anchors and clients' notes cannot be read. A change of members takes two more commits | [false anchors](bug-learner-s-false-anchor.md) |
+| availability | After a start, a node shows `repairing` and no slash counts on its word until it has asked the others what it may have lost | [lost memos](bug-slash-on-a-forgetful-word.md) |
+| availability | A daemon with a wrong URL waits, and says why, where it used to exit | [starts in an outage](bug-daemon-starts-in-an-outage.md) |
+| protocol | An offer with large inputs can be held without a bond while they are fetched | [spoilt downloads](bug-dragged-download.md) |
+| speed | After an overload a node's capacity takes about 45 s to double, not 18 | [steep falls](bug-steep-fall.md) |
+| money | A window that is too tight for its tree pays about 2% more | [short windows](bug-short-window-jumped-the-queue.md) |
+| memory | Each backend has 3 to 9 checking processes, not 2. On a full disk up to 64 MiB of history waits in memory | [poison](bug-new-accounts-restart-checkers.md), [other programs](bug-others-fill-disks.md) |
 | memory | Up to 512 MiB more for uploads | [room for proofs](bug-batches-crowd-out-proofs.md) |
