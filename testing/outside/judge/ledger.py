@@ -89,7 +89,7 @@ def rewards(r, want):
 @check
 def slashes(r, want):
     for c in r.good("GetSlash"): want.same("P15 all nodes give the same evidence", lease_key(c.request), (c.answer.slash, c.answer.proof), c.node)
-    at_risk, left, revoked = Counter(), {}, {c.answer for c in r.calls["revoked first"]}
+    at_risk, left, revoked = Counter(), {}, r.revoked("first", "meanwhile")
     for e in r.ledger:
         for (what, owner), change in (pot(source(e)), -e.amount), (pot(e.to), e.amount):
             if what in ("stake", "unbonding"): at_risk[owner] += change
@@ -111,7 +111,7 @@ def slashes(r, want):
         expiry = min(c.start for c in r.claims[key]) + offer.time_allowed / 1000  # At the earliest, by the outside clock.
         if r.give_backs[key]: continue
         want(slash.time / 1000 >= expiry or not r.true_clocks(expiry - 10, expiry + 60), "P7 only a lease that has expired is slashed", key, who)
-        offered = [c for c in r.valid(key) if c.start < expiry - IN_TIME and who != "owner" and key not in r.raced and key not in revoked]  # The owner's hot key may have been revoked.
+        offered = [c for c in r.valid(key) if c.start < expiry - IN_TIME and who != "owner" and key not in revoked]  # The owner's hot key may have been revoked.
         want(not offered, "P7 a valid proof in time is not slashed", key, who)
     for key, lease in r.leases.items() if r.rested else []:
         lost = lease.outcome.forged.slashed + lease.outcome.expired.slashed

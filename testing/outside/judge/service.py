@@ -49,6 +49,10 @@ def recoveries(r, want):
     for c in r.calls["recovery"] + r.calls["at rest"]: want(not c.answer["dead"], "P24 no process exits", c.request, c.answer["dead"])
     for c in r.calls["stop"]: want(c.answer["status"] == 0, "P24 a node stops cleanly when it is asked to", c.request, c.answer, r.after(c.end))
     want(r.rested, "P24 the market comes to rest")
+    limit = max([r.calls["setup"][0].end + r.setup["seconds"], *(c.end for c in r.calls["recovery"])]) + REST_LIMIT
+    then = min((c.answer.lease_time for c in r.good("GetMarket") if c.start > limit), default=max(c.answer.lease_time for c in r.good("GetMarket")))
+    for key, lease in r.leases.items() if r.rested else []:
+        if lease.HasField("term"): want(lease.ended_at <= then or key in r.in_doubt, "P24 only a lease in doubt outlasts the rest", key)
     for c in r.calls["damage"]: want(c.answer["repaired"], "P54 a node with a flipped bit repairs itself", c.request, c.answer)
     for c in r.calls["audit"]:
         if c.who == "inspector": want(not c.answer["missing"], "P54 a repaired node answers every read", c.node, c.answer["missing"])
