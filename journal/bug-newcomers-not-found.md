@@ -6,10 +6,10 @@ when the other two founders were down. It and the newcomers were a majority, and
 **Cause.** A node asks only the members of its anchor and of its log, and takes no call from a key that it does not know.
 
 **Fix.** A newcomer shows its anchor to each member whose own may lack it (`coordinator/src/membership/introduction.rs`). That
-[proves its vote](bug-learner-s-false-anchor.md), and says where the newcomers are. A node that is not ready takes this one message from
+[proves its vote](bug-learner-s-false-anchor.md), and says where the newcomers are. A node that [has asked its members in vain](bug-stranger-heard-first.md) takes this one message from
 anybody, on a connection that can carry nothing else (`server/peers/introduction.rs`). The boot gate also asks the members that it learns of so.
 
-**Cost.** A stranger can have a node that is not ready read 1 MiB and check an era's signatures, at a stranger's rates. A newcomer
+**Cost.** A stranger can have such a node read 1 MiB and check an era's signatures, at a stranger's rates. A newcomer
 tries twice a second to reach a member that has not reported the present anchor. An anchor of over 1 MiB, which is about 300 changes of
 five members, cannot be shown, and a member that is stranded then needs a copy by hand.
 

@@ -15,4 +15,5 @@ passed on by every leader all the time, would tell them apart. It answers no cli
 
 **Cost.** None.
 
-**Test.** `one_member_s_anchor_frees_a_node_from_a_key_whose_removal_it_missed`, `a_node_whose_answers_nobody_confirms_asks_who_the_members_are`
+**Test.** `one_member_s_anchor_frees_a_node_from_a_key_whose_removal_it_missed`, `a_node_whose_answers_nobody_confirms_asks_who_the_members_are`,
+and for the limit `a_node_that_is_cut_off_follows_a_key_whose_removal_it_missed_but_answers_nobody`

@@ -98,6 +98,13 @@ impl Anchor {
         ours.map(proposal).eq(membership.eras.iter().map(proposal))
     }
 
+    /// Whether `membership` begins with all of this anchor's eras.
+    pub fn is_start_of(&self, membership: &Membership) -> bool {
+        let proposal = |era: &Era| era.agreement.proposal.clone();
+        let theirs = membership.eras.iter().take(self.eras.len());
+        theirs.map(proposal).eq(self.eras.iter().map(proposal))
+    }
+
     /// The same as the market has it.
     pub fn membership(&self) -> Membership {
         Membership { transition: self.promoted.clone(), ..Membership::of_eras(self.eras.clone()) }

@@ -15,6 +15,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -117,6 +118,7 @@ impl Steward {
                 () = self.replica.until_ready_is(true) => {}
                 () = ask => {}
             }
+            self.is_stranded.store(false, Ordering::Relaxed);
             self.peers.expect(&[], BTreeSet::new());
             self.peers.set_confirmation(Confirmation::ByOthers);
         }
@@ -140,6 +142,9 @@ impl Steward {
             | (_, Some(incoming @ Confirmation::ByOthers)) => incoming,
             (present, _) => present,
         };
+        let is_alone = standings.values().all(Option::is_none);
+        let is_stranded = is_alone || confirmation != Confirmation::ByOthers;
+        self.is_stranded.store(is_stranded, Ordering::Relaxed);
         let is_confirmed = confirmation == Confirmation::ByOthers || self.replica.is_in_service();
         self.peers.set_confirmation(if is_confirmed {
             Confirmation::ByOthers

@@ -5,6 +5,7 @@
 //! proves that it has a vote, and says where it is. The member then asks it like any other.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use coppice_market::Member;
@@ -46,9 +47,10 @@ impl Steward {
         }
     }
 
-    /// A node that is ready has a true leader, which tells it of every change.
+    /// The members that a node knows have the first word, and the last if enough of them answer.
+    /// A stranger's proof may be of a branch that removed keys have signed, or that a restore has lost.
     pub(crate) fn takes_introductions(&self) -> bool {
-        !self.replica.is_ready()
+        self.is_stranded.load(Ordering::Relaxed)
     }
 
     /// `sender` may be anybody.

@@ -19,6 +19,7 @@ mod retirement;
 mod steer;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use coppice_market::Membership;
@@ -41,6 +42,8 @@ pub(crate) struct Steward {
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
     pub(crate) storage: Arc<Storage>,
+    /// It is not ready, and too few of the members that it knows gave it their anchors when last asked.
+    pub(crate) is_stranded: AtomicBool,
 }
 
 impl Steward {

@@ -133,9 +133,10 @@ impl Peers {
     /// drops those who left, and the boot gate must not do without them until then.
     pub(crate) fn learn(&self, peer: Address, shown: &Membership) {
         let before = self.trusted();
-        // This spares a stranger's replay of the public chain any check of signatures.
+        // This spares any check of signatures for a stranger's replay of the public chain, and for a
+        // branch from an earlier era, which removed keys can make as long as they like.
         let names_peer = || shown.agreements().any(|it| it.proposal.includes(peer));
-        if (before.has_vote(peer) || names_peer())
+        if (before.has_vote(peer) || before.is_start_of(shown) && names_peer())
             && let Some(later) = before.advanced_to(shown)
             && later != before
             && (before.has_vote(peer) || later.has_vote(peer))

@@ -11,6 +11,7 @@ mod endless_job;
 mod expiry;
 mod guises;
 mod interruptions;
+mod introductions;
 mod lying_gateway;
 mod membership;
 mod network;

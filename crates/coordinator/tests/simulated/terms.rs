@@ -167,6 +167,27 @@ async fn a_removed_key_cannot_take_a_node_that_missed_its_removal_out_of_the_oth
     stage.until_these_serve(&[0, 1, 2, 3]).await;
 }
 
+/// A limit: to that node this is just like a true leader that needs it for its majority.
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_follows_a_key_whose_removal_it_missed_but_answers_nobody() {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    stage.behave(0, Manner::CutOff);
+    stage.until_these_serve(&[1]).await;
+    stage.agree_by(&[1, 2, 3], &[0, 1, 2, 3]).await;
+    stage.nodes[4].failed().await;
+    stage.nodes[4].stop().await;
+    for _ in 0..100 {
+        stage.send_heartbeat(4, 0, 1_000).await;
+        sleep(SECOND / 20).await;
+    }
+    assert_eq!(stage.nodes[0].status().leader, Some(key(4).address()));
+    stage.nodes[0].reads.market().await.unwrap_err();
+
+    stage.behave(0, Manner::Sound);
+    stage.until_these_serve(&[0]).await;
+    assert_ne!(stage.nodes[0].status().leader, Some(key(4).address()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_empty_disk_joins_at_once_however_far_a_removed_key_once_drove_the_term() {
     let mut stage = Stage::new(5, 0, |_| {}).await;

@@ -1,5 +1,5 @@
 //! Answering the other coordinators. A stranger gets no further than the handshake, unless it
-//! brings an [`introduction`] to a node that is not ready.
+//! brings an [`introduction`] to a node that cannot reach the members that it knows.
 //!
 //! Anybody can ask for a handshake, so the door has a thread of its own. Only a connection that has
 //! proved to be a coordinator's is moved to the threads of the log, or to those of proofs.
@@ -24,6 +24,8 @@ use rustls::sign::SingleCertAndKey;
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -111,8 +113,10 @@ async fn keep_door<Talk: Future<Output = Option<()>> + Send + 'static>(
     talk: impl Fn(Stream, Address, Arc<Visitor>) -> Talk + Clone + Send + Sync + 'static,
 ) -> Infallible {
     let thread = runtimes.door.clone();
+    let checks = Arc::new(Semaphore::new(1));
     let keeping = door::keep(door::arrivals(listener), LIMITS, move |visitor, socket| {
-        attend(tls.clone(), runtimes.clone(), host.clone(), talk.clone(), visitor, socket)
+        let (host, checks) = (host.clone(), checks.clone());
+        attend(tls.clone(), runtimes.clone(), host, checks, talk.clone(), visitor, socket)
     });
     AbortOnDropHandle::new(thread.spawn(keeping)).await.expect("the door is kept for ever")
 }
@@ -121,6 +125,7 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
     tls: TlsAcceptor,
     Runtimes { urgent, heavy, .. }: Runtimes,
     host: Arc<dyn Host>,
+    checks: Arc<Semaphore>,
     talk: impl Fn(Stream, Address, Arc<Visitor>) -> Talk,
     visitor: Arc<Visitor>,
     socket: TcpStream,
@@ -130,8 +135,12 @@ async fn attend<Talk: Future<Output = Option<()>> + Send + 'static>(
     let mut stream = tls.accept(buffered(socket)).await.ok()?;
     let sender = tls::holder(stream.get_ref().1.peer_certificates()?.first()?)?;
     if stream.get_ref().1.server_name() == Some(introduction::NAME) {
-        host.hear_introduction(sender, &introduction::read(&mut stream, &visitor).await?);
-        return None;
+        let message = introduction::read(&mut stream, &visitor).await?;
+        let _memory = visitor.hold(message.len() as u64);
+        // Its sender chooses how long a check takes, so the door's thread does none.
+        let turn = checks.acquire_owned().await.ok()?;
+        let check = move || (host.hear_introduction(sender, &message), drop(turn));
+        return spawn_blocking(check).await.ok().map(drop);
     }
     host.knows(sender).then_some(())?;
     visitor.promote(sender, Default::default);
@@ -216,6 +225,7 @@ mod tests {
 
     use coppice_protocol::Key;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
     use tokio::time::timeout;
     use tokio_rustls::TlsConnector;
 
@@ -252,7 +262,9 @@ mod tests {
         assert!(ask(rogue, &long, Some(&long)).await.is_ok());
     }
 
-    struct Open;
+    /// It says when it begins to check an introduction, and goes on until the sender is dropped.
+    #[derive(Default)]
+    struct Open(Option<(UnboundedSender<()>, parking_lot::Mutex<mpsc::Receiver<()>>)>);
 
     impl Host for Open {
         fn knows(&self, _: Address) -> bool {
@@ -260,10 +272,40 @@ mod tests {
         }
 
         fn takes_introductions(&self) -> bool {
-            false
+            self.0.is_some()
         }
 
-        fn hear_introduction(&self, _: Address, _: &Bytes) {}
+        fn hear_introduction(&self, _: Address, _: &Bytes) {
+            self.0.iter().for_each(|(begun, end)| _ = (begun.send(()), end.lock().recv()));
+        }
+    }
+
+    #[tokio::test]
+    async fn introductions_are_checked_one_at_a_time_and_keep_no_member_waiting_at_the_door() {
+        let [own, caller] = [b"oak", b"ash"].map(|seed| Certificate::new(&Key::from_seed(seed)));
+        let door = Threads::new("door", 1).unwrap();
+        let ((begin, mut begun), (_end, ended)) = (unbounded_channel(), mpsc::channel());
+        let tls = tls::server(Verifier::new(|_| true), Arc::new(SingleCertAndKey::from(own.key())));
+        let listener = listen(([127, 0, 0, 1], 0).into(), door.handle()).unwrap();
+        let place = listener.local_addr().unwrap();
+        let (urgent, heavy) = (Handle::current(), Handle::current());
+        let runtimes = Runtimes { door: door.handle().clone(), urgent, heavy };
+        let host = Arc::new(Open(Some((begin, ended.into()))));
+        let greet = async |mut stream: Stream, _, _| stream.write_u8(7).await.ok();
+        tokio::spawn(keep_door(listener, TlsAcceptor::from(Arc::new(tls)), runtimes, host, greet));
+
+        let tls = TlsConnector::from(Arc::new(tls::client(Verifier::new(|_| true), Some(&caller))));
+        let connect = async |name: &'static str| {
+            let socket = TcpStream::connect(place).await.unwrap();
+            tls.connect(name.try_into().unwrap(), socket).await.unwrap()
+        };
+        for mut stream in [connect(introduction::NAME).await, connect(introduction::NAME).await] {
+            tokio::spawn(async move { introduction::write(&mut stream, b"anchor").await });
+        }
+        begun.recv().await.unwrap();
+        let greeting = async { connect(tls::SERVER_NAME).await.read_u8().await.unwrap() };
+        timeout(Duration::from_secs(60), greeting).await.expect("it waits for an introduction");
+        assert!(begun.is_empty(), "two are checked at once");
     }
 
     /// The test's own thread stands for those of the log.
@@ -285,7 +327,7 @@ mod tests {
             listener,
             TlsAcceptor::from(Arc::new(tls)),
             runtimes,
-            Arc::new(Open),
+            Arc::new(Open::default()),
             echo,
         ));
 
