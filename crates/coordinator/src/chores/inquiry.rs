@@ -7,7 +7,7 @@
 //! A change of members loses disks too. So each node asks again while both the old and the new members
 //! count, and only then says that it is ready to go on without the old.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,10 @@ use coppice_market::{Checkup, Doubt, LeaseTime, Market, Stage};
 use coppice_proof::{Address, Digest};
 use coppice_protocol::codec;
 use coppice_protocol::log::Record;
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::checkups::MAX_PROOFS;
 use crate::log::{Identity, Log};
@@ -36,6 +38,9 @@ struct Answer {
     /// Whether its own inquiry is over.
     is_whole: bool,
 }
+
+/// A peer has `None` once it has left a question unanswered while this node was in service.
+type Answers = BTreeMap<Address, Option<Answer>>;
 
 pub(crate) struct Inquirer {
     pub(crate) identity: Arc<Identity>,
@@ -56,22 +61,37 @@ pub(crate) async fn answer_inquiry(replica: &Replica) -> Option<Bytes> {
 }
 
 impl Inquirer {
+    /// The two inquiries may overlap, so that a dead member is waited for only once.
     pub(crate) async fn run(self) {
-        let memory = || self.replica.holdings.lock().memory;
-        let listed = self.ask_around(|| memory() == Memory::Whole).await;
-        while memory() == Memory::Unread {
+        tokio::join!(self.recover(), self.take_over());
+    }
+
+    fn memory(&self) -> Memory {
+        self.replica.holdings.lock().memory
+    }
+
+    async fn recover(&self) {
+        let listed = self.ask_around(|| self.memory() == Memory::Whole).await;
+        while self.memory() == Memory::Unread {
             sleep(PAUSE).await;
         }
-        if memory() == Memory::Own {
+        if self.memory() == Memory::Own {
             self.report_doubts(&listed).await;
             self.replica.holdings.lock().memory = Memory::Whole;
         }
+    }
+
+    async fn take_over(&self) {
         loop {
             let membership = self.replica.membership();
             let change =
                 (membership.stage() == Some(Stage::Joint)).then(|| membership.latest().serial);
             if change.is_some() && change != self.replica.holdings.lock().taken_over {
-                self.report_doubts(&self.ask_around(|| false).await).await;
+                let listed = self.ask_around(|| false).await;
+                while self.memory() != Memory::Whole {
+                    sleep(PAUSE).await;
+                }
+                self.report_doubts(&listed).await;
                 self.replica.holdings.lock().taken_over = change;
             }
             sleep(PAUSE).await;
@@ -113,38 +133,71 @@ impl Inquirer {
     }
 
     /// It begins at once, since those who let this node through its gate may fail soon after.
+    /// Each peer is asked on its own, so that a silent one holds up no other.
     async fn ask_around(&self, is_needless: impl Fn() -> bool) -> Vec<(Doubt, Digest)> {
-        let (mut answers, mut waited) = (BTreeMap::<Address, Answer>::new(), Duration::ZERO);
-        loop {
-            let (began, was_in_service) = (Instant::now(), self.replica.is_in_service());
-            let mut asked = self.peers.acquaintances();
-            asked.retain(|peer| !answers.get(peer).is_some_and(|answer| answer.is_whole));
-            let question = self.peers.message(Topic::Inquiry, &());
-            let heard: Vec<(_, Answer)> =
-                self.peers.ask_each(asked, question, ANSWER_PATIENCE).await;
-            // A peer's own inquiry adds doubts to the log, and nothing to its list.
-            for (peer, answer) in heard {
-                let is_whole = answer.is_whole;
-                answers.entry(peer).or_insert(answer).is_whole = is_whole;
+        let answers = Mutex::new(Answers::new());
+        let ask_everybody = async {
+            let (mut asked, mut asks) = (BTreeSet::new(), FuturesUnordered::new());
+            loop {
+                let new = self.peers.acquaintances().into_iter().filter(|it| asked.insert(*it));
+                asks.extend(new.map(|peer| self.ask_until_whole(peer, &answers)));
+                let _ = timeout(PAUSE, asks.by_ref().chain(stream::pending()).count()).await;
             }
-            if self.replica.is_in_service() {
-                let (own, quorum) = (self.replica.own, self.replica.membership().quorum());
-                let is_heard = |it: &Address| *it == own || answers.contains_key(it);
-                let is_whole = |member| match answers.get(&member) {
-                    Some(answer) => answer.is_whole,
-                    None => member == own && self.replica.holdings.lock().memory == Memory::Whole,
-                };
-                if quorum.members().iter().all(is_heard)
-                    || quorum.is_met(is_whole)
-                    || is_needless()
-                    || waited >= FAILED_AFTER
-                {
-                    return answers.into_values().flat_map(|answer| answer.requests).collect();
+        };
+        tokio::select! {
+            biased;
+            () = ask_everybody => {}
+            () = self.until_enough(&answers, is_needless) => {}
+        }
+        answers.into_inner().into_values().flatten().flat_map(|answer| answer.requests).collect()
+    }
+
+    async fn ask_until_whole(&self, peer: Address, answers: &Mutex<Answers>) {
+        loop {
+            let question = self.peers.message(Topic::Inquiry, &());
+            match self.peers.ask::<Answer>(peer, question, ANSWER_PATIENCE).await {
+                Some(answer) => {
+                    // A peer's own inquiry adds doubts to the log, and nothing to its list.
+                    let is_whole = answer.is_whole;
+                    answers.lock().entry(peer).or_default().get_or_insert(answer).is_whole =
+                        is_whole;
+                    if is_whole {
+                        return;
+                    }
                 }
+                None if self.replica.is_in_service() => _ = answers.lock().entry(peer).or_default(),
+                None => {}
             }
             sleep(PAUSE).await;
-            if was_in_service && self.log.barrier().await.is_ok() {
-                waited += began.elapsed().min(ANSWER_PATIENCE + PAUSE);
+        }
+    }
+
+    async fn until_enough(&self, answers: &Mutex<Answers>, is_needless: impl Fn() -> bool) {
+        let is_enough = |waited| {
+            let (own, quorum) = (self.replica.own, self.replica.membership().quorum());
+            let answers = answers.lock();
+            let answer = |member| answers.get(&member).and_then(Option::as_ref);
+            let is_heard = |member: &Address| *member == own || answer(*member).is_some();
+            let is_whole = |member| match answer(member) {
+                Some(answer) => answer.is_whole,
+                None => member == own && self.memory() == Memory::Whole,
+            };
+            // However many have answered, the slowest has its chance.
+            self.peers.acquaintances().iter().all(|peer| answers.contains_key(peer))
+                && (quorum.members().iter().all(is_heard)
+                    || quorum.is_met(is_whole)
+                    || is_needless()
+                    || waited >= FAILED_AFTER)
+        };
+        let mut waited = Duration::ZERO;
+        loop {
+            let (began, was_in_service) = (Instant::now(), self.replica.is_in_service());
+            if was_in_service && is_enough(waited) {
+                return;
+            }
+            sleep(PAUSE).await;
+            if was_in_service && !is_enough(waited) && self.log.barrier().await.is_ok() {
+                waited += began.elapsed().min(ANSWER_PATIENCE);
             }
         }
     }

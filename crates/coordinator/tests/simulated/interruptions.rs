@@ -211,6 +211,25 @@ async fn a_change_waits_only_once_for_a_dead_member_after_a_cold_start() {
     assert!(start.elapsed() < Duration::from_secs(18), "it took {:?}", start.elapsed());
 }
 
+/// Each question to the dead member takes 2 s to fail. That is part of its 10 s, and holds up no other question.
+#[tokio::test(start_paused = true)]
+async fn a_dead_member_holds_up_a_change_for_ten_seconds_of_service_and_no_longer() {
+    let mut stage = Stage::allowing_for(Some(0), 3).await;
+    stage.start(3).await;
+    stage.agree_by(&[0, 1], &[1, 2, 3]).await;
+    while stage.nodes[3].reads.local_membership().stage() != Some(Joint) {
+        sleep(Duration::from_millis(2)).await;
+    }
+    stage.behave(2, Manner::Vanished);
+    stage.cut_power(&[0, 1, 3]).await;
+    while ![1, 3].iter().all(|node| stage.nodes[*node].status().ready) {
+        sleep(Duration::from_millis(2)).await;
+    }
+    let start = Instant::now();
+    stage.until_served_by(&[1, 3]).await;
+    assert!((9..12).contains(&start.elapsed().as_secs()), "it took {:?}", start.elapsed());
+}
+
 #[test]
 fn one_member_becomes_three() {
     interrupt(1, &[0, 1, 2]);

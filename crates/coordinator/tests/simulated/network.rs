@@ -40,6 +40,8 @@ pub(crate) enum Manner {
     Straggling,
     /// Nothing reaches it, or leaves it.
     CutOff,
+    /// The same, but a call to it is never even refused.
+    Vanished,
 }
 
 /// Stands between a node and the peers that call it.
@@ -141,11 +143,13 @@ impl Plug {
         let (node, manner) = attached.ok_or(Unreachable("it has not started".into()))?;
         let own = self.links.nodes.lock().get(&self.owner).map(|(_, manner)| *manner);
         match (manner, lane) {
-            _ if own == Some(Manner::CutOff) => Err(Unreachable("we are cut off".into())),
+            _ if matches!(own, Some(Manner::CutOff | Manner::Vanished)) => {
+                Err(Unreachable("we are cut off".into()))
+            }
             (Manner::CutOff, _)
             | (Manner::MissesProofs, Lane::Proofs)
             | (Manner::MissesBatches, Lane::Bulk) => Err(Unreachable("it is cut off".into())),
-            (Manner::Frozen, Lane::Proofs | Lane::Bulk) => pending().await,
+            (Manner::Vanished, _) | (Manner::Frozen, Lane::Proofs | Lane::Bulk) => pending().await,
             (Manner::Slow, Lane::Proofs) => {
                 sleep(Duration::from_secs(2)).await;
                 node.answer_peer(self.owner, message).await
