@@ -105,7 +105,7 @@ impl Panels {
         while let Some(id) = self.queue.woken_panels.pop_first() {
             let panel = self.open.get_mut(&id).expect("a woken panel is open");
             let contest = rollups.batch(id).contest(panel.position).expect("it has been reported");
-            if contest.active().count() < policy.most_live_leases() {
+            if contest.has_room(policy) {
                 for seat in panel.seats.iter_mut().filter(|seat| seat.turn == Turn::NeedsRoom) {
                     seat.turn = Turn::NeedsSlot;
                     self.queue.add(seat.prover, panel.system, id);

@@ -141,7 +141,7 @@ impl Panel {
         patience: Span,
         policy: Policy,
     ) {
-        let is_full = contest.active().count() >= policy.most_live_leases();
+        let is_full = !contest.has_room(policy);
         for seat in &mut self.seats {
             let own = contest.active().filter(|lease| lease.prover == seat.prover);
             let due_at = own.map(|lease| lease.due_at).min();

@@ -1,7 +1,7 @@
 //! Neither a fine record nor a coordinator's word lets a few waste the time of the rest.
 
 use coppice_market::*;
-use coppice_proof::Work;
+use coppice_proof::{Depth, Work};
 
 use crate::fleet::Fleet;
 use crate::world::*;
@@ -19,8 +19,7 @@ fn announce_ghosts(fleet: &mut Fleet, slots: u32) {
 
 /// Ada's names win long jobs at once, as an accomplice can that has proved them beforehand. From
 /// then on they let every offer lapse, which is free.
-#[test]
-fn names_that_were_very_fast_and_now_claim_nothing_keep_no_job_from_an_idle_fleet() {
+fn with_very_fast_ghosts() -> Fleet {
     let mut fleet = Fleet::of(0, Span::ZERO);
     fleet.register("decoy", WINDOW, false);
     fleet.register("victim", Span::seconds(60), false);
@@ -41,9 +40,38 @@ fn names_that_were_very_fast_and_now_claim_nothing_keep_no_job_from_an_idle_flee
     fleet.prove("victim", 4, Work(2_000), Work(2_000));
 
     announce_ghosts(&mut fleet, 64);
+    fleet
+}
+
+#[test]
+fn names_that_were_very_fast_and_now_claim_nothing_keep_no_job_from_an_idle_fleet() {
+    let mut fleet = with_very_fast_ghosts();
     fleet.submit("victim", 2, Work(2_000), Work(2_000));
     for _ in 0..130 {
         announce_ghosts(&mut fleet, 64);
+        fleet.wait(Span(500));
+    }
+    assert_eq!(fleet.late("victim"), 0);
+}
+
+#[test]
+fn names_that_were_very_fast_and_now_only_renew_keep_no_large_leaf_from_an_idle_fleet() {
+    let mut fleet = with_very_fast_ghosts();
+    let batch = fleet.world.market.rollup("victim".parse().unwrap()).unwrap().next_batch();
+    let (mut vetted, depth) = (fleet.world.submission(batch, "data"), Depth::new(2).unwrap());
+    let BatchFinding { profile, manifest } = &mut vetted.finding;
+    (vetted.signed.request.depth, profile.depth) = (Some(depth), depth);
+    manifest.leaves.truncate(4);
+    for (leaf, count) in manifest.leaves.iter_mut().zip(1..) {
+        (leaf.input_end, leaf.work) = (count * 15_000_000, Work(2_000));
+    }
+    fleet.apply(Command::Submit(vetted)).unwrap();
+    for _ in 0..130 {
+        announce_ghosts(&mut fleet, 64);
+        for offer in fleet.world.market.prover(ADA).unwrap().assignments {
+            let renewal = Claim { is_renewal: true, ..Claim::from(&offer) };
+            fleet.apply(Command::Claim(signed(ADA, renewal))).unwrap();
+        }
         fleet.wait(Span(500));
     }
     assert_eq!(fleet.late("victim"), 0);

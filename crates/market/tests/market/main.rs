@@ -24,6 +24,7 @@ mod panels;
 mod params;
 mod punctual;
 mod quotes;
+mod renewals;
 mod reputation;
 mod sabotage;
 mod space;

@@ -206,6 +206,12 @@ impl Candidate<'_> {
         };
         let other = || fleet.best(params, |it| self.is_other_owner(it));
         let other = if self.is_other_owner(machine) { None } else { other() };
+        // Renewals cost no stake, so a fast owner could fill all of the job's room with them.
+        if job.live().any(|it| it.is_put_off() && it.machine.prover == machine.prover)
+            && let Some(other) = other.or_else(|| self.by_lot(usize::MAX).next())
+        {
+            return Some(other);
+        }
         let best = other.filter(|other| other.0 <= score * params.far_slower).or(fresh)?;
         let is_at_risk = !job.failed_by.is_empty()
             && self.forecast.now.time < self.batch.deadline

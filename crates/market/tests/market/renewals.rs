@@ -1,0 +1,161 @@
+//! A renewal costs no bond, so it must hold no job up for longer than a race would allow.
+
+use std::collections::BTreeMap;
+
+use coppice_market::*;
+use coppice_proof::{Address, Work};
+
+use crate::world::*;
+
+const POLICIES: [Policy; 3] = [Policy::Race, Policy::Timeout, Policy::Duplicate];
+/// A renewal for so many bytes lasts as long as the lease would.
+const LARGE: u32 = 50_000_000;
+const STEP: Span = Span(250);
+
+fn submit_leaf(world: &mut World, sequence: u64, bytes: u32) {
+    let mut batch = world.submission(kestrel(sequence), "data");
+    batch.finding.manifest.leaves[0].input_end = bytes;
+    world.apply(Command::Submit(batch)).unwrap();
+}
+
+fn renew(world: &mut World, offer: &Assignment) -> Answer {
+    let renewal = Claim { is_renewal: true, ..Claim::from(offer) };
+    world.apply(Command::Claim(signed(offer.prover(), renewal)))
+}
+
+/// Two provers renew their offers of the one job that is ready. Gives those, and Ben's that follows.
+fn stall(world: &mut World, stallers: [Address; 2]) -> (Vec<Assignment>, Assignment) {
+    let stalled: Vec<_> = stallers.into_iter().flat_map(|it| world.assignments(it)).collect();
+    stalled.iter().for_each(|offer| assert_eq!(renew(world, offer), Ok(Receipt::Applied)));
+    for staller in stallers {
+        world.announce(staller, 0).unwrap();
+    }
+    world.join(BEN, 1);
+    let open = world.market.attempts(stalled[0].lease.job).unwrap().open;
+    let due_at = open.iter().map(|it| it.due_at).max().unwrap();
+    while world.assignments(BEN).is_empty() {
+        assert!(world.market.lease_time() <= due_at + STEP, "the job is held up");
+        world.wait(STEP);
+    }
+    (stalled, world.offer_to(BEN))
+}
+
+fn with_two_provers(policy: Policy, levels: u8) -> (World, [Address; 2]) {
+    let (mut world, provers) = (World::new(policy, levels), [ADA, address(4)]);
+    provers.into_iter().for_each(|prover| world.join(prover, 1));
+    (world, provers)
+}
+
+#[test]
+fn a_renewed_leaf_is_offered_again_when_it_is_due_under_every_policy() {
+    for policy in POLICIES {
+        let (mut world, stallers) = with_two_provers(policy, 0);
+        submit_leaf(&mut world, 0, LARGE);
+        stall(&mut world, stallers);
+    }
+}
+
+#[test]
+fn a_renewed_root_is_offered_again_when_it_is_due_under_every_policy() {
+    for policy in POLICIES {
+        let (mut world, stallers) = with_two_provers(policy, 1);
+        world.submit(kestrel(0)).unwrap();
+        let leaf = |world: &World| {
+            let mut offers = stallers.into_iter().flat_map(|it| world.assignments(it));
+            offers.find(|it| it.lease.job.position.is_leaf())
+        };
+        while let Some(offer) = leaf(&world) {
+            world.claim(&offer).unwrap();
+            let mut delivery = world.delivery(&offer, true);
+            delivery.signed.request.proof.size = world.market.rules().max_proof_bytes;
+            world.apply(Command::Deliver(delivery)).unwrap();
+        }
+        stall(&mut world, stallers);
+    }
+}
+
+#[test]
+fn renewed_offers_let_no_more_leases_in_than_the_policy_allows() {
+    let (mut world, stallers) = with_two_provers(Policy::Timeout, 0);
+    submit_leaf(&mut world, 0, LARGE);
+    let (stalled, offer) = stall(&mut world, stallers);
+    assert!(matches!(world.claim(&offer), Ok(Receipt::Leased { .. })));
+    assert_eq!(world.claim(&stalled[0]), Ok(Receipt::NotNeeded));
+}
+
+/// How reliable Ada seems after she has let a job down, and has then proved the next.
+fn reliability_after(is_renewed: bool) -> u64 {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    submit_leaf(&mut world, 0, LARGE);
+    let offer = world.offer_to(ADA);
+    if is_renewed {
+        renew(&mut world, &offer).unwrap();
+    }
+    world.wait(offer.time_allowed.scaled(9, 10));
+    world.join(BEN, 1);
+    world.prove_everything(BEN);
+    world.announce(BEN, 0).unwrap();
+    world.announce(ADA, 1).unwrap();
+    submit_leaf(&mut world, 1, 0);
+    world.prove_everything(ADA);
+    world.market.prover_report(ADA).machines[0].performance[0].reliability
+}
+
+#[test]
+fn a_renewed_offer_that_is_overdue_costs_a_miss_though_a_rival_ends_it() {
+    assert!(reliability_after(true) <= reliability_after(false));
+}
+
+#[test]
+fn a_renewal_that_is_sent_again_binds_nobody_and_keeps_no_lapsed_offer() {
+    let (mut world, [prover, _]) = with_two_provers(Policy::Duplicate, 0);
+    submit_leaf(&mut world, 0, 500_000);
+    let offer = world.offer_to(prover);
+    for _ in 0..10 {
+        renew(&mut world, &offer).unwrap();
+        world.wait(Span::seconds(1));
+    }
+    assert_eq!(world.assignments(prover), []);
+    assert!(!world.events.iter().any(|event| matches!(event, Event::Claimed { .. })));
+}
+
+/// How long a large fleet takes to claim a leaf, if each prover needs so long to `fetch` it.
+fn time_to_claim(policy: Policy, bytes: u32, fetch: Span) -> Span {
+    let mut world = World::new(policy, 0);
+    (10..90).for_each(|number| world.join(address(number), 1));
+    let mut batch = world.submission(kestrel(0), "data");
+    let leaf = &mut batch.finding.manifest.leaves[0];
+    (leaf.input_end, leaf.work) = (bytes, Work(1_000));
+    world.apply(Command::Submit(batch)).unwrap();
+    let (began, mut seen, mut fetching) = (world.market.now(), 0, BTreeMap::new());
+    loop {
+        let now = world.market.now();
+        while let Some(event) = world.events.get(seen).cloned() {
+            seen += 1;
+            if let Event::Offered(offer) = event {
+                renew(&mut world, &offer).unwrap();
+                fetching.insert((now + fetch, offer.lease), offer);
+            }
+        }
+        while let Some(next) = fetching.first_entry().filter(|it| it.key().0 <= now) {
+            if let Ok(Receipt::Leased { .. }) = world.claim(&next.remove()) {
+                return now - began;
+            }
+        }
+        assert!(now - began < WINDOW, "nobody could claim it under {policy}");
+        world.wait(STEP);
+    }
+}
+
+/// Each download outlasts the time to due, and the longer ones outlast the first lease too.
+#[test]
+fn a_leaf_that_everybody_fetches_slowly_is_claimed_all_the_same() {
+    for policy in POLICIES {
+        for (bytes, seconds) in [(3_000_000, 25), (10_000_000, 95), (20_000_000, 150)] {
+            let fetch = Span::seconds(seconds);
+            let took = time_to_claim(policy, bytes, fetch);
+            assert!(took <= fetch + Span::seconds(10), "{took} for {fetch} under {policy}");
+        }
+    }
+}
