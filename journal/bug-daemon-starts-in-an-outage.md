@@ -7,6 +7,9 @@ the lease of its earlier run expired and was slashed.
 
 **Fix.** They wait as every later call does, and log "still trying" each time that the patience runs out.
 
+That wait did not listen for signals, so the first process of a container ignored SIGTERM. Now a signal ends it, with status 0
+(`a_daemon_that_waits_at_its_start_heeds_a_signal`).
+
 **Cost.** A daemon with a wrong URL no longer exits. Its log says which URL fails.
 
 **Test.** `a_daemon_that_starts_during_an_outage_waits_for_its_end`

@@ -22,11 +22,12 @@ coordinator could stop. To let a late claim displace another's offer would start
 
 **Cost.** Three optional fields: `Assignment.input_digest`, `Claim.input_digest` and `Claim.is_renewal`. Two stored ones: `Manifest.inputs` and
 `Lease.is_renewed`. The daemon hashes all inputs, and a slow download takes one more entry in the log. Any prover can renew an offer
-without a bond, for a second for each 100 kB of inputs and at most for the lease's length. That puts off no race, but under the `timeout` policy it holds the job up.
+without a bond, for a second for each 100 kB of inputs and at first for no longer than the lease. [That holds no job up](bug-renewal-is-a-free-stall.md) once it is due.
 On a line under 100 kB/s the offer may lapse first. The daemon then claims late, or at the job's next offer.
 
-**What remains.** A daemon that is restarted while it holds a lease must fetch the inputs again, in the time that is left.
-And on a line far under the 100 kB/s that has to work, a liar can still spoil the first small download, before the line has been measured.
+**What remains.** On a line far under the 100 kB/s that has to work, a liar can still spoil the first small download, before the line has been measured
+(`false_inputs_for_a_first_small_job_on_a_very_slow_line_cost_no_bond`, expected to fail). To presume the slowest line would mend that.
+But a new daemon would then claim no inputs of 100 kB while their bytes are held up, as it does today.
 
 **Test.** `a_download_that_is_dragged_out_costs_no_bond`, `false_inputs_that_fit_a_false_digest_cost_no_bond`,
 `a_claim_that_is_denied_after_a_long_download_costs_no_bond`, `large_leaves_and_merges_do_not_go_round_a_fleet_of_slow_lines`,

@@ -1,5 +1,6 @@
 //! A daemon's life: start, work, drain.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use coppice_client::Signer;
@@ -8,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::prudence::Prudence;
 use crate::session::Session;
+use crate::shelf::Shelf;
 use crate::upkeep::Upkeep;
 use crate::{Caution, Observer, Worker};
 
@@ -42,6 +44,7 @@ pub struct Daemon {
     config: Config,
     observer: Option<Arc<dyn Observer>>,
     caution: Option<Caution>,
+    input_folder: Option<PathBuf>,
 }
 
 impl Daemon {
@@ -49,12 +52,18 @@ impl Daemon {
     /// that share an account each need a name: see [`Signer::on_machine`].
     pub fn new(signer: Signer, worker: Arc<dyn Worker>, config: Config) -> Self {
         let signer = signer.with_new_instance();
-        Self { signer, worker, config, observer: None, caution: None }
+        Self { signer, worker, config, observer: None, caution: None, input_folder: None }
     }
 
     /// Has it pass on offers that it would not finish, or that would put too much at risk.
     pub fn with_caution(self, caution: Caution) -> Self {
         Self { caution: Some(caution), ..self }
+    }
+
+    /// Has it keep large inputs in `folder` while their lease lasts, for a run that follows a crash.
+    /// It deletes whatever else is there.
+    pub fn keeping_inputs_in(self, folder: PathBuf) -> Self {
+        Self { input_folder: Some(folder), ..self }
     }
 
     /// Shows `observer` every step of every lease.
@@ -66,7 +75,7 @@ impl Daemon {
     ///
     /// Dropping the future instead is a crash. The next run finds the leases again.
     pub async fn run(self, shutdown: CancellationToken) -> Result<(), DaemonError> {
-        let Self { signer, worker, config, observer, caution } = self;
+        let Self { signer, worker, config, observer, caution, input_folder } = self;
         if config.stake_target.is_some() && !signer.is_owner() {
             return Err(DaemonError::HotKeyCannotStake);
         }
@@ -81,7 +90,9 @@ impl Daemon {
             Ok(refusal)
         };
         let prudence = caution.map(Prudence::new);
-        let session = Session::new(signer, worker, observer, prudence, &upkeep, config.slots);
+        let shelf = input_folder.map(|folder| Arc::new(Shelf::open(folder)));
+        let session =
+            Session::new(signer, worker, observer, prudence, shelf, &upkeep, config.slots);
         let (refusal, ()) = tokio::try_join!(keep_up, session.run(&draining))?;
         refusal.map_or(Ok(()), Err)
     }

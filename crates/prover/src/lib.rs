@@ -14,9 +14,9 @@
 //! is given back, so that the market offers it again at once. A daemon with [`Caution`] claims large
 //! inputs only when they have come and have been checked.
 //!
-//! The daemon keeps nothing on disk. Every work stream opens with the prover's present offers and
-//! leases, so a restart and a change of coordinator are the same thing, and proofs under way
-//! survive the latter.
+//! The daemon keeps only large inputs on disk. Every work stream opens with the prover's present
+//! offers and leases, so a restart and a change of coordinator are the same thing, and proofs under
+//! way survive the latter.
 //!
 //! It announces only the proof systems that are fit for work, and claims no offer for any other. So
 //! a backend that breaks can cost the bonds of the leases in hand, and no more.
@@ -38,6 +38,7 @@ mod promises;
 mod prudence;
 mod retry;
 mod session;
+mod shelf;
 mod upkeep;
 mod worker;
 

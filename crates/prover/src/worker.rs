@@ -1,5 +1,7 @@
 //! The seam between the daemon and whatever does its jobs.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -12,6 +14,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 use crate::retry::until_answered;
+use crate::shelf::Shelf;
 
 /// Does jobs, as many at once as the daemon has slots.
 #[async_trait]
@@ -77,6 +80,9 @@ pub struct Job {
     arrival: watch::Sender<Option<Arrival>>,
     /// The downloads that must end before its own begins.
     ahead: parking_lot::Mutex<Vec<watch::Receiver<Option<Arrival>>>>,
+    shelf: Option<Arc<Shelf>>,
+    /// Whether an earlier run may have left its inputs there. They get one try.
+    may_be_shelved: AtomicBool,
     taken_at: Instant,
 }
 
@@ -104,6 +110,8 @@ impl Job {
     pub(crate) fn new(assignment: Assignment, client: Client, inputs: Option<JobInputs>) -> Self {
         let arrival = inputs.as_ref().and_then(|inputs| check(&assignment, inputs, None));
         Self {
+            shelf: None,
+            may_be_shelved: AtomicBool::new(assignment.expires_at.is_some()),
             assignment,
             client,
             inputs: Mutex::new(inputs),
@@ -128,6 +136,11 @@ impl Job {
         })
     }
 
+    /// Its inputs then count as having come only once they are on the `shelf`.
+    pub(crate) fn keep_inputs_on(&mut self, shelf: Arc<Shelf>) {
+        self.shelf = Some(shelf);
+    }
+
     /// Has its download wait until that of `other` has ended.
     pub(crate) fn give_way_to(&self, other: &Job) {
         self.ahead.lock().push(other.arrival.subscribe());
@@ -144,16 +157,26 @@ impl Job {
         if let Some(fetched) = &*inputs {
             return Ok(fetched.clone());
         }
+        let Assignment { lease, input_digest, .. } = self.assignment;
+        if let Some(shelf) = &self.shelf
+            && self.may_be_shelved.swap(false, Ordering::Relaxed)
+            && let Some(shelved) = shelf.get(lease.job, input_digest).await
+        {
+            self.arrival.send_replace(check(&self.assignment, &shelved, None));
+            return Ok(inputs.insert(shelved).clone());
+        }
         let ahead = std::mem::take(&mut *self.ahead.lock());
         for mut other in ahead {
             // The wait also ends when that job is dropped.
             let arrival = other.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-            if let Some(adopted) = arrival.and_then(|arrival| self.adopt(&arrival)) {
-                return Ok(inputs.insert(adopted).clone());
+            if let Some(arrival) = arrival.filter(|it| Some(it.digest) == input_digest) {
+                self.shelve(&arrival).await;
+                self.adopt(&arrival);
+                return Ok(inputs.insert(arrival.inputs).clone());
             }
         }
         let began = Instant::now();
-        let fetch = || until_answered(|| self.client.inputs(self.assignment.lease.job));
+        let fetch = || until_answered(|| self.client.inputs(lease.job));
         let mut fetched = fetch().await;
         // Giving up costs the bond, so one coordinator's "no" is not enough.
         if fetched.is_err() {
@@ -163,9 +186,16 @@ impl Job {
         let fetched = fetched.map_err(GaveUp::because)?;
         // The digest may be the lie, so inputs that do not have it are tried all the same.
         if let Some(arrival) = check(&self.assignment, &fetched, Some(began.elapsed())) {
+            self.shelve(&arrival).await;
             self.arrival.send_replace(Some(arrival));
         }
         Ok(inputs.insert(fetched).clone())
+    }
+
+    async fn shelve(&self, arrival: &Arrival) {
+        if let Some(shelf) = &self.shelf {
+            shelf.put(self.assignment.lease.job, arrival.digest, arrival.inputs.clone()).await;
+        }
     }
 
     /// Its inputs, if they have come and have passed their check.
@@ -232,4 +262,32 @@ impl Job {
 fn check(assignment: &Assignment, inputs: &JobInputs, took: Option<Duration>) -> Option<Arrival> {
     let digest = assignment.input_digest.filter(|&digest| digest == inputs.digest())?;
     Some(Arrival { inputs: inputs.clone(), digest, took, at: Instant::now() })
+}
+
+#[cfg(test)]
+mod tests {
+    use coppice_market::Span;
+
+    use super::*;
+    use crate::prudence::Prudence;
+    use crate::{Caution, Qualm};
+
+    /// What comes of a job with a lease of 70 s, if its inputs took so many `seconds`.
+    fn verdict(is_merge: bool, seconds: u64) -> Result<(), Qualm> {
+        let mut offer = *crate::book::tests::offer(0);
+        offer.time_allowed = Span::seconds(70);
+        offer.task.children = is_merge.then_some([coppice_proof::ProofId(Digest::ZERO); 2]);
+        let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
+        let (inputs, took) = (JobInputs::Leaf(Bytes::new()), Some(Duration::from_secs(seconds)));
+        let arrival = Arrival { inputs, digest: Digest::ZERO, took, at: Instant::now() };
+        job.arrival.send_replace(Some(arrival));
+        Prudence::new(Caution::default()).check_line(&job)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_download_rules_out_only_a_merge_whose_proof_could_not_be_sent_in_time() {
+        assert_eq!([verdict(false, 600), verdict(true, 120)], [Ok(()), Ok(())]);
+        let (expected, allowed) = (Span::seconds(65), Span::seconds(70));
+        assert_eq!(verdict(true, 130), Err(Qualm::TooLargeToSend { expected, allowed }));
+    }
 }

@@ -58,12 +58,16 @@ impl NetworkOptions {
         self.timeout
     }
 
+    /// Where a process leaves what it wants the next one to know.
+    pub(crate) fn notes_home(&self) -> PathBuf {
+        env::var_os("COPPICE_HOME").map_or_else(usual_home, PathBuf::from)
+    }
+
     pub(crate) fn client(&self) -> Outcome<Client> {
         static CHECK: Once = Once::new();
         CHECK.call_once(|| self.warn_if_dev_is_absent());
         let mut builder = Client::builder(self.urls()).patience(self.timeout);
-        let home = env::var_os("COPPICE_HOME").map_or_else(usual_home, PathBuf::from);
-        builder = builder.anchors(home.join("anchors"));
+        builder = builder.anchors(self.notes_home().join("anchors"));
         if let Some(network) = self.network {
             builder = builder.network(network);
         }

@@ -65,6 +65,19 @@ fn a_daemon_that_starts_during_an_outage_waits_for_its_end() {
     prover.read_until("Proving for");
 }
 
+/// The first process of a container gets no signal for which it does not listen.
+#[test]
+fn a_daemon_that_waits_at_its_start_heeds_a_signal() {
+    let mut network = Network::start(1);
+    let owner = network.newcomer();
+    let other = format!("coppice prover run --network {}", "07".repeat(32));
+    assert!(owner.start(&other).end().is_some_and(|status| status != 0));
+    network.nodes.clear();
+    let mut prover = owner.start("coppice prover run --timeout 1s");
+    eventually("its patience has run out", || prover.log().contains("still trying"));
+    assert_eq!(prover.stop(Signal::SIGTERM), Some(0));
+}
+
 /// Makes a second of declared work into minutes of real hashing, so that no job gets finished.
 pub(crate) const HOPELESS: (&str, u64) = ("hashes_per_second", 10_000_000_000);
 

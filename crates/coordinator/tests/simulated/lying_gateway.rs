@@ -6,8 +6,8 @@ use std::time::Duration;
 use coppice_client::Signer;
 use coppice_market::*;
 use coppice_proof::Digest;
-use coppice_protocol::{Key, Notice};
-use coppice_prover::{Config, Daemon, HonestWorker};
+use coppice_protocol::{Key, Notice, Welcome};
+use coppice_prover::{Caution, Config, Daemon, HonestWorker};
 use coppice_testbed::{FUNDS, Lie, Road, eventually};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -36,10 +36,19 @@ async fn costs_no_bond_with_a_rival_after(seconds: u64, bytes: u64, lies: &[Lie]
 }
 
 async fn costs_no_bond(seconds: u64, bytes: u64, spoil: impl Fn(Line) -> Line) {
+    costs_no_bond_on(BYTE_TIME, seconds, bytes, spoil).await;
+}
+
+async fn costs_no_bond_on(
+    byte_time: Duration,
+    seconds: u64,
+    bytes: u64,
+    spoil: impl Fn(Line) -> Line,
+) {
     let (stage, address) = stage_with_a_stake().await;
     let (reads, rival) = (&stage.nodes[0].reads, Key::from_seed(b"rival"));
     stage.open_account(&rival, Instruction::Stake(FUNDS)).await;
-    let _daemon = start(&stage, spoil(Line::to(&stage, BYTE_TIME)), None);
+    let _daemon = start(&stage, spoil(Line::to(&stage, byte_time)), None);
     sleep(Duration::from_secs(3)).await;
     let batch = submit_to(&stage, "heron", (0, 1_000), batch_of(bytes, 1)).await;
     sleep(Duration::from_secs(seconds)).await;
@@ -133,6 +142,54 @@ async fn false_inputs_that_fit_a_false_digest_cost_no_bond() {
 #[tokio::test(start_paused = true)]
 async fn a_claim_that_is_denied_after_a_long_download_costs_no_bond() {
     costs_no_bond(45, TOO_LARGE, |line| line.with_liars(Lie::DENIED_CLAIM)).await;
+}
+
+/// The line has 20 kB a second, and has not been measured, so the daemon claims at once.
+// Known issue: on a line far under 100 kB/s, a liar can cost the bond of a daemon's first small job.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was slashed")]
+async fn false_inputs_for_a_first_small_job_on_a_very_slow_line_cost_no_bond() {
+    let (bytes, byte_time) = (250_000, Duration::from_micros(50));
+    let spoil = |line: Line| line.with_a_liar(Lie::Inputs(250_000), Road::Stream);
+    costs_no_bond_on(byte_time, 25, bytes, spoil).await;
+}
+
+/// A daemon is killed just after its claim of a leaf that takes longer than a lease to fetch.
+async fn a_restart_costs_no_bond(spoil: impl Fn(Line) -> Line) {
+    let (stage, address) = stage_with_a_stake().await;
+    let (reads, folder) = (&stage.nodes[0].reads, tempfile::tempdir().unwrap());
+    let run = |line| {
+        let daemon = daemon(&stage, line, Key::from_seed(b"prover"));
+        let daemon = daemon.with_caution(Caution::default());
+        daemon.keeping_inputs_in(folder.path().into()).run(CancellationToken::new())
+    };
+    let first = tokio::spawn(run(Line::to(&stage, BYTE_TIME).with_liars(Lie::SwallowsProofs)));
+    submit_to(&stage, "heron", (0, 1_000), batch_of(TOO_LARGE, 1)).await;
+    let prover = async || reads.prover(address).await.ok();
+    eventually("a lease", async || prover().await?.assignments.first()?.expires_at).await;
+    first.abort();
+
+    tokio::spawn(run(spoil(Line::to(&stage, BYTE_TIME))));
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(prover().await.unwrap().tally.won, 1, "its lease ran out");
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0, "the inputs stay");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_daemon_that_is_restarted_under_a_lease_does_not_fetch_its_inputs_again() {
+    a_restart_costs_no_bond(|line| line).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_daemon_keeps_the_inputs_of_a_lease_that_its_gateway_hides() {
+    let hide = Lie::Notices(|mut notice| {
+        if let Notice::Welcome(Welcome { prover: Some(prover), .. }) = &mut notice {
+            prover.assignments.clear();
+        }
+        vec![notice]
+    });
+    a_restart_costs_no_bond(|line| line.with_a_liar(hide, Road::Stream)).await;
 }
 
 /// The daemon is the only prover.

@@ -4,9 +4,11 @@
 //! fetches first, checks the inputs by the offer's digest, and then claims with that digest, which
 //! the market checks in turn. Meanwhile it renews the offer. It keeps the inputs for as long as its
 //! claim may bind it, since a gateway that feigns an ending could otherwise force a second download.
+//! A restart would too, so they are on the shelf before the claim is signed.
 
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Assignment, FailureCause, LeaseId};
@@ -45,6 +47,11 @@ impl Session<'_> {
             let ahead = fetching().filter(|other| goes_first(other.assignment().lease));
             ahead.for_each(|other| job.give_way_to(other));
             self.unclaimed.insert(lease);
+        }
+        if let Some(shelf) =
+            self.shelf.as_ref().filter(|_| !is_offer || self.unclaimed.contains(&lease))
+        {
+            job.keep_inputs_on(Arc::clone(shelf));
         }
         job
     }
@@ -118,6 +125,10 @@ impl Session<'_> {
         let doubted: BTreeSet<_> = self.promises.doubted().map(|lease| lease.job).collect();
         let is_doubted = |kept: &Kept| doubted.contains(&kept.job) && Instant::now() < kept.until;
         self.kept.retain(|kept| needed.contains(&kept.job) || is_doubted(kept));
+        if let Some(shelf) = &self.shelf {
+            let kept = self.kept.iter().map(|kept| kept.job);
+            shelf.keep_only(&needed.into_iter().chain(kept).collect());
+        }
     }
 
     /// How much is kept, beyond the latest inputs for each slot.

@@ -24,6 +24,7 @@ use crate::book::{Action, Book};
 use crate::promises::{Finding, Promises};
 use crate::prudence::{Audit, Prudence, Statement};
 use crate::retry::until_answered;
+use crate::shelf::Shelf;
 use crate::upkeep::Upkeep;
 use crate::{GaveUp, Job, Observer, Qualm, Step, Worker};
 
@@ -66,6 +67,7 @@ pub(crate) struct Session<'a> {
     unclaimed: BTreeSet<LeaseId>,
     /// Oldest first.
     kept: Vec<Kept>,
+    shelf: Option<Arc<Shelf>>,
     /// The machine's totals at the latest welcome.
     tally: Option<Tally>,
     is_welcomed: bool,
@@ -77,6 +79,7 @@ impl<'a> Session<'a> {
         worker: Arc<dyn Worker>,
         observer: Option<Arc<dyn Observer>>,
         prudence: Option<Prudence>,
+        shelf: Option<Arc<Shelf>>,
         upkeep: &'a Upkeep,
         slots: u32,
     ) -> Self {
@@ -98,6 +101,7 @@ impl<'a> Session<'a> {
             proving: BTreeMap::new(),
             unclaimed: BTreeSet::new(),
             kept: Vec::new(),
+            shelf,
             tally: None,
             is_welcomed: false,
         }
@@ -146,6 +150,7 @@ impl<'a> Session<'a> {
             self.act();
             self.work.working_on(self.book.in_progress().collect());
         }
+        self.shelf.iter().for_each(|shelf| shelf.keep_only(&BTreeSet::new()));
         Ok(())
     }
 
@@ -168,6 +173,10 @@ impl<'a> Session<'a> {
     }
 
     fn take_up_again(&mut self, finding: Finding) {
+        // The first look is for the leases of an earlier run.
+        if let (Some(shelf), Finding::Known { .. }) = (&self.shelf, &finding) {
+            shelf.release_inherited();
+        }
         let (binding, was_misled) = self.promises.learn(finding, self.book.is_drained());
         if was_misled || !binding.is_empty() {
             tracing::warn!(

@@ -82,6 +82,18 @@ fn each_prover_does_its_own_system_and_anybody_verifies_offline() {
     operator.fails(verify, FAILED, "bad_proof");
 }
 
+/// The backend makes no proof, so only the inputs' digest can bring the claim about.
+#[test]
+fn a_backend_s_large_leaf_is_checked_by_its_digest_and_kept_on_disk() {
+    let network = Network::with_backend(3, &[ROOMY]);
+    let (operator, prover) = (operator(&network), Prover::start(&network, "never-finishes"));
+    operator.write("large.txt", format!("poison\n{}\n", "x".repeat(1_500_000)));
+    operator.run("coppice rollup register large --system example --depth 0");
+    operator.run("coppice batch submit --rollup large large.txt");
+    eventually("it is claimed", || prover.view()["assignments"][0]["expires_at"].is_number());
+    prover.owner.run("grep -q poison ${COPPICE_HOME:-~/.coppice}/inputs/*/*/*");
+}
+
 #[test]
 fn a_backend_gives_each_leaf_its_own_work_and_proves_a_smaller_tree() {
     let network = Network::with_backend(1, &[]);

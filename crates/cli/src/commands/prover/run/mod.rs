@@ -60,18 +60,24 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
     let Settings { keystore, owner, rpc_url, network, stake, max_at_risk, .. } = &settings;
     signing.network.fall_back_on(rpc_url, *network);
     let key = signing.keystore.unlock_at(&signing.keystore.path_or(keystore.as_deref())?)?;
+    let home = signing.network.notes_home();
     let signer = signing.signer_with(key, *owner)?;
     let (account, client) = (signer.account(), signer.client().clone());
-    let (genesis, slots) =
-        (until_answered(|| client.genesis()).await?, settings.slots.unwrap_or(1));
-    tokio::spawn(client.clone().follow_membership());
-    let mut name = match settings.machine {
-        Some(machine) => Name::given(account, machine)?,
-        None => Name::at_start(&client, account).await?,
-    };
-    let mut signals = StopSignals::listen()?;
-
+    let (mut signals, slots) = (StopSignals::listen()?, settings.slots.unwrap_or(1));
     let (diary, mut interval) = (Arc::new(Diary::default()), USUAL_INTERVAL);
+    let start = async {
+        let genesis = until_answered(|| client.genesis()).await?;
+        tokio::spawn(client.clone().follow_membership());
+        Outcome::Ok(match settings.machine {
+            Some(machine) => (genesis, Name::given(account, machine)?),
+            None => (genesis, Name::at_start(&client, account).await?),
+        })
+    };
+    let (genesis, mut name) = tokio::select! {
+        started = start => started?,
+        () = signals.next() => return sign_off("before the network answered", &diary, output),
+    };
+
     if let Some(address) = settings.metrics_listen {
         let listener = TcpListener::bind(address).await.map_err(|error| {
             let advice = format!("cannot serve metrics on {address}: {error}; choose another port");
@@ -92,8 +98,10 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         output.once_applied().print(&start, text);
         let signer = signer.clone().on_machine(machine);
         let watch = diary.keep_up(&client, signer.machine(), interval);
+        let inputs = format!("inputs/{network}/{account}-{machine}");
         let daemon = Daemon::new(signer, worker.clone(), Config { slots, stake_target: *stake })
             .with_caution(Caution { max_at_risk: *max_at_risk, paces: settings.paces.clone() })
+            .keeping_inputs_in(home.join(inputs))
             .observed_by(diary.clone());
         let ended = tokio::select! {
             ended = work_until_signalled(daemon, &mut signals, &shutdown) => ended?,
@@ -104,14 +112,20 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
                 if settings.machine.is_none() && !shutdown.is_cancelled() =>
             {
                 tracing::warn!(%machine, "a daemon on a host like this one has taken the name");
-                name = Name::unused(&client, account).await?;
+                tokio::select! {
+                    unused = Name::unused(&client, account) => name = unused?,
+                    () = signals.next() => break,
+                }
             }
             ended => break ended?,
         }
     }
+    sign_off("with no lease open", &diary, output)
+}
 
+fn sign_off(how: &str, diary: &Diary, output: Output) -> Outcome {
     let (earned, lost) = diary.summary();
-    let text = format!("Stopped with no lease open. This run earned {earned}, and lost {lost}.");
+    let text = format!("Stopped {how}. This run earned {earned}, and lost {lost}.");
     output.print(&json!({ "earned": earned, "lost": lost }), text);
     Ok(())
 }

@@ -1,0 +1,92 @@
+//! Large inputs on disk, so that a daemon that is restarted under a lease need not fetch them again.
+//!
+//! A file is named for its job and its digest, so false inputs never take the place of true ones.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use bytes::Bytes;
+use coppice_proof::{Digest, JobId};
+use coppice_protocol::{JobInputs, Wire, durable, proto};
+use parking_lot::Mutex;
+use prost::Message;
+use tokio::task::spawn_blocking;
+
+/// A folder that is one daemon's alone.
+#[derive(Debug)]
+pub(crate) struct Shelf {
+    folder: PathBuf,
+    /// What an earlier run has left. It stays until that run's leases are known.
+    inherited: Mutex<Vec<PathBuf>>,
+}
+
+impl Shelf {
+    pub(crate) fn open(folder: PathBuf) -> Shelf {
+        let drafts = files_in(&folder).into_iter().filter(|path| is_draft(path));
+        drafts.for_each(|path| _ = fs::remove_file(path));
+        Shelf { inherited: Mutex::new(files_in(&folder)), folder }
+    }
+
+    /// A disk that fails is no reason to stand idle: it matters only if the daemon is restarted too.
+    pub(crate) async fn put(&self, job: JobId, digest: Digest, inputs: JobInputs) {
+        let (folder, path) = (self.folder.clone(), self.path(job, digest));
+        let write = move || {
+            durable::create_folder(&folder)?;
+            durable::replace(&path, &Wire::<proto::JobInputs>::to_wire(inputs).encode_to_vec())
+        };
+        if let Err(error) = spawn_blocking(write).await.unwrap_or_else(|it| Err(it.into())) {
+            let folder = self.folder.display();
+            tracing::warn!(%folder, %error, "cannot keep a job's inputs for a restart");
+        }
+    }
+
+    /// The job's inputs with this `digest`, or else any others of it, since the digest may be a lie.
+    pub(crate) async fn get(&self, job: JobId, digest: Option<Digest>) -> Option<JobInputs> {
+        let named = digest.map(|digest| self.path(job, digest));
+        let others = files_in(&self.folder).into_iter().filter(|path| is_of(path, job));
+        let path = others.max_by_key(|path| Some(path) == named.as_ref())?;
+        let read = move || -> io::Result<_> {
+            let wire = proto::JobInputs::decode(Bytes::from(fs::read(path)?))?;
+            JobInputs::from_wire(wire).map_err(io::Error::other)
+        };
+        spawn_blocking(read).await.ok()?.ok()
+    }
+
+    pub(crate) fn release_inherited(&self) {
+        self.inherited.lock().clear();
+    }
+
+    /// Deletes the inputs of all other `jobs`.
+    pub(crate) fn keep_only(&self, jobs: &BTreeSet<JobId>) {
+        for path in files_in(&self.folder) {
+            let is_needed = is_draft(&path)
+                || jobs.iter().any(|&job| is_of(&path, job))
+                || self.inherited.lock().contains(&path);
+            if !is_needed {
+                _ = fs::remove_file(path);
+            }
+        }
+    }
+
+    fn path(&self, job: JobId, digest: Digest) -> PathBuf {
+        self.folder.join(format!("{}.{digest}", stem(job)))
+    }
+}
+
+fn stem(job: JobId) -> String {
+    Digest::of(job.to_string().as_bytes()).to_string()
+}
+
+fn is_of(path: &Path, job: JobId) -> bool {
+    path.file_stem().is_some_and(|it| *it == *stem(job))
+}
+
+/// Whether it is being written, or was when an earlier run ended.
+fn is_draft(path: &Path) -> bool {
+    path.extension().is_none()
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|file| file.path()).collect()
+}
