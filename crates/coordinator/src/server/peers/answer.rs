@@ -291,7 +291,10 @@ mod tests {
         let (urgent, heavy) = (Handle::current(), Handle::current());
         let runtimes = Runtimes { door: door.handle().clone(), urgent, heavy };
         let host = Arc::new(Open(Some((begin, ended.into()))));
-        let greet = async |mut stream: Stream, _, _| stream.write_u8(7).await.ok();
+        let greet = async |mut stream: Stream, _, _| {
+            stream.write_u8(7).await.ok()?;
+            stream.flush().await.ok()
+        };
         tokio::spawn(keep_door(listener, TlsAcceptor::from(Arc::new(tls)), runtimes, host, greet));
 
         let tls = TlsConnector::from(Arc::new(tls::client(Verifier::new(|_| true), Some(&caller))));
