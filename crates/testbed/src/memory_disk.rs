@@ -31,6 +31,8 @@ pub struct Platter {
     pub is_full: bool,
     /// Every sync fails.
     pub fails_to_sync: bool,
+    /// The table's writes wait in memory, and it puts off every sync.
+    pub postpones_rows: bool,
     /// Every read of a segment fails, though nothing is damaged.
     pub is_out_of_descriptors: bool,
     /// The table fails its checksums.
@@ -240,6 +242,7 @@ impl Table for MemoryDisk {
         tokio::time::sleep(delay).await;
         let mut disk = self.0.lock();
         fail_if(disk.fails_to_sync, io::ErrorKind::Other)?;
+        fail_if(disk.postpones_rows, io::ErrorKind::WouldBlock)?;
         disk.synced_rows = written;
         Ok(())
     }

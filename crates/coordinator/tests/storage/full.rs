@@ -1,6 +1,9 @@
 //! A node whose disk another program has filled.
 
+use std::time::Duration;
+
 use coppice_market::Blob;
+use tokio::time::timeout;
 
 use crate::{
     history::check_ledger,
@@ -74,4 +77,40 @@ async fn nodes_that_all_restart_full_still_delete_what_nobody_needs() {
         assert_eq!(world.blob_bytes(node), 0);
         assert!(world.node(node).health().is_whole());
     }
+}
+
+/// On its word the old members may leave, with the only other copies.
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_history_waits_in_memory_does_not_say_that_it_has_everything() {
+    let mut world = World::of(3).await;
+    world.until_whole(0).await;
+    world.disks[0].with(|disk| disk.postpones_rows = true);
+    commit_payments(&mut world, 0..20);
+    assert!(!world.node(0).gather_all(&[]).await, "a power cut would lose what it vouches for");
+
+    world.disks[0].with(|disk| disk.postpones_rows = false);
+    assert!(world.node(0).gather_all(&[]).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_that_waits_in_memory_is_no_copy_and_lets_no_blob_go() {
+    let mut world = World::of(3).await;
+    let (batches, _) = open_batches(&world).await;
+    let postpone = |world: &World, is_on| {
+        world.disks[..2].iter().for_each(|disk| disk.with(|disk| disk.postpones_rows = is_on));
+    };
+    postpone(&world, true);
+    let held = [0, 1, 2].map(|node| world.blob_bytes(node));
+    batches.iter().for_each(|batch| world.commit(batch.finality()));
+    world.need(&[]);
+    let node = world.node(2);
+    let copies =
+        || node.await_copies(0..7, |peers, has_own| peers.len() + usize::from(has_own) > 1);
+    assert!(timeout(Duration::from_secs(3 * RETENTION), copies()).await.is_err());
+    assert_eq!([0, 1, 2].map(|node| world.blob_bytes(node)), held);
+
+    postpone(&world, false);
+    copies().await.unwrap();
+    wait(2 * RETENTION).await;
+    assert_eq!([0, 1, 2].map(|node| world.blob_bytes(node)), [0; 3]);
 }

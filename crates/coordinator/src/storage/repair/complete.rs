@@ -15,7 +15,7 @@ impl Storage {
         self.health().is_whole()
             && mends.all(async |mended| mended.is_ok()).await
             && self.hold_all_pinned().await
-            && self.flush().await.is_ok()
+            && self.flush().await == Ok(true)
             && self.health().is_whole()
     }
 }
