@@ -13,13 +13,13 @@ A start can take minutes, so a crowd of accounts could still keep every process 
 - A sender whose call has failed is confined to a process of the poisoners' own, for 30 minutes or until that very call passes. It also
   [keeps its strike](bug-give-back-avoids-the-strike.md).
 - The main process is kept for provers with more good proofs than all the confined ones had together.
-- A profile that has never passed can be sent by anybody for nothing, so it may use only one process.
+- A profile that is no rollup's yet can be sent by anybody for nothing, so it may use only one process.
 
 **What remains.** Each account can make one process start again. If a crowd does that to all but the main one, provers with short records wait
 for a start. Those that wait never take a node's last thread: a further call is told to try again. With a bounded number of processes this cannot
 be avoided, since only a checker can tell a newcomer's poison from a newcomer's good proof.
 
-A backend is not told whose batch it describes. So two rollups with the same profile and the same state count as one sender.
+A batch's sender is [its rollup](bug-batch-held-for-another-rollup.md).
 
 **Cost.** A coordinator runs three processes for each backend instead of two, and up to nine under load. At most eight provers' proofs are checked at once.
 

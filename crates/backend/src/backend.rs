@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use coppice_proof::{Cancelled, ProveError, SystemName};
+use coppice_proof::{Cancelled, ProveError, RollupName, SystemName};
 
-use crate::pool::Pool;
+use crate::pool::{Pool, rollup_as_sender, sender};
 use crate::rehearsal::Repertoire;
 use crate::remote::Remote;
 use crate::supervisor::{Orders, Supervisor};
@@ -62,6 +62,26 @@ impl Backend {
             Processes::Many(pool) => pool.supervisors().collect(),
         }
     }
+
+    fn ask_for(
+        &self,
+        rollup: Option<RollupName>,
+        call: call::Kind,
+        cancelled: Cancelled<'_>,
+    ) -> Result<reply::Kind, ProveError> {
+        let began = Instant::now();
+        let reply = match &self.processes {
+            Processes::One(supervisor) => supervisor
+                .process()
+                .map_err(ProveError::from)
+                .and_then(|shift| shift.call(call.clone(), cancelled)),
+            Processes::Many(pool) => {
+                pool.call(rollup.map_or_else(|| sender(&call), rollup_as_sender), &call)
+            }
+        };
+        self.repertoire.note(call, reply.as_ref().ok(), began.elapsed());
+        reply
+    }
 }
 
 impl Remote for Backend {
@@ -70,15 +90,20 @@ impl Remote for Backend {
     }
 
     fn ask(&self, call: call::Kind, cancelled: Cancelled<'_>) -> Result<reply::Kind, ProveError> {
-        let began = Instant::now();
-        let reply = match &self.processes {
-            Processes::One(supervisor) => supervisor
-                .process()
-                .map_err(ProveError::from)
-                .and_then(|shift| shift.call(call.clone(), cancelled)),
-            Processes::Many(pool) => pool.call(&call),
-        };
-        self.repertoire.note(call, reply.as_ref().ok(), began.elapsed());
-        reply
+        self.ask_for(None, call, cancelled)
+    }
+}
+
+/// A backend whose calls are all made for one rollup. Its program is not told which.
+#[derive(Debug)]
+pub(crate) struct ForRollup<'a>(pub(crate) &'a Backend, pub(crate) RollupName);
+
+impl Remote for ForRollup<'_> {
+    fn pinned(&self) -> (SystemName, Pin) {
+        self.0.pinned()
+    }
+
+    fn ask(&self, call: call::Kind, cancelled: Cancelled<'_>) -> Result<reply::Kind, ProveError> {
+        self.0.ask_for(Some(self.1), call, cancelled)
     }
 }

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use coppice_proof::{
     BatchId, Cancelled, CheckError, Digest, Manifest, Profile, Proof, ProofId, ProofSystem,
-    ProveError, State, SystemName, Task, Transactions,
+    ProveError, RollupName, State, SystemName, Task, Transactions,
 };
 
+use crate::backend::ForRollup;
 use crate::supervisor::Supervisor;
 use crate::wire::{self, call, reply};
 use crate::{Backend, Pin, Process};
@@ -143,7 +144,19 @@ proof_system!(Process {
     }
 });
 
+proof_system!(ForRollup<'_> {});
+
 proof_system!(Backend {
+    fn describe_for(
+        &self,
+        rollup: RollupName,
+        profile: &Profile,
+        start: State,
+        transactions: &Transactions,
+    ) -> Result<Manifest, CheckError> {
+        ForRollup(self, rollup).describe_for(rollup, profile, start, transactions)
+    }
+
     fn outage(&self) -> Option<String> {
         let outages = self.supervisors().into_iter().map(Supervisor::outage);
         outages.reduce(|first, next| next.and(first))?

@@ -3,7 +3,7 @@
 //! A [`Preview`] says what the bytes must be vetted against. Vetting gives a finding, and each
 //! coordinator that reaches it signs a [`Verdict`]. A majority of those make the request [`Vetted`].
 
-use coppice_proof::{Address, Digest, Manifest, Profile, ProofId, State};
+use coppice_proof::{Address, Digest, Manifest, Profile, ProofId, RollupName, State};
 use serde::{Deserialize, Serialize};
 
 use crate::{LeaseTime, Receipt, Signed};
@@ -36,6 +36,8 @@ pub enum Preview<T> {
 /// What a batch's bytes are vetted against, to give a [`BatchFinding`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BatchTask {
+    /// Whose batch it is. The finding does not depend on that.
+    pub rollup: RollupName,
     /// The rollup's profile, with the batch's depth.
     pub profile: Profile,
     /// The state after the rollup's previous batch.

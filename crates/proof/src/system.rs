@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BatchId, Digest, Manifest, Position, Profile, ProofId, State, SystemName, Task, Transactions,
+    BatchId, Digest, Manifest, Position, Profile, ProofId, RollupName, State, SystemName, Task,
+    Transactions,
 };
 
 /// A way to prove statements and to check the proofs.
@@ -31,6 +32,19 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError>;
+
+    /// Validates `profile`, since a batch may have a smaller depth than its rollup, and then describes
+    /// the batch. A remote system holds a crash against that rollup alone.
+    fn describe_for(
+        &self,
+        _rollup: RollupName,
+        profile: &Profile,
+        start: State,
+        transactions: &Transactions,
+    ) -> Result<Manifest, CheckError> {
+        self.validate(profile)?;
+        self.describe(profile, start, transactions)
+    }
 
     /// Proves a leaf from its [range](Manifest::input_range) of the batch. An `input` that is not
     /// the statement's is rejected.

@@ -17,7 +17,8 @@ use std::time::Instant;
 use coppice_proof::{CheckError, Digest, ProveError};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use self::senders::{Senders, Standing, sender};
+use self::senders::{Senders, Standing};
+pub(crate) use self::senders::{rollup_as_sender, sender};
 use crate::process::TICK;
 use crate::supervisor::{Condition, Orders, Shift, Supervisor};
 use crate::wire::{call, reply};
@@ -77,11 +78,15 @@ impl Pool {
         self.supervisors[self.places(Standing::Trusted)].iter().filter_map(OnceLock::get)
     }
 
-    pub(crate) fn call(&self, call: &call::Kind) -> Result<reply::Kind, ProveError> {
-        let (sender, mut state) = (sender(call), self.state.lock());
+    pub(crate) fn call(
+        &self,
+        sender: Digest,
+        call: &call::Kind,
+    ) -> Result<reply::Kind, ProveError> {
+        let mut state = self.state.lock();
         let number = state.next_number;
         state.next_number += 1;
-        let reply = self.wait_for_turn(&mut state, number, sender, call).map(|shift| {
+        let reply = self.wait_for_turn(&mut state, number, sender).map(|shift| {
             let reply = MutexGuard::unlocked(&mut state, || shift.call(call.clone(), &|| false));
             if let Err(ProveError::Failed(CheckError::Unavailable(_))) = reply {
                 // The fault may be the program's, and then the others fail their tests.
@@ -103,12 +108,11 @@ impl Pool {
         state: &mut MutexGuard<State>,
         number: u64,
         sender: Digest,
-        call: &call::Kind,
     ) -> Result<Shift<'_>, CheckError> {
         let unavailable = |reason: &str| CheckError::Unavailable(reason.into());
         let began = Instant::now();
         while began.elapsed() < self.orders.deadlines.start {
-            let standing = state.senders.standing(sender, call, Instant::now());
+            let standing = state.senders.standing(sender, Instant::now());
             let standing = standing.ok_or(unavailable("this sender has just made it fail"))?;
             let is_slow = !self.has_living(standing)? || standing == Standing::Confined;
             let was_slow = state.calls.remove(&number).is_some_and(|it| it.is_slow);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use coppice_proof::Digest;
+use coppice_proof::{Digest, RollupName};
 use prost::Message;
 
 use crate::wire::{Call, call};
@@ -11,10 +11,12 @@ use crate::wire::{Call, call};
 /// How long a sender is confined after its latest failure.
 const MEMORY: Duration = Duration::from_mins(30);
 const MOST_CONFINED: usize = 4_096;
-/// Well above the provers, or the profiles, of a large network.
+/// Well above the provers of a large network.
 const MOST_KNOWN: usize = 65_536;
 const LEAST_REST: Duration = Duration::from_millis(500);
 const MOST_REST: Duration = Duration::from_mins(1);
+/// The sender of a profile that is no rollup's yet.
+const ANYBODY: Digest = Digest::ZERO;
 
 /// Which processes a sender may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +26,7 @@ pub(super) enum Standing {
     Trusted,
     /// All but the main one.
     Ordinary,
-    /// Only one. It asks about a profile that has never passed, which anybody can do for nothing.
+    /// Only one. It asks about a profile that is no rollup's yet, which anybody can do for nothing.
     Anonymous,
     /// Only the poisoners' own, since a call of its has failed.
     Confined,
@@ -35,7 +37,6 @@ pub(super) struct Senders {
     confined: BTreeMap<Digest, Confinement>,
     /// How many of each prover's proofs have passed their checks.
     records: BTreeMap<Digest, u64>,
-    valid_profiles: BTreeSet<Digest>,
 }
 
 #[derive(Debug)]
@@ -50,31 +51,22 @@ struct Confinement {
 
 impl Senders {
     /// Nothing while the sender has to rest.
-    pub(super) fn standing(
-        &self,
-        sender: Digest,
-        call: &call::Kind,
-        now: Instant,
-    ) -> Option<Standing> {
+    pub(super) fn standing(&self, sender: Digest, now: Instant) -> Option<Standing> {
         if let Some(confinement) = self.confined.get(&sender).filter(|it| it.lasts(now)) {
             return (confinement.failed_at + confinement.rest <= now).then_some(Standing::Confined);
         }
         let bar = self.confined.values().filter(|it| it.lasts(now)).map(|it| it.forfeit).sum();
-        Some(match call {
-            _ if self.is_anonymous(sender, call) => Standing::Anonymous,
-            _ if self.records.get(&sender).is_some_and(|record| *record > bar) => Standing::Trusted,
+        Some(match self.records.get(&sender) {
+            _ if sender == ANYBODY => Standing::Anonymous,
+            Some(record) if *record > bar => Standing::Trusted,
             _ => Standing::Ordinary,
         })
-    }
-
-    fn is_anonymous(&self, sender: Digest, call: &call::Kind) -> bool {
-        matches!(call, call::Kind::Validate(_)) && !self.valid_profiles.contains(&sender)
     }
 
     /// `call` has failed, in a process that worked for nobody else. Says whether that has newly
     /// confined its sender.
     pub(super) fn blame(&mut self, sender: Digest, call: &call::Kind, now: Instant) -> bool {
-        if self.is_anonymous(sender, call) {
+        if sender == ANYBODY {
             return false;
         }
         self.confined.retain(|_, it| it.lasts(now));
@@ -110,14 +102,9 @@ impl Senders {
         }
         if credit > 0 {
             *self.records.entry(sender).or_default() += credit;
-        } else if has_passed && matches!(call, call::Kind::Validate(_)) {
-            self.valid_profiles.insert(sender);
         }
         if self.records.len() > MOST_KNOWN {
             self.records.pop_first();
-        }
-        if self.valid_profiles.len() > MOST_KNOWN {
-            self.valid_profiles.pop_first();
         }
     }
 }
@@ -128,17 +115,17 @@ impl Confinement {
     }
 }
 
-/// What a sender cannot vary from one call to the next: a proof's prover, or the terms of a
-/// rollup's next batch.
-pub(super) fn sender(call: &call::Kind) -> Digest {
+/// Who has sent a call that is made for no rollup.
+pub(crate) fn sender(call: &call::Kind) -> Digest {
     match call {
         call::Kind::Check(proof) => Digest::of(proof.task.as_ref().map_or(&[], |it| &it.prover)),
-        call::Kind::Describe(batch) => {
-            let profile = batch.profile.as_ref().map(Message::encode_to_vec);
-            Digest::of_value("rollup", &(profile, &batch.start))
-        }
+        call::Kind::Validate(_) => ANYBODY,
         other => digest(other),
     }
+}
+
+pub(crate) fn rollup_as_sender(rollup: RollupName) -> Digest {
+    Digest::of_value("rollup", &rollup)
 }
 
 fn digest(call: &call::Kind) -> Digest {
@@ -171,7 +158,7 @@ mod tests {
         for account in ["new", "newer"] {
             senders.blame(id(account), &check("poison"), later);
         }
-        let standing = |prover| senders.standing(id(prover), &check("next"), later);
+        let standing = |prover| senders.standing(id(prover), later);
         assert_eq!(standing("poisoner"), Some(Standing::Ordinary), "it is trusted again");
         assert_eq!(standing("unlucky"), Some(Standing::Trusted));
     }
@@ -184,19 +171,19 @@ mod tests {
         }
         let mut after = |call| {
             senders.note_harmless(id("prover"), &check(call), false);
-            senders.standing(id("prover"), &check("next"), now + MOST_REST)
+            senders.standing(id("prover"), now + MOST_REST)
         };
         assert_eq!(after("good"), Some(Standing::Confined), "its poison is let in again");
         assert_eq!(after("poison"), Some(Standing::Ordinary));
     }
 
     #[test]
-    fn a_profile_that_has_passed_is_not_kept_with_those_that_anybody_can_make_up() {
+    fn a_rollup_s_profile_is_not_kept_with_those_that_anybody_can_make_up() {
         let (mut senders, now) = (Senders::default(), Instant::now());
         let call = call::Kind::Validate(wire::Profile::default());
         assert!(!senders.blame(sender(&call), &call, now));
-        assert_eq!(senders.standing(sender(&call), &call, now), Some(Standing::Anonymous));
-        senders.note_harmless(sender(&call), &call, true);
-        assert_eq!(senders.standing(sender(&call), &call, now), Some(Standing::Ordinary));
+        assert_eq!(senders.standing(sender(&call), now), Some(Standing::Anonymous));
+        let rollup = rollup_as_sender("demo".parse().unwrap());
+        assert_eq!(senders.standing(rollup, now), Some(Standing::Ordinary));
     }
 }

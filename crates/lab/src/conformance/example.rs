@@ -10,7 +10,7 @@ use coppice_proof::{
     ProofSystem, ProveError, StandIn, StandInSettings, State, SystemName, Task, Transactions, Work,
 };
 
-use super::flaw::{Flaw, POISON};
+use super::flaw::{DEADLY_TRANSACTION, Flaw, POISON};
 
 /// How long a merge or an empty leaf takes. It is long enough to be cancelled.
 const JOB_TIME: Work = Work(200);
@@ -104,6 +104,9 @@ impl ProofSystem for Example {
     }
 
     fn validate(&self, profile: &Profile) -> Result<(), CheckError> {
+        if profile.settings.as_bytes() == POISON && self.flaw() == Some(Flaw::HangsOnPoison) {
+            hang();
+        }
         self.inner(profile).map(drop)
     }
 
@@ -113,6 +116,10 @@ impl ProofSystem for Example {
         start: State,
         transactions: &Transactions,
     ) -> Result<Manifest, CheckError> {
+        let is_deadly = transactions.bytes().ends_with(DEADLY_TRANSACTION);
+        if is_deadly && self.flaw() == Some(Flaw::DiesOfPoison) {
+            crash();
+        }
         let mut manifest = self.stand_in.describe(&self.inner(profile)?, start, transactions)?;
         for index in 0..profile.depth.leaves() {
             manifest.leaves[usize::from(index)].work = work(manifest.input_range(index).len());

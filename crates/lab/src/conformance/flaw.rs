@@ -31,9 +31,9 @@ pub(super) enum Flaw {
     IgnoresCancel,
     /// It answers a cancel, and uses a core for ever.
     FeignsCancel,
-    /// It exits on [`POISON`].
+    /// It exits on [`POISON`], and when asked to describe a [`DEADLY_TRANSACTION`].
     DiesOfPoison,
-    /// It never answers on [`POISON`].
+    /// It never answers on [`POISON`], as a proof or as a profile's settings.
     HangsOnPoison,
     /// It makes [`POISON`], and finds nothing wrong with that.
     Poisoner,
@@ -50,6 +50,7 @@ pub(super) enum Flaw {
 }
 
 pub(super) const POISON: &[u8] = b"poison";
+pub(super) const DEADLY_TRANSACTION: &[u8] = b"kill the checker";
 
 impl Flaw {
     /// The flaw that `file` names just now, if it exists and names one.

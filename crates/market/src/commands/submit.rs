@@ -44,7 +44,8 @@ impl Market {
         let registered_work = |position| settings.map_or(Work(0), |it| it.work(position));
         self.check_fees(signed.account, &profile, registered_work, data.size)?;
         self.backpressure.check_space(Space::Ample)?;
-        Ok(Preview::Vet(BatchTask { profile, start: start_of_next_batch(rollup, rewind)? }))
+        let start = start_of_next_batch(rollup, rewind)?;
+        Ok(Preview::Vet(BatchTask { rollup: id.rollup, profile, start }))
     }
 
     /// Refuses the rollup's next batch if its `size` or the backlog is beyond a limit.

@@ -305,3 +305,38 @@ fn a_known_prover_is_served_while_poison_hangs_in_every_other_process() {
         answer.expect("it has a process of its own");
     });
 }
+
+#[test]
+fn a_batch_that_kills_a_checker_holds_up_no_rollup_with_the_same_profile_and_state() {
+    let bench = Bench::new("dies-of-poison");
+    let (backend, profile) = (bench.patient_backend(Purpose::Check), leaf(ADA).0.profile);
+    let describe = |rollup: &str, transaction| {
+        let batch = Transactions::new([transaction]).unwrap();
+        backend.describe_for(rollup.parse().unwrap(), &profile, State(Digest::ZERO), &batch)
+    };
+    for _ in 0..3 {
+        assert!(is_unavailable(describe("copycat", "kill the checker")));
+        describe("honest", "pay").expect("it has done no harm");
+    }
+}
+
+#[test]
+fn a_made_up_profile_that_hangs_a_checker_holds_up_no_rollup_s_first_batch() {
+    let bench = Bench::new("hangs-on-poison");
+    // A call gives up after so long a wait for a process.
+    let (start, check) = (Duration::from_mins(1), Duration::from_hours(1));
+    let backend = bench.backend_with(Purpose::Check, Deadlines { start, check, ..deadlines() });
+    let (profile, batch) = (leaf(ADA).0.profile, Transactions::new(["pay"]).unwrap());
+    let made_up = Profile { settings: Settings::new(b"poison").unwrap(), ..profile.clone() };
+    std::thread::scope(|scope| {
+        let hung = scope.spawn(|| backend.validate(&made_up));
+        std::thread::sleep(Duration::from_millis(200));
+        let rollup = "honest".parse().unwrap();
+        let answer = backend.describe_for(rollup, &profile, State(Digest::ZERO), &batch);
+
+        bench.set("");
+        bench.starts().into_iter().for_each(|it| _ = kill(it, nix::sys::signal::SIGKILL));
+        assert!(hung.join().unwrap().is_err());
+        answer.expect("it needs no process that anybody can take for nothing");
+    });
+}
