@@ -15,10 +15,11 @@ the truth. Then it grew back so fast that it was a third too high before the fir
 Now a slight delay leaves the capacity at the long mean of the rate, and growth returns with the fourth power of the time since the last delay.
 The proofs under way take at most 107 s, the node is 98% busy instead of 95%, and its worst delay is 0.38 s instead of 0.42.
 
-The constants came from a search on this model, and 110 s is met with less than a second to spare. With a proving time of 1 to 8 s the model is as busy as
-before or busier. At 16 s and more, neither the old nor the new governor settles well.
+The constants came from a search on this model, and 110 s is met with less than a second to spare. The gain is not that model's alone. In eleven other falls,
+with proving times of 5 to 30 s, the worst moment is 6 to 20% better. The mean moment is up to 9% worse, since a busier node has more proofs under way.
 
-**Cost.** After an overload the capacity takes about 45 s to double, where it took 18. That was not measured on real nodes.
+**Cost.** After a long overload the capacity [returns more slowly](bug-slow-second-holds-offers-back.md). That was not measured on real nodes.
 
-**Test.** `whenever_a_steep_fall_comes_queues_are_short_after_110_seconds`, `whenever_a_steep_fall_comes_queues_are_short_soon_after_the_proofs_from_before_it`, and for the limit
+**Test.** `whenever_a_steep_fall_comes_queues_are_short_after_110_seconds`, `whenever_a_steep_fall_comes_queues_are_short_soon_after_the_proofs_from_before_it`,
+`whatever_the_proving_time_an_overloaded_node_stays_busy_with_short_queues`, and for the limit
 `no_governor_that_keeps_a_node_busy_has_short_queues_90_seconds_after_a_steep_fall`

@@ -7,7 +7,8 @@
 //!
 //! A swing in the rate hardly shows in the delay, since the proofs of a crest come in a trough. But
 //! a fall in capacity that comes at a crest finds more proofs under way. So a slight delay never takes
-//! the capacity below the long mean of the rate, and after any delay it grows very slowly at first.
+//! the capacity below the long mean of the rate, and after an overload it grows very slowly at first.
+//! A short delay is no overload, and queues that stay empty for longer than a trough end the caution early.
 //!
 //! The capacity has a floor. A node that cannot bear even that would swing, since it would be asked
 //! for twice its fill whenever no proofs were coming. So at the floor a delay that is *growing*
@@ -36,7 +37,10 @@ const FASTEST_GROWTH: f64 = 0.2;
 /// So growth starts from a small share of itself, and takes this many seconds to return, most of it late.
 const CAUTION: f64 = 60.0;
 const LEAST_DARING: f64 = 0.02;
-/// Over about how many seconds a longer delay becomes the usual one. It is a proving time.
+/// How much faster the caution passes once the queues have been short for all of the long mean.
+const REASSURANCE: f64 = 3.0;
+/// Over about how many seconds a longer delay becomes the usual one, and brings all of the caution.
+/// It is a proving time.
 const HABITUATION: f64 = 10.0;
 /// A longer step means that the log stood still, which says nothing about capacity.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
@@ -50,6 +54,8 @@ pub(super) struct Governor {
     capacity: f64,
     /// The share of its caution that has passed.
     boldness: f64,
+    /// For how many seconds the delay has been under half the target.
+    calm: f64,
     /// In seconds, while the queues are long. It follows the delay down at once, and up slowly.
     usual_delay: Option<f64>,
 }
@@ -63,6 +69,7 @@ impl Default for Governor {
             peak_rate: 0.0,
             capacity: f64::INFINITY,
             boldness: 1.0,
+            calm: 0.0,
             usual_delay: None,
         }
     }
@@ -84,13 +91,16 @@ impl Governor {
         self.peak_rate = self.rate.max(self.peak_rate * (1.0 - FADING * step));
 
         let room = TARGET.div_duration_f64(delay);
+        self.calm = if room > 2.0 { self.calm + step } else { 0.0 };
         if room < 1.0 {
             let share = SHARES_OF_MEAN.0 * room + SHARES_OF_MEAN.1 * (1.0 - room);
             let borne = self.peak_rate.max(share * self.mean_rate);
             self.capacity = self.capacity.min(borne).max(LEAST_CAPACITY);
-            self.boldness = if self.peak_rate > LEAST_CAPACITY { 0.0 } else { 1.0 };
+            let shaken = (self.boldness - step / HABITUATION).max(0.0);
+            self.boldness = if self.peak_rate > LEAST_CAPACITY { shaken } else { 1.0 };
         } else {
-            self.boldness = (self.boldness + step / CAUTION).min(1.0);
+            let pace = if self.calm > LONG_AVERAGING { REASSURANCE } else { 1.0 };
+            self.boldness = (self.boldness + pace * step / CAUTION).min(1.0);
             let daring = LEAST_DARING + (1.0 - LEAST_DARING) * self.boldness.powi(4);
             self.capacity *= 1.0 + (GROWTH * (room - 1.0)).min(FASTEST_GROWTH) * daring * step;
         }
@@ -211,6 +221,45 @@ mod tests {
     #[test]
     fn queues_are_short_again_as_soon_as_the_proofs_from_before_a_steep_fall_are_done() {
         follows([(1_000.0, 90), (50.0, 105 + 5), (3_000.0, 90), (300.0, 90)]);
+    }
+
+    /// A node that could bear 2,000 offers a second has made 200 for two minutes, and `is_slow` in
+    /// some of those seconds and the next. Gives the seconds that it takes to offer 30,000 jobs.
+    fn seconds_for_a_burst(is_slow: impl Fn(u32) -> bool) -> u32 {
+        let (mut governor, start, mut offers) = (Governor::default(), Instant::now(), 0.0);
+        let is_done = |tick: &u32| {
+            let delay = Duration::from_millis(if is_slow(tick / 10) { 1_000 } else { 20 });
+            let limit = governor.limit(delay, offers as u64, start + TICK * *tick);
+            offers += f64::from(limit.min(if *tick < 1_200 { 200 } else { 2_000 })) / 10.0;
+            offers >= 24_000.0 + 30_000.0
+        };
+        (0..).find(is_done).unwrap() / 10 - 120
+    }
+
+    #[test]
+    fn a_slow_second_now_and_then_does_not_hold_up_a_burst_of_work() {
+        for period in [20, 30, 60, 1_000] {
+            let seconds = seconds_for_a_burst(|second| second % period == 115 % period);
+            assert!(seconds < 35, "every {period} s: it took {seconds} s");
+        }
+    }
+
+    #[test]
+    fn a_long_overload_holds_up_a_burst_of_work_for_under_a_minute() {
+        let seconds = seconds_for_a_burst(|second| (108..120).contains(&second));
+        assert!(seconds < 60, "it took {seconds} s");
+    }
+
+    #[test]
+    fn whatever_the_proving_time_an_overloaded_node_stays_busy_with_short_queues() {
+        for seconds in [1, 3, 6, 13, 16, 24] {
+            let (governor, proving) = (Governor::default(), vec![0.0; seconds * 10].into());
+            let mut model =
+                Model { governor, now: Instant::now(), offers: 0.0, proving, backlog: 0.0 };
+            model.run(400, 1_000.0);
+            let (used, longest) = model.run(600, 1_000.0);
+            assert!(used > 0.97 && longest < TARGET * 3 / 2, "{seconds}: {used} used, {longest:?}");
+        }
     }
 
     #[test]
