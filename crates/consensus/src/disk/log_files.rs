@@ -104,13 +104,14 @@ impl LogFiles {
             // An earlier run began this spare.
             Some(self.end + ahead)
         } else if headroom.lend(next.as_ref())? {
+            // The next run trusts the name of any file that has a record, so the name goes first.
+            config.sync_dir()?;
             let mut checkpoint = Vec::new();
             RaftLogRecord::<Records>::Checkpoint(log.log_state().clone())
                 .encode(&mut checkpoint)?;
             let mut file = File::options().append(true).open(&next)?;
             file.write_all(&checkpoint)?;
             file.sync_all()?;
-            config.sync_dir()?;
             Some(self.end + checkpoint.len() as u64 + ahead_in(&next)?)
         } else {
             return Ok(());

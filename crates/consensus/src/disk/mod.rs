@@ -4,6 +4,8 @@ mod contents;
 mod directory;
 mod headroom;
 mod log_files;
+#[cfg(test)]
+mod power_cuts;
 mod simulated;
 mod snapshot_file;
 mod torn_tail;

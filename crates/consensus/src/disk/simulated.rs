@@ -31,6 +31,7 @@ struct Device {
     snapshot: Option<SavedSnapshot>,
     sync_time: Duration,
     full: bool,
+    postpones_snapshots: bool,
     /// Counts power cuts. A write begun before one never lands.
     cuts: u64,
 }
@@ -106,6 +107,11 @@ impl SimulatedDisk {
     /// While the disk is full, every sync fails.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// While it does, the log has space of its own, and a snapshot has to wait for room.
+    pub fn postpone_snapshots(&self, postpones: bool) {
+        self.0.lock().postpones_snapshots = postpones;
     }
 
     /// Changes how long syncs take.
@@ -185,6 +191,9 @@ impl Mount {
 impl SnapshotStore for Mount {
     async fn save(&self, snapshot: SavedSnapshot) -> io::Result<()> {
         sleep(self.sync_time()).await;
+        if self.disk.0.lock().postpones_snapshots {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         let landed = self.land(|device| device.snapshot = Some(snapshot));
         landed.unwrap_or_else(|| Err(io::Error::other("the power is cut")))
     }

@@ -361,6 +361,21 @@ mod tests {
         assert!(spares.lent.lock().len() > 4);
     }
 
+    // Known issue: a spare that has been purged is deleted, and another program takes its space.
+    #[test]
+    #[should_panic(expected = "it uses up the ballast")]
+    fn on_a_full_disk_a_log_that_stays_short_needs_only_a_few_spares() {
+        let (folder, spares) = (tempfile::tempdir().unwrap(), Arc::new(Spares::default()));
+        spares.is_full.store(true, Relaxed);
+        let mut log = WriteAheadLog::with_headroom(folder.path(), spares.clone()).unwrap();
+        for start in (0..8_000).step_by(200) {
+            append(&mut log, 1, start..start + 200);
+            log.write(Change::Purge(id(1, start))).unwrap();
+            sync(&mut log).recv().unwrap().unwrap();
+        }
+        assert!(spares.lent.lock().len() <= 4, "it uses up the ballast");
+    }
+
     fn reads_like_a_log_in_memory(
         folder: &Path,
         headroom: Arc<dyn Headroom>,

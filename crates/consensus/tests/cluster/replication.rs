@@ -1,9 +1,9 @@
 //! Proposals, reads, snapshots and restarts.
 
 use bytes::Bytes;
-use coppice_consensus::{Fatal, MAX_COMMAND_BYTES, NodeId, Unavailable};
+use coppice_consensus::{Fatal, LogIndex, MAX_COMMAND_BYTES, NodeId, Unavailable};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::journal::command;
 use crate::harness::{Cluster, LAN, SECOND, WAN, simulate};
@@ -94,6 +94,41 @@ fn a_node_that_fell_behind_the_compacted_log_gets_a_large_snapshot_in_pieces() {
         cluster.start(absent).await;
         cluster.settle().await;
         assert_eq!(*cluster.running[&absent].journal.installs.lock(), 1);
+    });
+}
+
+#[test]
+fn a_laggard_with_no_room_for_a_snapshot_keeps_its_log_confirms_nothing_and_catches_up_later() {
+    simulate(async {
+        for restarts in [false, true] {
+            let mut cluster = Cluster::started(3).await;
+            let (leader, followers) = (cluster.leader().await, cluster.followers().await);
+            let (laggard, disk) = (followers[0], cluster.disk(followers[0]));
+            cluster.write(leader, 10).await;
+            cluster.settle().await;
+            disk.postpone_snapshots(true);
+            cluster.isolate(laggard);
+            for second in 0..180 {
+                (second == 60).then(|| cluster.heal());
+                cluster.write(leader, 1).await;
+                sleep(SECOND).await;
+            }
+            assert!(disk.synced_term(LogIndex(1)).is_some() && !disk.has_snapshot_of(LogIndex(1)));
+
+            cluster.isolate(followers[1]);
+            let proposal = timeout(10 * SECOND, cluster.replica(leader).propose(command(1 << 40)));
+            assert!(!matches!(proposal.await, Ok(Ok(_))), "only the leader's disk has it");
+            cluster.heal();
+            if restarts {
+                cluster.kill(laggard);
+                cluster.start(laggard).await;
+            }
+            sleep(30 * SECOND).await;
+            cluster.write(followers[1], 10).await;
+
+            disk.postpone_snapshots(false);
+            cluster.settle().await;
+        }
     });
 }
 

@@ -325,6 +325,17 @@ mod tests {
         assert_eq!(ballasts.each_ref().map(Ballast::most_bytes), [MOST_SHARED_BYTES; 2]);
     }
 
+    // Known issue: they accept batches for which they hold no space, and another program can take it.
+    #[test]
+    #[should_panic(expected = "it holds less than it has promised")]
+    fn nodes_on_one_file_system_can_hold_what_a_large_batch_reserves() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let ballasts = folders.each_ref().map(|folder| Ballast::of(folder.path(), true));
+        assert!(ballasts.iter().all(|ballast| ballast.capacity().is_ok()));
+        let reserved = 127 * SPARE_PAYLOAD_BYTES;
+        assert!(ballasts[0].most_bytes() >= reserved, "it holds less than it has promised");
+    }
+
     #[test]
     fn a_node_that_wants_none_takes_none_and_gives_back_what_it_had() {
         let folder = tempfile::tempdir().unwrap();
