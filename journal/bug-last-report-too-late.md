@@ -14,12 +14,15 @@ short lease, and a daemon cannot tell a silent gateway from an outage, in which 
 A later seed showed one more way. A new work stream lists no expired lease, so the daemon dropped the job without a word.
 It now sends the report then too (`prover/src/book/mod.rs`).
 
+And one more (20001065): while the daemon asked a silent gateway for the time, the lease expired and the job failed. That report was refused.
+The daemon now follows a report that is refused as late with one that it ran out of time (`prover/src/session/mod.rs`).
+
 **Cost.** A rule of the market.
 
 **Test.** `a_report_of_running_out_of_time_that_an_election_held_up_counts_like_one_in_time`,
-`a_job_whose_lease_expired_out_of_sight_is_still_given_back`
+`a_job_whose_lease_expired_out_of_sight_is_still_given_back`, `a_job_that_fails_just_after_its_expiry_is_given_back_as_out_of_time`
 
 **The short delay.** The simulation's hostile seeds were given the default `slash_delay` of 10 s after these failures. They have their 3 or 5 s again.
 In 300 such seeds no daemon that could reach a majority was slashed. In some hundreds more, one was (20000462, at 0fddd21). Its proof was ready at 33.92 s,
 just after all five coordinators had crashed, and the lease clock passed the expiry as they came back. So it was cut off until expiry, and no delay
-would have saved it. The check missed that outage, since it ends its look at the last glance before the expiry.
+would have saved it. The check missed that outage, since it ended its look when the last node went down. It now goes on until a node shows the expiry.

@@ -12,6 +12,9 @@ an old one, or the crash may have come just before its sync. So it can confirm t
 now costs the record as an expiry does: a record is a forecast, and needs no proof. The prover has done the whole job, is not paid, and delays
 it by no more than any staller can. [A revoked key](bug-revoked-delivery-keeps-its-bond.md) no longer has this effect.
 
+That wait can outlast the five minutes that the simulation gives its clients (wide seed 9000298, with one member dead). So if just such a lease is open then,
+the simulation brings the dead member back, and gives the clients 30 s more.
+
 **Cost.** The honest prover of the second run loses the same standing.
 
 **Test.** `a_lease_that_is_excused_for_a_doubt_costs_its_record_and_makes_no_batch_late`,

@@ -20,6 +20,8 @@ pub(super) struct Liveness {
     next_glance: Duration,
     /// Each sound majority, the furthest that it has applied, and since when.
     majorities: BTreeMap<Vec<usize>, (LogIndex, Duration)>,
+    /// Whether each of them needs a node that censors, and so has failed too.
+    needs_the_censor: bool,
 }
 
 impl Liveness {
@@ -29,7 +31,14 @@ impl Liveness {
             return Ok(());
         }
         self.next_glance = now + GLANCE;
-        let earlier = std::mem::take(&mut self.majorities);
+        let mut earlier = std::mem::take(&mut self.majorities);
+        let needs_the_censor = world.network.censor().is_some_and(|censor| {
+            sound_majorities(world).all(|nodes| nodes.iter().any(|it| Place::Node(*it) == censor))
+        });
+        // A censor is deposed. If half have then failed, the elections for that are counted anew.
+        if !std::mem::replace(&mut self.needs_the_censor, needs_the_censor) && needs_the_censor {
+            earlier.clear();
+        }
         for nodes in sound_majorities(world) {
             let applied = nodes.iter().filter_map(|node| world.host(*node).node());
             let applied = applied.map(|node| node.inspect(|_, applied| applied)).max();

@@ -39,6 +39,8 @@ pub(crate) struct Stakes {
     /// The last lease time at which each batch was known not to be abandoned, for those that were.
     abandoned: BTreeMap<BatchId, LeaseTime>,
     lease_time: LeaseTime,
+    /// The last glance at which some node's market was current.
+    last_seen: Duration,
     leases: BTreeMap<LeaseId, Lease>,
 }
 
@@ -95,6 +97,11 @@ impl Stakes {
         if let Some(node) = nodes.iter().max_by_key(|node| node.inspect(|_, applied| applied)) {
             node.inspect(|market, _| self.note_leases(market, now));
         }
+        if self.last_seen < now {
+            // No node shows the market, so a lease that was held is held still.
+            let held = self.leases.values_mut().filter(|it| it.held_until >= self.last_seen);
+            held.for_each(|it| it.held_until = now);
+        }
     }
 
     fn note_leases(&mut self, market: &Market, now: Duration) {
@@ -120,7 +127,7 @@ impl Stakes {
                 }
             }
         }
-        self.lease_time = market.lease_time();
+        (self.lease_time, self.last_seen) = (market.lease_time(), now);
     }
 
     /// Demands that no stock daemon lost stake while it could reach a majority.

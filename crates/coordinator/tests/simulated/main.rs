@@ -12,6 +12,7 @@ mod expiry;
 mod guises;
 mod interruptions;
 mod introductions;
+mod last_report;
 mod lying_gateway;
 mod membership;
 mod network;

@@ -369,7 +369,13 @@ impl<'a> Session<'a> {
         self.report(lease, Step::GivingBack(cause));
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
         self.tasks.spawn(async move {
-            (lease, Done::GiveBack(until_answered(|| signer.give_back(terms, cause)).await))
+            let mut answer = until_answered(|| signer.give_back(terms, cause)).await;
+            // Then it has run out of time as well, and that report counts for a while longer.
+            let is_late = answer.as_ref().is_err_and(|it| it.is(RefusalCode::LeaseExpired));
+            if is_late && cause != FailureCause::OutOfTime {
+                answer = until_answered(|| signer.give_back(terms, FailureCause::OutOfTime)).await;
+            }
+            (lease, Done::GiveBack(answer))
         });
     }
 
