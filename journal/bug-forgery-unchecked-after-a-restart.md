@@ -8,9 +8,15 @@ So it named the junk, and never took that back.
 **Fix.** A node checks by itself every proof that it holds and has no opinion of (`vetting/leftovers.rs`). After a start it does so, for up to 2 s,
 before it tells its peers what it holds.
 
-**What is left.** If that check is slower, or the bytes were never stored because the disk was short, the peers that start meanwhile are
-[in doubt](bug-withheld-proof-in-doubt.md), and stay so.
+If that check was slower, the peers that started meanwhile were [in doubt](bug-withheld-proof-in-doubt.md) for good. So a doubt now says who its *witness* is: the
+coordinator that had the request. Once the witness has cleared the expiry, it has named the request or found it void, and only a name that stands
+still matters. A witness that has lost the request hears of it from the doubts, and logs one with itself as the witness. That one stays.
 
-**Cost.** A node that starts may take 2 s longer to vouch for a proof of an expired lease.
+**What is left.** If the disk was too short for the bytes, and the holder restarts before the check, nobody can tell junk from a valid proof
+that a majority had. It is the same if the holder goes down for good, or finds the junk out, sweeps it away and then reboots, while the others doubt.
 
-**Test.** `a_revoked_key_s_forgery_that_one_node_has_saves_no_bond_though_all_restart`
+**Cost.** A node that starts may take 2 s longer to vouch for a proof of an expired lease. The format of a doubt.
+
+**Test.** `a_revoked_key_s_forgery_that_one_node_has_saves_no_bond_though_all_restart`, `junk_saves_no_bond_though_all_reboot_and_its_check_is_slow`,
+`a_doubt_is_lifted_once_its_witness_has_spoken_unless_that_has_lost_the_request_too`.
+The limit is shown by `junk_that_a_short_disk_could_not_keep_saves_no_bond_though_all_reboot`, which is expected to fail.

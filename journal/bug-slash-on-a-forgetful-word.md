@@ -13,9 +13,7 @@ Those who are asked also send their requests round again, so most such proofs ar
 
 A doubt is not a name. If a node took its peers' memos for its own, one liar and some restarts could have a late proof paid.
 
-**What no rule can save.** Take two runs. In both, A loses its disk and recovers, and B later gets a proof that it cannot pass on, and is gone for good.
-In the first A had that proof before, when nobody else did. In the second it never had. A and C see the same in both, and also beside a plain staller,
-who must be slashed. If B stays up, the second run is a withheld proof, which must be slashed too. So a holder counts only if it still had the proof when some other holder got it, or had not yet recovered by then.
+A holder may also recover [before any other has the proof](bug-first-holder-loses-its-disk.md).
 
 **Cost.** A new message between peers, and the format of a checkup. A node that has rebooted waits up to 10 s for peers that are down, if the rest are
 no majority without it. A slash that needs its word waits too.

@@ -77,6 +77,8 @@ struct State {
     log: Option<LogId>,
     /// A snapshot from the leader is saved, and acknowledged, before the log accounts for it.
     snapshot: Option<LogId>,
+    /// Where the log ended when this process started.
+    found: Option<LogId>,
     applied: Option<LogId>,
     incarnation: Incarnation,
     witnessed: u64,
@@ -115,6 +117,7 @@ impl Watermark {
             vote,
             log,
             snapshot: None,
+            found: log,
             applied,
             incarnation,
             witnessed,
@@ -183,6 +186,12 @@ impl Watermark {
     /// The last entry of the log that this process, or one before it, has applied.
     pub(crate) fn applied(&self) -> Option<LogId> {
         self.0.lock().applied
+    }
+
+    /// Where the log ended when this process started, and how far it is synced now.
+    pub(crate) fn extent(&self) -> [Option<LogId>; 2] {
+        let state = self.0.lock();
+        [state.found, state.log.max(state.snapshot)]
     }
 
     pub(crate) fn set_footnote(&self, footnote: Footnote) -> io::Result<()> {

@@ -71,6 +71,8 @@ impl Timekeeper {
                 self.replica.set_in_service(false);
                 committed.await;
             }
+            let lease_time = self.replica.market().lease_time();
+            self.replica.holdings.lock().in_step = Some((started, lease_time));
             patience.learn(started.elapsed());
             self.replica.activity.note_commit(started.elapsed());
             self.strain.note_commit(started.elapsed());
@@ -100,8 +102,12 @@ impl Timekeeper {
         let space = space(&self.storage.gauge, &market);
         // A proof that cannot be stored cannot be accepted, so its job had better not be offered.
         let bearable = if space == Space::Full { 0 } else { bearable };
+        let synced = self.log.consensus.synced_in_this_run().end;
+        let synced = self.replica.holdings.lock().synced_to_report(synced, &market, coordinator);
+        let cleared_until = self.replica.holdings.lock().cleared_until(&market, coordinator);
         let workload = Workload {
-            cleared_until: self.replica.holdings.lock().cleared_until(&market, coordinator),
+            cleared_until,
+            synced,
             checks_per_second: self
                 .checkers
                 .built_in

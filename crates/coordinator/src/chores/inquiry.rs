@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{Checkup, Doubt, LeaseTime, Market, Stage};
+use coppice_market::{Checkup, Doubt, Market, Stage};
 use coppice_proof::{Address, Digest};
 use coppice_protocol::codec;
 use coppice_protocol::log::Record;
@@ -75,7 +75,7 @@ impl Inquirer {
         while self.memory() == Memory::Unread {
             sleep(PAUSE).await;
         }
-        if self.memory() == Memory::Own {
+        if self.memory() != Memory::Whole {
             self.report_doubts(&listed).await;
             self.replica.holdings.lock().memory = Memory::Whole;
         }
@@ -104,13 +104,7 @@ impl Inquirer {
             sleep(PAUSE).await;
         }
         let checkup = |market: &Market| {
-            let holdings = holdings.lock();
-            let since = match holdings.memory {
-                Memory::Whole => LeaseTime::default(),
-                // What an earlier run has cleared, it has said all about.
-                _ => holdings.cleared_until(market, coordinator),
-            };
-            let doubts = holdings.doubts(listed, since, market, coordinator);
+            let doubts = holdings.lock().doubts(listed, market, coordinator);
             let doubts = Vec::from_iter(doubts.into_iter().take(MAX_PROOFS));
             let (signed_at, (rates, abstentions, punctual)) =
                 (market.lease_time(), Default::default());
@@ -156,7 +150,8 @@ impl Inquirer {
         loop {
             let question = self.peers.message(Topic::Inquiry, &());
             match self.peers.ask::<Answer>(peer, question, ANSWER_PATIENCE).await {
-                Some(answer) => {
+                Some(mut answer) => {
+                    answer.requests.iter_mut().for_each(|(doubt, _)| doubt.witness = Some(peer));
                     // A peer's own inquiry adds doubts to the log, and nothing to its list.
                     let is_whole = answer.is_whole;
                     answers.lock().entry(peer).or_default().get_or_insert(answer).is_whole =

@@ -57,11 +57,13 @@ struct Arrival {
     time: Option<LeaseTime>,
     /// That was no sooner than this, unless an earlier run had it.
     heard_of: Option<Instant>,
+    /// The most that the lease clock could show then, by this node's own clock.
+    reckoned: Option<LeaseTime>,
 }
 
 impl Default for Arrival {
     fn default() -> Arrival {
-        Arrival { time: None, heard_of: Some(Instant::now()) }
+        Arrival { time: None, heard_of: Some(Instant::now()), reckoned: None }
     }
 }
 
@@ -72,6 +74,10 @@ impl Docket {
         *first.insert(first.map_or(time, |first| first.min(time)))
     }
 
+    pub(super) fn reckon(&self, time: Option<LeaseTime>) {
+        self.arrival.lock().reckoned = time;
+    }
+
     /// Notes that an earlier run had the bytes at `time`.
     pub(super) fn recall(&self, time: LeaseTime) {
         self.arrival.lock().heard_of = None;
@@ -80,9 +86,10 @@ impl Docket {
 
     /// Moves the time of its arrival on, if that was read from a stale market, and gives it.
     pub(super) fn correct(&self, past: &Past) -> Option<LeaseTime> {
-        let Arrival { time, heard_of } = &mut *self.arrival.lock();
+        let Arrival { time, heard_of, reckoned } = &mut *self.arrival.lock();
         let least = heard_of.and_then(|instant| past.reached(instant.elapsed()));
-        *time = time.and((*time).max(least));
+        // A machine that is suspended loses count of the time, which makes the request seem younger.
+        *time = time.and((*time).max(least.min(*reckoned)));
         *time
     }
 

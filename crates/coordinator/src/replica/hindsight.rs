@@ -5,7 +5,9 @@
 //! outage, in which the lease clock stands still. It can tell when it has caught up: a coordinator's
 //! readings are an interval apart, so their number shows how long ago an entry was committed at least.
 //!
-//! The result is never later than the truth. So it makes no punctual request late.
+//! The result is never later than the truth. So it makes no punctual request late. A request's age
+//! is less sure, since a suspended machine's clock stands still. So no date is moved further than this
+//! node can have been behind when the request came.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -68,4 +70,24 @@ impl Past {
 
 fn serial(market: &Market, member: Address) -> u64 {
     market.coordinator(member).unwrap_or_default().next_serial
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::Docket;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_is_not_dated_late_because_the_machine_was_suspended_after_it_came() {
+        // Twenty seconds have passed, and this machine has counted one.
+        let sample = |second: u64| (Duration::from_secs(20 - second), LeaseTime(1_000 * second));
+        let past = Past((0..20).map(sample).collect());
+        for reckoned in [100, 2_000] {
+            let docket = Docket::default();
+            docket.reckon(Some(LeaseTime(reckoned)));
+            docket.receive(LeaseTime(0));
+            tokio::time::advance(Duration::from_secs(1)).await;
+            assert_eq!(docket.correct(&past), Some(LeaseTime(reckoned)));
+        }
+    }
 }

@@ -20,7 +20,7 @@ impl Examiner {
     /// Reads this node's memos back, and then checks for ever what they leave open.
     pub(crate) async fn check_leftovers(self: Arc<Self>) {
         let memory = self.witness.recall().await;
-        // The peers are told of no forgery that is quickly found out, since their doubts would stay.
+        // The peers are told of no forgery that is quickly found out, which spares them a doubt.
         self.check_unjudged().await;
         self.replica.holdings.lock().memory = memory;
         loop {

@@ -120,9 +120,13 @@ impl Witness {
         let memos: Vec<_> = blobs.filter_map(|bytes| ready(self.decode(&bytes))).collect().await;
         self.replica.until_in_service_is(true).await;
         let found = BTreeSet::from_iter(memos.iter().map(|memo| memo.number));
-        let mut is_whole = self.log.consensus.last_footnote().is_some_and(|[boot, start, end]| {
+        let mut is_whole = self.log.consensus.last_footnote().map(|[boot, start, end]| {
             (start..end).all(|serial| found.contains(&(BootId(boot), serial)))
         });
+        let last_reading = self.replica.market().coordinator(self.replica.own).unwrap_or_default();
+        if last_reading.workload.synced > self.log.consensus.synced_in_this_run().start {
+            is_whole.get_or_insert(false);
+        }
         let mut recalled = Vec::new();
         for Memo { lease, envelope, received_at, .. } in memos {
             let hold = |market: &Market| {
@@ -132,14 +136,18 @@ impl Witness {
                 // A give-back that has been applied matters no more.
                 (request.blob().is_some() || market.expiry(lease).is_some()).then_some(())?;
                 let held = self.replica.holdings.lock().recall(&request, received_at, market);
-                is_whole &= held.is_some();
+                is_whole = is_whole.filter(|was| !was || held.is_some());
                 Some((request, market.lease_time()))
             };
             recalled.extend(self.replica.look(hold).await);
         }
         // They become this run's own.
         join_all(recalled.iter().map(|(request, now)| self.write_memo(request, *now))).await;
-        if is_whole { Memory::Whole } else { Memory::Own }
+        match is_whole {
+            Some(true) => Memory::Whole,
+            Some(false) => Memory::Partial(self.replica.market().lease_time()),
+            None => Memory::Own,
+        }
     }
 
     /// Clients choose the bytes of other blobs, so a memo is stamped.

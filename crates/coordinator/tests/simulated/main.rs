@@ -7,6 +7,7 @@ mod confirmation;
 mod crowding;
 mod daemon;
 mod divergence;
+mod doubts;
 mod endless_job;
 mod expiry;
 mod guises;

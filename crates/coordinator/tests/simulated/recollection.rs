@@ -21,7 +21,7 @@ use crate::vetting::has_won;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// So many nodes whose checks take `check_time`, and a prover that holds one lease.
-async fn one_lease(size: usize, check_time: Duration) -> (Stage, Key, Assignment) {
+pub(crate) async fn one_lease(size: usize, check_time: Duration) -> (Stage, Key, Assignment) {
     let edit = |rules: &mut Rules| (rules.speedup, rules.slash_delay) = (30, Span::seconds(3));
     let stage = Stage::with_checks_of(check_time, size, 0, edit).await;
     let (prover, mut leases) = stage.lease_leaves("prover").await;
@@ -29,14 +29,14 @@ async fn one_lease(size: usize, check_time: Duration) -> (Stage, Key, Assignment
 }
 
 /// Waits until the lease clock is so far `ahead` of the expiry, as this `node` sees it.
-async fn until_expiry(stage: &Stage, node: usize, held: &Assignment, ahead: Span) {
+pub(crate) async fn until_expiry(stage: &Stage, node: usize, held: &Assignment, ahead: Span) {
     while Some(stage.nodes[node].inspect(|it, _| it.lease_time()) + ahead) < held.expires_at {
         sleep(SECOND / 100).await;
     }
 }
 
 /// Waits for the lease to end.
-async fn outcome(stage: &Stage, node: usize, held: &Assignment) -> LeaseOutcome {
+pub(crate) async fn outcome(stage: &Stage, node: usize, held: &Assignment) -> LeaseOutcome {
     for _ in 0..700 {
         let page = stage.nodes[node].reads.attempts(AttemptsQuery { job: held.lease.job, from: 0 });
         let ended = page.await.into_iter().flat_map(|page| page.ended);
@@ -49,12 +49,12 @@ async fn outcome(stage: &Stage, node: usize, held: &Assignment) -> LeaseOutcome 
 }
 
 /// Whether it is slashed well within any wait for a doubt.
-async fn is_slashed_soon(stage: &Stage, held: &Assignment) -> bool {
+pub(crate) async fn is_slashed_soon(stage: &Stage, held: &Assignment) -> bool {
     until_expiry(stage, 0, held, Span::ZERO).await;
     timeout(15 * SECOND, outcome(stage, 0, held)).await == Ok(slash_of(held))
 }
 
-async fn until_recovered(stage: &Stage, node: usize) {
+pub(crate) async fn until_recovered(stage: &Stage, node: usize) {
     let status = || stage.nodes[node].status();
     eventually("recovery", async || (status().ready && status().repairing.is_none()).then_some(()))
         .await;
@@ -64,7 +64,7 @@ fn slash_of(held: &Assignment) -> LeaseOutcome {
     LeaseOutcome::Expired { slashed: held.bond }
 }
 
-fn forgery(stage: &Stage, prover: &Key, held: &Assignment, fill: u8) -> ProofUpload {
+pub(crate) fn forgery(stage: &Stage, prover: &Key, held: &Assignment, fill: u8) -> ProofUpload {
     let proof = Bytes::from(vec![fill; PROOF_BYTES as usize]);
     ProofUpload { request: stage.sign(prover, Claim::from(held).deliver(Blob::of(&proof))), proof }
 }
@@ -218,7 +218,7 @@ async fn after_a_restart_a_proof_still_saves_the_bond_of_a_give_back_and_a_forge
     assert!(give_back_after(|stage, prover, held| forgery(stage, prover, held, 7)).await);
 }
 
-async fn authorize(stage: &Stage, prover: &Key, nonce: u64, key: Option<&Key>) {
+pub(crate) async fn authorize(stage: &Stage, prover: &Key, nonce: u64, key: Option<&Key>) {
     let instruction = Instruction::Authorize(key.map(Key::address));
     let order = stage.sign(prover, Order { nonce, id: None, instruction });
     stage.nodes[stage.follower()].writes.send(order).await.unwrap();

@@ -20,6 +20,8 @@ pub struct Workload {
     /// It has named, abstained on or doubted every request that it had in time for a lease that
     /// expired before this. That is about the past, so it stays true when its coordinator stops.
     pub cleared_until: LeaseTime,
+    /// How far its copy of the log is synced. Only its own next run reads this, to tell an old disk.
+    pub synced: u64,
     /// How many proofs it can take in and check in a second, or zero while it works off a backlog.
     pub checks_per_second: u32,
     /// How long a request now waits in its queues.

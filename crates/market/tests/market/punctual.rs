@@ -25,9 +25,10 @@ fn say(world: &mut World, coordinator: Address, name: Name) {
     check_up(world, coordinator, vec![name], Vec::new());
 }
 
-/// The coordinator has restarted, and found that another had a delivery which it lacks.
+/// The coordinator has restarted, and found that it has lost a delivery.
 fn doubt(world: &mut World, coordinator: Address, lease: &Assignment) {
-    let doubt = Doubt { lease: lease.lease, kind: RequestKind::Delivery };
+    let witness = Some(coordinator);
+    let doubt = Doubt { lease: lease.lease, kind: RequestKind::Delivery, witness };
     check_up(world, coordinator, Vec::new(), vec![doubt]);
 }
 
@@ -451,4 +452,19 @@ fn a_give_back_is_slashed_after_all_if_its_proof_turns_out_to_be_forged() {
     }
     world.wait(Span::seconds(2));
     assert!(is_slashed(&world, &ada));
+}
+
+#[test]
+fn a_doubt_is_lifted_once_its_witness_has_spoken_unless_that_has_lost_the_request_too() {
+    for (is_down, has_lost_it) in [(false, false), (true, false), (false, true)] {
+        let (mut world, ada, _) = two_expired_leases();
+        let witness = COORDINATORS[4];
+        world.workloads.extend(is_down.then_some((witness, Workload::idle(ada.offered_at))));
+        let doubt = Doubt { lease: ada.lease, kind: RequestKind::Delivery, witness: Some(witness) };
+        for &by in &COORDINATORS[..4 + usize::from(has_lost_it)] {
+            check_up(&mut world, by, Vec::new(), vec![doubt]);
+        }
+        world.wait(world.market.rules().longest_slash_delay());
+        assert_eq!(is_slashed(&world, &ada), !is_down && !has_lost_it);
+    }
 }

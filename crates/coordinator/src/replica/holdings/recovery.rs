@@ -4,11 +4,14 @@
 //! If some are not, or a reboot has erased the watermark, its disk may be old, empty or damaged. It then
 //! asks what the others have, and tells the market that it is in doubt wherever it lacks that. Only
 //! then does it clear any further expiry, or count as recovered.
+//!
+//! It may also have lost a proof that nobody else has yet. So if a memo is missing, or its own last
+//! reading tells of a longer log than it found, it denies no proof for the leases of that time.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use coppice_market::{Blob, Doubt, LeaseTime, Market};
+use coppice_market::{Blob, Doubt, LeaseTime, Market, RequestKind};
 use coppice_proof::{Address, Digest};
 use coppice_protocol::log::Request;
 
@@ -20,6 +23,8 @@ pub(crate) enum Memory {
     Unread,
     /// What its disk had.
     Own,
+    /// The same, and the disk is known to have lost something from before this time.
+    Partial(LeaseTime),
     /// The disk has lost nothing, or the market has heard of all that it may have lost.
     Whole,
 }
@@ -57,6 +62,17 @@ impl Holdings {
         (self.memory == Memory::Whole).then(|| self.written.clone())
     }
 
+    /// See [`coppice_market::Workload::synced`]. A loss must show until the market has heard of it.
+    pub(crate) fn synced_to_report(&self, synced: u64, market: &Market, own: Address) -> u64 {
+        match self.memory {
+            Memory::Unread | Memory::Own => {
+                market.coordinator(own).unwrap_or_default().workload.synced
+            }
+            Memory::Partial(_) => u64::MAX,
+            Memory::Whole => synced,
+        }
+    }
+
     /// Whether it cannot yet tell if `request` came in time, since an earlier run may have had it.
     pub(crate) fn has_yet_to_recall(&self, request: &Request, market: &Market) -> bool {
         let expiry = lease_of(request).and_then(|lease| market.expiry(lease));
@@ -67,30 +83,38 @@ impl Holdings {
     pub(crate) fn list_for_peer(&mut self, market: &Market) -> Vec<(Doubt, Digest)> {
         self.all_mut().flat_map(|held| &mut held.punctual).for_each(|it| it.is_asked_for = true);
         let list = self.by_request().filter_map(|(request, held)| {
-            held.counts(market).map(|it| (Doubt { lease: it.lease, kind: it.kind() }, request))
+            held.counts(market)
+                .map(|it| (Doubt { lease: it.lease, kind: it.kind(), witness: None }, request))
         });
         list.collect()
     }
 
-    /// The doubts that the market has yet to hear, given what the peers have `listed`. They are only
-    /// of leases that expire `since` then.
+    /// The doubts that the market has yet to hear, given what the peers have `listed`.
     pub(crate) fn doubts(
         &self,
         listed: &[(Doubt, Digest)],
-        since: LeaseTime,
         market: &Market,
         own: Address,
     ) -> BTreeSet<Doubt> {
         let held = self.by_request().filter_map(|(request, held)| {
             let it = held.punctual.as_ref()?;
-            let about = Doubt { lease: it.lease, kind: it.kind() };
-            Some([(about, Some(request)), (about, None)])
+            Some([Some(request), None].map(|request| (it.lease, it.kind(), request)))
         });
         let held: BTreeSet<_> = held.flatten().collect();
         // All who had a request may have lost it, one after another. Then their doubts are in the log.
         let heard = listed.iter().map(|&(it, request)| (it, Some(request))).chain(market.rumours());
-        let lacked = heard.filter(|it| !held.contains(it)).map(|(doubt, _)| doubt);
+        let lacked = heard.filter(|(it, request)| !held.contains(&(it.lease, it.kind, *request)));
+        let lost_at = if let Memory::Partial(time) = self.memory { Some(time) } else { None };
+        let earlier = lost_at.into_iter().flat_map(|time| market.claimed_by(time));
+        let earlier =
+            earlier.map(|lease| Doubt { lease, kind: RequestKind::Delivery, witness: None });
+        let since = match self.memory {
+            Memory::Whole => LeaseTime::default(),
+            // What an earlier run has cleared, it has said all about.
+            _ => self.cleared_until(market, own),
+        };
         let is_recent = |it: &Doubt| market.awaits(it.lease, it.kind) >= Some(since);
-        lacked.filter(|doubt| is_recent(doubt) && market.heeds_doubt(own, *doubt)).collect()
+        let doubts = lacked.map(|(doubt, _)| doubt).chain(earlier);
+        doubts.filter(|doubt| is_recent(doubt) && market.heeds_doubt(own, *doubt)).collect()
     }
 }

@@ -1,0 +1,101 @@
+//! What a coordinator that may have lost its disk can deny, and for how long it is in doubt.
+
+use std::time::Duration;
+
+use coppice_market::{Assignment, Blob, Claim, LeaseOutcome, Span};
+use coppice_protocol::{Key, ProofUpload, SignedRequest};
+use tokio::time::{sleep, timeout};
+
+use crate::guises::guise;
+use crate::network::Manner;
+use crate::punctual::{leave_free, leave_with};
+use crate::recollection::{
+    authorize, forgery, is_slashed_soon, one_lease, outcome, until_expiry, until_recovered,
+};
+use crate::stage::Stage;
+
+/// The first node has a proof alone, loses its disk and recovers. Then the second gets that proof.
+async fn lose_it_in_between(had_it: bool, has_backup: bool) -> (Stage, Assignment) {
+    let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
+    let (upload, backup) = (guise(&stage, &prover, &held, 0), has_backup.then(|| stage.back_up(1)));
+    leave_with(&stage, if had_it { &[1] } else { &[] }, &upload).await;
+    sleep(Duration::from_millis(300)).await;
+    stage.swap_disks(1, backup).await;
+    until_recovered(&stage, 1).await;
+    leave_with(&stage, &[2], &upload).await;
+    (stage, held)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_is_not_slashed_if_its_first_holder_loses_its_disk_before_the_second_gets_it() {
+    for has_backup in [false, true] {
+        let (stage, held) = lose_it_in_between(true, has_backup).await;
+        assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
+    }
+}
+
+// A limit: no node can tell this from the run above.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a withheld proof cost no bond")]
+async fn a_proof_that_one_node_has_costs_its_bond_though_another_has_lost_its_disk() {
+    let (stage, held) = lose_it_in_between(false, false).await;
+    assert!(is_slashed_soon(&stage, &held).await, "a withheld proof cost no bond");
+}
+
+// A limit: no node can tell this from a staller's lease.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a punctual proof was slashed")]
+async fn a_proof_is_not_slashed_if_it_never_was_in_two_places_and_its_last_holder_dies() {
+    let (stage, held) = lose_it_in_between(true, false).await;
+    stage.behave(2, Manner::CutOff);
+    assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
+}
+
+/// A hot key leaves different junk with each of the `holders`, and is revoked. All lose power.
+async fn is_junk_slashed(holders: &[usize], is_short: bool) -> bool {
+    let (mut stage, prover, held) = one_lease(3, Duration::from_secs(6)).await;
+    let (hot_key, network) = (Key::from_seed(b"hot"), stage.nodes[0].genesis().id());
+    authorize(&stage, &prover, 2, Some(&hot_key)).await;
+    if is_short {
+        leave_free(&stage, holders, 3 << 20).await;
+    }
+    for (fill, &holder) in (0..).zip(holders) {
+        let proof = forgery(&stage, &prover, &held, fill).proof;
+        let delivery = Claim::from(&held).deliver(Blob::of(&proof));
+        let request = SignedRequest::new(&hot_key, network, prover.address(), delivery);
+        leave_with(&stage, &[holder], &ProofUpload { request, proof }).await;
+    }
+    authorize(&stage, &prover, 3, None).await;
+    stage.cut_power(&[0, 1, 2]).await;
+    is_slashed_soon(&stage, &held).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn junk_saves_no_bond_though_all_reboot_and_its_check_is_slow() {
+    // A node's second check has to wait for its first.
+    for holders in [&[1, 1][..], &[1, 1, 2, 2]] {
+        assert!(is_junk_slashed(holders, false).await, "{holders:?}");
+    }
+}
+
+// A limit: its bytes are gone, and with them the only way to tell it from a valid proof.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "junk saved a bond")]
+async fn junk_that_a_short_disk_could_not_keep_saves_no_bond_though_all_reboot() {
+    assert!(is_junk_slashed(&[1], true).await, "junk saved a bond");
+}
+
+/// Of seven, one is dead. Three go down as the proof is sent, and are back just before the expiry.
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_a_minority_got_in_an_outage_is_paid_if_the_others_are_back_in_time() {
+    let (mut stage, prover, held) = one_lease(7, Duration::ZERO).await;
+    let upload = guise(&stage, &prover, &held, 0);
+    stage.behave(6, Manner::CutOff);
+    until_expiry(&stage, 0, &held, Span::seconds(4)).await;
+    (3..6).for_each(|node| stage.behave(node, Manner::CutOff));
+    let _ = timeout(Duration::from_secs(3), stage.nodes[0].writes.deliver(upload)).await;
+
+    stage.restart_processes(&[3, 4, 5]).await;
+
+    assert_eq!(outcome(&stage, 0, &held).await, LeaseOutcome::Won { reward: held.reward });
+}
