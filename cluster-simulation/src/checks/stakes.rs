@@ -156,7 +156,8 @@ impl Stakes {
         Ok(())
     }
 
-    /// Whether it gave the job back for lack of time, and the winner would have fitted in its lease.
+    /// Whether it lacked the time, and the winner would have fitted in its lease. Then a give-back
+    /// costs the bond, so a proof that was finished only after the expiry has lost nothing more.
     fn was_outdone(&self, lease: &Lease, done: &Deeds, deeds: &BTreeMap<LeaseId, Deeds>) -> bool {
         let Some(term) = lease.last.term else { return false };
         let (job, allowed) =
@@ -164,14 +165,15 @@ impl Stakes {
         let rivals = deeds.iter().filter(|(id, _)| id.job == job);
         let mut winners =
             rivals.filter(|(_, it)| matches!(it.outcome, Some(LeaseOutcome::Won { .. })));
+        let is_given_back = lease.last.phase == OpenPhase::GivenBack && done.valid_proof.is_none();
+        let was_too_slow = done.valid_proof.is_some_and(|sent| sent > lease.held_until + GLANCE);
         // The lease clock stands still in an outage, so a winner may then seem quicker than it was.
         let was_quick = |(id, won): (&LeaseId, &Deeds)| {
             won.worked_for <= allowed.mul_f64(0.9)
-                || self.leases.get(id).is_some_and(|it| !self.was_calm(it.open.clone()))
+                || is_given_back
+                    && self.leases.get(id).is_some_and(|it| !self.was_calm(it.open.clone()))
         };
-        lease.last.phase == OpenPhase::GivenBack
-            && done.valid_proof.is_none()
-            && winners.any(was_quick)
+        (is_given_back || was_too_slow) && winners.any(was_quick)
     }
 
     /// Demands that each lease which brought nothing, or only a forgery, was slashed in time.
