@@ -4,7 +4,7 @@ taking whatever comes free: for a second at once, and then twice a second. One n
 Must hold (docs/guarantees.md): the nodes stay up, a hot key can be revoked, and the open batches finish. Once there is space, all is whole.
 With `greedy`, the program takes every byte at once for 25 s. With `endless` it never pauses, and all the nodes are killed.
 With `bare`, it is greedy and the nodes have no ballast. They must stay up, and go on by themselves once there is space.
-With `refused`, strace also fails a sync of each node's log, as if the room made for it had been taken. The node must start again by itself.
+With `refused`, strace also fails a sync of three nodes' history and of each node's log, as if the room made for it had been taken. The node must start again by itself.
 It needs root, for tmpfs, and 3 GiB of memory.
 """
 
@@ -40,10 +40,11 @@ def fresh_starts(n):
     return (L.folder / f"n{n}.log").read_text().count("starting again")
 
 
-async def refuse_a_sync(n):
-    """Whichever comes first. A full disk's history is not synced at all."""
+async def refuse_a_sync(n, of_history=False):
+    """That of the history's journal, or else whichever comes first."""
+    only = [word for path in (L.folder / f"n{n}/data/history").glob("*.jnl") for word in ("-P", path) if of_history]
     before, injection = fresh_starts(n), ["-e", "trace=fdatasync", "-e", "inject=fdatasync:error=ENOSPC"]
-    with subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(L.running[f"n{n}"].pid), *injection]) as tracer:
+    with subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(L.running[f"n{n}"].pid), *only, *injection]) as tracer:
         await L.until(lambda: fresh_starts(n) > before or L.dead(), 30)
         tracer.terminate()
 
@@ -74,6 +75,12 @@ async def scene(filling):
     for sequence in range(3):
         assert (await actors.submit(op, "kestrel", sequence, [os.urandom(1 << 16)] * 8)).answer
     await asyncio.sleep(1)
+    if "refused" in sys.argv:
+        # A full disk's history is not synced at all, so this has to come first.
+        await asyncio.gather(*(refuse_a_sync(n, of_history=True) for n in NODES if n >= 2))
+        say("fresh starts for the history:", list(map(fresh_starts, NODES)))
+        if L.dead():
+            return [f"{L.dead()} stopped: {L.last_words(int(min(L.dead())[1]))}"]
     filling += [L.create_task(keep_filling(n)) for n in NODES]
     await L.until(lambda: max(map(L.free, NODES)) < 1 << 20, 30)
     await asyncio.sleep(GREEDY_SECONDS + 4)
