@@ -144,10 +144,8 @@ async fn a_claim_that_is_denied_after_a_long_download_costs_no_bond() {
     costs_no_bond(45, TOO_LARGE, |line| line.with_liars(Lie::DENIED_CLAIM)).await;
 }
 
-/// The line has 20 kB a second, and has not been measured, so the daemon claims at once.
-// Known issue: on a line far under 100 kB/s, a liar can cost the bond of a daemon's first small job.
+/// The line has 20 kB a second, and has not been measured.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was slashed")]
 async fn false_inputs_for_a_first_small_job_on_a_very_slow_line_cost_no_bond() {
     let (bytes, byte_time) = (250_000, Duration::from_micros(50));
     let spoil = |line: Line| line.with_a_liar(Lie::Inputs(250_000), Road::Stream);

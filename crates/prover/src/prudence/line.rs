@@ -14,8 +14,6 @@ const MAX_EXTRAPOLATION: u64 = 4;
 /// There must be time for so many downloads. Each coordinator of a minority can send a false copy,
 /// stop short of the end, or take a share of the line.
 const DOWNLOADS: f64 = 8.0;
-/// The rate of a line that has not been measured. The slowest then still has time for one download.
-const PRESUMED_BYTES_PER_SECOND: f64 = DOWNLOADS * SLOWEST_BYTES_PER_SECOND;
 
 #[derive(Default)]
 pub(super) struct Line {
@@ -32,8 +30,7 @@ impl Line {
     pub(super) fn surely_brings(&self, bytes: u64, within: Duration) -> bool {
         let comparable = self.latest.iter().filter(|(size, _)| bytes / MAX_EXTRAPOLATION <= *size);
         let rates = comparable.map(|(size, took)| *size as f64 / took.as_secs_f64());
-        let rate = rates.reduce(f64::max).unwrap_or(PRESUMED_BYTES_PER_SECOND);
-        let rate = rate.clamp(SLOWEST_BYTES_PER_SECOND, QUICKEST_BYTES_PER_SECOND);
+        let rate = rates.fold(SLOWEST_BYTES_PER_SECOND, f64::max).min(QUICKEST_BYTES_PER_SECOND);
         DOWNLOADS * bytes as f64 <= rate * within.as_secs_f64()
     }
 }
@@ -45,7 +42,7 @@ mod tests {
     #[test]
     fn only_small_inputs_are_sure_to_come_however_quick_the_line_has_been() {
         let (mut line, lease) = (Line::default(), Duration::from_secs(9));
-        assert!(line.surely_brings(100_000, lease) && !line.surely_brings(200_000, lease));
+        assert!(line.surely_brings(10_000, lease) && !line.surely_brings(100_000, lease));
         line.learn(100_000, Duration::from_secs(3));
         assert!(!line.surely_brings(100_000, lease));
         line.learn(1_000_000, Duration::from_millis(10));
