@@ -4,12 +4,15 @@
 //! set of nodes, other slow disks, restarts of processes, a dead member and a laggard. That takes hours.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::LogIndex;
 use coppice_market::Stage::Joint;
+use coppice_protocol::Anchor;
 use futures::FutureExt;
 use itertools::{Itertools, iproduct};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::time::{Instant, sleep};
 
@@ -39,6 +42,8 @@ struct Case {
     casualty: Option<usize>,
     /// A follower that is cut off from before the change until the fault.
     laggard: Option<usize>,
+    /// No anchor has been saved with the promotion when the fault strikes.
+    has_slow_anchors: bool,
 }
 
 impl Case {
@@ -77,6 +82,12 @@ impl Case {
         if let Some(casualty) = self.casualty.as_ref().map(place) {
             stage.behave(casualty, Manner::CutOff);
             members.retain(|member| *member != casualty);
+        }
+        let founders = Anchor::of_founders(stage.nodes[0].genesis());
+        for anchor in stage.anchors.iter_mut().filter(|_| self.has_slow_anchors) {
+            if anchor.saved().present().serial == 0 {
+                *anchor = Arc::new(Mutex::new(founders.clone()));
+            }
         }
         match self.is_reboot {
             true => stage.cut_power(&victims).await,
@@ -154,7 +165,16 @@ impl Stage {
 fn cold_start(founders: usize, members: &'static [usize]) -> Case {
     let slow = Slow::Founders;
     let victims = (0..founders).chain(members.iter().copied()).unique().collect();
-    Case { founders, members, slow, victims, is_reboot: true, casualty: None, laggard: None }
+    Case {
+        founders,
+        members,
+        slow,
+        victims,
+        is_reboot: true,
+        casualty: None,
+        laggard: None,
+        has_slow_anchors: false,
+    }
 }
 
 fn variants_of(case: Case) -> Vec<Case> {
@@ -194,6 +214,8 @@ fn a_member_that_missed_a_replacement_starts_with_the_newcomer_on_the_leaver_s_w
 #[test]
 fn a_network_that_grows_from_one_member_to_two_serves_after_both_have_rebooted() {
     interrupt(1, &[0, 1]);
+    // Only the logs then say that the newcomer may stand for election.
+    assert_eq!(Case { has_slow_anchors: true, ..cold_start(1, &[0, 1]) }.failures(), [0; 0]);
 }
 
 /// Each node waits 10 s to hear what the dead member had. It need not do so again for the change.
