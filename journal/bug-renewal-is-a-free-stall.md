@@ -20,6 +20,7 @@
 fetch one large job, as under `race`. An honest prover that is overdue and still fetching when a rival wins has a miss.
 
 **What remains.** Eighteen accounts that are offered one job in a row, with no honest prover among them, hold it up for a lease or longer, and lose only their records.
+`eighteen_accounts_that_renew_keep_no_job_from_the_next_prover` is expected to fail.
 
 **Test.** `a_renewed_leaf_is_offered_again_when_it_is_due_under_every_policy`, `a_renewed_root_is_offered_again_when_it_is_due_under_every_policy`,
 `renewed_offers_let_no_more_leases_in_than_the_policy_allows`, `a_renewed_offer_that_is_overdue_costs_a_miss_though_a_rival_ends_it`,

@@ -83,6 +83,34 @@ fn renewed_offers_let_no_more_leases_in_than_the_policy_allows() {
     assert_eq!(world.claim(&stalled[0]), Ok(Receipt::NotNeeded));
 }
 
+// Known issue: a job has at most 18 offers, and renewed ones keep their places though they are overdue.
+#[test]
+#[should_panic(expected = "the job is held up")]
+fn eighteen_accounts_that_renew_keep_no_job_from_the_next_prover() {
+    let mut world = World::new(Policy::Race, 0);
+    let stallers = Vec::from_iter((10..28).map(address));
+    stallers.iter().for_each(|&it| world.join(it, 1));
+    submit_leaf(&mut world, 0, LARGE);
+    let mut stalled = Vec::new();
+    for _ in 0..4_000 {
+        stalled = stallers.iter().flat_map(|&it| world.assignments(it)).collect();
+        stalled.iter().for_each(|offer| _ = renew(&mut world, offer));
+        if stalled.len() == stallers.len() {
+            break;
+        }
+        world.wait(STEP);
+    }
+    assert_eq!(stalled.len(), stallers.len(), "they never held all places");
+
+    world.join(BEN, 1);
+    let open = world.market.attempts(stalled[0].lease.job).unwrap().open;
+    let due_at = open.iter().map(|it| it.due_at).max().unwrap();
+    while world.assignments(BEN).is_empty() {
+        assert!(world.market.lease_time() <= due_at + STEP, "the job is held up");
+        world.wait(STEP);
+    }
+}
+
 /// How reliable Ada seems after she has let a job down, and has then proved the next.
 fn reliability_after(is_renewed: bool) -> u64 {
     let mut world = World::new(Policy::Race, 0);
