@@ -21,6 +21,8 @@ windows, for as long as all that it has sent still fits in its shares.
 
 If the new names each send more than an equal share, they are late whoever they are. With equal shares the three would be late as well,
 so here the three are served. The new ones then get less than an equal share, and together at least a twentieth of the fleet.
+**That is still open:** the three then take more than one share for each name. Plain equal shares would end it, and would bring back
+[the flood under many names](bug-flood-under-many-names.md). `newcomers_that_send_more_than_an_equal_share_still_get_one` is expected to fail.
 
 **Cost.** A flood under so few names that at most six are active takes an equal share for each, even from a steady user.
 Each share stores a few more numbers.

@@ -18,7 +18,10 @@ use crate::{Params, Ratio};
 pub(crate) struct Intake {
     /// The work that would be left if it always had just that share.
     queue: Span,
-    /// Whether its latest batch found such work ahead of it, and whether it also filled the backlog.
+    /// For how long there has been such work.
+    busy_for: Span,
+    /// Whether its latest batch found an earlier burst's work ahead of it, and whether it also
+    /// filled the backlog.
     pub is_ahead: bool,
     has_filled: bool,
     /// The share without which that batch is late, or the next is refused.
@@ -30,6 +33,8 @@ pub(crate) struct Intake {
 pub(crate) struct Arrival {
     pub work: Span,
     pub window: Span,
+    /// Its critical path. Batches that come within this time of the first are one burst.
+    pub path: Span,
     /// The capacity that it needs by itself, and behind its rollup's earlier batches.
     pub alone: Ratio,
     pub in_line: Ratio,
@@ -39,7 +44,7 @@ pub(crate) struct Arrival {
 
 impl Intake {
     pub(crate) fn add(&mut self, batch: Arrival, equal: Ratio) {
-        self.is_ahead = self.queue > Span::ZERO;
+        self.is_ahead = self.busy_for > batch.path;
         let fills = self.is_ahead && batch.fills;
         self.asked = if std::mem::replace(&mut self.has_filled, fills) && fills {
             Ratio::MAX
@@ -58,6 +63,7 @@ impl Intake {
         if !(is_refused && self.is_ahead) {
             self.queue = self.queue - elapsed * equal;
         }
+        self.busy_for = if self.queue > Span::ZERO { self.busy_for + elapsed } else { Span::ZERO };
     }
 }
 

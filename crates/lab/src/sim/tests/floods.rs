@@ -45,8 +45,7 @@ fn a_rollup_that_starts_with_a_flood_under_many_names_has_only_an_equal_share() 
     assert!(harm(0, 0, 30, 90) > 0);
 }
 
-/// How many batches were late or refused on so many `provers`, but for those of a group named `flood`.
-fn harm_among(provers: u32, minutes: u32, rollups: &[&str]) -> u64 {
+fn run_among(provers: u32, minutes: u32, rollups: &[&str]) -> Report {
     let rollups = rollups.iter().map(|keys| format!("{{ transactions = 1, {keys} }}"));
     let file = format!(
         "duration = '{minutes}m'
@@ -65,6 +64,12 @@ fn harm_among(provers: u32, minutes: u32, rollups: &[&str]) -> u64 {
     let scenario = Scenario::parse(&file, Overrides::default()).unwrap();
     let report = simulate(&scenario, &Rules::default());
     assert_eq!(report.violations, []);
+    report
+}
+
+/// How many batches were late or refused on so many `provers`, but for those of a group named `flood`.
+fn harm_among(provers: u32, minutes: u32, rollups: &[&str]) -> u64 {
+    let report = run_among(provers, minutes, rollups);
     let others = report.rollups.iter().filter(|it| !it.0.starts_with("flood"));
     others.map(|(_, service)| service.late + service.refused).sum()
 }
@@ -168,4 +173,27 @@ fn names_that_each_stay_under_an_equal_share_can_make_a_larger_rollup_late() {
     let flood = "name = 'flood', count = 4, start = '5m', every = '70s', depth = 6, window = '4m', \
         backlog_limit = 10";
     assert!(harm_among(150, 20, &[&steady, flood]) > 0);
+}
+
+/// Each sends three quarters of an equal share, so it is the scheduler that keeps its backlog full.
+#[test]
+fn a_newcomer_whose_bursts_fill_a_small_backlog_is_not_taken_for_a_flood() {
+    for way in [
+        "every = '110s', burst = 2, window = '5m', backlog_limit = 3",
+        "every = '160s', burst = 3, window = '10m', backlog_limit = 4",
+    ] {
+        let new = format!("name = 'new', count = 4, start = '5m', depth = 6, {way}");
+        assert_eq!(harm_among(150, 20, &[FIRST_COMERS, &new]), 0, "{way}");
+    }
+}
+
+// Known issue: among seven names or more, one that sends more than an equal share yields it to standings.
+#[test]
+#[should_panic(expected = "less than an equal share")]
+fn newcomers_that_send_more_than_an_equal_share_still_get_one() {
+    let new = "name = 'new', count = 4, start = '5m', every = '25s', depth = 6, window = '4m', \
+        backlog_limit = 10";
+    // A seventh of the fleet proves over 20 such batches in their 15 minutes.
+    let accepted = run_among(150, 20, &[FIRST_COMERS, new]).rollups["new-0"].accepted;
+    assert!(accepted >= 20, "{accepted} batches are less than an equal share");
 }

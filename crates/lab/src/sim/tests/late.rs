@@ -26,6 +26,7 @@ fn is_on_time(scenario: &Scenario) {
 }
 
 are_on_time! {
+    fast_gang_drags_in_a_short_window,
     gang_sandbags_and_drags,
     gang_sandbags_for_ever,
     gang_sandbags_leaves,
