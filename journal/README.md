@@ -144,6 +144,8 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [After old backups were restored, no later change of members renewed the anchors](bug-anchor-of-a-lost-change.md)
 - [Keys that came and went while a member was away can mislead it, though their removal was reported complete](bug-era-between-anchors.md)
 - [A node that missed a removal goes on hearing the removed key after it is back in touch](bug-thief-outlasts-the-cut.md)
+- [On a full disk, a new member said that it had history which was only in its memory](bug-ready-with-history-in-memory.md)
+- [Removed keys capture a node as it starts, though all its members are up](bug-stranger-heard-first.md)
 
 ## Wrong answers
 
@@ -246,6 +248,11 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A batch never got through a slow line](bug-slow-upload.md)
 - [One member's malformed answer crashes a node that is leaving](bug-standing-without-an-era.md)
 - [A member that missed a replacement keeps the newcomer out, and nobody serves](bug-voter-not-admitted.md)
+- [Input that crashed a backend held up another rollup's batches](bug-batch-held-for-another-rollup.md)
+- [A node stopped for good when its history met a disk that was full for a moment](bug-full-disk-taken-for-broken.md)
+- [Introductions keep the members from connecting to a node that is not ready](bug-introductions-hold-the-door.md)
+- [After a restore of every disk, a newcomer of a lost change stops the nodes that restart (partly open)](bug-newcomer-of-a-lost-change.md)
+- [Beside a dead member, a coordinator that was removed is slow to exit](bug-ten-seconds-become-fifteen.md)
 
 ## Slashes
 
@@ -294,6 +301,9 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [After a slow start, a staller was slashed minutes late](bug-first-leases-lasted-minutes.md)
 - [After a restart, junk from a revoked key saved a staller's bond](bug-forgery-unchecked-after-a-restart.md)
 - [After restarts of most coordinators, a late proof at a lagging one saved its bond](bug-late-proof-excused-after-restarts.md)
+- [A proof was slashed if its first holder lost its disk before the second got it](bug-first-holder-loses-its-disk.md)
+- [A daemon that was restarted under a lease could not fetch its inputs again in time](bug-restart-loses-inputs.md)
+- [A coordinator whose machine was suspended could call a punctual proof late](bug-suspended-machine-dates-a-proof-late.md)
 
 ## Late batches
 
@@ -324,6 +334,10 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A rollup that paid for a third of its work was served as fast as one that paid in full](bug-understated-work-was-served-as-well.md)
 - [Jobs far harder than declared were each started a dozen times](bug-hard-jobs-were-raced-many-times.md)
 - [On a busy fleet, a lasting flood under many names still made my batches late](bug-tiny-shares-took-whole-slots.md)
+- [A newcomer that sent two batches at once was starved for good](bug-bursts-were-taken-for-a-flood.md)
+- [A fast gang that dragged its leases made batches with short windows late](bug-fast-gang-passed-for-hard-jobs.md)
+- [A prover could hold a large job up for nothing, by renewing its offer](bug-renewal-is-a-free-stall.md)
+- [One slow second held offers back for a minute](bug-slow-second-holds-offers-back.md)
 
 ## Tests and tools
 

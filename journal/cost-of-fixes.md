@@ -43,7 +43,8 @@ turns, of which the last was the quietest. The cost was not traced to one fix. T
 | availability | After a start, a node shows `repairing` and no slash counts on its word until it has asked the others what it may have lost | [lost memos](bug-slash-on-a-forgetful-word.md) |
 | availability | A daemon with a wrong URL waits, and says why, where it used to exit | [starts in an outage](bug-daemon-starts-in-an-outage.md) |
 | protocol | An offer with large inputs can be held without a bond while they are fetched | [spoilt downloads](bug-dragged-download.md) |
-| speed | After an overload a node's capacity takes about 45 s to double, not 18 | [steep falls](bug-steep-fall.md) |
+| speed | After a long overload, offers pick up more slowly: in a model, a burst takes 41 s for 26 | [steep falls](bug-steep-fall.md), [slow seconds](bug-slow-second-holds-offers-back.md) |
 | money | A window that is too tight for its tree pays about 2% more | [short windows](bug-short-window-jumped-the-queue.md) |
+| disk | A daemon syncs large inputs to its disk before it claims them | [restarts](bug-restart-loses-inputs.md) |
 | memory | Each backend has 3 to 9 checking processes, not 2. On a full disk up to 64 MiB of history waits in memory | [poison](bug-new-accounts-restart-checkers.md), [other programs](bug-others-fill-disks.md) |
 | memory | Up to 512 MiB more for uploads | [room for proofs](bug-batches-crowd-out-proofs.md) |

@@ -34,7 +34,7 @@ async fn a_proof_is_not_slashed_if_its_first_holder_loses_its_disk_before_the_se
     }
 }
 
-// A limit: no node can tell this from the run above.
+// Known issue: no node can tell this from the run above.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a withheld proof cost no bond")]
 async fn a_proof_that_one_node_has_costs_its_bond_though_another_has_lost_its_disk() {
@@ -42,7 +42,7 @@ async fn a_proof_that_one_node_has_costs_its_bond_though_another_has_lost_its_di
     assert!(is_slashed_soon(&stage, &held).await, "a withheld proof cost no bond");
 }
 
-// A limit: no node can tell this from a staller's lease.
+// Known issue: no node can tell this from a staller's lease.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a punctual proof was slashed")]
 async fn a_proof_is_not_slashed_if_it_never_was_in_two_places_and_its_last_holder_dies() {
@@ -78,7 +78,7 @@ async fn junk_saves_no_bond_though_all_reboot_and_its_check_is_slow() {
     }
 }
 
-// A limit: its bytes are gone, and with them the only way to tell it from a valid proof.
+// Known issue: its bytes are gone, and with them the only way to tell it from a valid proof.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "junk saved a bond")]
 async fn junk_that_a_short_disk_could_not_keep_saves_no_bond_though_all_reboot() {
