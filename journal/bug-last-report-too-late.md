@@ -25,6 +25,7 @@ The daemon now follows a report that is refused as late with one that it ran out
 **The short delay.** The simulation's hostile seeds were given the default `slash_delay` of 10 s after these failures. They have their 3 or 5 s again.
 In 300 such seeds no daemon that could reach a majority was slashed. In some hundreds more, one was (20000462, at 0fddd21). Its proof was ready at 33.92 s,
 just after all five coordinators had crashed, and the lease clock passed the expiry as they came back. So it was cut off until expiry, and no delay
-would have saved it. The check missed that outage, since it ended its look when the last node went down. It now goes on until a node shows the expiry.
+would have saved it. The check missed that outage, since it ended its look when the last node went down. It now goes on until a node shows the expiry,
+if the lease had under 3 s left. An outage that takes more from a lease is a bug.
 The check also blamed the system when a daemon that could not learn the time finished its proof after the expiry, though the winner was quick,
 and so a give-back would have cost the same.

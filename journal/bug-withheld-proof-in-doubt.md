@@ -12,8 +12,8 @@ an old one, or the crash may have come just before its sync. So it can confirm t
 now costs the record as an expiry does: a record is a forecast, and needs no proof. The prover has done the whole job, is not paid, and delays
 it by no more than any staller can. [A revoked key](bug-revoked-delivery-keeps-its-bond.md) no longer has this effect.
 
-That wait can outlast the five minutes that the simulation gives its clients (wide seed 9000298, with one member dead). So if just such a lease is open then,
-the simulation brings the dead member back, and gives the clients 30 s more.
+That wait can outlast the five minutes that the simulation gives its clients. Wide seed 9000298 failed so once, with one member dead.
+Its daemons kept sending their proofs, and it is not known why the nodes that came back did not vouch for them. So the check makes no exception for this wait.
 
 **Cost.** The honest prover of the second run loses the same standing.
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use coppice_lab::history::{Fact, Observation, Step};
-use coppice_market::{LeaseId, LeaseOutcome, LeaseTime, Market, OpenLease, OpenPhase};
+use coppice_market::{LeaseId, LeaseOutcome, LeaseTime, Market, OpenLease, OpenPhase, Span};
 use coppice_proof::BatchId;
 
 use super::liveness::sound_majorities;
@@ -24,6 +24,8 @@ const HONEST: &str = "honest";
 const TO_SLASH: Duration = Duration::from_secs(5);
 /// For a forgery to be checked and logged, with an election and a failover.
 const TO_JUDGE: Duration = Duration::from_secs(8);
+/// More than an outage of the coordinators may take from a lease.
+const LOST_TO_AN_OUTAGE: Span = Span::seconds(3);
 
 #[derive(Default)]
 pub(crate) struct Stakes {
@@ -51,6 +53,8 @@ struct Lease {
     open: Range<Duration>,
     /// The last glance before its expiry or its give-back.
     held_until: Duration,
+    /// The first glance that showed either.
+    lapsed_at: Option<Duration>,
     /// Another's proof of the job no longer releases it.
     is_binding: bool,
     /// How far past its expiry it was still open, by the lease clock.
@@ -61,6 +65,7 @@ struct Lease {
 #[derive(Default)]
 struct Deeds {
     worked_for: Duration,
+    worked_until: Duration,
     valid_proof: Option<Duration>,
     forgery: Option<Duration>,
     give_back: Option<Duration>,
@@ -98,9 +103,12 @@ impl Stakes {
             node.inspect(|market, _| self.note_leases(market, now));
         }
         if self.last_seen < now {
-            // No node shows the market, so a lease that was held is held still.
+            // No node shows the market, so a lease that was held is held still. One that has
+            // time left must be seen so afterwards, since an outage expires nothing.
+            let soon = self.lease_time + LOST_TO_AN_OUTAGE;
             let held = self.leases.values_mut().filter(|it| it.held_until >= self.last_seen);
-            held.for_each(|it| it.held_until = now);
+            let ending = held.filter(|it| it.last.term.is_some_and(|term| term.expires_at < soon));
+            ending.for_each(|it| it.held_until = now);
         }
     }
 
@@ -117,12 +125,19 @@ impl Stakes {
             for last in market.tree(batch).into_iter().flatten().flat_map(|job| job.open) {
                 let Some(term) = last.term else { continue };
                 let outlived = (market.lease_time() - term.expires_at).into();
-                let new =
-                    Lease { last, open: now..now, held_until: now, is_binding: false, outlived };
-                let lease = self.leases.entry(last.lease).or_insert(new);
+                let lease = self.leases.entry(last.lease).or_insert(Lease {
+                    last,
+                    open: now..now,
+                    held_until: now,
+                    lapsed_at: None,
+                    is_binding: false,
+                    outlived,
+                });
                 (lease.last, lease.open.end, lease.outlived) = (last, now, outlived);
                 lease.is_binding |= matches!(last.phase, OpenPhase::Overdue | OpenPhase::Expired);
-                if !matches!(last.phase, OpenPhase::Expired | OpenPhase::GivenBack) {
+                if matches!(last.phase, OpenPhase::Expired | OpenPhase::GivenBack) {
+                    lease.lapsed_at.get_or_insert(now);
+                } else {
                     lease.held_until = now;
                 }
             }
@@ -166,7 +181,8 @@ impl Stakes {
         let mut winners =
             rivals.filter(|(_, it)| matches!(it.outcome, Some(LeaseOutcome::Won { .. })));
         let is_given_back = lease.last.phase == OpenPhase::GivenBack && done.valid_proof.is_none();
-        let was_too_slow = done.valid_proof.is_some_and(|sent| sent > lease.held_until + GLANCE);
+        let was_too_slow =
+            done.valid_proof.is_some() && lease.lapsed_at.is_some_and(|at| done.worked_until > at);
         // The lease clock stands still in an outage, so a winner may then seem quicker than it was.
         let was_quick = |(id, won): (&LeaseId, &Deeds)| {
             won.worked_for <= allowed.mul_f64(0.9)
@@ -225,7 +241,7 @@ fn deeds_in(history: &[Observation]) -> BTreeMap<LeaseId, Deeds> {
                 let (done, began) =
                     (deeds.entry(lease).or_default(), began.entry(lease).or_insert(at));
                 match step {
-                    Step::Worked { .. } => done.worked_for = at - *began,
+                    Step::Worked { .. } => (done.worked_for, done.worked_until) = (at - *began, at),
                     Step::Delivering { valid: true } => _ = done.valid_proof.get_or_insert(at),
                     Step::Delivering { valid: false } => _ = done.forgery.get_or_insert(at),
                     Step::GivingBack => _ = done.give_back.get_or_insert(at),
