@@ -88,12 +88,11 @@ Seeds below 8,000,000 keep to the faults above. Two later ranges add to them, so
 Every failing seed should be a bug, so each check leaves out exactly what [the guarantees](../docs/guarantees.md) do:
 
 - **A leaver may keep running** only while the removed keys, with the casualties that have not heard of the removal, are a majority of an era that one of those trusts.
-- **A change is under way until an anchor shows it.** Till then a sound majority must also be one of the members before it. Seed 9001007 showed why:
-  a founder that had missed the change met only the newcomer, whose own word cannot show that it has its vote.
-- **A node may name a stolen key as its leader** only if it has had a true leader since its machine rebooted, and its anchor lacks the removal (seed 9000231).
+- **A majority gets its 8 s anew** when a censor and another fault leave no honest one. Half have then failed.
+- **A node may name a stolen key as its leader** only if it has had a true leader since its machine rebooted, its anchor lacks the removal, and it was cut off within the last 3 s (seed 9000231).
   Keys are stolen the moment that the leaver exits.
 - **A stock daemon may be slashed** if it could not reach a sound majority at some moment of its lease, or if it ran out of time and the winner would have fitted in its lease.
-  These seeds have the default `lease_allowance` and `slash_delay`. With the shorter ones of the other seeds, a failover can cost it a bond.
+  These seeds have the default `lease_allowance`. With the shorter ones of the other seeds, a failover can cost it a bond.
 
 The first 500 hostile seeds found three bugs: [a censor that nobody else could replace](bug-barred-censor-blocks-elections.md),
 [a leader that nobody watched](bug-first-leader-unwatched.md) and [a report that came too late](bug-last-report-too-late.md).
