@@ -181,6 +181,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 
 ## Crashes, hangs, and resources that anybody could use up
 
+- [A removed key can name a stranger to a node that is cut off, and the stranger can then stop the network](bug-keys-named-by-a-removed-key.md)
 - [Free announcements stalled every replica](bug-announcements-woke-every-panel.md)
 - [A backend that was out for a moment idled its daemon for good](bug-backend-flicker.md)
 - [One job with a bad proof took its provers out of service for good](bug-bad-proof-became-the-test.md)
@@ -304,9 +305,11 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A proof was slashed if its first holder lost its disk before the second got it](bug-first-holder-loses-its-disk.md)
 - [A daemon that was restarted under a lease could not fetch its inputs again in time](bug-restart-loses-inputs.md)
 - [A coordinator whose machine was suspended could call a punctual proof late](bug-suspended-machine-dates-a-proof-late.md)
+- [One coordinator that lies can save a staller's bond, when another reboots or the members change](bug-false-answer-to-an-inquiry.md)
 
 ## Late batches
 
+- [A fleet that is far slower than declared has sound batches shown as failing](bug-slow-fleet-fails-sound-batches.md)
 - [A fast minority that held its proofs back made most batches late](bug-sandbaggers-taught-longer-leases.md)
 - [One minimum stake kept every job from an idle fleet](bug-fast-record-outweighed-misses.md)
 - [An outage, or another rollup's endless job, sent idle daemons to rest for minutes](bug-idle-daemons-rest.md)

@@ -13,7 +13,11 @@ coordinator that had the request. Once the witness has cleared the expiry, it ha
 still matters. A witness that has lost the request hears of it from the doubts, and logs one with itself as the witness. That one stays.
 
 **What is left.** If the disk was too short for the bytes, and the holder restarts before the check, nobody can tell junk from a valid proof
-that a majority had. It is the same if the holder goes down for good, or finds the junk out, sweeps it away and then reboots, while the others doubt.
+that a majority had. It is the same if the holder goes down for good while the others doubt.
+
+**Still open.** The holder may find the junk out, sweep it away `verdict_lifetime` later, and reboot again before the expiry. If the others doubt, the bond is then saved:
+the memo is still on the disk, the bytes are not, and so the holder names the request. That could be fixed by keeping a forgery's bytes, or a note of the finding, until the lease ends.
+`junk_that_its_holder_has_swept_away_saves_no_bond_though_that_reboots_again` shows it, and is expected to fail.
 
 **Cost.** A node that starts may take 2 s longer to vouch for a proof of an expired lease. The format of a doubt.
 

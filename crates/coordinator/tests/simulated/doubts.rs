@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use coppice_market::{Assignment, Blob, Claim, LeaseOutcome, Span};
+use coppice_market::{Assignment, Blob, Claim, LeaseOutcome, Rules, Span};
 use coppice_protocol::{Key, ProofUpload, SignedRequest};
+use coppice_testbed::eventually;
 use tokio::time::{sleep, timeout};
 
 use crate::guises::guise;
@@ -12,7 +13,10 @@ use crate::punctual::{leave_free, leave_with};
 use crate::recollection::{
     authorize, forgery, is_slashed_soon, one_lease, outcome, until_expiry, until_recovered,
 };
-use crate::stage::Stage;
+use crate::stage::{PROOF_BYTES, Stage};
+
+/// Longer than a node that starts waits for a check.
+const SLOW_CHECK: Duration = Duration::from_secs(6);
 
 /// The first node has a proof alone, loses its disk and recovers. Then the second gets that proof.
 async fn lose_it_in_between(had_it: bool, has_backup: bool) -> (Stage, Assignment) {
@@ -52,8 +56,11 @@ async fn a_proof_is_not_slashed_if_it_never_was_in_two_places_and_its_last_holde
 }
 
 /// A hot key leaves different junk with each of the `holders`, and is revoked. All lose power.
-async fn is_junk_slashed(holders: &[usize], is_short: bool) -> bool {
-    let (mut stage, prover, held) = one_lease(3, Duration::from_secs(6)).await;
+async fn leave_junk(
+    (mut stage, prover, held): (Stage, Key, Assignment),
+    holders: &[usize],
+    is_short: bool,
+) -> (Stage, Assignment) {
     let (hot_key, network) = (Key::from_seed(b"hot"), stage.nodes[0].genesis().id());
     authorize(&stage, &prover, 2, Some(&hot_key)).await;
     if is_short {
@@ -67,6 +74,11 @@ async fn is_junk_slashed(holders: &[usize], is_short: bool) -> bool {
     }
     authorize(&stage, &prover, 3, None).await;
     stage.cut_power(&[0, 1, 2]).await;
+    (stage, held)
+}
+
+async fn is_junk_slashed(holders: &[usize], is_short: bool) -> bool {
+    let (stage, held) = leave_junk(one_lease(3, SLOW_CHECK).await, holders, is_short).await;
     is_slashed_soon(&stage, &held).await
 }
 
@@ -83,6 +95,37 @@ async fn junk_saves_no_bond_though_all_reboot_and_its_check_is_slow() {
 #[should_panic(expected = "junk saved a bond")]
 async fn junk_that_a_short_disk_could_not_keep_saves_no_bond_though_all_reboot() {
     assert!(is_junk_slashed(&[1], true).await, "junk saved a bond");
+}
+
+/// The holder checks its second piece of junk too late to spare the others a doubt. It deletes both
+/// when its verdicts have expired.
+async fn is_swept_junk_slashed(reboots_again: bool) -> bool {
+    let edit = |rules: &mut Rules| {
+        (rules.speedup, rules.slash_delay) = (30, Span::seconds(3));
+        rules.verdict_lifetime = Span::seconds(10);
+    };
+    let stage = Stage::with_checks_of(SLOW_CHECK, 3, 0, edit).await;
+    let (prover, mut leases) = stage.lease_leaves("prover").await;
+    let (mut stage, held) = leave_junk((stage, prover, leases.remove(0)), &[1, 1], false).await;
+    let is_swept = async || (stage.stored()[1] < PROOF_BYTES as usize).then_some(());
+    eventually("the sweep", is_swept).await;
+    assert!(Some(stage.nodes[0].inspect(|it, _| it.lease_time())) < held.expires_at);
+    if reboots_again {
+        stage.cut_power(&[1]).await;
+    }
+    is_slashed_soon(&stage, &held).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn junk_that_its_holder_has_swept_away_saves_no_bond() {
+    assert!(is_swept_junk_slashed(false).await);
+}
+
+// Known issue: nothing on the holder's disk says that it has found the junk out.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "junk saved a bond")]
+async fn junk_that_its_holder_has_swept_away_saves_no_bond_though_that_reboots_again() {
+    assert!(is_swept_junk_slashed(true).await, "junk saved a bond");
 }
 
 /// Of seven, one is dead. Three go down as the proof is sent, and are back just before the expiry.

@@ -1,4 +1,4 @@
-//! A daemon whose job fails when it has not yet heard that the lease has expired.
+//! A daemon whose job ends when it has not yet heard that the lease has expired.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,30 +15,36 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::daemon::{Line, submit};
-use crate::stage::Stage;
+use crate::stage::{Stage, proof_for};
 
 /// It misses the expiry, as one does that asks a silent gateway for the time.
-struct FailsLate(HonestWorker);
+struct EndsLate {
+    stock: HonestWorker,
+    has_proof: bool,
+}
 
 #[async_trait]
-impl Worker for FailsLate {
+impl Worker for EndsLate {
     fn systems(&self) -> Vec<SystemName> {
-        self.0.systems()
+        self.stock.systems()
     }
 
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
         sleep(Duration::from(job.assignment().time_allowed) + Duration::from_secs(1)).await;
+        if self.has_proof {
+            return Ok(proof_for(job.assignment()));
+        }
         Err(GaveUp::failed(FailureCause::OutOfMemory, "the backend was killed"))
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_job_that_fails_just_after_its_expiry_is_given_back_as_out_of_time() {
+async fn assert_that_ending_late_is_free(has_proof: bool) {
     let (stage, key) = (Stage::new(3, 0, |_| {}).await, Key::from_seed(b"prover"));
     let address = key.address();
     stage.open_account(&key, Instruction::Stake(FUNDS)).await;
     let signer = Signer::new(Line::to(&stage, Duration::ZERO).client(), key);
-    let worker = Arc::new(FailsLate(HonestWorker::new(stage.nodes[0].genesis().systems())));
+    let stock = HonestWorker::new(stage.nodes[0].genesis().systems());
+    let worker = Arc::new(EndsLate { stock, has_proof });
     let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
     tokio::spawn(daemon.run(CancellationToken::new()));
 
@@ -49,4 +55,16 @@ async fn a_job_that_fails_just_after_its_expiry_is_given_back_as_out_of_time() {
     let tally = stage.nodes[0].reads.prover(address).await.unwrap().tally;
     assert_eq!(tally.slashed, Amount::ZERO, "a job that nobody proved cost a bond");
     assert!(account.bonded > Amount::ZERO, "it took no job");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_fails_just_after_its_expiry_is_given_back_as_out_of_time() {
+    assert_that_ending_late_is_free(false).await;
+}
+
+// Known issue: no report follows a proof that is refused as late, though one would still count.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a job that nobody proved cost a bond")]
+async fn a_job_whose_proof_is_refused_as_late_is_given_back_as_out_of_time() {
+    assert_that_ending_late_is_free(true).await;
 }

@@ -10,6 +10,7 @@ mod divergence;
 mod doubts;
 mod endless_job;
 mod expiry;
+mod false_witness;
 mod guises;
 mod interruptions;
 mod introductions;

@@ -1,5 +1,6 @@
 //! Keys that have no vote, or should have none, try to move the members' terms.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use crate::stage::{Stage, key};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LEARNER: usize = 3;
+const STRANGER: usize = 9;
 /// The kinds of request in consensus.
 const PROBE: u8 = 0;
 const APPEND: u8 = 4;
@@ -31,6 +33,30 @@ impl Stage {
         let request = ([1, 0, 1, APPEND], term, number(from), true, [0_u8; 4]);
         let message = codec::encode_after(network.0.as_bytes(), &request);
         self.nodes[to].answer_peer(key(from).address(), message).await.unwrap();
+    }
+
+    /// As the leader in `term`, adds an entry to the log of `to` which makes these the `voters`.
+    async fn send_voters(&self, from: usize, to: usize, term: u64, voters: &[usize]) {
+        /// A term, its leader and an index.
+        type LogId = (u64, u64, u64);
+        /// A boot, its vote and its last entry.
+        type Report = (u64, Option<(u64, u64)>, Option<LogId>);
+        const MEMBERSHIP: u8 = 2;
+
+        let (network, sender) = (self.nodes[0].genesis().id(), key(from).address());
+        let probe = codec::encode_after(network.0.as_bytes(), &[1, 0, 1, PROBE]);
+        let answer = self.nodes[to].answer_peer(sender, probe).await.unwrap();
+        let report: Result<Report, u8> = postcard::from_bytes(&answer[1..]).unwrap();
+        let last = report.unwrap().2.unwrap();
+
+        let contact = |node: &usize| (number(*node), format!("{}@host:1", key(*node).address()));
+        let contacts = BTreeMap::from_iter(voters.iter().map(contact));
+        let members = (vec![Vec::from_iter(contacts.keys())], &contacts);
+        let entry = ((term, number(from), last.2 + 1), MEMBERSHIP, members);
+        let append = (term, number(from), true, Some(last), vec![entry], None::<LogId>);
+        let request = ([1, 0, 1, APPEND], append, false);
+        let message = codec::encode_after(network.0.as_bytes(), &request);
+        self.nodes[to].answer_peer(sender, message).await.unwrap();
     }
 
     /// Three members, and a newcomer that learns for ever, since a second one never comes.
@@ -186,6 +212,50 @@ async fn a_node_that_is_cut_off_follows_a_key_whose_removal_it_missed_but_answer
     stage.behave(0, Manner::Sound);
     stage.until_these_serve(&[0]).await;
     assert_ne!(stage.nodes[0].status().leader, Some(key(4).address()));
+}
+
+/// While node 0 is cut off, a removed key leads it and names `voters`. Then it is back in touch.
+async fn assert_that_a_stranger_cannot_lead_after(voters: &[usize]) {
+    let stage = Stage::new(5, 0, |_| {}).await;
+    stage.behave(0, Manner::CutOff);
+    stage.until_these_serve(&[1]).await;
+    stage.agree_by(&[1, 2, 3], &[0, 1, 2, 3]).await;
+    stage.nodes[4].failed().await;
+    stage.nodes[4].stop().await;
+    sleep(5 * SECOND).await;
+    stage.send_voters(4, 0, 1_000, voters).await;
+
+    stage.behave(0, Manner::Sound);
+    let network = stage.nodes[0].genesis().id();
+    let probe = codec::encode_after(network.0.as_bytes(), &[1, 0, 1, PROBE]);
+    let is_heard =
+        async |node| stage.nodes[0].answer_peer(key(node).address(), probe.clone()).await.is_ok();
+    let mut have_others_served = false;
+    // Each term is higher than any that the members have reached by an election.
+    for round in 1..=300 {
+        if is_heard(STRANGER).await {
+            stage.send_heartbeat(STRANGER, 0, 1_000 + 10 * round).await;
+        }
+        sleep(SECOND / 10).await;
+        have_others_served |= round > 100 && stage.nodes[1..4].iter().any(|it| it.status().ready);
+    }
+    assert!(!is_heard(4).await, "it has not heard of the removal");
+    assert!(have_others_served, "a key that was never a member has stopped the network");
+    let leader = stage.nodes[0].status().leader;
+    assert_ne!(leader, Some(key(STRANGER).address()), "it follows a key that was never a member");
+    stage.until_these_serve(&[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_log_a_removed_key_has_added_to_serves_once_it_is_back_in_touch() {
+    assert_that_a_stranger_cannot_lead_after(&[0, 1, 2, 3, 4]).await;
+}
+
+// Known issue: the voters in a node's log count, even if a removed key has put them there.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a key that was never a member has stopped the network")]
+async fn keys_that_a_removed_key_has_named_are_shut_out_with_it() {
+    assert_that_a_stranger_cannot_lead_after(&[0, 1, 2, 3, 4, STRANGER]).await;
 }
 
 #[tokio::test(start_paused = true)]

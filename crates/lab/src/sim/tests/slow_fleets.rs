@@ -1,0 +1,48 @@
+//! Honest fleets that need far longer for a job than its rollup has declared.
+
+use coppice_market::{Amount, Rules};
+
+use super::{Report, simulate};
+use crate::scenario::{Overrides, Scenario};
+
+/// One sound batch of three jobs, with a window of two hours. Eight provers take about `times` its work.
+fn with_a_fleet_slower_by(times: f64, others: &str) -> Report {
+    let (slowest, fastest) = (0.8 / times, 1.25 / times);
+    let text = format!(
+        "duration = '5m'
+         work = {{ leaf = '10s', merge = '4s', spread = 0.1 }}
+         network = {{ rtt = '30ms', jitter = '10ms' }}
+         provers = [{others} {{ name = 'fleet', count = 8, speed = [{slowest}, {fastest}], stake = 100 }}]
+         [[rollups]]
+         name = 'tern'
+         every = '10m'
+         transactions = 1
+         depth = 1
+         window = '2h'
+         backlog_limit = 20"
+    );
+    simulate(&Scenario::parse(&text, Overrides::default()).unwrap(), &Rules::default())
+}
+
+#[test]
+fn a_fleet_that_is_twenty_times_slower_than_declared_proves_a_batch_and_loses_no_stake() {
+    let report = with_a_fleet_slower_by(20.0, "");
+    assert_eq!((report.service.finalized, report.provers["fleet"].slashed), (1, Amount::ZERO));
+}
+
+// Known issue: a job's leases stop growing, though its window has room for far longer ones.
+#[test]
+#[should_panic(expected = "a sound batch was shown as failing")]
+fn a_fleet_that_is_thirty_times_slower_than_declared_has_no_sound_batch_abandoned() {
+    let report = with_a_fleet_slower_by(30.0, "");
+    assert_eq!(report.service.abandoned, 0, "a sound batch was shown as failing");
+    assert_eq!(report.service.finalized, 1);
+}
+
+/// A limit: to the market they are just like stallers that give a job back at the last moment.
+#[test]
+fn slow_provers_that_run_out_of_time_are_slashed_if_a_fast_one_then_proves_the_job() {
+    let report = with_a_fleet_slower_by(30.0, "{ name = 'fast', stake = 100 },");
+    assert_eq!((report.service.finalized, report.provers["fast"].jobs_won), (1, 3));
+    assert!(report.provers["fleet"].slashed > Amount::ZERO);
+}
