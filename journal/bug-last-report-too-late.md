@@ -24,6 +24,7 @@ The daemon now follows a report that is refused as late with one that it ran out
 
 **Still open.** No such report follows a *proof* that is refused as late. So a daemon that finishes just after an expiry which it has missed is slashed, where one that
 fails at that moment is not. The fix would be to send the report from `Session::deliver` too, and a proof that a majority had in time would still save the bond.
+It must first confirm the expiry elsewhere. Otherwise one gateway's false refusal would make the daemon give back a job that it has proved in time.
 `a_job_whose_proof_is_refused_as_late_is_given_back_as_out_of_time` shows it, and is expected to fail.
 
 **The short delay.** The simulation's hostile seeds were given the default `slash_delay` of 10 s after these failures. They have their 3 or 5 s again.

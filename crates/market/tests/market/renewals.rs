@@ -30,6 +30,12 @@ fn stall(world: &mut World, stallers: [Address; 2]) -> (Vec<Assignment>, Assignm
     for staller in stallers {
         world.announce(staller, 0).unwrap();
     }
+    let offer = offer_to_ben_when_due(world, &stalled);
+    (stalled, offer)
+}
+
+/// Ben joins, and must be offered the job once all the `stalled` offers are due.
+fn offer_to_ben_when_due(world: &mut World, stalled: &[Assignment]) -> Assignment {
     world.join(BEN, 1);
     let open = world.market.attempts(stalled[0].lease.job).unwrap().open;
     let due_at = open.iter().map(|it| it.due_at).max().unwrap();
@@ -37,7 +43,7 @@ fn stall(world: &mut World, stallers: [Address; 2]) -> (Vec<Assignment>, Assignm
         assert!(world.market.lease_time() <= due_at + STEP, "the job is held up");
         world.wait(STEP);
     }
-    (stalled, world.offer_to(BEN))
+    world.offer_to(BEN)
 }
 
 fn with_two_provers(policy: Policy, levels: u8) -> (World, [Address; 2]) {
@@ -102,13 +108,7 @@ fn eighteen_accounts_that_renew_keep_no_job_from_the_next_prover() {
     }
     assert_eq!(stalled.len(), stallers.len(), "they never held all places");
 
-    world.join(BEN, 1);
-    let open = world.market.attempts(stalled[0].lease.job).unwrap().open;
-    let due_at = open.iter().map(|it| it.due_at).max().unwrap();
-    while world.assignments(BEN).is_empty() {
-        assert!(world.market.lease_time() <= due_at + STEP, "the job is held up");
-        world.wait(STEP);
-    }
+    offer_to_ben_when_due(&mut world, &stalled);
 }
 
 /// How reliable Ada seems after she has let a job down, and has then proved the next.
