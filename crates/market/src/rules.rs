@@ -146,6 +146,12 @@ impl Rules {
         round.scaled(10, 1).max(self.lease_clock_step.scaled(30, 1))
     }
 
+    /// How long provers are given to return after an outage, before their jobs are raced. By default
+    /// it is a client's longest pause between tries, which is 2 s, and a second to claim and deliver.
+    pub(crate) fn time_to_return(&self) -> Span {
+        self.lease_clock_step.scaled(3, 1)
+    }
+
     /// How much of the coordinators' time for checks may be offered at once.
     pub fn check_burst(&self) -> Span {
         self.slash_delay.scaled(1, 5)

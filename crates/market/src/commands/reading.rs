@@ -11,7 +11,9 @@ impl Market {
             return Err(Refusal::StaleReading { expected });
         }
         let before = self.now();
-        self.clock.advance(reading, &self.rules);
+        if self.clock.advance(reading, &self.rules) {
+            self.scheduler.spare_leases(self.clock.lease_time() + self.rules.time_to_return());
+        }
         if self.now() < before {
             self.membership.time_stepped_back();
         }

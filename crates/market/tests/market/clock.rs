@@ -45,6 +45,80 @@ fn an_outage_makes_batches_late_and_expires_no_lease() {
     );
 }
 
+/// Ada holds the only job, and is about to fall due. Ben is idle.
+fn just_before_a_race() -> (World, Assignment) {
+    let start = || {
+        let mut world = World::new(Policy::Race, 0);
+        let terms = Registration { thrifty: true, ..registration("wren".parse().unwrap(), 0) };
+        let batch = coppice_proof::BatchId::new(terms.name, coppice_proof::Sequence(0));
+        world.order(OPERATOR, Instruction::Register(terms)).unwrap();
+        world.join(ADA, 1);
+        world.submit(batch).unwrap();
+        let lease = world.take(ADA);
+        world.join(BEN, 1);
+        (world, lease)
+    };
+    let (mut world, lease) = start();
+    let to_race = time_to_race(&mut world, |world| world.wait(Span(250)));
+    let (mut world, _) = start();
+    world.wait(to_race - Span(750));
+    (world, lease)
+}
+
+fn was_raced(world: &World) -> bool {
+    world.events.iter().any(|event| matches!(event, Event::Offered(offer) if offer.prover() == BEN))
+}
+
+/// How far the lease clock moves, by `step`s, until Ben is offered a copy.
+fn time_to_race(world: &mut World, step: impl Fn(&mut World)) -> Span {
+    let start = world.market.lease_time();
+    while !was_raced(world) {
+        step(world);
+    }
+    world.market.lease_time() - start
+}
+
+fn outage(world: &mut World) {
+    world.clocks_read(world.market.now() + Span::seconds(25));
+}
+
+#[test]
+fn a_prover_has_time_to_return_from_an_outage_before_its_job_is_raced() {
+    let (mut world, lease) = just_before_a_race();
+    outage(&mut world);
+    let hint = Hint { coordinator: COORDINATORS[0], leases: vec![lease.lease] };
+    world.apply(Command::Hint(hint)).unwrap();
+    world.wait(Span(2_500));
+
+    assert!(!was_raced(&world), "the outage started a race");
+    world.deliver(&lease).unwrap();
+    assert_eq!(world.outcome(&lease), Some(LeaseOutcome::Won { reward: lease.reward }));
+}
+
+#[test]
+fn a_prover_has_time_to_return_after_every_coordinator_was_restarted() {
+    let (mut world, _) = just_before_a_race();
+    let (stopped_at, down) = (world.market.now(), Span::seconds(25));
+    world.boots = COORDINATORS.map(|coordinator| (coordinator, BootId(2))).into();
+    for round in 1..=25 {
+        // The monotonic clocks go on from where they were.
+        let time = stopped_at + Span(100 * round);
+        for coordinator in COORDINATORS {
+            let reading = Reading { time: time + down, ..world.reading(coordinator, time) };
+            world.apply(Command::Reading(reading)).unwrap();
+        }
+    }
+
+    assert!(world.market.now() > stopped_at + down);
+    assert!(!was_raced(&world), "the outage started a race");
+}
+
+#[test]
+fn a_run_of_outages_puts_the_race_against_a_staller_off_only_once() {
+    let (mut world, _) = just_before_a_race();
+    assert!(time_to_race(&mut world, outage) <= Span::seconds(4));
+}
+
 #[test]
 fn clocks_that_are_behind_do_not_advance_the_time_even_at_its_very_end() {
     let mut world = World::new(Policy::Timeout, 0);
