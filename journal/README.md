@@ -341,6 +341,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A fast gang that dragged its leases made batches with short windows late](bug-fast-gang-passed-for-hard-jobs.md)
 - [A prover could hold a large job up for nothing, by renewing its offer](bug-renewal-is-a-free-stall.md)
 - [One slow second held offers back for a minute](bug-slow-second-holds-offers-back.md)
+- [After an outage, the first prover back was given the others' finished jobs](bug-outage-starts-races.md)
 
 ## Tests and tools
 
