@@ -4,14 +4,17 @@
 
 **Speed.** `coppice bench` ran on the old and a newer commit in turn, three times each, on one busy host of 32 cores. The fixes up to
 `dc32253` cost nothing beyond the noise. Those up to `a598ca6` cost about a quarter of the throughput: 31%, 22% and 18% in the three
-turns, of which the last was the quietest. The cost was not traced to one fix. The likely ones are that
+turns, of which the last was the quietest. Those up to `7eebc49` cost no more: 22% at the median. The cost was not traced to one fix. The likely ones are that
 [every answer waits for a majority](bug-diverged-replica-serves.md), and that [a memo is synced with each proof](bug-restart-forgets-a-proof.md).
 
-| | `48445ee` | `dc32253` | `48445ee` again | `a598ca6` |
-|---|---|---|---|---|
-| jobs a second | 9,217, 8,821, 9,209 | 9,073, 8,221, 9,381 | 8,601, 8,361, 8,944 | 5,925, 6,527, 7,324 |
-| p99 acknowledgement, ms | 160, 169, 157 | 162, 181, 156 | 172, 174, 165 | 208, 197, 176 |
-| coordinators' CPU a job, µs | | | 2,225, 2,266, 2,138 | 3,169, 2,931, 2,675 |
+| commit | jobs a second | p99 acknowledgement, ms | coordinators' CPU a job, µs |
+|---|---|---|---|
+| `48445ee` | 9,217, 8,821, 9,209 | 160, 169, 157 | |
+| `dc32253` | 9,073, 8,221, 9,381 | 162, 181, 156 | |
+| `48445ee` again | 8,601, 8,361, 8,944 | 172, 174, 165 | 2,225, 2,266, 2,138 |
+| `a598ca6` | 5,925, 6,527, 7,324 | 208, 197, 176 | 3,169, 2,931, 2,675 |
+| `48445ee` again | 9,613, 8,673, 9,294 | 157, 170, 159 | 2,021, 2,179, 2,054 |
+| `7eebc49` | 7,229, 6,878, 7,298 | 183, 190, 183 | 2,729, 2,797, 2,662 |
 
 | kind | cost | for |
 |---|---|---|
@@ -45,6 +48,7 @@ turns, of which the last was the quietest. The cost was not traced to one fix. T
 | protocol | An offer with large inputs can be held without a bond while they are fetched | [spoilt downloads](bug-dragged-download.md) |
 | speed | After a long overload, offers pick up more slowly: in a model, a burst takes 41 s for 26 | [steep falls](bug-steep-fall.md), [slow seconds](bug-slow-second-holds-offers-back.md) |
 | money | A window that is too tight for its tree pays about 2% more | [short windows](bug-short-window-jumped-the-queue.md) |
+| speed | After an outage, a stalled lease is raced up to 3 s later | [races after an outage](bug-outage-starts-races.md) |
 | disk | A daemon syncs large inputs to its disk before it claims them | [restarts](bug-restart-loses-inputs.md) |
 | memory | Each backend has 3 to 9 checking processes, not 2. On a full disk up to 64 MiB of history waits in memory | [poison](bug-new-accounts-restart-checkers.md), [other programs](bug-others-fill-disks.md) |
 | memory | Up to 512 MiB more for uploads | [room for proofs](bug-batches-crowd-out-proofs.md) |
