@@ -153,7 +153,7 @@ So any script is allowed, and a name is taken if its skeleton under UTS 39 is. T
 A prover that fills its account's room for uploads with different requests at each node can have each hold
 its valid proof, and no majority vouch for it. With that room made small, it was paid after 150 s for a
 lease of 24 s, and another lease's slash had waited as long. The cure is to ask whether a majority holds
-*this lease's* proof, where readings now carry one time for all leases.
+*this lease's* proof, where readings then carried one time for all leases. [That was done later](bug-slashes-put-off.md).
 
 ### Wrong guesses
 

@@ -10,5 +10,5 @@ at: it is asked, or it waits for room on its job, and only a change to that job 
 
 **Cost.** None.
 
-**Test.** `an_announcement_costs_one_search_and_no_look_at_the_seats_that_wait_for_its_prover` counts the work, and
+**Test.** `an_announcement_costs_one_search_and_no_look_at_the_seats_that_wait_for_its_prover` counts the work.
 The outside case `panel_wakeups.py` showed it on real nodes.

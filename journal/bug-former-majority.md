@@ -21,7 +21,7 @@ another chain, kept the true one from being noted. Each chain now has a name of 
 **Cost.** One more call to every coordinator, for each command and then once a minute. While one is frozen or cut off, a
 command takes 2 s longer, and a running client half a second once a minute. A silent URL that is no member's costs half the client's
 patience, up to 30 s, once. A former majority can stop a client that is given one of its URLs, by showing a chain that parts from the
-true one. So can one liar, by showing an agreed change as complete, if the other members are less than half of the new set. The error says so.
+true one. The error says so. One liar could do that too, by showing an agreed change as complete, until [each era had a proof](bug-learner-s-false-anchor.md).
 
 **Test.** `those_who_were_once_a_majority_cannot_speak_for_the_network`, `nor_by_signing_for_successors_of_their_own`,
 `nor_by_being_quicker_than_the_present_members`, `nor_to_a_new_process_if_an_earlier_one_has_seen_the_change`,

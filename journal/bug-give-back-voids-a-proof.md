@@ -3,7 +3,7 @@
 **How it showed.** Found by reading. The test sends what the daemon would send. All coordinators have a valid proof in time, but it misses the log.
 The daemon restarts, begins the job again, runs out of time, and gives it back. Another prover is quick, and the first is slashed.
 
-**Cause.** The daemon keeps nothing on disk. Once a job was given back, the coordinators dropped its proofs and the market heard no names for it.
+**Cause.** The daemon keeps no record of its deliveries. Once a job was given back, the coordinators dropped its proofs and the market heard no names for it.
 
 **Fix.** A name says whether it is of a delivery or a give-back. A lease that was given back still awaits the names of deliveries, and its slash
 takes what an expiry's does: a majority that has passed the expiry without naming each one (`judge_give_back`). Otherwise it ends as given back,

@@ -47,7 +47,8 @@ These were reasoned through, and not built.
 
 ## What is left
 
-- After a majority was a year ahead, ledger dates stand still for a year. Batches' dates are true.
+- After a majority was a year ahead, ledger dates stand still for a year. Batches' dates are true, and each entry
+  [now has its true date too](bug-ledger-dates-stand-still.md).
 - With a bare majority up, a slow clock cannot be told from two fast ones. Unless it is behind the market's
   time, and so known to be wrong, it holds the time back until a fourth member returns.
 - A clock that is wrong exactly when it is read, and right in between, counts as wrong throughout.

@@ -77,4 +77,5 @@ whether those proofs had left their starved provers in time. (Moving them hid
 - An attacker that shares an address with honest newcomers competes with them for handshakes, though
   [they now wait in line](bug-handshake-line.md).
 - A `Hello` does not expire. A coordinator that has seen one can use it to displace that prover's
-  streams elsewhere, which costs the prover a reconnection each time. It has since got [a serial](attack.md#the-second-attack).
+  streams elsewhere, which costs the prover a reconnection each time. It has since got [a serial](attack.md#the-second-attack),
+  [a coordinator's name and an expiry](bug-refused-then-applied.md).

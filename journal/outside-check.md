@@ -230,7 +230,7 @@ every change to an existing test, fuzzer, simulation check and checker rule sinc
 
 | change | finding |
 |---|---|
-| `time_never_goes_back` is gone, and the helpers read the clocks up to three times | Right: the time must now follow a majority back. A minority still moves nothing, and `wrong_clocks.rs` checks that the lease clock, late marks and the ledger's order never go back |
+| `time_never_goes_back` is gone, and the tests read the clocks up to three times | Right: the time must now follow a majority back. A minority still moves nothing, and `wrong_clocks.rs` checks that the lease clock, late marks and the ledger's order never go back |
 | The fuzzer's rule for moving the time | **Weaker.** Any negative skew, even 1 ms, counted as consent, and no clock had to have reached the new time. Now a clock must be off, and one must have reached it |
 | The fuzzer gives up on a failing job with a long backoff | **Weaker:** it then excused every open batch of every rollup, and the escrow. Now the operator abandons that batch, and the rest must finish |
 | The fuzzer reports sound checkers before it finishes, and sees the end of time in monotonic clocks | As strict. No offer is due while a majority's checkers are out, and leases now run on those clocks |
@@ -245,6 +245,7 @@ every change to an existing test, fuzzer, simulation check and checker rule sinc
 | A false roster is now a false anchor | Stricter: two peers tell the lie, with forged consents |
 
 Four tests failed in that run, and each was replaced. A later reading found the first two easier than they had been.
+`a_running_daemon_that_is_too_slow_loses_no_more_than_its_limit_and_can_read_why` has their first form again, on a paused clock.
 
 | test | why it failed | now |
 |---|---|---|
@@ -257,7 +258,7 @@ Four tests failed in that run, and each was replaced. A later reading found the 
 - A process that restarted by its watermark forgot what was committed after its last snapshot, so a fork could
   overwrite entries that clients had seen. [The watermark](watermark.md) now holds the last applied entry.
 - A prover whose proof stopped the checkers could give the lease back, and so avoid its strike. That is refused
-  once the lease is stuck. A report that reaches the log before the abstentions still costs only a lapse.
+  once the lease is stuck. A report that reached the log before the abstentions cost only a lapse, [until later](bug-give-back-avoids-the-strike.md).
 - An abandoned batch did not count against its operator's share of the disk, though a held lease kept its data there.
 
 No way was found past the anchor by a watermark or a fence, or past the verdicts by a gateway's false rewind.

@@ -13,8 +13,8 @@ topped its stake up from its balance, and took the next job, for as long as it h
   that tonight can cost". Earnings only pay the deficit off. If they added room, a good week would
   switch the limit off.
 
-It counts from the daemon's start, since the daemon keeps nothing on disk. A supervisor that restarts it
-again and again would renew the allowance, which is why reaching the limit does not make it exit.
+At first it counted from the daemon's start, so each restart renewed the allowance. [The market keeps the count now](bug-over-the-limit.md).
+Reaching the limit does not make the daemon exit.
 
 **How to say no.**
 

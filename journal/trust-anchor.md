@@ -62,8 +62,8 @@ then stopped as *diverged*, with advice to empty its disk. Now it stops only if 
 - A node that is past the gate or counts itself, and is cut off from a removal, can be sent further entries by
   that key. It discards nothing, and the others refuse its log and its requests for votes.
 - A present member that leads can put a false state in a snapshot, under true ids and counts, for
-  a node that needs one. That node then stops as diverged. Requiring a second member's word would
-  stall three nodes with one down.
+  a node that needs one. That node [waits for the others to confirm it](bug-one-peers-word.md), and stops as diverged.
+  Of three nodes with one down, it has to take the leader's word.
 - The commit point is in [the watermark](watermark.md), and [reaches the disk](bug-commit-point.md) within 0.1 s and a sync.
 
 Since then, a removal is [reported complete](bug-removal-reported-early.md) only when no member can be misled, and
