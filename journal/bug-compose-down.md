@@ -11,4 +11,5 @@ has one. A founder that finds its own card and no key stops, and says what to do
 
 **Cost.** None.
 
-**Test.** The two tests of `crates/cli/tests/binary/docker.rs`. The compose file itself has not been run under Docker.
+**Test.** `each_founder_has_one_named_volume_for_its_data_and_another_for_its_key_and_anchor` and
+`a_founder_that_has_lost_its_key_does_not_found_a_second_network`. The compose file itself has not been run under Docker.
