@@ -292,6 +292,39 @@ async fn the_port_speaks_http_1_in_tls_and_bounds_what_it_is_sent() -> Result<()
     Ok(())
 }
 
+#[tokio::test]
+async fn a_request_s_head_may_have_32_kib_and_not_a_byte_more() -> Result<()> {
+    const START: &str = "GET /v1 HTTP/1.1\r\nconnection: close\r\ncookie:";
+    const END: &str = "\r\n\r\n";
+    let mut cluster = Cluster::start(1).await;
+    let port = cluster.config(0).listen.port();
+    for (bytes, is_taken) in [(32 << 10, true), ((32 << 10) + 1, false), (40_000, false)] {
+        for filler in ["z", " "] {
+            let head = [START, &filler.repeat(bytes - START.len() - END.len()), END].concat();
+            let stream = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
+            let answer = exchange(stream, head.as_bytes()).await;
+            assert_eq!(answer.starts_with("HTTP/1.1 200"), is_taken, "{bytes} bytes");
+        }
+    }
+    Ok(())
+}
+
+/// A browser asks first, since `Last-Event-ID` is not among the headers that any page may send.
+#[tokio::test]
+async fn a_page_of_another_site_may_say_where_its_events_resume() -> Result<()> {
+    let mut cluster = Cluster::start(1).await;
+    let stream = TcpStream::connect((Ipv4Addr::LOCALHOST, cluster.config(0).listen.port())).await?;
+    let preflight = b"OPTIONS /v1/ledger/events HTTP/1.1\r\nconnection: close\r\n\
+                      origin: https://elm.example\r\naccess-control-request-method: GET\r\n\
+                      access-control-request-headers: last-event-id\r\n\r\n";
+    let answer = exchange(stream, preflight).await;
+    assert!(answer.starts_with("HTTP/1.1 204"), "{answer}");
+    for header in ["access-control-allow-origin: *", "access-control-allow-headers: *"] {
+        assert!(answer.contains(header), "{answer}");
+    }
+    Ok(())
+}
+
 /// The far end is loopback all the same, and nothing leaves the machine.
 #[tokio::test]
 async fn another_machine_may_read_in_cleartext_but_not_speak_grpc() -> Result<()> {

@@ -15,10 +15,10 @@ use std::time::Duration;
 
 use axum::Router;
 use futures::{Stream, StreamExt};
+use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto;
-use tokio::io::{AsyncRead, AsyncWrite, Interest};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
@@ -33,14 +33,16 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// A client that wants more waits for one to end.
 const MAX_CALLS_PER_CONNECTION: u32 = 2_048;
 const MAX_HEADER_BYTES: u32 = 8 << 10;
-/// What HTTP/1.1 buffers, and so its longest head. A browser sends every cookie that it has for
+/// The longest head over HTTP/1.1. A browser sends every cookie that it has for
 /// `localhost`, whichever port it came from.
-const HTTP1_BUFFER_BYTES: usize = 32 << 10;
+const MAX_HTTP1_HEAD_BYTES: usize = 32 << 10;
 /// A client drops the slower of two attempts as a matter of course. More than this is an attack.
 const MAX_UNSEEN_RESETS: usize = 256;
 const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// The first byte of a TLS handshake.
 const TLS_HANDSHAKE: u8 = 0x16;
+/// How a client begins to speak HTTP/2.
+const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// Serves the public port until it is dropped.
 pub(super) async fn serve(
@@ -67,7 +69,7 @@ pub async fn serve_connections(
     let web = web::router();
     let attend = |visitor: Arc<Visitor>, connection| {
         let connection = Metered::new(connection, visitor.clone());
-        converse(http(), connection, Service::new(node.clone(), visitor), web.clone())
+        converse(Some(http2()), connection, Service::new(node.clone(), visitor), web.clone())
     };
     door::keep(arrivals, limits, attend).await
 }
@@ -86,19 +88,26 @@ async fn attend(service: Service, web: Router, tls: TlsAcceptor, socket: TcpStre
     let is_local = socket.peer_addr().ok()?.ip().to_canonical().is_loopback();
     let socket = Metered::new(socket, visitor);
     match first {
-        [TLS_HANDSHAKE] => converse(http(), tls.accept(socket).await.ok()?, service, web).await,
-        _ if is_local => converse(http(), socket, service, web).await,
-        _ => converse(http().http1_only(), socket, service, web).await,
+        [TLS_HANDSHAKE] => {
+            converse(Some(http2()), tls.accept(socket).await.ok()?, service, web).await
+        }
+        _ => converse(is_local.then(http2), socket, service, web).await,
     }
 }
 
-/// HTTP/2 or HTTP/1.1, whichever the client begins to speak. It is the door that ends a connection
-/// which is idle, or slow over its headers.
-fn http() -> auto::Builder<TokioExecutor> {
-    let mut http = auto::Builder::new(TokioExecutor::new());
-    http.http1().header_read_timeout(None).max_buf_size(HTTP1_BUFFER_BYTES);
-    http.http2()
-        .timer(TokioTimer::new())
+/// It is the door that ends a connection which is idle, or slow over its headers.
+fn http1() -> http1::Builder {
+    let mut http = http1::Builder::new();
+    // The buffer's size alone is no bound, since one read may go past it.
+    http.header_read_timeout(None)
+        .max_buf_size(MAX_HTTP1_HEAD_BYTES)
+        .max_header_size(MAX_HTTP1_HEAD_BYTES);
+    http
+}
+
+fn http2() -> http2::Builder<TokioExecutor> {
+    let mut http = http2::Builder::new(TokioExecutor::new());
+    http.timer(TokioTimer::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
@@ -108,12 +117,19 @@ fn http() -> auto::Builder<TokioExecutor> {
     http
 }
 
+/// Speaks `http2` if that is allowed and the client begins to, and otherwise HTTP/1.1. No request
+/// that could succeed over HTTP/1.1 begins with the same letter, so the first read decides.
 async fn converse(
-    http: auto::Builder<TokioExecutor>,
+    http2: Option<http2::Builder<TokioExecutor>>,
     stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
     service: Service,
     web: Router,
 ) -> Option<()> {
+    let mut stream = BufReader::with_capacity(HTTP2_PREFACE.len(), stream);
+    let start = stream.fill_buf().await.ok().filter(|start| !start.is_empty())?;
     let calls = service_fn(move |request| call::answer(&service, &web, request));
-    http.serve_connection(TokioIo::new(stream), calls).await.ok()
+    match http2.filter(|_| HTTP2_PREFACE.starts_with(start)) {
+        Some(http2) => http2.serve_connection(TokioIo::new(stream), calls).await.ok(),
+        None => http1().serve_connection(TokioIo::new(stream), calls).await.ok(),
+    }
 }

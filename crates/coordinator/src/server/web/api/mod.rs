@@ -9,7 +9,8 @@ mod events;
 
 use std::collections::BTreeMap;
 
-use axum::http::header::X_CONTENT_TYPE_OPTIONS;
+use axum::http::StatusCode;
+use axum::http::header::{ACCESS_CONTROL_ALLOW_HEADERS, X_CONTENT_TYPE_OPTIONS};
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_DISPOSITION};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
@@ -69,10 +70,10 @@ enum Form {
 
 pub(super) fn routes() -> Router {
     let index: BTreeMap<_, _> = READS.iter().map(|(path, method, _)| (*path, *method)).collect();
-    let mut routes = Router::new().route("/v1", get(Json(index)));
+    let mut routes = Router::new().route("/v1", get(Json(index)).options(preflight));
     for &(path, name, form) in READS {
         let method = json::method(name).expect("every read is a method of the schema");
-        routes = routes.route(path, get(move |call| answer(method, form, call)));
+        routes = routes.route(path, get(move |call| answer(method, form, call)).options(preflight));
     }
     routes.route_layer(map_response(label))
 }
@@ -89,6 +90,11 @@ async fn answer(method: MethodDescriptor, form: Form, call: Call) -> Result<Resp
             ([(CONTENT_DISPOSITION, disposition)], proof).into_response()
         }
     })
+}
+
+/// A browser asks before it lets another site's page send a header such as `Last-Event-ID`.
+async fn preflight() -> impl IntoResponse {
+    (StatusCode::NO_CONTENT, [(ACCESS_CONTROL_ALLOW_HEADERS, "*")])
 }
 
 /// Everything here is public, so any page may read it. A cache would make a read stale.
