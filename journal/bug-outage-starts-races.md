@@ -11,8 +11,7 @@ One that was overdue or silent is not, so a run of outages shelters no staller f
 
 **Cost.** After an outage, a real stall is raced up to 3 s later. It is a new rule of the market, and each attempt stores one more time.
 
-**What is left.** An unclaimed offer still lapses at its usual time, of which the outage takes a second, and its job may then go to another prover.
-A lease that is spared still counts as overdue in its machine's record. A prover that needs more than 3 s to return is raced.
+**What is left.** A lease that is spared still counts as overdue in its machine's record. A prover that needs more than 3 s to return is raced.
 
 **Test.** `a_prover_has_time_to_return_from_an_outage_before_its_job_is_raced`, `a_prover_has_time_to_return_after_every_coordinator_was_restarted`.
 `a_run_of_outages_puts_the_race_against_a_staller_off_only_once` holds the bound.

@@ -146,8 +146,9 @@ impl Rules {
         round.scaled(10, 1).max(self.lease_clock_step.scaled(30, 1))
     }
 
-    /// How long provers are given to return after an outage, before their jobs are raced. By default
-    /// it is a client's longest pause between tries, which is 2 s, and a second to claim and deliver.
+    /// How long provers are given to return after an outage, before their jobs are raced or their
+    /// offers lapse. By default it is a client's longest pause between tries, which is 2 s, and a
+    /// second to claim and deliver.
     pub(crate) fn time_to_return(&self) -> Span {
         self.lease_clock_step.scaled(3, 1)
     }

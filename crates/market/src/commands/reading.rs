@@ -12,7 +12,7 @@ impl Market {
         }
         let before = self.now();
         if self.clock.advance(reading, &self.rules) {
-            self.scheduler.spare_leases(self.clock.lease_time() + self.rules.time_to_return());
+            self.scheduler.spare_leases(self.clock.returned_by());
         }
         if self.now() < before {
             self.membership.time_stepped_back();

@@ -119,6 +119,53 @@ fn a_run_of_outages_puts_the_race_against_a_staller_off_only_once() {
     assert!(time_to_race(&mut world, outage) <= Span::seconds(4));
 }
 
+/// Ada has an offer that she has not claimed yet.
+fn with_an_offer(policy: Policy) -> (World, Assignment) {
+    let mut world = World::new(policy, 0);
+    world.join(ADA, 1);
+    world.submit(kestrel(0)).unwrap();
+    let offer = world.offer_to(ADA);
+    (world, offer)
+}
+
+fn has_lapsed(world: &World) -> bool {
+    world.events.iter().any(|event| matches!(event, Event::Lapsed { .. }))
+}
+
+#[test]
+fn an_offer_does_not_lapse_before_its_prover_could_be_back_from_an_outage() {
+    for policy in [Policy::Race, Policy::Timeout, Policy::Duplicate] {
+        let (mut world, offer) = with_an_offer(policy);
+        world.wait(Span(250));
+        outage(&mut world);
+        world.wait(Span(2_500));
+
+        assert!(!has_lapsed(&world), "the outage made an offer lapse");
+        assert!(matches!(world.claim(&offer), Ok(Receipt::Leased { .. })));
+    }
+}
+
+#[test]
+fn an_offer_that_is_made_as_an_outage_ends_waits_for_its_prover_too() {
+    let mut world = World::new(Policy::Race, 0);
+    world.join(ADA, 1);
+    outage(&mut world);
+    world.submit(kestrel(0)).unwrap();
+    world.wait(Span(2_750));
+    assert!(!has_lapsed(&world), "the outage made an offer lapse");
+    world.wait(Span(250));
+    assert!(has_lapsed(&world));
+}
+
+#[test]
+fn a_run_of_outages_keeps_an_offer_for_no_longer_than_its_lease_would_last() {
+    let (mut world, offer) = with_an_offer(Policy::Timeout);
+    while world.market.lease_time() < offer.offered_at + offer.time_allowed {
+        outage(&mut world);
+    }
+    assert!(has_lapsed(&world));
+}
+
 #[test]
 fn clocks_that_are_behind_do_not_advance_the_time_even_at_its_very_end() {
     let mut world = World::new(Policy::Timeout, 0);
