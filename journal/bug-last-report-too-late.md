@@ -22,10 +22,7 @@ The daemon now follows a report that is refused as late with one that it ran out
 **Test.** `a_report_of_running_out_of_time_that_an_election_held_up_counts_like_one_in_time`,
 `a_job_whose_lease_expired_out_of_sight_is_still_given_back`, `a_job_that_fails_just_after_its_expiry_is_given_back_as_out_of_time`
 
-**Still open.** No such report follows a *proof* that is refused as late. So a daemon that finishes just after an expiry which it has missed is slashed, where one that
-fails at that moment is not. The fix would be to send the report from `Session::deliver` too, and a proof that a majority had in time would still save the bond.
-It must first confirm the expiry elsewhere. Otherwise one gateway's false refusal would make the daemon give back a job that it has proved in time.
-`a_job_whose_proof_is_refused_as_late_is_given_back_as_out_of_time` shows it, and is expected to fail.
+[A proof that is refused as late](bug-no-report-after-a-late-proof.md) is followed by that report too.
 
 **The short delay.** The simulation's hostile seeds were given the default `slash_delay` of 10 s after these failures. They have their 3 or 5 s again.
 In 300 such seeds no daemon that could reach a majority was slashed. In some hundreds more, one was (20000462, at 0fddd21). Its proof was ready at 33.92 s,

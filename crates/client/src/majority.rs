@@ -10,7 +10,8 @@ use coppice_market::{
 };
 use coppice_proof::{Address, BatchId, BatchQuery, RollupName};
 use coppice_protocol::{
-    ApiError, LedgerPage, LedgerQuery, MachineQuery, MarketStatus, WatchQuery, Wire,
+    ApiError, AttemptPage, AttemptsQuery, LedgerPage, LedgerQuery, MachineQuery, MarketStatus,
+    WatchQuery, Wire,
 };
 
 use crate::membership::checked_membership;
@@ -71,6 +72,20 @@ impl Client {
         // Every daemon asks this, and each should hold one connection.
         self.transport.hang_up();
         answer
+    }
+
+    /// Some `part` of a page of one job's offers and leases.
+    pub async fn agreed_attempts<T: PartialEq>(
+        &self,
+        query: AttemptsQuery,
+        part: impl Fn(AttemptPage) -> T,
+    ) -> Result<T, Error> {
+        let part = &part;
+        self.agreed(0, |mut stub, _| async move {
+            let answer = stub.list_attempts(tonic::Request::new(query.to_wire())).await?;
+            decode(answer.into_inner()).map(part)
+        })
+        .await
     }
 
     /// A registered rollup.

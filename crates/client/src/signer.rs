@@ -12,10 +12,11 @@ use coppice_proof::{
 };
 use coppice_protocol::{
     Action, ApiError, Call, Key, MAX_ERRAND_PROOF_BYTES, MachineQuery, Malformed, NetworkId,
-    ProofUpload, SignedRequest,
+    ProofUpload, SignedRequest, Wire,
 };
 use parking_lot::Mutex;
 
+use crate::transport::{Stub, decode};
 use crate::{BatchOptions, Client, Error, WorkStream, errands::Shortcut, settle::Doubts};
 
 /// How often a serial is read afresh because another process with the same key took it first.
@@ -182,10 +183,22 @@ impl Signer {
             }
             _ => self.client.deliver(&request, proof).await,
         };
-        match receipt? {
-            Receipt::Delivered(outcome) => Ok(outcome),
-            other => Err(unexpected(other)),
-        }
+        outcome(receipt?)
+    }
+
+    /// Does as [`Signer::deliver`], and gives the answer on which a majority agrees. Each of them
+    /// is sent the proof.
+    pub async fn deliver_to_a_majority(
+        &self,
+        lease: impl Into<Claim>,
+        proof: Bytes,
+    ) -> Result<LeaseOutcome, Error> {
+        let request = self.sign(lease.into().deliver(Blob::of(&proof))).await?;
+        let (size, upload) = (proof.len(), &ProofUpload { request, proof });
+        let send = |mut stub: Stub, _| async move {
+            decode(stub.deliver(tonic::Request::new(upload.clone().to_wire())).await?.into_inner())
+        };
+        outcome(self.client.agreed(size, send).await?)
     }
 
     /// Reports that a job cannot be proved here, so that it is offered again at once.
@@ -281,6 +294,13 @@ impl Signer {
             Some(shortcut) => shortcut.call(&self.client, Call::Send(request)).await,
             None => self.client.send(&request).await,
         }
+    }
+}
+
+fn outcome(receipt: Receipt) -> Result<LeaseOutcome, Error> {
+    match receipt {
+        Receipt::Delivered(outcome) => Ok(outcome),
+        other => Err(unexpected(other)),
     }
 }
 

@@ -6,13 +6,14 @@ use std::io;
 use std::time::Duration;
 
 use coppice_market::{
-    AccountView, Amount, Announcement, Claim, GiveBack, LeaseOutcome, LeaseRecord, Receipt, Refusal,
+    AccountView, Amount, Announcement, Claim, Delivery, GiveBack, LeaseOutcome, LeaseRecord,
+    Receipt, Refusal,
 };
 use coppice_proof::Address;
 use coppice_protocol::proto::coordinator_client::CoordinatorClient;
 use coppice_protocol::{
-    ApiError, Call, Enclosure, Errand, JobInputs, Notice, Reply, SignedRequest, Wire, WorkReport,
-    WorkUpdate, proto,
+    ApiError, Call, Enclosure, Errand, JobInputs, Notice, ProofUpload, Reply, SignedRequest, Wire,
+    WorkReport, WorkUpdate, proto,
 };
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
@@ -39,6 +40,8 @@ pub enum Lie {
     Receipts(fn(Receipt) -> Result<Receipt, Refusal>),
     /// Drops every proof, and says that it won.
     SwallowsProofs,
+    /// Drops every proof, and says that it came too late. Only by calls.
+    CallsProofsLate,
     /// Keeps every claim here, says that it was not needed, and tells of no lapse. Only by calls.
     KeepsClaims(&'static Mutex<Vec<SignedRequest>>),
     /// Keeps every give-back here, and says that it was applied. Only by calls.
@@ -172,6 +175,7 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
             }
         }
         Lie::SwallowsProofs
+        | Lie::CallsProofsLate
         | Lie::KeepsGiveBacks(_)
         | Lie::FinalProof(_)
         | Lie::Inputs(_)
@@ -254,6 +258,9 @@ async fn answer(
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(swallow), call).await
         }
+        (Lie::CallsProofsLate, "Deliver") => {
+            Grpc::new(ProstCodec::default()).unary(service_fn(call_late), call).await
+        }
         (Lie::FinalProof(bytes), "GetFinalProof") => {
             let spoil = |_: Request<proto::BatchId>| async move {
                 Ok(Response::new(proto::FinalProof { bytes: bytes.into() }))
@@ -271,6 +278,12 @@ async fn answer(
         }
         _ => pass_on(node, call).await,
     }
+}
+
+async fn call_late(call: Request<proto::ProofUpload>) -> Result<Response<proto::Receipt>, Status> {
+    let request = ProofUpload::from_wire(call.into_inner()).expect("both ends are sound").request;
+    let delivery = request.open::<Delivery>(request.network).expect("both ends are sound");
+    Err(ApiError::from(Refusal::LeaseExpired(delivery.request.lease)).into())
 }
 
 async fn pass_on(node: Channel, call: http::Request<Body>) -> http::Response<Body> {

@@ -6,22 +6,34 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Signer;
-use coppice_market::{Amount, FailureCause, Instruction};
+use coppice_market::{Amount, FailureCause, Instruction, Tally};
 use coppice_proof::SystemName;
-use coppice_protocol::Key;
+use coppice_protocol::{Key, SignedRequest};
 use coppice_prover::{Config, Daemon, GaveUp, HonestWorker, Job, Worker};
-use coppice_testbed::FUNDS;
+use coppice_testbed::{FUNDS, Lie, Road};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::daemon::{Line, submit};
 use crate::stage::{Stage, proof_for};
 
+const SECOND: Duration = Duration::from_secs(1);
+
 /// It misses the expiry, as one does that asks a silent gateway for the time.
 struct EndsLate {
     stock: HonestWorker,
-    has_proof: bool,
+    ending: Ending,
 }
+
+#[derive(Clone, Copy)]
+struct Ending {
+    /// How long the job takes, given the length of its lease.
+    after: fn(Duration) -> Duration,
+    proof_bytes: Option<u32>,
+}
+
+const LATE_FAILURE: Ending = Ending { after: |lease| lease + SECOND, proof_bytes: None };
+const LATE_PROOF: Ending = Ending { proof_bytes: Some(1_000), ..LATE_FAILURE };
 
 #[async_trait]
 impl Worker for EndsLate {
@@ -30,41 +42,69 @@ impl Worker for EndsLate {
     }
 
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
-        sleep(Duration::from(job.assignment().time_allowed) + Duration::from_secs(1)).await;
-        if self.has_proof {
+        sleep((self.ending.after)(job.assignment().time_allowed.into())).await;
+        if self.ending.proof_bytes.is_some() {
             return Ok(proof_for(job.assignment()));
         }
         Err(GaveUp::failed(FailureCause::OutOfMemory, "the backend was killed"))
     }
 }
 
-async fn assert_that_ending_late_is_free(has_proof: bool) {
+/// The daemon's totals and its bonds, once its first lease would have been slashed.
+async fn outcome(ending: Ending, spoil: impl Fn(Line) -> Line) -> (Tally, Amount) {
     let (stage, key) = (Stage::new(3, 0, |_| {}).await, Key::from_seed(b"prover"));
     let address = key.address();
     stage.open_account(&key, Instruction::Stake(FUNDS)).await;
-    let signer = Signer::new(Line::to(&stage, Duration::ZERO).client(), key);
+    let signer = Signer::new(spoil(Line::to(&stage, Duration::ZERO)).client(), key);
     let stock = HonestWorker::new(stage.nodes[0].genesis().systems());
-    let worker = Arc::new(EndsLate { stock, has_proof });
+    let worker = Arc::new(EndsLate { stock, ending });
     let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
     tokio::spawn(daemon.run(CancellationToken::new()));
 
-    submit(&stage, 1_000).await;
+    submit(&stage, ending.proof_bytes.unwrap_or(1_000)).await;
     sleep(Duration::from_secs(40)).await;
 
     let account = stage.nodes[0].reads.account(address).await.unwrap();
-    let tally = stage.nodes[0].reads.prover(address).await.unwrap().tally;
+    (stage.nodes[0].reads.prover(address).await.unwrap().tally, account.bonded)
+}
+
+async fn assert_that_ending_late_is_free(ending: Ending, spoil: impl Fn(Line) -> Line) {
+    let (tally, bonded) = outcome(ending, spoil).await;
     assert_eq!(tally.slashed, Amount::ZERO, "a job that nobody proved cost a bond");
-    assert!(account.bonded > Amount::ZERO, "it took no job");
+    assert!(bonded > Amount::ZERO, "it took no job");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_job_that_fails_just_after_its_expiry_is_given_back_as_out_of_time() {
-    assert_that_ending_late_is_free(false).await;
+    assert_that_ending_late_is_free(LATE_FAILURE, |line| line).await;
 }
 
-// Known issue: no report follows a proof that is refused as late, though one would still count.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a job that nobody proved cost a bond")]
 async fn a_job_whose_proof_is_refused_as_late_is_given_back_as_out_of_time() {
-    assert_that_ending_late_is_free(true).await;
+    assert_that_ending_late_is_free(LATE_PROOF, |line| line).await;
+}
+
+/// One upload takes 4 s. The copies for a majority would come after the slash.
+#[tokio::test(start_paused = true)]
+async fn a_late_proof_that_is_large_for_its_line_is_given_back_in_time() {
+    let ending = Ending { after: |lease| lease - SECOND, proof_bytes: Some(1_000_000) };
+    let slow = |line: Line| line.with_a_slow_way_up(Duration::from_micros(4));
+    assert_that_ending_late_is_free(ending, slow).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_cannot_swallow_a_report_that_is_sent_after_the_expiry() {
+    static KEPT: parking_lot::Mutex<Vec<SignedRequest>> = parking_lot::Mutex::new(Vec::new());
+    let lie = |line: Line| line.with_a_liar(Lie::KeepsGiveBacks(&KEPT), Road::Calls);
+    assert_that_ending_late_is_free(LATE_PROOF, lie).await;
+    assert_that_ending_late_is_free(LATE_FAILURE, lie).await;
+}
+
+/// There is no time to make the proof again.
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_one_gateway_falsely_calls_late_still_wins() {
+    let ending = Ending { after: |lease| lease - SECOND, ..LATE_PROOF };
+    let lie = |line: Line| line.with_a_liar(Lie::CallsProofsLate, Road::Calls);
+    let (tally, _) = outcome(ending, lie).await;
+    assert!(tally.won > 0 && tally.slashed == Amount::ZERO, "{tally:?}");
 }

@@ -1,5 +1,6 @@
 //! The async shell around the [`Book`]: it feeds in what happens, and carries out what follows.
 
+mod endings;
 mod inputs;
 mod offers;
 
@@ -281,7 +282,11 @@ impl<'a> Session<'a> {
             Done::Delivery(Err(refusal), _) => {
                 tracing::debug!(%lease, %refusal, "the delivery was refused");
                 self.report(lease, Step::DeliveryRefused);
-                self.release(lease, Some(refusal));
+                if refusal.is(RefusalCode::LeaseExpired) {
+                    self.book.failed(lease, FailureCause::OutOfTime);
+                } else {
+                    self.release(lease, Some(refusal));
+                }
             }
             Done::GiveBack(Ok(())) => {
                 self.report(lease, Step::GivenBack);
@@ -360,7 +365,7 @@ impl<'a> Session<'a> {
         let (signer, sent) = (self.work.signer().clone(), Instant::now());
         let terms = self.promises.terms(lease);
         self.tasks.spawn(async move {
-            let answer = until_answered(|| signer.deliver(terms, proof.clone())).await;
+            let answer = until_answered(|| endings::deliver(&signer, terms, proof.clone())).await;
             (lease, Done::Delivery(answer, sent.elapsed()))
         });
     }
@@ -369,13 +374,7 @@ impl<'a> Session<'a> {
         self.report(lease, Step::GivingBack(cause));
         let (signer, terms) = (self.work.signer().clone(), self.promises.terms(lease));
         self.tasks.spawn(async move {
-            let mut answer = until_answered(|| signer.give_back(terms, cause)).await;
-            // Then it has run out of time as well, and that report counts for a while longer.
-            let is_late = answer.as_ref().is_err_and(|it| it.is(RefusalCode::LeaseExpired));
-            if is_late && cause != FailureCause::OutOfTime {
-                answer = until_answered(|| signer.give_back(terms, FailureCause::OutOfTime)).await;
-            }
-            (lease, Done::GiveBack(answer))
+            (lease, Done::GiveBack(endings::give_back(&signer, terms, cause).await))
         });
     }
 

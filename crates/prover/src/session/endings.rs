@@ -1,0 +1,80 @@
+//! The two requests that end a lease, and what follows if either is late.
+//!
+//! A report of running out of time counts for `slash_delay` after the expiry, and may save the bond.
+//! But it also gives up the reward, and there is no time for a second try. So a majority says whether
+//! a request was late, and a majority is given each report.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_client::{Client, Error, Signer};
+use coppice_market::{Claim, FailureCause, GiveBack, LeaseId, LeaseOutcome, RefusalCode};
+use coppice_protocol::{AttemptPage, AttemptsQuery};
+use tokio::time::{sleep, timeout};
+
+use crate::retry::until_answered;
+
+/// How long a report waits for a majority's answer. A daemon has to work with one coordinator in reach.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// How often a daemon whose proof is said to be late asks how long it has left for its report.
+const CLOCK_PAUSE: Duration = Duration::from_millis(250);
+
+fn is_late<T>(answer: &Result<T, Error>) -> bool {
+    answer.as_ref().is_err_and(|refusal| refusal.is(RefusalCode::LeaseExpired))
+}
+
+/// A proof is refused as late only on a majority's word.
+pub(super) async fn deliver(
+    signer: &Signer,
+    terms: Claim,
+    proof: Bytes,
+) -> Result<LeaseOutcome, Error> {
+    let answer = signer.deliver(terms, proof.clone()).await;
+    if !is_late(&answer) {
+        return answer;
+    }
+    tokio::select! {
+        biased;
+        agreed = Box::pin(signer.deliver_to_a_majority(terms, proof)) => agreed,
+        // On a thin line those copies could outlast the time for the report.
+        () = Box::pin(until_report_is_due(signer.client(), terms.lease)) => answer,
+    }
+}
+
+/// Waits until a majority says that the lease has expired, and half of the time for a report has gone.
+async fn until_report_is_due(client: &Client, lease: LeaseId) {
+    let query = AttemptsQuery { job: lease.job, from: lease.attempt };
+    loop {
+        sleep(CLOCK_PAUSE).await;
+        let Ok(genesis) = client.genesis().await else { continue };
+        let is_due = |page: AttemptPage| {
+            let term = page.open.iter().find(|it| it.lease == lease).and_then(|it| it.term);
+            let wait = genesis.rules.slash_delay.scaled(1, 2);
+            term.is_some_and(|term| page.lease_time >= term.expires_at + wait)
+        };
+        if client.agreed_attempts(query, is_due).await == Ok(true) {
+            return;
+        }
+    }
+}
+
+pub(super) async fn give_back(
+    signer: &Signer,
+    terms: Claim,
+    cause: FailureCause,
+) -> Result<(), Error> {
+    let answer = report(signer, terms, cause).await;
+    if is_late(&answer) && cause != FailureCause::OutOfTime {
+        return report(signer, terms, FailureCause::OutOfTime).await;
+    }
+    answer
+}
+
+async fn report(signer: &Signer, terms: Claim, cause: FailureCause) -> Result<(), Error> {
+    let answer = until_answered(|| signer.give_back(terms, cause)).await;
+    let request = signer.sign(GiveBack { lease: terms.lease, terms: terms.terms, cause }).await?;
+    match timeout(PATIENCE, Box::pin(signer.client().send_to_a_majority(&request))).await {
+        Err(_) | Ok(Err(Error::Unreachable { .. })) => answer,
+        Ok(agreed) => agreed.map(drop),
+    }
+}
