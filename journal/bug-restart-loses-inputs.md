@@ -10,8 +10,8 @@ A lease from an earlier run tries them first. They are deleted when two coordina
 To give the job back at once would not do: that is free only in the first moments of a lease.
 
 **Cost.** One synced write for each job with large inputs, and their space on the prover's disk. If the disk cannot be written the
-daemon warns and works on, and a restart then needs the download, as it does on a new disk. That is a known issue:
-`a_daemon_that_is_restarted_on_a_new_disk_still_wins_its_lease` is expected to fail.
+daemon warns and works on, and a restart then needs the download, as it does on a new disk.
+[The lease has time for that](bug-restart-on-a-new-disk.md).
 
 **Test.** `a_daemon_that_is_restarted_under_a_lease_does_not_fetch_its_inputs_again`, `a_restarted_daemon_keeps_the_inputs_of_a_lease_that_its_gateway_hides`,
 `a_backend_s_large_leaf_is_checked_by_its_digest_and_kept_on_disk`

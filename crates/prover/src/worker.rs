@@ -123,17 +123,11 @@ impl Job {
 
     /// Takes over the inputs that came for another offer, if they are its own.
     pub(crate) fn inherit(&mut self, arrival: &Arrival) {
-        if let Some(inputs) = self.adopt(arrival) {
-            *self.inputs.get_mut() = Some(inputs);
-        }
-    }
-
-    fn adopt(&self, arrival: &Arrival) -> Option<JobInputs> {
-        (Some(arrival.digest) == self.assignment.input_digest).then(|| {
+        if Some(arrival.digest) == self.assignment.input_digest {
             let own = Arrival { took: None, at: Instant::now(), ..arrival.clone() };
             self.arrival.send_replace(Some(own));
-            arrival.inputs.clone()
-        })
+            *self.inputs.get_mut() = Some(arrival.inputs.clone());
+        }
     }
 
     /// Its inputs then count as having come only once they are on the `shelf`.
@@ -171,7 +165,7 @@ impl Job {
             let arrival = other.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
             if let Some(arrival) = arrival.filter(|it| Some(it.digest) == input_digest) {
                 self.shelve(&arrival).await;
-                self.adopt(&arrival);
+                self.arrival.send_replace(Some(arrival.clone()));
                 return Ok(inputs.insert(arrival.inputs).clone());
             }
         }
@@ -218,7 +212,7 @@ impl Job {
         self.arrival.borrow().as_ref().map(|arrival| arrival.at.elapsed())
     }
 
-    /// How long its inputs took, if they have come by a download of its own.
+    /// How long its inputs took, unless they had come before its offer.
     pub(crate) fn fetching_time(&self) -> Option<Duration> {
         self.arrival.borrow().as_ref()?.took
     }

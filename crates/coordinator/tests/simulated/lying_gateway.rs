@@ -153,7 +153,7 @@ async fn false_inputs_for_a_first_small_job_on_a_very_slow_line_cost_no_bond() {
 }
 
 /// A daemon is killed just after its claim of a leaf that takes longer than a lease to fetch.
-async fn a_restart_costs_no_bond(keeps_its_disk: bool, spoil: impl Fn(Line) -> Line) {
+async fn a_restart_costs_no_bond(spoil: impl Fn(Line) -> Line) {
     let (stage, address) = stage_with_a_stake().await;
     let (reads, folder) = (&stage.nodes[0].reads, tempfile::tempdir().unwrap());
     let run = |line| {
@@ -166,9 +166,6 @@ async fn a_restart_costs_no_bond(keeps_its_disk: bool, spoil: impl Fn(Line) -> L
     let prover = async || reads.prover(address).await.ok();
     eventually("a lease", async || prover().await?.assignments.first()?.expires_at).await;
     first.abort();
-    if !keeps_its_disk {
-        std::fs::remove_dir_all(folder.path()).unwrap();
-    }
 
     tokio::spawn(run(spoil(Line::to(&stage, BYTE_TIME))));
     sleep(Duration::from_secs(20)).await;
@@ -179,14 +176,7 @@ async fn a_restart_costs_no_bond(keeps_its_disk: bool, spoil: impl Fn(Line) -> L
 
 #[tokio::test(start_paused = true)]
 async fn a_daemon_that_is_restarted_under_a_lease_does_not_fetch_its_inputs_again() {
-    a_restart_costs_no_bond(true, |line| line).await;
-}
-
-// Known issue: a daemon claims inputs that it could not fetch again within the lease.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "its lease ran out")]
-async fn a_daemon_that_is_restarted_on_a_new_disk_still_wins_its_lease() {
-    a_restart_costs_no_bond(false, |line| line).await;
+    a_restart_costs_no_bond(|line| line).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -197,7 +187,7 @@ async fn a_restarted_daemon_keeps_the_inputs_of_a_lease_that_its_gateway_hides()
         }
         vec![notice]
     });
-    a_restart_costs_no_bond(true, |line| line.with_a_liar(hide, Road::Stream)).await;
+    a_restart_costs_no_bond(|line| line.with_a_liar(hide, Road::Stream)).await;
 }
 
 /// The daemon is the only prover.

@@ -18,6 +18,7 @@ mod last_report;
 mod lying_gateway;
 mod membership;
 mod network;
+mod new_disk;
 mod old_disks;
 mod overload;
 mod punctual;

@@ -49,6 +49,8 @@ pub enum Qualm {
     TooSlow { expected: Span, allowed: Span },
     #[error("its proof would take about {expected} to send, too long for a lease of {allowed}")]
     TooLargeToSend { expected: Span, allowed: Span },
+    #[error("its inputs took {took}, and a lease of {allowed} has no time to fetch them again")]
+    TooLargeToFetchAgain { took: Span, allowed: Span },
     #[error("it failed before it was claimed")]
     Failed,
     #[error("the daemon is leaving")]
@@ -125,7 +127,9 @@ impl Prudence {
     pub(crate) fn report(&self, offer: &Assignment, qualm: Qualm) -> Option<FailureCause> {
         match qualm {
             Qualm::TooSlow { .. } if self.speed.rules_out(offer) => Some(FailureCause::OutOfTime),
-            Qualm::TooLargeToSend { .. } => Some(FailureCause::OutOfTime),
+            Qualm::TooLargeToSend { .. } | Qualm::TooLargeToFetchAgain { .. } => {
+                Some(FailureCause::OutOfTime)
+            }
             Qualm::TooMuchAtRisk { bond, .. } if bond > self.risk.as_ref()?.limit => {
                 Some(FailureCause::BondTooHigh)
             }
@@ -148,6 +152,19 @@ impl Prudence {
                 expected: (took / 2).into(),
                 allowed: offer.time_allowed,
             }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a run that had lost the job's inputs could fetch them again in time. As long again is
+    /// kept for the restart and for the way of the proof.
+    pub(crate) fn check_second_download(&self, job: &Job) -> Result<(), Qualm> {
+        let (offer, allowed) = (job.assignment(), job.assignment().time_allowed);
+        let left = allowed - self.speed.expect(offer).unwrap_or_default();
+        match job.fetching_time().map(Span::from) {
+            Some(took) if took.scaled(2, 1) > left => {
+                Err(Qualm::TooLargeToFetchAgain { took, allowed })
+            }
             _ => Ok(()),
         }
     }

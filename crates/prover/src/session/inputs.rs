@@ -5,6 +5,9 @@
 //! the market checks in turn. Meanwhile it renews the offer. It keeps the inputs for as long as its
 //! claim may bind it, since a gateway that feigns an ending could otherwise force a second download.
 //! A restart would too, so they are on the shelf before the claim is signed.
+//!
+//! The disk may be lost as well. So if the lease has no time for a second download, the daemon gives
+//! the offer back and keeps the inputs. The market's later offers of that job have that time.
 
 use std::collections::BTreeSet;
 use std::future::pending;
@@ -22,12 +25,13 @@ use crate::{Job, Qualm, Step};
 /// A download that is quicker needs no renewal. The rest of an offer's 2 s are for that to apply.
 const RENEW_AFTER: Duration = Duration::from_millis(300);
 
-/// The inputs on which an offer was claimed.
+/// The inputs on which an offer was claimed, or a longer one is awaited.
 pub(super) struct Kept {
     job: JobId,
     arrival: Arrival,
     /// When a lease on them would have run out, if it was granted at once.
     until: Instant,
+    awaits_offer: bool,
 }
 
 impl Session<'_> {
@@ -35,9 +39,12 @@ impl Session<'_> {
     pub(super) fn prepare(&mut self, assignment: Assignment) -> Job {
         let (lease, is_offer) = (assignment.lease, assignment.expires_at.is_none());
         let enclosed = self.work.take_inputs(lease.job);
+        let until = Instant::now() + assignment.time_allowed.into();
         let mut job = Job::new(assignment, self.signer.client().clone(), enclosed);
-        let same_job = self.kept.iter().filter(|kept| kept.job == lease.job);
-        same_job.for_each(|kept| job.inherit(&kept.arrival));
+        for kept in self.kept.iter_mut().filter(|kept| kept.job == lease.job) {
+            job.inherit(&kept.arrival);
+            (kept.until, kept.awaits_offer) = (until, false);
+        }
 
         let fetching = || self.proving.values().map(|(_, it)| &**it).filter(|it| it.is_fetching());
         let careful = self.prudence.as_ref().filter(|_| is_offer && job.is_fetching());
@@ -89,14 +96,24 @@ impl Session<'_> {
         if let Err(qualm) = prudence.check_line(job) {
             return self.leave_unclaimed(offer.lease, qualm, prudence.report(offer, qualm));
         }
-        self.unclaimed.remove(&offer.lease);
-        let until = Instant::now() + offer.time_allowed.into();
+        let qualm = prudence.check_second_download(job).err();
+        let cause = qualm.and_then(|qualm| prudence.report(offer, qualm));
         self.kept.extend(job.arrival().map(|arrival| Kept {
             job: offer.lease.job,
             arrival,
-            until,
+            until: Instant::now() + offer.time_allowed.into(),
+            awaits_offer: qualm.is_some(),
         }));
-        self.claim(offer.lease);
+        let Some(qualm) = qualm else {
+            self.unclaimed.remove(&offer.lease);
+            return self.claim(offer.lease);
+        };
+        self.leave_unclaimed(offer.lease, qualm, cause);
+        self.book.given_back(offer.lease);
+        // Nothing was signed, so no look may follow.
+        if !self.promises.is_looking() {
+            self.forget_inputs(&[]);
+        }
     }
 
     /// Lets go of an offer that waits for its inputs, if it does. The market is told of any `cause`.
@@ -110,18 +127,24 @@ impl Session<'_> {
             let terms = self.promises.withdraw(lease);
             self.report(lease, Step::Passed(qualm));
             self.book.release(lease);
+            // The report needs the room that the job has taken.
+            self.act();
             cause.into_iter().for_each(|cause| self.report_pass(terms, cause));
             self.upkeep.review();
         }
     }
 
-    /// Call it when a look has ended. The latest inputs stay: if their claim came too late, their
-    /// job may be offered again. A doubt alone keeps none for good, since with one coordinator in
+    /// Call it only between two looks. The latest inputs stay: if their claim came too late, their
+    /// job may be offered again. So do those that await an offer, one for each slot.
+    /// A doubt alone keeps none for good, since with one coordinator in
     /// reach no look ever settles it.
     pub(super) fn forget_inputs(&mut self, binding: &[Assignment]) {
         let latest = self.kept.last().map(|kept| kept.job);
+        let awaiting = self.kept.iter().rev().filter(|kept| kept.awaits_offer);
+        let awaiting = awaiting.take(self.slots as usize).filter(|it| Instant::now() < it.until);
+        let may_come = awaiting.map(|kept| kept.job).chain(latest);
         let may_bind = self.promises.open().chain(binding.iter().map(|it| it.lease));
-        let needed: BTreeSet<_> = may_bind.map(|lease| lease.job).chain(latest).collect();
+        let needed: BTreeSet<_> = may_bind.map(|lease| lease.job).chain(may_come).collect();
         let doubted: BTreeSet<_> = self.promises.doubted().map(|lease| lease.job).collect();
         let is_doubted = |kept: &Kept| doubted.contains(&kept.job) && Instant::now() < kept.until;
         self.kept.retain(|kept| needed.contains(&kept.job) || is_doubted(kept));

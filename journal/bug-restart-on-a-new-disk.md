@@ -1,0 +1,27 @@
+# A daemon that was restarted on a new or read-only disk lost its bond
+
+**How it showed.** A daemon on a line of 100 kB/s fetched a leaf of 3 MB in 30 s, claimed a lease of 23 s, and was killed. The next run
+had lost [the inputs on its disk](bug-restart-loses-inputs.md), and the lease ran out while it fetched them again.
+
+**Cause.** The daemon claimed a lease that it could keep only with what it had in hand. After such a claim nothing helps: the bytes cannot come
+in time, and the market cannot excuse it, since a staller could say the same. So the lease must be longer, or not be claimed.
+
+**Fix.** Both.
+
+- The daemon claims only if the lease has time for the proof and for two downloads as long as its first. Otherwise it gives the offer back, which
+  costs no stake, and keeps the inputs (`prover/src/session/inputs.rs`). It claims the job's next offer on those.
+- Once an offer of a job has been renewed, its later leases are longer by twice the time since that offer (`market/src/lease/offer.rs`). That covers
+  every download that has ended by then. The most is a second for each 8 kB of inputs. The time to due does not change.
+- To give a renewed offer back for lack of time never counts towards a panel, since a later lease may do.
+
+The growth that follows any report of lack of time would not have done. It ends at a multiple of the job's work, and a sound job would then
+be shown as failing. To give every lease time for the slowest line would let a staller hold a large job a hundred times as long.
+
+**Cost.** A rule of the market, and one stored time for each contested job. A daemon whose download takes over half of the lease loses its first offer, which
+is a miss on its record, and the job may go to another. If every line is that slow, the job can take a second download's time more.
+A staller that renews makes later leases of a job with large inputs longer, for other stallers too. Under `race` the job is raced when it is due all the same.
+
+**Test.** `a_daemon_that_is_restarted_on_a_new_disk_still_wins_its_lease`, `a_daemon_on_the_slowest_line_wins_its_lease_on_a_new_disk`,
+`a_daemon_that_cannot_write_its_disk_wins_its_lease_after_a_restart`, `a_daemon_with_several_large_leases_wins_them_all_on_a_new_disk`,
+`a_later_lease_has_time_for_two_downloads_as_long_as_the_first_but_only_on_a_real_line`, `asking_for_time_to_fetch_does_not_show_a_job_as_failing`.
+The first used to demand a win within 20 s of the restart, in which its line cannot bring the leaf. It now demands that the very lease is won.
