@@ -49,6 +49,12 @@ impl Accounts {
         signer == account || hot_key == Some(signer) && authorized_at <= time
     }
 
+    /// Whether `signer` may have worked for `account` at some moment since that `time`. Former hot keys
+    /// are not remembered, so after a change any key may have.
+    pub(crate) fn may_have_worked(&self, account: Address, signer: Address, time: LeaseTime) -> bool {
+        self.may_work(account, signer).is_ok() || self.get(account).authorized_at >= time
+    }
+
     /// An account takes memory on every replica, so a key that never had money cannot open one.
     pub(crate) fn check_authorize(&self, account: Address, ledger: &Ledger) -> Result<(), Refusal> {
         if self.0.contains_key(&account) {

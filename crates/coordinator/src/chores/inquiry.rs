@@ -4,6 +4,9 @@
 //! has it still, or has put a doubt in the log. So a node that hears from all those, and reads the
 //! log afterwards, misses none. It waits a while for the rest too: many may have merely crashed.
 //!
+//! A peer may lie. So it must show a request that the prover has signed. That goes into the log ahead of
+//! the doubt, for those who will have only the doubt to go by.
+//!
 //! A change of members loses disks too. So each node asks again while both the old and the new members
 //! count, and only then says that it is ready to go on without the old.
 
@@ -14,8 +17,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use coppice_market::{Checkup, Doubt, Market, Stage};
 use coppice_proof::{Address, Digest};
-use coppice_protocol::codec;
-use coppice_protocol::log::Record;
+use coppice_protocol::log::{MAX_GROUP, Record, Request};
+use coppice_protocol::{Opener, codec};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -24,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::checkups::MAX_PROOFS;
 use crate::log::{Identity, Log};
 use crate::peers::{Peers, Topic};
-use crate::replica::{Memory, Replica};
+use crate::replica::{Exhibits, Memory, Replica};
 
 const PAUSE: Duration = Duration::from_millis(100);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
@@ -35,6 +38,7 @@ const FAILED_AFTER: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 struct Answer {
     requests: Vec<(Doubt, Digest)>,
+    exhibits: Exhibits,
     /// Whether its own inquiry is over.
     is_whole: bool,
 }
@@ -44,6 +48,7 @@ type Answers = BTreeMap<Address, Option<Answer>>;
 
 pub(crate) struct Inquirer {
     pub(crate) identity: Arc<Identity>,
+    pub(crate) opener: Arc<Opener>,
     pub(crate) peers: Arc<Peers>,
     pub(crate) log: Arc<Log>,
     pub(crate) replica: Arc<Replica>,
@@ -54,8 +59,11 @@ pub(crate) async fn answer_inquiry(replica: &Replica) -> Option<Bytes> {
     let answer = |market: &Market| {
         let mut holdings = replica.holdings.lock();
         let is_whole = holdings.memory == Memory::Whole;
-        (holdings.memory != Memory::Unread)
-            .then(|| Answer { requests: holdings.list_for_peer(market), is_whole })
+        (holdings.memory != Memory::Unread).then(|| Answer {
+            requests: holdings.list_for_peer(market),
+            exhibits: holdings.exhibits(market, |_, _| true),
+            is_whole,
+        })
     };
     Some(codec::encode(&replica.look(answer).await?))
 }
@@ -71,12 +79,12 @@ impl Inquirer {
     }
 
     async fn recover(&self) {
-        let listed = self.ask_around(|| self.memory() == Memory::Whole).await;
+        let answers = self.ask_around(|| self.memory() == Memory::Whole).await;
         while self.memory() == Memory::Unread {
             sleep(PAUSE).await;
         }
         if self.memory() != Memory::Whole {
-            self.report_doubts(&listed).await;
+            self.report_doubts(answers).await;
             self.replica.holdings.lock().memory = Memory::Whole;
         }
     }
@@ -87,24 +95,50 @@ impl Inquirer {
             let change =
                 (membership.stage() == Some(Stage::Joint)).then(|| membership.latest().serial);
             if change.is_some() && change != self.replica.holdings.lock().taken_over {
-                let listed = self.ask_around(|| false).await;
+                let answers = self.ask_around(|| false).await;
                 while self.memory() != Memory::Whole {
                     sleep(PAUSE).await;
                 }
-                self.report_doubts(&listed).await;
+                self.report_doubts(answers).await;
                 self.replica.holdings.lock().taken_over = change;
             }
             sleep(PAUSE).await;
         }
     }
 
-    async fn report_doubts(&self, listed: &[(Doubt, Digest)]) {
+    /// Puts in the log those of one peer's `exhibits` that are genuine.
+    async fn report_exhibits(&self, exhibits: Exhibits) {
+        let mut opened = Vec::new();
+        for ((lease, kind), sealed) in exhibits {
+            if self.replica.look(|market| market.lacks_exhibit(lease, kind)).await {
+                let exhibit = Request::open(&sealed, &self.opener).ok().and_then(|it| it.exhibit());
+                opened.extend(exhibit.map(|it| (it, sealed)));
+            }
+        }
+        let record = |market: &Market| {
+            let news = opened.iter().filter(|(exhibit, _)| market.heeds_exhibit(*exhibit));
+            let news = Vec::from_iter(news.take(MAX_GROUP).map(|(_, sealed)| sealed.clone()));
+            (!news.is_empty()).then_some(Record::Exhibits(news))
+        };
+        while let Some(record) = self.replica.look(record).await {
+            if !matches!(self.log.commit(&record).await.as_deref(), Ok([_, ..])) {
+                sleep(PAUSE).await;
+            }
+        }
+    }
+
+    async fn report_doubts(&self, answers: Vec<Answer>) {
         let (coordinator, holdings) = (self.replica.own, &self.replica.holdings);
         while self.log.barrier().await.is_err() {
             sleep(PAUSE).await;
         }
+        let mut listed = Vec::new();
+        for Answer { requests, exhibits, .. } in answers {
+            listed.extend(requests);
+            self.report_exhibits(exhibits).await;
+        }
         let checkup = |market: &Market| {
-            let doubts = holdings.lock().doubts(listed, market, coordinator);
+            let doubts = holdings.lock().doubts(&listed, market, coordinator);
             let doubts = Vec::from_iter(doubts.into_iter().take(MAX_PROOFS));
             let (signed_at, (rates, abstentions, punctual)) =
                 (market.lease_time(), Default::default());
@@ -128,7 +162,7 @@ impl Inquirer {
 
     /// It begins at once, since those who let this node through its gate may fail soon after.
     /// Each peer is asked on its own, so that a silent one holds up no other.
-    async fn ask_around(&self, is_needless: impl Fn() -> bool) -> Vec<(Doubt, Digest)> {
+    async fn ask_around(&self, is_needless: impl Fn() -> bool) -> Vec<Answer> {
         let answers = Mutex::new(Answers::new());
         let ask_everybody = async {
             let (mut asked, mut asks) = (BTreeSet::new(), FuturesUnordered::new());
@@ -143,7 +177,7 @@ impl Inquirer {
             () = ask_everybody => {}
             () = self.until_enough(&answers, is_needless) => {}
         }
-        answers.into_inner().into_values().flatten().flat_map(|answer| answer.requests).collect()
+        answers.into_inner().into_values().flatten().collect()
     }
 
     async fn ask_until_whole(&self, peer: Address, answers: &Mutex<Answers>) {

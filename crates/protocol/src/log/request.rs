@@ -1,8 +1,8 @@
 //! A client's write, once its signature has been checked.
 
 use coppice_market::{
-    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, GiveBack, Market,
-    Order, Preview, Refusal, Signed, Submission, Verdict, Vetted,
+    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Exhibit, GiveBack, Market,
+    Order, Preview, Refusal, RequestKind, Signed, Submission, Verdict, Vetted,
 };
 use coppice_proof::{Address, Digest, SystemName, Task};
 
@@ -109,6 +109,17 @@ impl Request {
             | Request::Consent(_)
             | Request::Abandon(_) => None,
         }
+    }
+
+    /// What it shows, if it is a delivery or a give-back.
+    pub fn exhibit(&self) -> Option<Exhibit> {
+        let (lease, kind) = match self {
+            Request::Deliver(signed) => (signed.request.lease, RequestKind::Delivery),
+            Request::GiveBack(signed) => (signed.request.lease, RequestKind::GiveBack),
+            _ => return None,
+        };
+        let (account, signer) = on_signed!(self, signed => (signed.account, signed.signer));
+        Some(Exhibit { lease, kind, account, signer })
     }
 
     /// What `market` would make of the request.

@@ -32,7 +32,7 @@ pub(super) struct Punctual {
     expiry: LeaseTime,
     account: Address,
     signer: Address,
-    envelope: Bytes,
+    pub(super) envelope: Bytes,
     /// Nothing for a give-back.
     proof: Option<Blob>,
     received_at: LeaseTime,

@@ -8,14 +8,18 @@
 //! It may also have lost a proof that nobody else has yet. So if a memo is missing, or its own last
 //! reading tells of a longer log than it found, it denies no proof for the leases of that time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use coppice_market::{Blob, Doubt, LeaseTime, Market, RequestKind};
+use coppice_market::{Blob, Doubt, LeaseId, LeaseTime, Market, RequestKind};
 use coppice_proof::{Address, Digest};
+use coppice_protocol::SignedRequest;
 use coppice_protocol::log::Request;
 
-use super::{Holdings, lease_of};
+use super::{Holding, Holdings, lease_of};
+
+/// One signed request of each lease and kind.
+pub(crate) type Exhibits = BTreeMap<(LeaseId, RequestKind), SignedRequest>;
 
 /// How much a node knows of what came in time before it started.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,6 +93,20 @@ impl Holdings {
         list.collect()
     }
 
+    /// Of the requests that this node had in time and that `are_wanted`, those whose like the log has yet to show.
+    pub(crate) fn exhibits(
+        &self,
+        market: &Market,
+        are_wanted: impl Fn(LeaseId, Digest) -> bool,
+    ) -> Exhibits {
+        let exhibit = |(request, held): (Digest, &Holding)| {
+            let it = held.counts(market).filter(|it| market.lacks_exhibit(it.lease, it.kind()))?;
+            are_wanted(it.lease, request).then_some(())?;
+            Some(((it.lease, it.kind()), SignedRequest::decode(it.envelope.clone()).ok()?))
+        };
+        self.by_request().filter_map(exhibit).collect()
+    }
+
     /// The doubts that the market has yet to hear, given what the peers have `listed`.
     pub(crate) fn doubts(
         &self,
@@ -103,6 +121,7 @@ impl Holdings {
         let held: BTreeSet<_> = held.flatten().collect();
         // All who had a request may have lost it, one after another. Then their doubts are in the log.
         let heard = listed.iter().map(|&(it, request)| (it, Some(request))).chain(market.rumours());
+        let heard = heard.filter(|(it, _)| !market.lacks_exhibit(it.lease, it.kind));
         let lacked = heard.filter(|(it, request)| !held.contains(&(it.lease, it.kind, *request)));
         let lost_at = if let Memory::Partial(time) = self.memory { Some(time) } else { None };
         let earlier = lost_at.into_iter().flat_map(|time| market.claimed_by(time));
