@@ -169,6 +169,13 @@ impl Gauge {
         self.state.lock().free_above(watermark)
     }
 
+    /// The bytes that may go to blobs which nobody has paid for, and which are soon swept. It leaves
+    /// half of a small margin to races, and to the forgeries that are paid for.
+    pub(crate) fn to_lend(&self) -> u64 {
+        let state = self.state.lock();
+        state.free_above(Watermark::Blobs).saturating_sub(state.small_margin() / 2)
+    }
+
     pub(crate) fn is_below(&self, watermark: Watermark) -> bool {
         self.free_above(watermark) == 0
     }

@@ -26,6 +26,7 @@ impl Examiner {
         loop {
             self.replica.holdings.lock().forget_memos();
             self.witness.list_memos();
+            self.witness.refute_junk().await;
             sleep(INTERVAL).await;
             self.check_unjudged().await;
         }

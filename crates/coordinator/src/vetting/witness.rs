@@ -4,6 +4,8 @@
 //! passes it on for this purpose alone. Each coordinator then syncs a *memo* of when it had the
 //! request, beside the proof, and reads its memos back after a restart. The watermark lists them, so a
 //! process that restarts knows whether its disk has lost any.
+//!
+//! A memo may outlast its proof's bytes. So junk that has one gets a *refutation*, which stays until its lease ends.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -11,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppice_market::{BootId, LeaseId, LeaseTime, Market, Preview, RequestKind, Rules};
+use coppice_market::{Blob, BootId, LeaseId, LeaseTime, Market, Preview, RequestKind};
 use coppice_proof::Digest;
 use coppice_protocol::log::Request;
 use coppice_protocol::{Opener, SignedRequest, codec};
@@ -23,7 +25,7 @@ use tokio::time::timeout;
 use crate::log::{Identity, Log};
 use crate::machine::Tasks;
 use crate::peers::{Peers, Topic};
-use crate::replica::{Memory, Replica};
+use crate::replica::{MEMO_BYTES, Memory, Replica};
 use crate::storage::{Content, Storage};
 
 /// How long a peer has to catch up with the gateway, and to answer it.
@@ -32,7 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const MEMO_UNIT_BYTES: usize = 389;
 /// Enough for the longest signed request.
 const LONGEST_MEMO_BYTES: usize = 7 * MEMO_UNIT_BYTES;
-const _: () = assert!((LONGEST_MEMO_BYTES as u64) < Rules::MEMO_BYTES_PER_LEASE);
+const _: () = assert!((LONGEST_MEMO_BYTES as u64) < MEMO_BYTES);
 
 #[derive(Serialize, Deserialize)]
 struct Memo {
@@ -104,6 +106,27 @@ impl Witness {
         }
     }
 
+    /// Syncs a refutation of each proof that has a memo and has turned out to be junk.
+    pub(super) async fn refute_junk(&self) {
+        let junk = self.replica.holdings.lock().unrefuted();
+        join_all(junk.into_iter().map(|(lease, proof)| self.refute(lease, proof))).await;
+    }
+
+    async fn refute(&self, lease: LeaseId, proof: Blob) {
+        let refutation = Content::new(self.refutation(lease, proof));
+        let digest = refutation.blob().digest;
+        let keep_until = self.replica.look(|it| it.lease_time() + it.rules().verdict_lifetime).await;
+        if self.storage.put_if_space(refutation, keep_until).await == Ok(true) {
+            self.replica.holdings.lock().refute(lease, proof, digest);
+        }
+    }
+
+    /// It is a stamp and nothing else, so no client can make one.
+    fn refutation(&self, lease: LeaseId, proof: Blob) -> Bytes {
+        let stamp = self.identity.stamp(&codec::encode(&("junk", lease, proof.digest)));
+        Bytes::copy_from_slice(stamp.as_bytes())
+    }
+
     /// Tells the next run which memos it must find.
     pub(super) fn list_memos(&self) {
         let holdings = self.replica.holdings.lock();
@@ -118,6 +141,8 @@ impl Witness {
             |length: usize| length.is_multiple_of(MEMO_UNIT_BYTES) && length <= LONGEST_MEMO_BYTES;
         let blobs = self.storage.read_all_of_length(may_be_memo);
         let memos: Vec<_> = blobs.filter_map(|bytes| ready(self.decode(&bytes))).collect().await;
+        let stamps = self.storage.read_all_of_length(|length| length == size_of::<Digest>());
+        let stamps: BTreeSet<_> = stamps.collect().await;
         self.replica.until_in_service_is(true).await;
         let found = BTreeSet::from_iter(memos.iter().map(|memo| memo.number));
         let mut is_whole = self.log.consensus.last_footnote().map(|[boot, start, end]| {
@@ -137,12 +162,17 @@ impl Witness {
                 (request.blob().is_some() || market.expiry(lease).is_some()).then_some(())?;
                 let held = self.replica.holdings.lock().recall(&request, received_at, market);
                 is_whole = is_whole.filter(|was| !was || held.is_some());
-                Some((request, market.lease_time()))
+                Some((lease, request, market.lease_time()))
             };
             recalled.extend(self.replica.look(hold).await);
         }
         // They become this run's own.
-        join_all(recalled.iter().map(|(request, now)| self.write_memo(request, *now))).await;
+        let junk = recalled.iter().filter_map(|(lease, it, _)| Some((*lease, it.blob()?)));
+        let junk = junk.filter(|&(lease, proof)| stamps.contains(&self.refutation(lease, proof)));
+        futures::join!(
+            join_all(junk.map(|(lease, proof)| self.refute(lease, proof))),
+            join_all(recalled.iter().map(|(_, request, now)| self.write_memo(request, *now))),
+        );
         match is_whole {
             Some(true) => Memory::Whole,
             Some(false) => Memory::Partial(self.replica.market().lease_time()),

@@ -90,11 +90,33 @@ async fn junk_saves_no_bond_though_all_reboot_and_its_check_is_slow() {
     }
 }
 
-// Known issue: its bytes are gone, and with them the only way to tell it from a valid proof.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "junk saved a bond")]
 async fn junk_that_a_short_disk_could_not_keep_saves_no_bond_though_all_reboot() {
     assert!(is_junk_slashed(&[1], true).await, "junk saved a bond");
+}
+
+/// Node 1 has space for the open batch and nothing else. All lose power so long `after` it gets junk, and again later.
+async fn is_junk_slashed_on_a_disk_without_space_for_it(after: Duration) -> bool {
+    let (mut stage, prover, held) = one_lease(3, SLOW_CHECK).await;
+    leave_free(&stage, &[1], (2 << 20) + (160 << 10)).await;
+    leave_with(&stage, &[1], &forgery(&stage, &prover, &held, 7)).await;
+    for _ in 0..2 {
+        sleep(after).await;
+        stage.cut_power(&[0, 1, 2]).await;
+    }
+    is_slashed_soon(&stage, &held).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn junk_that_was_checked_and_never_stored_saves_no_bond_though_all_reboot() {
+    assert!(is_junk_slashed_on_a_disk_without_space_for_it(SLOW_CHECK).await);
+}
+
+// A limit: no byte of it is left, so a valid proof would leave just the same.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "junk saved a bond")]
+async fn junk_that_was_neither_checked_nor_stored_saves_no_bond_though_all_reboot() {
+    assert!(is_junk_slashed_on_a_disk_without_space_for_it(Duration::ZERO).await, "junk saved a bond");
 }
 
 /// The holder checks its second piece of junk too late to spare the others a doubt. It deletes both
@@ -121,9 +143,7 @@ async fn junk_that_its_holder_has_swept_away_saves_no_bond() {
     assert!(is_swept_junk_slashed(false).await);
 }
 
-// Known issue: nothing on the holder's disk says that it has found the junk out.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "junk saved a bond")]
 async fn junk_that_its_holder_has_swept_away_saves_no_bond_though_that_reboots_again() {
     assert!(is_swept_junk_slashed(true).await, "junk saved a bond");
 }

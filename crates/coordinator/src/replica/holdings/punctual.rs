@@ -18,13 +18,18 @@ use coppice_market::{
 use coppice_proof::{Address, Digest, Task};
 use coppice_protocol::log::Request;
 
-use super::{Holding, Holdings, Memory};
+use super::{Holding, Holdings, MAX_PROOFS_PER_LEASE, Memory};
 use crate::replica::Docket;
 use crate::replica::hindsight::Past;
 use crate::storage::Content;
 
 /// How often a name is renewed. Several renewals may be lost before it runs out.
 const RENEWAL_INTERVAL: Span = Span(Name::LIFETIME.0 / 5);
+/// What a digest takes on the disk, at most.
+const REFUTATION_BYTES: u64 = 96;
+/// What is left for a lease's memos, once each of its proofs has had space for a refutation.
+pub(crate) const MEMO_BYTES: u64 =
+    Rules::MEMO_BYTES_PER_LEASE - MAX_PROOFS_PER_LEASE as u64 * REFUTATION_BYTES;
 
 /// A request that was here before its lease's expiry, or seemed so when it came.
 pub(super) struct Punctual {
@@ -40,6 +45,8 @@ pub(super) struct Punctual {
     seen_at: LeaseTime,
     /// The blob from which the next run would learn of it, and that memo's serial.
     pub(super) memo: Option<(Digest, u64)>,
+    /// The blob from which the next run would learn that its proof is junk.
+    pub(super) refutation: Option<Digest>,
     /// Whether it is to be sent round again, since this node or a peer has restarted.
     pub(super) is_asked_for: bool,
 }
@@ -99,13 +106,21 @@ impl Holding {
             received_at,
             seen_at,
             memo: None,
+            refutation: None,
             is_asked_for: false,
         });
     }
 
     /// Its request, if that came in time and is not known to be a forgery.
     pub(super) fn saves(&self) -> Option<&Punctual> {
-        self.punctual.as_ref().filter(|it| it.is_in_time() && self.docket.validity() != Some(false))
+        let may_be_valid = |it: &Punctual| self.docket.validity().unwrap_or(it.refutation.is_none());
+        self.punctual.as_ref().filter(|it| it.is_in_time() && may_be_valid(it))
+    }
+
+    /// Its lease and its proof, if that is junk, and only its bytes would tell the next run so.
+    pub(super) fn unrefuted(&self) -> Option<(LeaseId, Blob)> {
+        let it = self.punctual.as_ref().filter(|it| it.memo.is_some() && it.refutation.is_none())?;
+        (self.docket.validity() == Some(false)).then_some((it.lease, it.proof?))
     }
 
     /// The same, if it also matters to the market.
@@ -164,11 +179,23 @@ impl Holdings {
         if it.memo != Some((memo.blob().digest, serial)) {
             let taken = &mut account.deliveries.get_mut(&it.lease)?.memo_bytes;
             let sum = *taken + memo.stored_length();
-            *taken = (sum <= Rules::MEMO_BYTES_PER_LEASE).then_some(sum)?;
+            *taken = (sum <= MEMO_BYTES).then_some(sum)?;
             it.memo = Some((memo.blob().digest, serial));
             self.next_memo = self.next_memo.max(serial + 1);
         }
         Some((memo, serial))
+    }
+
+    /// The junk that has a memo, and no refutation yet.
+    pub(crate) fn unrefuted(&self) -> Vec<(LeaseId, Blob)> {
+        self.all().filter_map(Holding::unrefuted).collect()
+    }
+
+    /// Notes that the disk has a `refutation` of this `proof`, in whatever guises that came.
+    pub(crate) fn refute(&mut self, lease: LeaseId, proof: Blob, refutation: Digest) {
+        let all = self.all_mut().flat_map(|held| &mut held.punctual);
+        let guises = all.filter(|it| (it.lease, it.proof) == (lease, Some(proof)));
+        guises.for_each(|it| it.refutation = Some(refutation));
     }
 
     /// Dates anew what came while this node's market was behind.
