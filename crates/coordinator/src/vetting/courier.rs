@@ -94,6 +94,10 @@ impl Courier {
         self.peer
     }
 
+    pub(super) fn is_for_proofs(&self) -> bool {
+        self.lane == Lane::Proofs
+    }
+
     /// Delivers a group, and brings the peer's report back.
     ///
     /// A group that has found room is seen through, so that the peer has the bytes too. One that is
@@ -124,7 +128,7 @@ impl Courier {
             }
         };
         let answer = tokio::time::timeout(PATIENCE, call).await.ok()??;
-        if self.lane == Lane::Proofs && settled.now_or_never().is_none() {
+        if self.is_for_proofs() && settled.now_or_never().is_none() {
             self.strain.note_link(self.peer, waited);
         }
         codec::decode::<Report>(&answer).filter(|report| report.attestation.fits_a_record())

@@ -162,3 +162,26 @@ async fn a_proof_that_a_minority_got_in_an_outage_is_paid_if_the_others_are_back
 
     assert_eq!(outcome(&stage, 0, &held).await, LeaseOutcome::Won { reward: held.reward });
 }
+
+/// The same, but calls to the dead one hang, and the outage is too short to end the call. A client
+/// would wait for that call, so nobody sends the proof again.
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_waits_for_a_silent_member_gives_a_proof_to_those_that_come_back() {
+    for do_they_restart in [false, true] {
+        let (mut stage, prover, held) = one_lease(7, Duration::ZERO).await;
+        let (gateway, upload) = (stage.leader(), guise(&stage, &prover, &held, 0));
+        let (silent, away) = ((gateway + 1) % 7, [2, 3, 4].map(|it| (gateway + it) % 7));
+        stage.behave(silent, Manner::Vanished);
+        until_expiry(&stage, gateway, &held, Span::seconds(3)).await;
+        away.iter().for_each(|&node| stage.behave(node, Manner::CutOff));
+        let node = stage.nodes[gateway].clone();
+        let call = tokio::spawn(async move { node.writes.deliver(upload).await });
+
+        sleep(Duration::from_millis(400)).await;
+        away.iter().for_each(|&node| stage.behave(node, Manner::Sound));
+        stage.restart_processes(if do_they_restart { &away } else { &[] }).await;
+
+        assert_eq!(outcome(&stage, gateway, &held).await, LeaseOutcome::Won { reward: held.reward });
+        drop(call);
+    }
+}
