@@ -18,12 +18,26 @@ use crate::stage::{PROOF_BYTES, Stage};
 /// Longer than a node that starts waits for a check.
 const SLOW_CHECK: Duration = Duration::from_secs(6);
 
+/// What becomes of a proof that is sent to the first node.
+#[derive(Clone, Copy)]
+enum First {
+    NeverHasIt,
+    HasItForAWhile,
+    /// Nothing leaves the node between the proof's coming and the loss of its disk.
+    TellsNobody,
+}
+
 /// The first node has a proof alone, loses its disk and recovers. Then the second gets that proof.
-async fn lose_it_in_between(had_it: bool, has_backup: bool) -> (Stage, Assignment) {
+async fn lose_it_in_between(first: First, has_backup: bool) -> (Stage, Assignment) {
     let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
     let (upload, backup) = (guise(&stage, &prover, &held, 0), has_backup.then(|| stage.back_up(1)));
-    leave_with(&stage, if had_it { &[1] } else { &[] }, &upload).await;
+    leave_with(&stage, if let First::HasItForAWhile = first { &[1] } else { &[] }, &upload).await;
     sleep(Duration::from_millis(300)).await;
+    if let First::TellsNobody = first {
+        stage.behave(1, Manner::CutOff);
+        let _ = timeout(Duration::from_millis(10), stage.nodes[1].writes.deliver(upload.clone())).await;
+        assert!(stage.stored()[1] > PROOF_BYTES as usize);
+    }
     stage.swap_disks(1, backup).await;
     until_recovered(&stage, 1).await;
     leave_with(&stage, &[2], &upload).await;
@@ -32,25 +46,34 @@ async fn lose_it_in_between(had_it: bool, has_backup: bool) -> (Stage, Assignmen
 
 #[tokio::test(start_paused = true)]
 async fn a_proof_is_not_slashed_if_its_first_holder_loses_its_disk_before_the_second_gets_it() {
-    for has_backup in [false, true] {
-        let (stage, held) = lose_it_in_between(true, has_backup).await;
-        assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
+    for first in [First::HasItForAWhile, First::TellsNobody] {
+        for has_backup in [false, true] {
+            let (stage, held) = lose_it_in_between(first, has_backup).await;
+            assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
+        }
     }
 }
 
-// Known issue: no node can tell this from the run above.
+// A limit: no node can tell this from the run above in which the first tells nobody.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a withheld proof cost no bond")]
 async fn a_proof_that_one_node_has_costs_its_bond_though_another_has_lost_its_disk() {
-    let (stage, held) = lose_it_in_between(false, false).await;
+    let (stage, held) = lose_it_in_between(First::NeverHasIt, false).await;
     assert!(is_slashed_soon(&stage, &held).await, "a withheld proof cost no bond");
 }
 
-// Known issue: no node can tell this from a staller's lease.
+#[tokio::test(start_paused = true)]
+async fn a_proof_is_not_slashed_if_it_never_was_in_two_places_and_its_last_holder_dies() {
+    let (stage, held) = lose_it_in_between(First::HasItForAWhile, false).await;
+    stage.behave(2, Manner::CutOff);
+    assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
+}
+
+// A limit: no node can tell this from a staller's lease.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a punctual proof was slashed")]
-async fn a_proof_is_not_slashed_if_it_never_was_in_two_places_and_its_last_holder_dies() {
-    let (stage, held) = lose_it_in_between(true, false).await;
+async fn a_proof_is_not_slashed_if_each_of_its_holders_fails_before_it_can_tell_anybody() {
+    let (stage, held) = lose_it_in_between(First::TellsNobody, false).await;
     stage.behave(2, Manner::CutOff);
     assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
 }

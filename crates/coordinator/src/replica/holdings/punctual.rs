@@ -3,6 +3,7 @@
 //! | it | when |
 //! |---|---|
 //! | names a delivery | at its lease's expiry, even if its check is still to come, or the job has been given back since |
+//! | names a valid one sooner | if it has failed to pass that on, since its disk may have the only copy |
 //! | names a give-back | at once, since its price depends on when it came |
 //! | names either again | now and then after the expiry, while somebody still works on it |
 //! | takes the name back | if it turns out [late](crate::replica::hindsight) or forged, or the key that signed a give-back is revoked |
@@ -47,6 +48,8 @@ pub(super) struct Punctual {
     pub(super) memo: Option<(Digest, u64)>,
     /// The blob from which the next run would learn that its proof is junk.
     pub(super) refutation: Option<Digest>,
+    /// Whether this gateway has sent it round, and found no majority.
+    went_in_vain: bool,
     /// Whether it is to be sent round again, since this node or a peer has restarted.
     pub(super) is_asked_for: bool,
 }
@@ -107,6 +110,7 @@ impl Holding {
             seen_at,
             memo: None,
             refutation: None,
+            went_in_vain: false,
             is_asked_for: false,
         });
     }
@@ -137,7 +141,8 @@ impl Holding {
     /// What there is to tell the market of it, besides an abstention.
     fn name(&self, request: Digest, market: &Market, own: Address) -> Option<Name> {
         let (it, now) = (self.punctual.as_ref()?, market.lease_time());
-        if it.proof.is_some() && now < it.expiry {
+        let is_at_risk = it.went_in_vain && self.docket.validity() == Some(true);
+        if it.proof.is_some() && now < it.expiry && !is_at_risk {
             return None;
         }
         let received_at = self.counts(market).map(|it| it.received_at);
@@ -184,6 +189,12 @@ impl Holdings {
             self.next_memo = self.next_memo.max(serial + 1);
         }
         Some((memo, serial))
+    }
+
+    /// Notes that this gateway has found no majority for a request.
+    pub(crate) fn note_in_vain(&mut self, request: &Request) {
+        let punctual = self.find_mut(request).and_then(|held| held.punctual.as_mut());
+        punctual.into_iter().for_each(|it| it.went_in_vain = true);
     }
 
     /// The junk that has a memo, and no refutation yet.
