@@ -78,6 +78,33 @@ async fn a_proof_is_not_slashed_if_each_of_its_holders_fails_before_it_can_tell_
     assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
 }
 
+/// Three members become five. Then node 2 goes down, if it `dies`.
+async fn is_slashed_after_two_have_joined(holders: &[usize], dies: bool) -> bool {
+    let edit = |rules: &mut Rules| (rules.speedup, rules.slash_delay) = (10, Span::seconds(3));
+    let mut stage = Stage::new(3, 0, edit).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    leave_with(&stage, holders, &guise(&stage, &prover, &leases[0], 0)).await;
+    for newcomer in [3, 4] {
+        stage.start(newcomer).await;
+        stage.behave(newcomer, Manner::MissesProofs);
+    }
+    stage.agree_by(&[0, 1], &[0, 1, 2, 3, 4]).await;
+    eventually("the change", async || (stage.nodes[0].status().anchor == 1).then_some(())).await;
+    assert!(Some(stage.nodes[0].inspect(|it, _| it.lease_time())) < leases[0].expires_at);
+    if dies {
+        stage.behave(2, Manner::CutOff);
+    }
+    is_slashed_soon(&stage, &leases[0]).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_change_of_members_a_proof_saves_its_bond_only_if_the_old_ones_cannot_deny_it() {
+    assert!(is_slashed_after_two_have_joined(&[2], false).await, "a withheld proof cost no bond");
+    for dies in [false, true] {
+        assert!(!is_slashed_after_two_have_joined(&[1, 2], dies).await, "a punctual proof was slashed");
+    }
+}
+
 /// A hot key leaves different junk with each of the `holders`, and is revoked. All lose power.
 async fn leave_junk(
     (mut stage, prover, held): (Stage, Key, Assignment),

@@ -31,7 +31,7 @@ impl Tamper for HasProofFor {
         if message[size_of::<NetworkId>() + 1] != INQUIRY {
             return answer;
         }
-        let doubt = Doubt { lease: self.0, kind: KIND, witness: None };
+        let doubt = Doubt { lease: self.0, kind: KIND, witness: None, is_inherited: false };
         let exhibits = BTreeMap::from_iter(self.1.iter().map(|it| ((self.0, KIND), it)));
         codec::encode(&(vec![(doubt, Digest::ZERO)], exhibits, true))
     }
@@ -92,7 +92,7 @@ async fn lie_in_the_log(stage: &Stage, lease: LeaseId, evidence: Option<SignedRe
         rates: Vec::new(),
         abstentions: vec![Abstention { lease, proof: Digest::ZERO }],
         punctual: vec![Name { lease, request: Digest::ZERO, kind: KIND, received_at: Some(signed_at) }],
-        doubts: vec![Doubt { lease, kind: KIND, witness: Some(key(1).address()) }],
+        doubts: vec![Doubt { lease, kind: KIND, witness: Some(key(1).address()), is_inherited: false }],
     };
     let checkup = Record::Checkup(Sealed::new(&key(LIAR), liar.genesis().id(), checkup));
     for record in [checkup, Record::Exhibits(Vec::from_iter(evidence))] {
@@ -161,6 +161,12 @@ async fn a_staller_is_slashed_though_a_coordinator_names_a_request_that_it_has_m
         let lie = Lie::InTheLog(Evidence::InTheProversName);
         assert_that_a_staller_is_slashed(occasion, Some(lie)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_staller_is_slashed_though_it_signs_for_a_coordinator_that_lies_while_a_member_joins() {
+    let lie = Lie::InAnAnswer(Evidence::FromTheStaller);
+    assert_that_a_staller_is_slashed(Occasion::Newcomer, Some(lie)).await;
 }
 
 // A limit: the others see the same if the liar is honest and short of space, and node 1 has lost a valid proof.

@@ -88,7 +88,7 @@ impl Holdings {
         self.all_mut().flat_map(|held| &mut held.punctual).for_each(|it| it.is_asked_for = true);
         let list = self.by_request().filter_map(|(request, held)| {
             held.counts(market)
-                .map(|it| (Doubt { lease: it.lease, kind: it.kind(), witness: None }, request))
+                .map(|it| (Doubt { lease: it.lease, kind: it.kind(), witness: None, is_inherited: false }, request))
         });
         list.collect()
     }
@@ -126,14 +126,15 @@ impl Holdings {
         let lost_at = if let Memory::Partial(time) = self.memory { Some(time) } else { None };
         let earlier = lost_at.into_iter().flat_map(|time| market.claimed_by(time));
         let earlier =
-            earlier.map(|lease| Doubt { lease, kind: RequestKind::Delivery, witness: None });
+            earlier.map(|lease| Doubt { lease, kind: RequestKind::Delivery, witness: None, is_inherited: false });
         let since = match self.memory {
             Memory::Whole => LeaseTime::default(),
             // What an earlier run has cleared, it has said all about.
             _ => self.cleared_until(market, own),
         };
         let is_recent = |it: &Doubt| market.awaits(it.lease, it.kind) >= Some(since);
-        let doubts = lacked.map(|(doubt, _)| doubt).chain(earlier);
+        let is_inherited = self.memory == Memory::Whole;
+        let doubts = lacked.map(|(doubt, _)| Doubt { is_inherited, ..doubt }).chain(earlier);
         doubts.filter(|doubt| is_recent(doubt) && market.heeds_doubt(own, *doubt)).collect()
     }
 }
