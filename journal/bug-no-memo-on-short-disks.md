@@ -11,7 +11,7 @@ first, so that a forgery which is found out at once still takes nothing. The fur
 A full disk takes no memo at all, and that node has failed. While only a minority has, one holder has the memo, and its name saves the bond.
 
 **Cost.** A batch reserves 3 KiB more for each job. Only about six requests of a lease get a memo, where an honest prover signs two or three.
-A proof whose bytes were not yet stored is paid only if it is sent again.
+A proof whose bytes [could not be stored](bug-forgery-unchecked-after-a-restart.md) is paid only if it is sent again.
 
 **Test.** `a_proof_that_is_being_checked_on_short_disks_is_remembered_through_a_power_cut`,
 `forgeries_that_are_being_checked_take_only_what_their_job_has_reserved_for_memos`, `a_minority_s_full_disks_and_a_power_cut_of_all_cost_no_bond`

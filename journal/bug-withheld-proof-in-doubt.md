@@ -12,14 +12,25 @@ an old one, or the crash may have come just before its sync. So it can confirm t
 now costs the record as an expiry does: a record is a forecast, and needs no proof. The prover has done the whole job, is not paid, and delays
 it by no more than any staller can. [A revoked key](bug-revoked-delivery-keeps-its-bond.md) no longer has this effect.
 
-That wait can outlast the five minutes that the simulation gives its clients. Wide seed 9000298 failed so once, with one member dead.
-Its daemons kept sending their proofs, and it is not known why the nodes that came back did not vouch for them. So the check makes no exception for this wait.
+That wait can outlast the five minutes that the simulation gives its clients, and its check makes no exception. An honest daemon's proof
+[once ended there](bug-proof-waits-for-a-silent-member.md), though the others were back in time.
+
+**After a reboot.** A has a valid proof, and B reboots. In one run B never had it. In the other B received it just before the reboot, and is back on a copy of its disk from a moment
+earlier. No message left B in between, so nobody has a name or a receipt, and all see the same. So B cannot deny what A had by then. Any minority may be on old disks at once, and each in turn.
+
+**After a change of members.** Every member used to doubt whatever one had held. Now the market knows which doubts are only [inherited](bug-change-of-members-slashes-a-proof.md) from the old members.
+It slashes in spite of those if a majority of the old members, and one of the new, deny the proof for themselves. That changes a stored form and a rule.
+
+**Still open.** A member that has left counts as one that is down. For a leaver that *is* down, the argument above holds. A sound one could stop taking proofs, and give a last word before it goes.
+It would then be missing from the old majority while the change lasts. To hold the change until the leases expire would let a prover put off the removal of a stolen key. Neither has been built.
+`a_proof_that_one_node_has_costs_its_bond_though_another_has_been_replaced` shows it, and is expected to fail.
 
 **Cost.** The honest prover of the second run loses the same standing.
 
 **Test.** `a_lease_that_is_excused_for_a_doubt_costs_its_record_and_makes_no_batch_late`,
 `a_lease_in_doubt_is_paid_or_slashed_by_what_the_absent_coordinator_says_when_it_is_back`,
-`a_restart_after_a_coordinator_has_cleared_an_expiry_excuses_nobody`. The limit is shown by
+`a_restart_after_a_coordinator_has_cleared_an_expiry_excuses_nobody`,
+`after_a_change_of_members_a_proof_saves_its_bond_only_if_the_old_ones_cannot_deny_it`. The limit is shown by
 `a_proof_that_only_a_minority_had_costs_its_bond_while_a_coordinator_is_down`, which is expected to fail.
 
 A restart of only the process, or a reboot before the proof came, [no longer matters](bug-late-proof-excused-after-restarts.md).

@@ -51,7 +51,12 @@ impl Accounts {
 
     /// Whether `signer` may have worked for `account` at some moment since that `time`. Former hot keys
     /// are not remembered, so after a change any key may have.
-    pub(crate) fn may_have_worked(&self, account: Address, signer: Address, time: LeaseTime) -> bool {
+    pub(crate) fn may_have_worked(
+        &self,
+        account: Address,
+        signer: Address,
+        time: LeaseTime,
+    ) -> bool {
         self.may_work(account, signer).is_ok() || self.get(account).authorized_at >= time
     }
 

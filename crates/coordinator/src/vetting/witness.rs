@@ -115,7 +115,8 @@ impl Witness {
     async fn refute(&self, lease: LeaseId, proof: Blob) {
         let refutation = Content::new(self.refutation(lease, proof));
         let digest = refutation.blob().digest;
-        let keep_until = self.replica.look(|it| it.lease_time() + it.rules().verdict_lifetime).await;
+        let keep_until =
+            self.replica.look(|it| it.lease_time() + it.rules().verdict_lifetime).await;
         if self.storage.put_if_space(refutation, keep_until).await == Ok(true) {
             self.replica.holdings.lock().refute(lease, proof, digest);
         }

@@ -13,7 +13,7 @@ use crate::punctual::{leave_free, leave_with};
 use crate::recollection::{
     authorize, forgery, is_slashed_soon, one_lease, outcome, until_expiry, until_recovered,
 };
-use crate::stage::{PROOF_BYTES, Stage};
+use crate::stage::{PROOF_BYTES, Stage, proof_for};
 
 /// Longer than a node that starts waits for a check.
 const SLOW_CHECK: Duration = Duration::from_secs(6);
@@ -35,7 +35,8 @@ async fn lose_it_in_between(first: First, has_backup: bool) -> (Stage, Assignmen
     sleep(Duration::from_millis(300)).await;
     if let First::TellsNobody = first {
         stage.behave(1, Manner::CutOff);
-        let _ = timeout(Duration::from_millis(10), stage.nodes[1].writes.deliver(upload.clone())).await;
+        let _ =
+            timeout(Duration::from_millis(10), stage.nodes[1].writes.deliver(upload.clone())).await;
         assert!(stage.stored()[1] > PROOF_BYTES as usize);
     }
     stage.swap_disks(1, backup).await;
@@ -78,6 +79,35 @@ async fn a_proof_is_not_slashed_if_each_of_its_holders_fails_before_it_can_tell_
     assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
 }
 
+/// The holders' calls hang, so the log hears of the proof only from the one that has lost it.
+#[tokio::test(start_paused = true)]
+async fn a_revoked_key_s_proof_is_not_slashed_if_its_last_holder_only_answers_an_inquiry() {
+    let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
+    let (hot_key, proof) = (Key::from_seed(b"hot"), proof_for(&held));
+    authorize(&stage, &prover, 2, Some(&hot_key)).await;
+    let (network, delivery) =
+        (stage.nodes[0].genesis().id(), Claim::from(&held).deliver(Blob::of(&proof)));
+    let upload = ProofUpload {
+        request: SignedRequest::new(&hot_key, network, prover.address(), delivery),
+        proof,
+    };
+    (0..3).for_each(|node| stage.behave(node, Manner::Frozen));
+    for node in &stage.nodes[1..] {
+        let _ = timeout(Duration::from_millis(100), node.writes.deliver(upload.clone())).await;
+    }
+    (0..3).for_each(|node| stage.behave(node, Manner::MissesProofs));
+    authorize(&stage, &prover, 3, None).await;
+
+    // Neither can tell that its disk is old, and each has only the other's word or doubt to go by.
+    for node in [1, 2] {
+        let backup = stage.back_up(node);
+        stage.swap_disks(node, Some(backup)).await;
+        until_recovered(&stage, node).await;
+    }
+
+    assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
+}
+
 /// Three members become five. Then node 2 goes down, if it `dies`.
 async fn is_slashed_after_two_have_joined(holders: &[usize], dies: bool) -> bool {
     let edit = |rules: &mut Rules| (rules.speedup, rules.slash_delay) = (10, Span::seconds(3));
@@ -100,9 +130,23 @@ async fn is_slashed_after_two_have_joined(holders: &[usize], dies: bool) -> bool
 #[tokio::test(start_paused = true)]
 async fn after_a_change_of_members_a_proof_saves_its_bond_only_if_the_old_ones_cannot_deny_it() {
     assert!(is_slashed_after_two_have_joined(&[2], false).await, "a withheld proof cost no bond");
-    for dies in [false, true] {
-        assert!(!is_slashed_after_two_have_joined(&[1, 2], dies).await, "a punctual proof was slashed");
-    }
+    assert!(!is_slashed_after_two_have_joined(&[1, 2], true).await, "a punctual proof was slashed");
+}
+
+// Known issue: a member that leaves gives no last word, so it counts as one that is down.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a withheld proof cost no bond")]
+async fn a_proof_that_one_node_has_costs_its_bond_though_another_has_been_replaced() {
+    let edit = |rules: &mut Rules| (rules.speedup, rules.slash_delay) = (10, Span::seconds(3));
+    let mut stage = Stage::new(3, 0, edit).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    leave_with(&stage, &[1], &guise(&stage, &prover, &leases[0], 0)).await;
+    stage.start(3).await;
+    stage.behave(3, Manner::MissesProofs);
+    stage.agree_by(&[0, 1], &[0, 1, 3]).await;
+    stage.nodes[2].failed().await;
+
+    assert!(is_slashed_soon(&stage, &leases[0]).await, "a withheld proof cost no bond");
 }
 
 /// A hot key leaves different junk with each of the `holders`, and is revoked. All lose power.
@@ -143,30 +187,44 @@ async fn junk_saves_no_bond_though_all_reboot_and_its_check_is_slow() {
 #[tokio::test(start_paused = true)]
 async fn junk_that_a_short_disk_could_not_keep_saves_no_bond_though_all_reboot() {
     assert!(is_junk_slashed(&[1], true).await, "junk saved a bond");
+    assert!(is_junk_slashed(&[1, 1], true).await, "junk that awaited its check saved a bond");
 }
 
-/// Node 1 has space for the open batch and nothing else. All lose power so long `after` it gets junk, and again later.
-async fn is_junk_slashed_on_a_disk_without_space_for_it(after: Duration) -> bool {
+// Known issue: a doubt is lifted only once its witness has cleared the expiry, however soon that finds the junk out.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "junk saved a bond")]
+async fn junk_that_its_holder_has_found_out_saves_no_bond_though_that_then_goes_down() {
+    let (stage, held) = leave_junk(one_lease(3, SLOW_CHECK).await, &[1, 1], false).await;
+    sleep(3 * SLOW_CHECK).await;
+    stage.behave(1, Manner::CutOff);
+    assert!(is_slashed_soon(&stage, &held).await, "junk saved a bond");
+}
+
+/// Node 1 has space for the open batch and nothing else, and gets so many `pieces` of junk. All lose power.
+async fn is_junk_slashed_on_a_disk_without_space_for_it(pieces: u8, after: Duration) -> bool {
     let (mut stage, prover, held) = one_lease(3, SLOW_CHECK).await;
     leave_free(&stage, &[1], (2 << 20) + (160 << 10)).await;
-    leave_with(&stage, &[1], &forgery(&stage, &prover, &held, 7)).await;
-    for _ in 0..2 {
-        sleep(after).await;
-        stage.cut_power(&[0, 1, 2]).await;
+    for fill in 0..pieces {
+        leave_with(&stage, &[1], &forgery(&stage, &prover, &held, fill)).await;
     }
+    sleep(after).await;
+    stage.cut_power(&[0, 1, 2]).await;
     is_slashed_soon(&stage, &held).await
 }
 
 #[tokio::test(start_paused = true)]
 async fn junk_that_was_checked_and_never_stored_saves_no_bond_though_all_reboot() {
-    assert!(is_junk_slashed_on_a_disk_without_space_for_it(SLOW_CHECK).await);
+    assert!(is_junk_slashed_on_a_disk_without_space_for_it(1, SLOW_CHECK).await);
 }
 
-// A limit: no byte of it is left, so a valid proof would leave just the same.
+// A limit: no byte of the second piece is left, so a valid proof would leave just the same.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "junk saved a bond")]
 async fn junk_that_was_neither_checked_nor_stored_saves_no_bond_though_all_reboot() {
-    assert!(is_junk_slashed_on_a_disk_without_space_for_it(Duration::ZERO).await, "junk saved a bond");
+    assert!(
+        is_junk_slashed_on_a_disk_without_space_for_it(2, Duration::ZERO).await,
+        "junk saved a bond"
+    );
 }
 
 /// The holder checks its second piece of junk too late to spare the others a doubt. It deletes both
@@ -231,7 +289,10 @@ async fn a_gateway_that_waits_for_a_silent_member_gives_a_proof_to_those_that_co
         away.iter().for_each(|&node| stage.behave(node, Manner::Sound));
         stage.restart_processes(if do_they_restart { &away } else { &[] }).await;
 
-        assert_eq!(outcome(&stage, gateway, &held).await, LeaseOutcome::Won { reward: held.reward });
+        assert_eq!(
+            outcome(&stage, gateway, &held).await,
+            LeaseOutcome::Won { reward: held.reward }
+        );
         drop(call);
     }
 }

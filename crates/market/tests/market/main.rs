@@ -8,6 +8,7 @@ mod bounds;
 mod checkers;
 mod clock;
 mod estimates;
+mod exhibits;
 mod expiry;
 mod farms;
 mod fees;

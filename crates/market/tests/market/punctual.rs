@@ -28,7 +28,8 @@ fn say(world: &mut World, coordinator: Address, name: Name) {
 /// The coordinator has restarted, and found that it has lost a delivery.
 fn doubt(world: &mut World, coordinator: Address, lease: &Assignment) {
     let witness = Some(coordinator);
-    let doubt = Doubt { lease: lease.lease, kind: RequestKind::Delivery, witness, is_inherited: false };
+    let doubt =
+        Doubt { lease: lease.lease, kind: RequestKind::Delivery, witness, is_inherited: false };
     check_up(world, coordinator, Vec::new(), vec![doubt]);
 }
 
@@ -460,7 +461,12 @@ fn a_doubt_is_lifted_once_its_witness_has_spoken_unless_that_has_lost_the_reques
         let (mut world, ada, _) = two_expired_leases();
         let witness = COORDINATORS[4];
         world.workloads.extend(is_down.then_some((witness, Workload::idle(ada.offered_at))));
-        let doubt = Doubt { lease: ada.lease, kind: RequestKind::Delivery, witness: Some(witness), is_inherited: false };
+        let doubt = Doubt {
+            lease: ada.lease,
+            kind: RequestKind::Delivery,
+            witness: Some(witness),
+            is_inherited: false,
+        };
         for &by in &COORDINATORS[..4 + usize::from(has_lost_it)] {
             check_up(&mut world, by, Vec::new(), vec![doubt]);
         }

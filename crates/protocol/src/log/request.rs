@@ -1,8 +1,8 @@
 //! A client's write, once its signature has been checked.
 
 use coppice_market::{
-    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Exhibit, GiveBack, Market,
-    Order, Preview, Refusal, RequestKind, Signed, Submission, Verdict, Vetted,
+    Abandon, Announcement, BatchTask, Blob, Claim, Command, Consent, Delivery, Exhibit, GiveBack,
+    Market, Order, Preview, Refusal, RequestKind, Signed, Submission, Verdict, Vetted,
 };
 use coppice_proof::{Address, Digest, SystemName, Task};
 

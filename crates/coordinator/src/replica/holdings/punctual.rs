@@ -117,13 +117,15 @@ impl Holding {
 
     /// Its request, if that came in time and is not known to be a forgery.
     pub(super) fn saves(&self) -> Option<&Punctual> {
-        let may_be_valid = |it: &Punctual| self.docket.validity().unwrap_or(it.refutation.is_none());
+        let may_be_valid =
+            |it: &Punctual| self.docket.validity().unwrap_or(it.refutation.is_none());
         self.punctual.as_ref().filter(|it| it.is_in_time() && may_be_valid(it))
     }
 
     /// Its lease and its proof, if that is junk, and only its bytes would tell the next run so.
     pub(super) fn unrefuted(&self) -> Option<(LeaseId, Blob)> {
-        let it = self.punctual.as_ref().filter(|it| it.memo.is_some() && it.refutation.is_none())?;
+        let it =
+            self.punctual.as_ref().filter(|it| it.memo.is_some() && it.refutation.is_none())?;
         (self.docket.validity() == Some(false)).then_some((it.lease, it.proof?))
     }
 

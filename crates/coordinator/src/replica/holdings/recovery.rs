@@ -87,8 +87,12 @@ impl Holdings {
     pub(crate) fn list_for_peer(&mut self, market: &Market) -> Vec<(Doubt, Digest)> {
         self.all_mut().flat_map(|held| &mut held.punctual).for_each(|it| it.is_asked_for = true);
         let list = self.by_request().filter_map(|(request, held)| {
-            held.counts(market)
-                .map(|it| (Doubt { lease: it.lease, kind: it.kind(), witness: None, is_inherited: false }, request))
+            held.counts(market).map(|it| {
+                (
+                    Doubt { lease: it.lease, kind: it.kind(), witness: None, is_inherited: false },
+                    request,
+                )
+            })
         });
         list.collect()
     }
@@ -125,8 +129,12 @@ impl Holdings {
         let lacked = heard.filter(|(it, request)| !held.contains(&(it.lease, it.kind, *request)));
         let lost_at = if let Memory::Partial(time) = self.memory { Some(time) } else { None };
         let earlier = lost_at.into_iter().flat_map(|time| market.claimed_by(time));
-        let earlier =
-            earlier.map(|lease| Doubt { lease, kind: RequestKind::Delivery, witness: None, is_inherited: false });
+        let earlier = earlier.map(|lease| Doubt {
+            lease,
+            kind: RequestKind::Delivery,
+            witness: None,
+            is_inherited: false,
+        });
         let since = match self.memory {
             Memory::Whole => LeaseTime::default(),
             // What an earlier run has cleared, it has said all about.
