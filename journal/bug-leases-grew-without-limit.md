@@ -8,6 +8,6 @@ a new machine gets.
 
 **Fix.** No lease is longer than `most_expiry`, 16 times its time to due, and the allowance.
 
-**Cost.** A job that is more than about 16 times as hard as declared never gets the time, and is shown as failing.
+**Cost.** A job that is more than about 16 times as hard as declared gets the time only [from a panel](bug-slow-fleet-fails-sound-batches.md).
 
 **Test.** `stallers_cannot_make_the_leases_of_a_job_grow_without_limit`.

@@ -1,16 +1,35 @@
-# A fleet that is far slower than declared has sound batches shown as failing
+# A job that takes far longer than declared is shown as failing, though it is sound
 
 **How it showed.** In `coppice sim`, with honest provers that all take 30 times the declared work, and a window of two hours. The first batch was
-shown as failing, and its operator abandoned it. No stake was lost. At 20 times the batch became final. At 50 times, a run with several batches did not end in the time that we gave it.
+shown as failing, and its operator abandoned it. One such job in an ordinary fleet fared the same. At 50 times, a run with several batches seemed never to end.
 
-**Cause.** [A job's leases stop growing](bug-leases-grew-without-limit.md) at 16 times its time to due. Until something has been proved, that time rests on the declared work.
-From then on a report of running out of time counts towards a panel, and every prover makes one. No proof comes that would teach the market the fleet's pace.
+**Cause.** [A job's leases stop growing](bug-leases-grew-without-limit.md) at 16 times its time to due. From then on a report of running out of time
+counted towards a verdict, and every prover made one.
 
-**Fix.** None yet. Until then, declare about the work that the fleet really needs. A fix could give a panel's members, and only them, as long as the window allows.
-Stallers cannot choose to be drawn, so they could not use that to park a job. The price is that an endless job is reported later.
+The run did not end because the simulated operator sent each abandoned batch again, and an abandon counts as progress. Only the handling fees, at last, used up its money.
 
-**A limit beside it.** If one fast prover joins that fleet, the batch becomes final, and slow provers that ran out of time are slashed.
+**Fix.** A report of running out of a lease that was shorter than the window is only a *plea*, and no verdict rests on one.
+
+- If half of a panel's answers are pleas, it is drawn afresh, and its members get *overtime*: leases 64 times as long, up to the window.
+- Fewer pleas count as silence, so a minority cannot put a verdict off with them.
+- Only members get overtime, and nobody can choose to be drawn. So stallers cannot park a job with it.
+- Overtime holds at most a quarter of the fleet, or three quarters while no other rollup is active. One slot is always allowed.
+  So endless jobs do not give their operator the fleet.
+
+The simulated operator replaces a failing batch once, and then leaves it open.
+
+Letting ordinary leases grow to the window would have been simpler. But free reports make them grow, and 18 stallers could then hold any job until its deadline.
+
+**Cost.** A rule of the market, and stored fields of panels, leases and the scheduler. An endless job is reported later: with a window of ten minutes, after
+20 minutes on 8 provers, 50 if they also serve another rollup, and 70 on 100. It cannot be told from a slow one in less than a window. Its operator can abandon it sooner.
+A slow job gets its overtime only once a whole panel has pleaded, which for a 10 s leaf takes 9 to 23 minutes. So it may be late in a short window.
+In a fleet of one slot, overtime keeps other rollups waiting.
+
+**Limits beside it.** A job that needs more than 16 times its time to due, and more than a whole window too, is shown as failing. Nothing else could ever show an endless one.
+
+If one fast prover joins a slow fleet, the batch becomes final, and slow provers that ran out of time are slashed.
 [Running out of time is free only if the winner is slow too](../docs/guarantees.md#to-provers), since a staller sends the same report at the same moment.
+`slow_provers_that_run_out_of_time_are_slashed_if_a_fast_one_then_proves_the_job` shows it.
 
-**Test.** `a_fleet_that_is_thirty_times_slower_than_declared_has_no_sound_batch_abandoned`, which is expected to fail. The limit is shown by
-`slow_provers_that_run_out_of_time_are_slashed_if_a_fast_one_then_proves_the_job`.
+**Test.** `a_fleet_that_is_thirty_times_slower_than_declared_has_no_sound_batch_abandoned`, `nor_has_one_that_is_slower_still_while_the_window_has_room`,
+`a_run_ends_though_its_jobs_need_longer_than_their_window`, and those of `crates/market/tests/market/overtime.rs`.

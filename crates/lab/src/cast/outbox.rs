@@ -25,7 +25,8 @@ pub struct Submission {
 /// Without an answer nothing changes, so the same batch is sent again and its window keeps
 /// running. A refused batch takes the place of the next one sealed, under the same number and so
 /// with the same transactions. A batch that is failing is abandoned with those after it, and as
-/// many sound ones are sealed at once.
+/// many sound ones are sealed at once. If its own replacement is failing too, it is left open, since
+/// a third would be the same again.
 pub struct Outbox {
     rollup: Rollup,
     next: BatchId,
@@ -35,6 +36,8 @@ pub struct Outbox {
     chain: Vec<BatchId>,
     /// Those said to be failing. The news may come before the answer to the submission.
     failing: BTreeSet<BatchId>,
+    /// The numbers that have been abandoned for failing.
+    replaced: BTreeSet<Sequence>,
     /// The seal times of replacements, which go first.
     replacements: VecDeque<Duration>,
     seals: Peekable<Box<dyn Iterator<Item = Duration> + Send>>,
@@ -44,9 +47,9 @@ impl Outbox {
     /// The outbox of `rollup` before its first seal, whose batch will be called `first`.
     pub fn new(rollup: &Rollup, first: BatchId) -> Self {
         let seals: Box<dyn Iterator<Item = Duration> + Send> = Box::new(rollup.seals());
-        let (chain, failing, replacements) = Default::default();
+        let (chain, failing, replaced, replacements) = Default::default();
         let (rollup, first_fresh, seals) = (rollup.clone(), first.sequence, seals.peekable());
-        Self { rollup, next: first, first_fresh, chain, failing, replacements, seals }
+        Self { rollup, next: first, first_fresh, chain, failing, replaced, replacements, seals }
     }
 
     /// What to submit until it is answered, or `None` when the rollup has sealed its last.
@@ -79,7 +82,9 @@ impl Outbox {
 
     /// A reader was told that one of the batch's jobs is failing everywhere.
     pub(crate) fn told_failing(&mut self, batch: BatchId) {
-        self.failing.insert(batch);
+        if !self.replaced.contains(&batch.sequence) {
+            self.failing.insert(batch);
+        }
     }
 
     /// What to send ahead of any submission that has not been sent yet.
@@ -102,6 +107,7 @@ impl Outbox {
     ) {
         self.failing.retain(|batch| batch.sequence != request.from);
         if let Some(receipt) = receipt {
+            self.replaced.insert(request.from);
             self.chain.retain(|batch| batch.sequence < request.from);
             self.replacements.extend(repeat_n(now, receipt.count as usize));
             self.next = receipt.next;

@@ -5,14 +5,15 @@
 
 use std::collections::BTreeSet;
 
-use coppice_proof::{Address, BatchId, JobId, SystemName};
+use coppice_proof::{Address, BatchId, SystemName};
+use coppice_scheduler::{Offer, Scheduler};
 use serde::{Deserialize, Serialize};
 
 use super::Panels;
 use super::seats::{Panel, Turn};
-use crate::Policy;
 use crate::provers::Provers;
 use crate::rollup::Rollups;
+use crate::{Policy, Span};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Queue {
@@ -62,14 +63,15 @@ impl Panels {
         self.queue.woken_panels.clear();
     }
 
-    /// The next waiting member that has a free slot, with its job and its machine. It counts as
+    /// The next waiting member that has a free slot, with its offer. It counts as
     /// asked, so the caller must make the offer.
     pub(crate) fn next_offer(
         &mut self,
         rollups: &Rollups,
         provers: &Provers,
+        scheduler: &Scheduler,
         policy: Policy,
-    ) -> Option<(JobId, Address, u16)> {
+    ) -> Option<(Offer, Address)> {
         self.requeue_where_there_is_room(rollups, policy);
         while let Some(&(prover, system)) = self.queue.woken.first() {
             let holder = provers.get(prover);
@@ -82,16 +84,25 @@ impl Panels {
                 if seat.turn == Turn::Asked || panel.reports.contains_key(&prover) {
                     continue;
                 }
-                let (batch, position) = (rollups.batch(id), panel.position);
+                let (batch, position, overtime) =
+                    (rollups.batch(id), panel.position, panel.overtime);
                 let contest = batch.contest(position).expect("the job has been reported");
                 let mut own = contest.leases.iter().filter(|lease| lease.prover == prover);
-                let has_the_job = own.any(|lease| contest.involves(prover, lease.machine));
+                let has_the_job = own.any(|lease| {
+                    lease.time_allowed >= overtime && contest.involves(prover, lease.machine)
+                });
+                let terms = || match (id.job(position), holder.id(machine)) {
+                    (job, machine) if overtime == Span::ZERO => Some(scheduler.terms(job, machine)),
+                    (job, machine) => scheduler.overtime(job, machine, overtime),
+                };
                 if has_the_job {
                     seat.ask();
                     self.job_changed(id.job(position));
-                } else if batch.may_offer(position, prover, machine, provers, policy) {
+                } else if batch.may_offer(position, prover, machine, provers, policy)
+                    && let Some(offer) = terms()
+                {
                     seat.ask();
-                    return Some((id.job(position), prover, machine));
+                    return Some((offer, prover));
                 } else {
                     seat.turn = Turn::NeedsRoom;
                 }
@@ -118,7 +129,7 @@ impl Panels {
 #[cfg(test)]
 mod tests {
     use coppice_proof::{Digest, Sequence};
-    use coppice_scheduler::{Network, Scheduler};
+    use coppice_scheduler::Network;
 
     use super::*;
     use crate::provers::{Prover, Voice};
@@ -149,7 +160,7 @@ mod tests {
             let prover = provers.update(ada, |_| true, &mut scheduler, announce);
             panels.prover_changed(ada, prover, Amount(1));
             assert_eq!((panels.queue.woken.len(), panels.queue.woken_panels.len()), (1, 0));
-            assert_eq!(panels.next_offer(&rollups, &provers, policy), None);
+            assert_eq!(panels.next_offer(&rollups, &provers, &scheduler, policy), None);
             assert_eq!((panels.queue.woken.len(), panels.queue.waiting.len()), (0, 900));
         }
     }

@@ -14,6 +14,10 @@
 //!   So cheap names do not outvote an absent farm at once, and a rich staller has no veto.
 //!
 //! If nobody is left to draw, the first two are replaced by a plain majority of heads.
+//!
+//! A report of running out of a lease that was shorter than the window is only a *plea* for more time.
+//! No verdict rests on one. If half of the answers are pleas, a new panel gets the time. Fewer count as
+//! silence, so a minority cannot put a verdict off by pleading.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +37,9 @@ const REPORTS_FOR_SILENCE: usize = 2;
 const MOST_AWAITED: usize = 32;
 /// A member has one part in this many of the panel's patience to find a free slot.
 const TURN_DIVISOR: u64 = 8;
+/// Overtime is at most this many times the lease that was too short. An operator chooses the window,
+/// and must not get slots for a month with an endless job that has kept them for a minute.
+const OVERTIME_GROWTH: u64 = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Panel {
@@ -40,11 +47,27 @@ pub(super) struct Panel {
     pub system: SystemName,
     pub seats: Vec<Seat>,
     /// Every report since it was opened. A prover that has made one need not be asked again.
-    pub reports: BTreeMap<Address, FailureCause>,
+    pub reports: BTreeMap<Address, Report>,
+    /// The least lease that a member gets. It is nothing until a panel has pleaded for time.
+    pub overtime: Span,
     /// Its entry among the alarms.
     pub alarm: LeaseTime,
     /// When its first member was drawn.
     began_at: Option<LeaseTime>,
+}
+
+/// Why a prover gave the job back, and how long its lease was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub cause: FailureCause,
+    pub time_allowed: Span,
+}
+
+impl Report {
+    /// Whether the prover might have proved the job in this `time`.
+    fn pleads_for(&self, time: Span) -> bool {
+        self.cause == FailureCause::OutOfTime && self.time_allowed < time
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +86,7 @@ pub(super) struct Seat {
 pub(super) enum Turn {
     /// It waits for one of its machines to have a free slot.
     NeedsSlot,
-    /// It had one, but the job had as many leases as it may.
+    /// It had one, but the job had as many leases as it may, or the fleet as much overtime.
     NeedsRoom,
     /// It has had an offer of the job.
     Asked,
@@ -71,10 +94,17 @@ pub(super) enum Turn {
 
 pub(super) enum Finding {
     Failing(FailureCause),
-    /// Most provers are silent. Some may have come back since, or gone for good, so the seats are drawn afresh.
+    /// The seats are drawn afresh. Either the job needs more time, or most provers are silent, and
+    /// some may have come back since, or gone for good.
     Undecided,
     /// The panel goes on, and needs another look at this time.
     NotBefore(LeaseTime),
+}
+
+enum Pleas {
+    None,
+    Few,
+    Granted,
 }
 
 /// Some of a panel's members.
@@ -125,8 +155,15 @@ impl Roll {
 
 impl Panel {
     pub(super) fn new(position: Position, system: SystemName) -> Panel {
-        let (seats, reports, alarm, began_at) = Default::default();
-        Panel { position, system, seats, reports, alarm, began_at }
+        let (seats, reports, overtime, alarm, began_at) = Default::default();
+        Panel { position, system, seats, reports, overtime, alarm, began_at }
+    }
+
+    /// A plea for time that its members already get says nothing new.
+    pub(super) fn hear(&mut self, prover: Address, report: Report) {
+        if !report.pleads_for(self.overtime) {
+            self.reports.insert(prover, report);
+        }
     }
 
     pub(super) fn dismiss_members(&mut self) {
@@ -141,10 +178,11 @@ impl Panel {
         patience: Span,
         policy: Policy,
     ) {
-        let is_full = !contest.has_room(policy);
+        let is_full = !contest.has_room(policy) || self.overtime > Span::ZERO;
         for seat in &mut self.seats {
             let own = contest.active().filter(|lease| lease.prover == seat.prover);
-            let due_at = own.map(|lease| lease.due_at).min();
+            let long_enough = own.filter(|lease| lease.time_allowed >= self.overtime);
+            let due_at = long_enough.map(|lease| lease.due_at).min();
             if seat.turn != Turn::Asked && due_at.is_some() {
                 seat.ask();
             }
@@ -164,6 +202,7 @@ impl Panel {
         provers: &Provers,
         now: LeaseTime,
         patience: Span,
+        window: Span,
     ) -> Finding {
         let patient_until = *self.began_at.get_or_insert(now) + patience;
         let mut roll = Roll::default();
@@ -193,11 +232,36 @@ impl Panel {
         let has_stake = roll.reported.stake > roll.silent.stake;
         match self.most_common_cause() {
             Some(cause) if has_heads && (has_stake || now >= patient_until) => {
-                Finding::Failing(cause)
+                match self.strike_pleas(window) {
+                    Pleas::None => Finding::Failing(cause),
+                    Pleas::Few => self.deliberate(lottery, provers, now, patience, window),
+                    Pleas::Granted => Finding::Undecided,
+                }
             }
             _ if now < patient_until => Finding::NotBefore(patient_until),
             _ => Finding::Undecided,
         }
+    }
+
+    /// Takes all pleas out of the reports, and grants overtime if they were half of the answers.
+    fn strike_pleas(&mut self, window: Span) -> Pleas {
+        let answers = self.answers().count();
+        let pleas = self.answers().filter(|report| report.pleads_for(window));
+        let mut leases = Vec::from_iter(pleas.map(|plea| plea.time_allowed));
+        self.reports.retain(|_, report| !report.pleads_for(window));
+        if leases.is_empty() {
+            Pleas::None
+        } else if 2 * leases.len() < answers {
+            Pleas::Few
+        } else {
+            leases.sort();
+            self.overtime = leases[leases.len() / 2].scaled(OVERTIME_GROWTH, 1).min(window);
+            Pleas::Granted
+        }
+    }
+
+    fn answers(&self) -> impl Iterator<Item = &Report> {
+        self.seats.iter().filter_map(|seat| self.reports.get(&seat.prover))
     }
 
     fn count(&self, seat: &Seat, now: LeaseTime, roll: &mut Roll) {
@@ -210,7 +274,7 @@ impl Panel {
 
     fn most_common_cause(&self) -> Option<FailureCause> {
         let mut tally: Vec<(FailureCause, usize)> = Vec::new();
-        for &cause in self.seats.iter().filter_map(|seat| self.reports.get(&seat.prover)) {
+        for &Report { cause, .. } in self.answers() {
             match tally.iter_mut().find(|it| it.0 == cause) {
                 Some((_, count)) => *count += 1,
                 None => tally.push((cause, 1)),

@@ -21,6 +21,7 @@ mod membership;
 mod money;
 mod names;
 mod neighbours;
+mod overtime;
 mod panels;
 mod params;
 mod punctual;

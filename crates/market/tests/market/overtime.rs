@@ -1,0 +1,172 @@
+//! A job that takes far longer than declared gets the time, and an endless one is still reported.
+
+use std::collections::BTreeMap;
+
+use coppice_market::*;
+use coppice_proof::{Address, BatchId};
+
+use crate::fleet::Fleet;
+use crate::world::*;
+
+const HOUR: Span = Span::seconds(3_600);
+const ENDLESS: u64 = 1 << 30;
+
+/// What a dishonest prover does with a leaf of the rollup `hard`.
+#[derive(Clone, Copy, Debug)]
+enum Trick {
+    Stall,
+    Report(FailureCause),
+    /// It pleads lack of time at once, and stalls on a lease that is long.
+    PleadAndStall,
+}
+
+/// A measured fleet. Each leaf of the rollup `hard` takes `times` its work, or else runs out of memory.
+struct Story {
+    fleet: Fleet,
+    times: Option<u64>,
+    gang: BTreeMap<Address, Trick>,
+    seen: usize,
+    endings: BTreeMap<(Timestamp, LeaseId), (Assignment, Option<FailureCause>)>,
+    longest_lease: Span,
+}
+
+impl Story {
+    fn new(provers: u8, window: Span, times: Option<u64>) -> Story {
+        let mut fleet = Fleet::of(provers, Span(200));
+        fleet.register("hard", window, false);
+        fleet.prove("hard", 7, LEAF, MERGE);
+        fleet.wait(Span::seconds(30));
+        let (seen, (gang, endings, longest_lease)) = (fleet.world.events.len(), Default::default());
+        Story { fleet, times, gang, seen, endings, longest_lease }
+    }
+
+    fn with_gang(mut self, count: usize, trick: Trick) -> Story {
+        self.gang = self.fleet.honest.iter().take(count).map(|&it| (it, trick)).collect();
+        self
+    }
+
+    /// When the prover ends its lease, and with which report, unless it is with a proof.
+    fn plan(&self, offer: &Assignment) -> Option<(Span, Option<FailureCause>)> {
+        let (job, out_of_time) = (offer.lease.job, Some(FailureCause::OutOfTime));
+        if job.batch.rollup.as_str() != "hard" || !job.position.is_leaf() {
+            return Some((Span(offer.work.0), None));
+        }
+        let last_moment = offer.time_allowed - Span::seconds(3);
+        match (self.gang.get(&offer.prover()), self.times.map(|it| Span(it * offer.work.0))) {
+            (Some(Trick::Stall), _) => None,
+            (Some(&Trick::Report(cause)), _) => Some((Span::ZERO, Some(cause))),
+            (Some(Trick::PleadAndStall), _) => {
+                (offer.time_allowed < WINDOW).then_some((Span::ZERO, out_of_time))
+            }
+            (None, None) => Some((Span::seconds(5), Some(FailureCause::OutOfMemory))),
+            (None, Some(takes)) if takes <= last_moment => Some((takes, None)),
+            (None, Some(_)) => Some((last_moment, out_of_time)),
+        }
+    }
+
+    fn step(&mut self) {
+        let now = self.fleet.world.market.now();
+        while let Some(event) = self.fleet.world.events.get(self.seen).cloned() {
+            self.seen += 1;
+            if let Event::Offered(offer) = event {
+                self.fleet.claim(&offer);
+                self.longest_lease = self.longest_lease.max(offer.time_allowed);
+                if let Some((after, cause)) = self.plan(&offer) {
+                    self.endings.insert((now + after, offer.lease), (*offer, cause));
+                }
+            }
+        }
+        self.fleet.world.wait_in_steps(Span(500), Span(500));
+        while let Some(next) = self.endings.first_entry().filter(|it| it.key().0 <= now) {
+            match next.remove() {
+                (lease, None) => self.fleet.deliver(&lease),
+                (lease, Some(cause)) => {
+                    let report = GiveBack { lease: lease.lease, terms: None, cause };
+                    _ = self.fleet.apply(Command::GiveBack(signed(lease.prover(), report)));
+                }
+            }
+        }
+    }
+
+    fn outcome(&self, batch: BatchId) -> Option<BatchChange> {
+        let market = &self.fleet.world.market;
+        if market.rollup(batch.rollup).unwrap().next_final > batch.sequence {
+            return Some(BatchChange::Final);
+        }
+        market.batch(batch).unwrap().record.failing.map(|_| BatchChange::Failing)
+    }
+
+    /// Submits a batch of so many `levels`. Returns which it was first, final or failing, and when.
+    /// Kestrel sends a batch of two leaves `every` so often meanwhile.
+    fn tell(&mut self, levels: u8, every: Option<Span>) -> (BatchChange, Span) {
+        let began = self.fleet.world.market.now();
+        let batch = self.fleet.submit("hard", levels, LEAF, MERGE);
+        loop {
+            let elapsed = self.fleet.world.market.now() - began;
+            if let Some(outcome) = self.outcome(batch) {
+                self.fleet.world.market.assert_consistent();
+                return (outcome, elapsed);
+            }
+            assert!(elapsed < HOUR.scaled(10, 1), "it is neither final nor failing");
+            if every.is_some_and(|every| elapsed.0.is_multiple_of(every.0)) {
+                self.fleet.submit("sound", 1, LEAF, MERGE);
+            }
+            self.step();
+        }
+    }
+}
+
+#[test]
+fn a_job_that_is_far_harder_than_declared_is_proved_in_its_window() {
+    for (provers, times) in [(1, 30), (4, 30), (8, 100), (8, 250), (100, 30), (100, 100)] {
+        let mut story = Story::new(provers, HOUR, Some(times));
+        let (outcome, took) = story.tell(0, None);
+        assert!(outcome == BatchChange::Final && took < HOUR, "{times} times on {provers} provers");
+        assert!(story.fleet.world.slashes().is_empty());
+    }
+}
+
+#[test]
+fn a_job_that_takes_nearly_a_window_is_late_and_is_not_failing() {
+    for provers in [4, 100] {
+        assert_eq!(Story::new(provers, WINDOW, Some(55)).tell(0, None).0, BatchChange::Final);
+    }
+}
+
+#[test]
+fn no_minority_keeps_a_hard_job_from_its_overtime() {
+    let lie = Trick::Report(FailureCause::OutOfMemory);
+    for trick in [Trick::Stall, lie, Trick::Report(FailureCause::OutOfTime), Trick::PleadAndStall] {
+        for (provers, gang) in [(9, 4), (100, 30)] {
+            let mut story = Story::new(provers, HOUR.scaled(2, 1), Some(50)).with_gang(gang, trick);
+            assert_eq!(story.tell(0, None).0, BatchChange::Final, "{gang} that {trick:?}");
+            assert_eq!(story.fleet.late("hard"), 0, "{gang} that {trick:?}");
+        }
+    }
+}
+
+#[test]
+fn an_endless_job_is_failing_once_it_has_had_whole_windows() {
+    for provers in [1, 8, 100] {
+        let mut story = Story::new(provers, WINDOW, Some(ENDLESS));
+        let (outcome, took) = story.tell(0, None);
+        assert!(outcome == BatchChange::Failing && took < WINDOW.scaled(10, 1), "{provers}");
+        assert_eq!(story.longest_lease, WINDOW);
+    }
+}
+
+#[test]
+fn endless_jobs_are_reported_beside_a_short_window_and_make_none_of_its_batches_late() {
+    let mut story = Story::new(8, WINDOW, Some(ENDLESS));
+    story.fleet.register("sound", Span::seconds(90), false);
+    assert_eq!(story.tell(3, Some(Span::seconds(15))).0, BatchChange::Failing);
+    assert_eq!(story.fleet.late("sound"), 0);
+}
+
+#[test]
+fn a_minority_that_pleads_for_time_gets_none_and_hides_no_unprovable_job() {
+    let mut story = Story::new(100, WINDOW, None).with_gang(30, Trick::PleadAndStall);
+    let (outcome, took) = story.tell(0, None);
+    assert!(outcome == BatchChange::Failing && took < WINDOW);
+    assert!(story.longest_lease < WINDOW);
+}
