@@ -19,9 +19,11 @@
 **Cost.** Rules of the market, and one stored field, `Attempt.is_renewed`. Under `timeout` and `duplicate` several provers may now
 fetch one large job, as under `race`. An honest prover that is overdue and still fetching when a rival wins has a miss.
 
-**What remains.** Eighteen accounts that are offered one job in a row, with no honest prover among them, hold it up for a lease or longer, and lose only their records.
-`eighteen_accounts_that_renew_keep_no_job_from_the_next_prover` is expected to fail.
+**Eighteen accounts** that were offered one job in a row could still fill its places, and hold it up for a lease or longer. Now, if no place is free and nothing is on time,
+the middle one of the renewed offers lapses, and the job has another. That happens at most once in each `lease_allowance`. Taking the oldest back would let nobody
+finish a long download, and taking the newest would give the next prover no time for one. The cost: where everybody fetches slowly, one more prover has a miss each time.
 
-**Test.** `a_renewed_leaf_is_offered_again_when_it_is_due_under_every_policy`, `a_renewed_root_is_offered_again_when_it_is_due_under_every_policy`,
+**Test.** `eighteen_accounts_that_renew_keep_no_job_from_the_next_prover`, `a_gang_that_renews_leaves_the_next_prover_time_to_fetch_and_no_job_has_over_eighteen_offers`,
+`a_renewed_leaf_is_offered_again_when_it_is_due_under_every_policy`, `a_renewed_root_is_offered_again_when_it_is_due_under_every_policy`,
 `renewed_offers_let_no_more_leases_in_than_the_policy_allows`, `a_renewed_offer_that_is_overdue_costs_a_miss_though_a_rival_ends_it`,
 `names_that_were_very_fast_and_now_only_renew_keep_no_large_leaf_from_an_idle_fleet`, `a_leaf_that_everybody_fetches_slowly_is_claimed_all_the_same`

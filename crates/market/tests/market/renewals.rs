@@ -89,9 +89,7 @@ fn renewed_offers_let_no_more_leases_in_than_the_policy_allows() {
     assert_eq!(world.claim(&stalled[0]), Ok(Receipt::NotNeeded));
 }
 
-// Known issue: a job has at most 18 offers, and renewed ones keep their places though they are overdue.
 #[test]
-#[should_panic(expected = "the job is held up")]
 fn eighteen_accounts_that_renew_keep_no_job_from_the_next_prover() {
     let mut world = World::new(Policy::Race, 0);
     let stallers = Vec::from_iter((10..28).map(address));
@@ -147,6 +145,36 @@ fn asking_for_time_to_fetch_does_not_show_a_job_as_failing() {
         ask_for_more_time(&mut world, Span::seconds(1));
     }
     assert!(!world.story().contains(&(BatchChange::Failing, 0)));
+}
+
+/// Thirty provers only renew, and get the job's first offers. The others need three dues to fetch it.
+#[test]
+fn a_gang_that_renews_leaves_the_next_prover_time_to_fetch_and_no_job_has_over_eighteen_offers() {
+    for policy in POLICIES {
+        let mut world = World::new(policy, 0);
+        let (gang, fetch) = (Vec::from_iter((10..40).map(address)), Span::seconds(40));
+        gang.iter().for_each(|&it| world.join(it, 1));
+        submit_leaf(&mut world, 0, LARGE);
+        let (mut seen, mut offers, mut fetching) = (0, 0, None);
+        while fetching.as_ref().is_none_or(|(until, _)| world.market.now() < *until) {
+            while let Some(event) = world.events.get(seen).cloned() {
+                seen += 1;
+                let Event::Offered(offer) = event else { continue };
+                renew(&mut world, &offer).unwrap();
+                offers += 1;
+                if offer.prover() == BEN {
+                    fetching = Some((world.market.now() + fetch, offer));
+                } else if offers == 18 {
+                    world.join(BEN, 1);
+                }
+            }
+            let live = gang.iter().chain([&BEN]).flat_map(|&it| world.assignments(it)).count();
+            assert!(live <= 18 && offers < 100, "{live} offers of {offers} under {policy}");
+            world.wait(STEP);
+        }
+        let claim = world.claim(&fetching.unwrap().1);
+        assert!(matches!(claim, Ok(Receipt::Leased { .. })), "{claim:?} under {policy}");
+    }
 }
 
 /// How reliable Ada seems after she has let a job down, and has then proved the next.
