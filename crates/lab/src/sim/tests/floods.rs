@@ -46,6 +46,10 @@ fn a_rollup_that_starts_with_a_flood_under_many_names_has_only_an_equal_share() 
 }
 
 fn run_among(provers: u32, minutes: u32, rollups: &[&str]) -> Report {
+    run_under(&Rules::default(), provers, minutes, rollups)
+}
+
+fn run_under(rules: &Rules, provers: u32, minutes: u32, rollups: &[&str]) -> Report {
     let rollups = rollups.iter().map(|keys| format!("{{ transactions = 1, {keys} }}"));
     let file = format!(
         "duration = '{minutes}m'
@@ -62,7 +66,7 @@ fn run_among(provers: u32, minutes: u32, rollups: &[&str]) -> Report {
         Vec::from_iter(rollups).join(", ")
     );
     let scenario = Scenario::parse(&file, Overrides::default()).unwrap();
-    let report = simulate(&scenario, &Rules::default());
+    let report = simulate(&scenario, rules);
     assert_eq!(report.violations, []);
     report
 }
@@ -187,13 +191,32 @@ fn a_newcomer_whose_bursts_fill_a_small_backlog_is_not_taken_for_a_flood() {
     }
 }
 
-// Known issue: among seven names or more, one that sends more than an equal share yields it to standings.
+/// Four names that start after five minutes, and each send more than a seventh of the fleet can prove.
+const EAGER: &str = "name = 'new', count = 4, start = '5m', every = '25s', depth = 6, window = '4m', backlog_limit = 10";
+
+fn without_standings() -> Rules {
+    let mut rules = Rules::default();
+    rules.scheduler.most_standing = Default::default();
+    rules
+}
+
 #[test]
-#[should_panic(expected = "less than an equal share")]
-fn newcomers_that_send_more_than_an_equal_share_still_get_one() {
-    let new = "name = 'new', count = 4, start = '5m', every = '25s', depth = 6, window = '4m', \
-        backlog_limit = 10";
+fn without_standings_newcomers_that_send_more_than_an_equal_share_still_get_one() {
+    let report = run_under(&without_standings(), 150, 20, &[FIRST_COMERS, EAGER]);
     // A seventh of the fleet proves over 20 such batches in their 15 minutes.
-    let accepted = run_among(150, 20, &[FIRST_COMERS, new]).rollups["new-0"].accepted;
+    let accepted = report.rollups["new-0"].accepted;
     assert!(accepted >= 20, "{accepted} batches are less than an equal share");
+}
+
+/// A limit: either side may be one operator's names, and the fleet cannot serve both.
+#[test]
+fn steady_rollups_are_in_time_or_eager_newcomers_have_equal_shares_but_never_both() {
+    let steady = "name = 'steady', count = 3, stagger = true, every = '24s', depth = 6, \
+        window = '2m', backlog_limit = 40";
+    let served = |rules| {
+        let report = run_under(&rules, 150, 20, &[steady, EAGER]);
+        let mut steady = report.rollups.iter().filter(|it| it.0.starts_with("steady"));
+        (steady.all(|it| it.1.late + it.1.refused == 0), report.rollups["new-0"].accepted >= 20)
+    };
+    assert_eq!([Rules::default(), without_standings()].map(served), [(true, false), (false, true)]);
 }
