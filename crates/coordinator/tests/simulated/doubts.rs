@@ -190,14 +190,29 @@ async fn junk_that_a_short_disk_could_not_keep_saves_no_bond_though_all_reboot()
     assert!(is_junk_slashed(&[1, 1], true).await, "junk that awaited its check saved a bond");
 }
 
+/// Node 2 asks while a second piece of junk waits for its check. Its holder then finds it out.
+async fn is_junk_slashed_after_a_doubt(holder: Manner) -> bool {
+    let (mut stage, prover, held) = one_lease(3, SLOW_CHECK).await;
+    for fill in 0..2 {
+        leave_with(&stage, &[1], &forgery(&stage, &prover, &held, fill)).await;
+    }
+    stage.cut_power(&[2]).await;
+    stage.behave(2, Manner::MissesProofs);
+    sleep(3 * SLOW_CHECK).await;
+    stage.behave(1, holder);
+    is_slashed_soon(&stage, &held).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn junk_that_its_holder_has_found_out_saves_no_bond_though_another_is_in_doubt() {
+    assert!(is_junk_slashed_after_a_doubt(Manner::Sound).await);
+}
+
 // Known issue: a doubt is lifted only once its witness has cleared the expiry, however soon that finds the junk out.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "junk saved a bond")]
 async fn junk_that_its_holder_has_found_out_saves_no_bond_though_that_then_goes_down() {
-    let (stage, held) = leave_junk(one_lease(3, SLOW_CHECK).await, &[1, 1], false).await;
-    sleep(3 * SLOW_CHECK).await;
-    stage.behave(1, Manner::CutOff);
-    assert!(is_slashed_soon(&stage, &held).await, "junk saved a bond");
+    assert!(is_junk_slashed_after_a_doubt(Manner::CutOff).await, "junk saved a bond");
 }
 
 /// Node 1 has space for the open batch and nothing else, and gets so many `pieces` of junk. All lose power.
