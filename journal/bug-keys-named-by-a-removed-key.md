@@ -4,11 +4,20 @@
 [led that node](bug-thief-outlasts-the-cut.md), and sent it one entry that made a stranger a voter. Back in touch, the node heard of the removal and shut the removed key out.
 But it followed the stranger, whose heartbeats had ever higher terms. The three sound members took those terms from it, and did not serve for the 30 s that this went on.
 
-**Cause.** A node admits the voters in its own log, committed or not (`peers/roster.rs`), and lets them lead (`Terms::is_known_voter` in consensus). An anchor shuts out only those
-whom it shows as removed. The true leader would overwrite the entry, but the stranger deposes it first.
+**Cause.** A membership counts from the moment that it is in a log, and a follower took any that its leader sent. It says who may lead, whom the
+boot gate waits for, and where they are. Other nodes take the word of the newest log for all that.
 
-**Fix.** None yet. Until then, stop that node, and start it on an empty disk with its anchor. A fix could drop the voters of an entry as soon as an anchor shows that the entry's leader
-was removed before it, unless an anchor names them too. Or a node could let only those lead whom a chain of signatures has made voters. The second is simpler,
-but must still let a newcomer that alone holds its promotion stand for election.
+**Fix.** No membership enters a log unless the node's own market has agreed to it (`consensus/src/lineup.rs`, `coordinator/src/log/lineup.rs`). The voters
+must be those of an era, or of a change whose promotion is signed, and each member must be at a place that was signed for. A follower takes the entries before
+a membership first, and applies them. A snapshot's membership is held against the snapshot's market, whose signatures are checked, now also those of a promotion.
 
-**Test.** `keys_that_a_removed_key_has_named_are_shut_out_with_it`, which is expected to fail.
+After a restart Raft does not know what is committed, so a follower could wait for ever to apply the agreement. But every log saves its commit point before it writes
+a membership, and a leader sends the two together.
+
+Two other ways were dropped. To discount what a removed key wrote fails, since it can first send the true entries of its own removal. To give a say only to
+keys that an anchor proves leaves the false list in the log, where it still misleads the others' boot gates.
+
+**Cost.** A follower that is behind acknowledges a membership only when it has applied the agreement to it. The peers' protocol has one new refusal. No stored form changed.
+
+**Test.** `keys_that_a_removed_key_has_named_are_shut_out_with_it`, `a_node_takes_no_membership_that_a_majority_has_not_signed_for`,
+and for the commit point `a_membership_that_only_the_leader_holds_is_taken_after_all_have_rebooted`

@@ -17,7 +17,8 @@
 //!   waiting into *bundles*, with `bundler`. One bundle of commands is one entry of the log.
 //! - `censorship` finds out a leader that keeps commands out of the log.
 //! - `gate/` is the boot gate, with a model of it for the tests to explore.
-//! - `fork/` refuses every message that would replace committed history.
+//! - `fork/` refuses every message that would replace committed history, and `lineup` every
+//!   membership that the state machine has not agreed to.
 //! - `peers/` is what replicas say to each other, and `membership` changes who they are.
 //! - `raft/` fits openraft to those, and to `disk/`.
 
@@ -29,6 +30,7 @@ mod error;
 mod fork;
 mod gate;
 mod lifecycle;
+mod lineup;
 mod member;
 mod membership;
 mod node;
@@ -49,9 +51,12 @@ pub use disk::{
 pub use error::{BoxError, Fatal, Unavailable};
 pub use fork::Fork;
 pub use gate::Footnote;
+pub use lineup::Lineup;
 pub use member::{Eras, Member, Members, NodeId};
 pub use peers::{Lane, MAX_MESSAGE_BYTES, Transport};
 pub use propose::MAX_COMMAND_BYTES;
 pub use replica::Replica;
-pub use state_machine::{Committed, LogIndex, Lookout, SnapshotCheck, StateMachine};
+pub use state_machine::{
+    Committed, LogIndex, Lookout, MembershipCheck, SnapshotCheck, StateMachine,
+};
 pub use status::{Gate, Status};

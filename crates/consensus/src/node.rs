@@ -18,7 +18,7 @@ use crate::propose::Numbering;
 use crate::raft::ballot::Truce;
 use crate::raft::transfer::Incoming;
 use crate::raft::{LeaderId, Log, LogId, Raft, Snapshots};
-use crate::{Config, Gate, LogIndex, SnapshotCheck, Status};
+use crate::{Config, Gate, LogIndex, MembershipCheck, SnapshotCheck, Status};
 
 pub(crate) struct Node {
     pub(crate) config: Config,
@@ -45,6 +45,7 @@ pub(crate) struct Node {
     pub(crate) leader_seen: Mutex<Instant>,
     pub(crate) applied: watch::Receiver<LogIndex>,
     pub(crate) lineage: Arc<Mutex<Lineage>>,
+    pub(crate) membership_check: Option<Arc<dyn MembershipCheck>>,
     pub(crate) snapshot_check: Option<Arc<dyn SnapshotCheck>>,
     pub(crate) forks: Forks,
     pub(crate) incoming: Mutex<Incoming>,

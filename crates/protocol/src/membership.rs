@@ -12,11 +12,18 @@ use crate::{GenesisFile, Malformed, NetworkId, SignedRequest};
 
 impl GenesisFile {
     /// Checks that `membership` starts with the founders, that a majority of each era signed
-    /// for what came next, and that each era's change was completed. No signature covers when.
+    /// for what came next, and that each era's change was completed. So it does for a promotion
+    /// that it shows. No signature covers when.
     pub fn check_membership(&self, membership: &Membership) -> Result<(), Malformed> {
         let founded = Membership::founded_by(self.coordinators.clone());
         if membership.eras.first() != founded.eras.first() {
             return Err(Malformed::new("the membership does not start with the founders"));
+        }
+        if let Some(change) = membership.transition.as_ref().filter(|_| membership.is_promoted())
+            && let (before, after) = (membership.present(), &change.agreement.proposal)
+            && !is_endorsed(before, after, Stage::Learning, &change.endorsements, self.id())
+        {
+            return Err(Malformed::new("no majority promoted its newcomers"));
         }
         match first_unsigned(membership, 0, self.id()) {
             None => Ok(()),

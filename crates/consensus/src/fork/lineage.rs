@@ -29,7 +29,7 @@ impl Lineage {
         self.last = Some(entry);
     }
 
-    pub(super) fn last(&self) -> Option<LogId> {
+    pub(crate) fn last(&self) -> Option<LogId> {
         self.last
     }
 

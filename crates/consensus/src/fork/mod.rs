@@ -25,6 +25,7 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 pub(crate) use self::lineage::Lineage;
 pub use self::report::Fork;
 pub(crate) use self::report::Forks;
+use crate::Lineup;
 use crate::disk::SavedSnapshot;
 use crate::node::Node;
 use crate::peers::wire::{self, Answer, Refusal};
@@ -126,9 +127,13 @@ pub(crate) async fn check_append(
             return Err(refuse(index));
         }
     }
-    // Raft would remember a higher one, even from an append that does not fit, and
-    // take the next leader's entries to reach it.
+    // Raft relies on a leader having one log. It would apply entries that this node does not hold.
     let own_last = held.last.filter(|last| last.leader_id == append.vote.leader_id);
+    if own_last.is_some_and(|last| named().any(|entry| !fit_one_log(last, entry))) {
+        return Err(Refusal::Malformed);
+    }
+    // Raft would remember a higher commit point, even from an append that does not fit, and
+    // take the next leader's entries to reach it.
     let fits = previous
         .is_none_or(|it| held.is_committed(it.index) || held.ids.get(&it.index) == Some(&it));
     append.leader_commit = commit.min(own_last.max(run.last().copied().filter(|_| fits)));
@@ -145,13 +150,15 @@ pub(crate) async fn check_snapshot(
         vote.committed
             && last.leader_id <= vote.leader_id
             && last.index < u64::MAX
+            && *meta.last_membership.log_id() <= Some(*last)
             && lineage.is_well_formed()
             && lineage.last() == Some(*last)
     };
     let last = meta.last_log_id.filter(is_well_formed).ok_or(Refusal::Malformed)?;
+    let lineup = Lineup::of(meta.last_membership.membership());
     let continues = match &node.snapshot_check {
         None => true,
-        Some(check) => check.continues(state.clone()).await.map_err(|error| {
+        Some(check) => check.continues(state.clone(), lineup).await.map_err(|error| {
             tracing::error!(peer = %vote.leader_id.node_id, "refused a snapshot: {error}");
             Refusal::Malformed
         })?,

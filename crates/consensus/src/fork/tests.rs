@@ -48,7 +48,7 @@ impl StateMachine for Stub {
 
 #[async_trait]
 impl SnapshotCheck for Stub {
-    async fn continues(&self, state: Bytes) -> Result<bool, BoxError> {
+    async fn continues(&self, state: Bytes, _: crate::Lineup) -> Result<bool, BoxError> {
         if state == "garbage" { Err("unreadable".into()) } else { Ok(state == "later") }
     }
 }
@@ -222,6 +222,14 @@ async fn what_no_log_could_hold_is_refused_before_it_reaches_the_disk() {
         assert!(matches!(send(&node, requests).await, Some(Refusal::Malformed)));
         assert_unharmed(&node).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_cannot_commit_another_log_than_the_one_that_it_has_sent() {
+    let (node, other) = (node().await, id(OWN, 100));
+    assert!(send(&node, append(id(OWN, END), &[id(LIAR, END + 1)], None)).await.is_none());
+    let refusal = send(&node, append(other, &[], Some(other))).await;
+    assert!(matches!(refusal, Some(Refusal::Malformed)));
 }
 
 #[tokio::test(start_paused = true)]

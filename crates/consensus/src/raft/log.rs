@@ -168,10 +168,11 @@ impl Log {
         let (synced, alarm) = (self.synced.clone(), self.alarm.clone());
         let (watermark, commit_point) = (self.watermark.clone(), self.synced_commit_point.clone());
         self.with_store(|store| {
-            changes.into_iter().try_for_each(|change| store.write(change))?;
+            // First, so that no power cut leaves a membership without the commit of its agreement.
             if let Some(committed) = self.unsaved_commit_point(store.summary()) {
                 store.write(Change::Commit(committed))?;
             }
+            changes.into_iter().try_for_each(|change| store.write(change))?;
             let summary @ Summary { last, committed, .. } = store.summary();
             self.written.send_replace(last);
             store.sync(Box::new(move |outcome| {

@@ -128,7 +128,7 @@ impl Link {
 
     async fn append(
         &self,
-        append: AppendEntriesRequest<Types>,
+        mut append: AppendEntriesRequest<Types>,
         pipelined: bool,
     ) -> Sent<AppendResult<Types>> {
         let patience = if append.entries.is_empty() && !pipelined {
@@ -141,6 +141,10 @@ impl Link {
         let has_membership =
             append.entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
         if has_membership {
+            // Raft forgets the commit point in a restart, and the follower needs it: see `lineup`.
+            let saved = self.network.peers.log.watermark().applied();
+            let applied = saved.max(self.network.lineage.lock().last());
+            append.leader_commit = append.leader_commit.max(applied);
             self.share_incarnations().await?;
         }
         let answer = self.ask_as_leader(Request::Append { append, pipelined }, patience).await?;

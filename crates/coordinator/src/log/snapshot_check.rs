@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use coppice_consensus::{self as consensus, BoxError};
+use coppice_consensus::{self as consensus, BoxError, Lineup};
 use coppice_protocol::GenesisFile;
 
 use super::applier::decode_snapshot;
+use super::lineup::is_agreed;
 use crate::machine::Workers;
 use crate::replica::{Replica, Snapshot};
 
@@ -19,13 +20,16 @@ pub(crate) struct SnapshotCheck {
 
 #[async_trait]
 impl consensus::SnapshotCheck for SnapshotCheck {
-    async fn continues(&self, state: Bytes) -> Result<bool, BoxError> {
+    async fn continues(&self, state: Bytes, lineup: Lineup) -> Result<bool, BoxError> {
         let (applied, ours) = self.replica.look(|it| (self.replica.applied(), it.clone())).await;
         self.replica.trail.lock().note_offer();
         let genesis = self.genesis.clone();
         let check = move || {
             let Snapshot { index, market: theirs, .. } = decode_snapshot(&state)?;
             genesis.check_membership(theirs.membership())?;
+            if !is_agreed(theirs.membership(), &lineup) {
+                return Err("nobody has signed for its members".into());
+            }
             Ok(index >= applied && theirs.could_follow(&ours))
         };
         self.workers.run(check).await

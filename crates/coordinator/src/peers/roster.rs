@@ -48,7 +48,7 @@ pub(super) struct Roster {
     pub(super) removed: BTreeSet<Address>,
     /// Those whom the market has named, and who are not members at present.
     bystanders: BTreeSet<Address>,
-    /// Those whose word counts in the market.
+    /// The members in the market, and the newcomers that it has promoted.
     counted: BTreeSet<Address>,
     /// The same in the markets of the others, while this node is behind.
     counted_elsewhere: BTreeSet<Address>,
@@ -79,7 +79,9 @@ impl Roster {
     }
 
     pub(super) fn note(&mut self, membership: &Membership) {
-        self.counted = membership.quorum().members();
+        let voters =
+            if membership.is_promoted() { membership.latest() } else { membership.present() };
+        self.counted = &voters.addresses() | &membership.present().addresses();
         let named = membership.agreements().flat_map(|agreed| agreed.proposal.addresses());
         self.bystanders = named.filter(|it| !membership.present().includes(*it)).collect();
     }

@@ -218,6 +218,16 @@ fn a_network_that_grows_from_one_member_to_two_serves_after_both_have_rebooted()
     assert_eq!(Case { has_slow_anchors: true, ..cold_start(1, &[0, 1]) }.failures(), [0; 0]);
 }
 
+/// A follower takes a membership only once it has applied the agreement to it. After the reboot no
+/// entry can be committed until it has.
+#[test]
+fn a_membership_that_only_the_leader_holds_is_taken_after_all_have_rebooted() {
+    for members in [&[0, 1, 2][..], &[1]] {
+        let case = Case { slow: Slow::AllButLeader, ..cold_start(2, members) };
+        assert_eq!(case.failures(), [0; 0]);
+    }
+}
+
 /// Each node waits 10 s to hear what the dead member had. It need not do so again for the change.
 #[tokio::test(start_paused = true)]
 async fn a_change_waits_only_once_for_a_dead_member_after_a_cold_start() {

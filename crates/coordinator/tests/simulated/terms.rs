@@ -1,6 +1,6 @@
 //! Keys that have no vote, or should have none, try to move the members' terms.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::membership::FalseStanding;
 use crate::network::{Manner, Tamper, body};
-use crate::stage::{Stage, key};
+use crate::stage::{Stage, key, member};
 
 const SECOND: Duration = Duration::from_secs(1);
 const LEARNER: usize = 3;
@@ -26,6 +26,11 @@ fn number(node: usize) -> u64 {
     Member::number(key(node).address())
 }
 
+/// What a membership in the log says of `node`.
+fn seat(node: &usize) -> (u64, String) {
+    (number(*node), format!("{}@{}", key(*node).address(), member(*node).peer))
+}
+
 impl Stage {
     /// Sends the heartbeat of a leader in `term`: no entries, and no commit point.
     async fn send_heartbeat(&self, from: usize, to: usize, term: u64) {
@@ -35,8 +40,20 @@ impl Stage {
         self.nodes[to].answer_peer(key(from).address(), message).await.unwrap();
     }
 
-    /// As the leader in `term`, adds an entry to the log of `to` which makes these the `voters`.
+    /// As the leader in `term`, sends `to` an entry which makes these the `voters`.
     async fn send_voters(&self, from: usize, to: usize, term: u64, voters: &[usize]) {
+        self.send_members(from, to, term, &[voters], voters.iter().map(seat).collect()).await;
+    }
+
+    /// The same, for any membership. Says whether `to` has taken it.
+    async fn send_members(
+        &self,
+        from: usize,
+        to: usize,
+        term: u64,
+        voters: &[&[usize]],
+        seats: BTreeMap<u64, String>,
+    ) -> bool {
         /// A term, its leader and an index.
         type LogId = (u64, u64, u64);
         /// A boot, its vote and its last entry.
@@ -49,14 +66,13 @@ impl Stage {
         let report: Result<Report, u8> = postcard::from_bytes(&answer[1..]).unwrap();
         let last = report.unwrap().2.unwrap();
 
-        let contact = |node: &usize| (number(*node), format!("{}@host:1", key(*node).address()));
-        let contacts = BTreeMap::from_iter(voters.iter().map(contact));
-        let members = (vec![Vec::from_iter(contacts.keys())], &contacts);
+        let numbers = |set: &&[usize]| set.iter().copied().map(number).collect();
+        let members = (voters.iter().map(numbers).collect::<Vec<BTreeSet<u64>>>(), seats);
         let entry = ((term, number(from), last.2 + 1), MEMBERSHIP, members);
         let append = (term, number(from), true, Some(last), vec![entry], None::<LogId>);
         let request = ([1, 0, 1, APPEND], append, false);
         let message = codec::encode_after(network.0.as_bytes(), &request);
-        self.nodes[to].answer_peer(sender, message).await.unwrap();
+        self.nodes[to].answer_peer(sender, message).await.unwrap().starts_with(&[1, 0, 0])
     }
 
     /// Three members, and a newcomer that learns for ever, since a second one never comes.
@@ -251,11 +267,43 @@ async fn a_node_whose_log_a_removed_key_has_added_to_serves_once_it_is_back_in_t
     assert_that_a_stranger_cannot_lead_after(&[0, 1, 2, 3, 4]).await;
 }
 
-// Known issue: the voters in a node's log count, even if a removed key has put them there.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a key that was never a member has stopped the network")]
 async fn keys_that_a_removed_key_has_named_are_shut_out_with_it() {
     assert_that_a_stranger_cannot_lead_after(&[0, 1, 2, 3, 4, STRANGER]).await;
+}
+
+/// The sender is one of three, so that it is a majority with the node that it misleads.
+#[tokio::test(start_paused = true)]
+async fn a_node_takes_no_membership_that_a_majority_has_not_signed_for() {
+    let stage = Stage::with_a_learner().await;
+    stage.behave(0, Manner::CutOff);
+    sleep(5 * SECOND).await;
+    stage.nodes[2].stop().await;
+    stage.behave(2, Manner::CutOff);
+    let founders: &[usize] = &[0, 1, 2];
+    let learning = |node| (number(node), format!("learning {}", seat(&node).1));
+    let forgeries: [(_, &[&[usize]], _); 9] = [
+        ("a stranger that votes", &[founders, &[0, STRANGER]], seat(&STRANGER)),
+        ("a stranger that is next to vote", &[founders], seat(&STRANGER)),
+        ("a stranger that learns", &[founders], learning(STRANGER)),
+        ("a stranger in a member's seat", &[founders], (number(1), seat(&STRANGER).1)),
+        ("a member elsewhere", &[founders], (number(1), format!("{}@far:1", key(1).address()))),
+        ("a learner that votes", &[founders, &[0, 1, 2, LEARNER]], seat(&LEARNER)),
+        ("a learner that is next to vote", &[founders], seat(&LEARNER)),
+        ("fewer voters", &[&[0]], seat(&0)),
+        ("no voters", &[], seat(&0)),
+    ];
+    let send = async |voters, extra| {
+        let seats = founders.iter().map(seat).chain([extra]).collect();
+        stage.send_members(2, 0, 1_000, voters, seats).await
+    };
+    for (name, voters, extra) in forgeries {
+        assert!(!send(voters, extra).await, "it has taken {name}");
+    }
+    assert!(send(&[founders], learning(LEARNER)).await);
+
+    stage.behave(0, Manner::Sound);
+    stage.until_these_serve(&[0, 1]).await;
 }
 
 #[tokio::test(start_paused = true)]
