@@ -91,6 +91,30 @@ impl Anchor {
         })
     }
 
+    /// Whether the changes in `membership` are no forgery by keys that this anchor shows as removed.
+    /// Their signatures must have been checked from the founders on.
+    ///
+    /// On a branch that leaves this anchor, each new change needs the consent of half of the members
+    /// other than oneself. Members give that after a restore from backups. A node that was away while
+    /// so many were removed can be misled in any case.
+    pub fn vouches_for(&self, membership: &Membership) -> bool {
+        let members = self.present().addresses();
+        let is_vouched_for = |before: &Era, change: &Agreement| {
+            let mut ours = self.eras.iter().flat_map(Era::agreements);
+            ours.any(|it| it.proposal == change.proposal) || {
+                let signers = signers(&before.agreement.proposal, change, self.network);
+                2 * signers.keys().filter(|it| members.contains(it)).count() + 1 >= members.len()
+            }
+        };
+        let later = membership.eras.iter().skip(1).map(|it| (&it.given_up, &it.agreement));
+        let under_way = membership.transition.iter().map(|it| (&it.given_up, &it.agreement));
+        let mut steps = membership.eras.iter().zip(later.chain(under_way));
+        self.is_start_of(membership)
+            || steps.all(|(before, (given_up, last))| {
+                given_up.iter().chain([last]).all(|change| is_vouched_for(before, change))
+            })
+    }
+
     /// Whether `membership` ends at this anchor's last era, or at one before it.
     pub fn covers(&self, membership: &Membership) -> bool {
         let proposal = |era: &Era| era.agreement.proposal.clone();
@@ -113,6 +137,11 @@ impl Anchor {
     /// The members to come, if they have their votes already.
     pub fn incoming(&self) -> Option<&Proposal> {
         self.promoted.as_ref().map(|change| &change.agreement.proposal)
+    }
+
+    /// The last change that it proves: the promoted one, or else the present era's.
+    pub fn latest(&self) -> &Proposal {
+        self.incoming().unwrap_or(self.present())
     }
 
     /// The present members, and the newcomers that have been promoted.

@@ -34,6 +34,23 @@ fn era(genesis: &GenesisFile, since: Timestamp, agreement: Agreement) -> Era {
     Era { since, corrected_since: None, agreement, given_up: Vec::new(), endorsements }
 }
 
+/// Its members, who consented, and when.
+type Change<'a> = (&'a [u8], &'a [u8], u64);
+
+fn chain(genesis: &GenesisFile, changes: &[Change]) -> Membership {
+    let mut membership = Membership::founded_by(genesis.coordinators.clone());
+    for &(members, signers, time) in changes {
+        let proposal = membership.propose(members.iter().copied().map(member).collect());
+        let (signed_at, lease_time) = (Timestamp(time), Default::default());
+        let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
+        let sign =
+            |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
+        let consents = signers.iter().map(|signer| sign(key(*signer)).encode()).collect();
+        membership.eras.push(era(genesis, signed_at, Agreement { proposal, consents }));
+    }
+    membership
+}
+
 #[test]
 fn consents_alone_give_a_newcomer_no_vote_and_begin_no_era() {
     let genesis = GenesisFile::new("grove", [0, 1, 2].map(member).into());
@@ -161,19 +178,7 @@ fn an_anchor_gives_way_to_another_branch_only_by_its_own_members_later_consent()
 #[test]
 fn removed_keys_cannot_graft_a_true_change_onto_a_branch_of_their_own() {
     let genesis = GenesisFile::new("grove", [0, 1, 2, 3, 4].map(member).into());
-    let after = |changes: &[(&[u8], &[u8], u64)]| {
-        let mut membership = Membership::founded_by(genesis.coordinators.clone());
-        for &(members, signers, time) in changes {
-            let proposal = membership.propose(members.iter().copied().map(member).collect());
-            let (signed_at, lease_time) = (Timestamp(time), Default::default());
-            let consent = Consent { proposal: proposal.clone(), signed_at, lease_time };
-            let sign =
-                |key: Key| SignedRequest::new(&key, genesis.id(), key.address(), consent.clone());
-            let consents = signers.iter().map(|signer| sign(key(*signer)).encode()).collect();
-            membership.eras.push(era(&genesis, signed_at, Agreement { proposal, consents }));
-        }
-        membership
-    };
+    let after = |changes: &[Change]| chain(&genesis, changes);
     let first = (&[0, 1, 5][..], &[0, 1, 2][..], 10);
     let second = (&[0, 1, 6][..], &[0, 1][..], 20);
     let anchor = Anchor::of_founders(&genesis).advanced_to(&after(&[first])).unwrap();
@@ -183,4 +188,39 @@ fn removed_keys_cannot_graft_a_true_change_onto_a_branch_of_their_own() {
     let grafted = after(&[(&[0, 1, 2], &[2, 3, 4], 10), second]);
     genesis.check_membership(&grafted).unwrap();
     assert!(anchor.advanced_to(&grafted).is_none(), "the anchor left the true history");
+}
+
+/// A market on an empty disk starts with the founder, and takes whatever changes that has signed.
+#[test]
+fn an_anchor_vouches_for_no_branch_that_a_former_majority_and_one_member_have_signed() {
+    let genesis = GenesisFile::new("grove", vec![member(0)]);
+    let after = |changes: &[Change]| chain(&genesis, changes);
+    let first: Change = (&[1, 2, 3], &[0], 10);
+    let second: Change = (&[1, 2, 3, 4, 5], &[1, 2], 20);
+    let anchor = Anchor::of_founders(&genesis).advanced_to(&after(&[first, second])).unwrap();
+    let (third, after_a_restore) =
+        ((&[1, 6][..], &[1, 2, 3][..], 30), (&[1, 2, 7][..], &[1, 2][..], 30));
+    for changes in [&[][..], &[first], &[first, second, third], &[first, after_a_restore]] {
+        assert!(anchor.vouches_for(&after(changes)));
+    }
+
+    let mut forged = after(&[(&[0, 5], &[0], 30), (&[5, 9], &[0, 5], 40)]);
+    genesis.check_membership(&forged).unwrap();
+    assert!(!anchor.vouches_for(&forged));
+    forged.eras.pop();
+    let Era { agreement, endorsements, given_up, .. } = forged.eras.pop().unwrap();
+    forged.transition =
+        Some(Transition { agreement, stage: Stage::Joint, ready: vec![], given_up, endorsements });
+    assert!(!anchor.vouches_for(&forged));
+}
+
+#[test]
+fn a_promotion_that_a_membership_shows_must_be_signed() {
+    let genesis = GenesisFile::new("grove", vec![member(0)]);
+    let mut shown = chain(&genesis, &[(&[0, 1], &[0], 10)]);
+    let Era { agreement, mut endorsements, given_up, .. } = shown.eras.pop().unwrap();
+    endorsements[0].signature = endorsements[1].signature.clone();
+    shown.transition =
+        Some(Transition { agreement, stage: Stage::Joint, ready: vec![], given_up, endorsements });
+    genesis.check_membership(&shown).unwrap_err();
 }

@@ -4,19 +4,22 @@ use std::collections::BTreeSet;
 
 use coppice_consensus::{Lineup, MembershipCheck, NodeId};
 use coppice_market::{Agreement, Membership};
+use coppice_protocol::Anchor;
 
+use super::SnapshotCheck;
 use crate::peers::contacts;
-use crate::replica::Replica;
 
-impl MembershipCheck for Replica {
+impl MembershipCheck for SnapshotCheck {
     fn allows(&self, lineup: &Lineup) -> bool {
-        is_agreed(&self.membership(), lineup)
+        is_agreed(&(self.trusted)(), &self.replica.membership(), lineup)
     }
 }
 
 /// Whether the voters are those of an era or of a promoted change, and every member is at a place
 /// that was agreed. What is agreed stays so, since a market may be ahead of the entry that it judges.
-pub(super) fn is_agreed(membership: &Membership, lineup: &Lineup) -> bool {
+///
+/// A market that is behind the `anchor` may be in an era whose keys are all stolen.
+pub(super) fn is_agreed(anchor: &Anchor, membership: &Membership, lineup: &Lineup) -> bool {
     let members = |agreed: &Agreement| contacts(&agreed.proposal.members);
     let promoted = membership.transition.iter().filter(|_| membership.is_promoted());
     let proved = membership.eras.iter().map(|era| &era.agreement);
@@ -32,4 +35,5 @@ pub(super) fn is_agreed(membership: &Membership, lineup: &Lineup) -> bool {
         && lineup.contenders.iter().all(|id| sets.iter().any(|voters| voters.contains(id)))
         && lineup.contenders.iter().all(|id| lineup.members.contains_key(id))
         && lineup.members.clone().into_iter().all(|member| places.contains(&member))
+        && anchor.vouches_for(membership)
 }

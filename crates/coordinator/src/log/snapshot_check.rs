@@ -1,11 +1,11 @@
-//! Refusing a peer's snapshot that would undo what this node has applied.
+//! Refusing a peer's snapshot that would undo what this node has applied, or name members of its own.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_consensus::{self as consensus, BoxError, Lineup};
-use coppice_protocol::GenesisFile;
+use coppice_protocol::{Anchor, GenesisFile};
 
 use super::applier::decode_snapshot;
 use super::lineup::is_agreed;
@@ -15,6 +15,8 @@ use crate::replica::{Replica, Snapshot};
 pub(crate) struct SnapshotCheck {
     pub(crate) genesis: Arc<GenesisFile>,
     pub(crate) replica: Arc<Replica>,
+    /// Gives the anchor that this node trusts.
+    pub(crate) trusted: Box<dyn Fn() -> Anchor + Send + Sync>,
     pub(crate) workers: Workers,
 }
 
@@ -23,11 +25,11 @@ impl consensus::SnapshotCheck for SnapshotCheck {
     async fn continues(&self, state: Bytes, lineup: Lineup) -> Result<bool, BoxError> {
         let (applied, ours) = self.replica.look(|it| (self.replica.applied(), it.clone())).await;
         self.replica.trail.lock().note_offer();
-        let genesis = self.genesis.clone();
+        let (genesis, anchor) = (self.genesis.clone(), (self.trusted)());
         let check = move || {
             let Snapshot { index, market: theirs, .. } = decode_snapshot(&state)?;
             genesis.check_membership(theirs.membership())?;
-            if !is_agreed(theirs.membership(), &lineup) {
+            if !is_agreed(&anchor, theirs.membership(), &lineup) {
                 return Err("nobody has signed for its members".into());
             }
             Ok(index >= applied && theirs.could_follow(&ours))

@@ -43,12 +43,26 @@ pub(super) struct Standing {
     pub(super) latest: Membership,
 }
 
+impl Standing {
+    /// Every membership has the founders' era, and its methods rely on that.
+    pub(super) fn is_well_formed(&self) -> bool {
+        !self.anchored.eras.is_empty() && !self.latest.eras.is_empty()
+    }
+}
+
 pub(super) type Standings = BTreeMap<Address, Option<Standing>>;
 
 impl Steward {
+    pub(super) fn standing(&self) -> Standing {
+        Standing { anchored: self.anchor.saved().membership(), latest: self.replica.membership() }
+    }
+
     pub(crate) fn answer_standing(&self) -> Bytes {
-        let (anchored, latest) = (self.anchor.saved().membership(), self.replica.membership());
-        codec::encode(&Standing { anchored, latest })
+        codec::encode(&self.standing())
+    }
+
+    pub(super) fn question(&self) -> Bytes {
+        self.peers.message(Topic::Standing, &())
     }
 
     pub(super) async fn ask_standing(&self, member: &Member) -> Option<Standing> {
@@ -57,10 +71,10 @@ impl Steward {
     }
 
     pub(super) async fn ask_standing_of(&self, peer: Address) -> Option<Standing> {
-        let question = self.peers.message(Topic::Standing, &());
-        let standing: Standing = self.peers.ask(peer, question, ASKING_INTERVAL).await?;
-        // Every membership has the founders' era, and its methods rely on that.
-        (!standing.anchored.eras.is_empty() && !standing.latest.eras.is_empty()).then_some(standing)
+        self.peers
+            .ask(peer, self.question(), ASKING_INTERVAL)
+            .await
+            .filter(Standing::is_well_formed)
     }
 
     /// Saves each era once consensus has dropped those who left. Until then a boot gate may need
@@ -127,6 +141,8 @@ impl Steward {
     /// Says whether the others have confirmed the trusted anchor.
     async fn confirm_once(&self) -> bool {
         let (anchor, standings) = self.survey_members().await;
+        let earlier = self.undo_lost_change(&anchor, &standings).await;
+        let (anchor, standings) = earlier.unwrap_or((anchor, standings));
         // The others' markets may be further on than any anchor.
         let (mut enrolled, mut voters) = (Vec::new(), BTreeSet::new());
         for Standing { latest, .. } in standings.values().flatten() {
@@ -174,7 +190,12 @@ impl Steward {
 }
 
 /// Whether enough of `members` know of no era after those of `anchor`.
-fn tally(anchor: &Anchor, members: &Proposal, own: Address, standings: &Standings) -> Confirmation {
+pub(super) fn tally(
+    anchor: &Anchor,
+    members: &Proposal,
+    own: Address,
+    standings: &Standings,
+) -> Confirmation {
     let knows_no_later = |member: &Address| match standings.get(member) {
         Some(Some(standing)) => anchor.covers(&standing.anchored),
         _ => false,

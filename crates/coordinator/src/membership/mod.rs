@@ -10,10 +10,11 @@
 //! | a new era | drops those who left, who then stop ([`retirement`]) | |
 //!
 //! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
-//! its way back, if need be after an [`introduction`].
+//! its way back, if need be after an [`introduction`]. A restore from backups can leave a [`lost_change`].
 
 mod anchor;
 mod introduction;
+mod lost_change;
 mod readiness;
 mod retirement;
 mod steer;
@@ -53,6 +54,7 @@ impl Steward {
         tasks.spawn_urgent(self.clone().confirm_anchor());
         tasks.spawn_urgent(self.clone().introduce_self());
         tasks.spawn(self.clone().renew_anchor());
+        tasks.spawn(self.clone().watch_for_lost_change());
         tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().brief_peers());
         tasks.spawn(self.clone().steer());
@@ -69,6 +71,12 @@ impl Steward {
             if known.is_some_and(|known| progress(&known) != progress(&membership)) {
                 let (change, members) =
                     (membership.latest().serial, membership.latest().addresses());
+                if !self.peers.trusted().vouches_for(&membership) {
+                    tracing::warn!(
+                        change,
+                        "too few of the trust anchor's members have consented to a change after a restore; see the runbook"
+                    );
+                }
                 match membership.stage() {
                     Some(stage) => tracing::info!(change, ?stage, ?members, "members are changing"),
                     None => tracing::info!(change, ?members, "the members have changed"),

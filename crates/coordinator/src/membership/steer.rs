@@ -48,7 +48,10 @@ impl Steward {
     async fn take_a_step(&self, heard: &BTreeMap<NodeId, Instant>) {
         let next = || {
             let status = self.log.status().borrow().clone();
-            next_step(&self.replica.membership(), &status, |id| heard.contains_key(&id))
+            let membership = self.replica.membership();
+            let step = next_step(&membership, &status, |id| heard.contains_key(&id))?;
+            // The followers would refuse it, and with it every later entry.
+            self.peers.trusted().vouches_for(&membership).then_some(step)
         };
         // A new leader's market may be behind, and would lead consensus backwards.
         if next().is_some()

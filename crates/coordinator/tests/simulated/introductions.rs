@@ -102,15 +102,22 @@ async fn a_node_checks_no_signature_of_a_branch_that_a_removed_key_shows_it() {
 /// Node 3 replaces node 2, and goes on running. The founders get back their disks and their anchors
 /// from before that, and take a payment. Gives its payee.
 async fn restore_the_founders() -> (Stage, Address) {
+    restore_the_founders_after(&[0, 1, 3]).await
+}
+
+/// The same, for a change to any `members`.
+async fn restore_the_founders_after(members: &[usize]) -> (Stage, Address) {
     let mut stage = Stage::new(3, 0, |_| {}).await;
     let backups = [0, 1, 2].map(|node| stage.back_up(node));
-    stage.start(3).await;
-    stage.agree_by(&[0, 1], &[0, 1, 3]).await;
-    stage.until_anchored_at(1, &[0, 1, 3]).await;
+    for &newcomer in members.iter().filter(|node| **node >= 3) {
+        stage.start(newcomer).await;
+    }
+    stage.agree_by(&[0, 1], members).await;
+    stage.until_anchored_at(1, members).await;
     // The lost history has the later terms.
     for _ in 0..3 {
-        stage.cut_power(&[0, 1, 3]).await;
-        stage.until_these_serve(&[0, 1, 3]).await;
+        stage.cut_power(members).await;
+        stage.until_these_serve(members).await;
     }
     for founder in 0..3 {
         stage.nodes[founder].stop().await;
@@ -152,9 +159,7 @@ async fn strand_restored_founders() -> (Stage, Address) {
     (stage, payee)
 }
 
-// Known issue: a restored node that cannot reach the others trusts a lost change whose newcomer still runs.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "gave up waiting for the founder to serve")]
 async fn restored_founders_that_start_apart_ignore_the_newcomer_of_a_lost_change() {
     let (stage, payee) = strand_restored_founders().await;
     for founder in 0..3 {
@@ -172,4 +177,62 @@ async fn restored_founders_have_lost_nothing_once_the_newcomer_of_a_lost_change_
     for founder in 0..3 {
         assert_paid(&stage, founder, payee).await;
     }
+}
+
+/// Their processes restart in turn, each while one of the others is away.
+#[tokio::test(start_paused = true)]
+async fn restored_founders_get_over_the_newcomer_of_a_lost_change_at_every_start() {
+    let (mut stage, payee) = restore_the_founders().await;
+    for (founder, away) in [(0, 1), (2, 0), (1, 2), (1, 0)] {
+        stage.behave(away, Manner::CutOff);
+        stage.restart_processes(&[founder]).await;
+        sleep(Duration::from_secs(10)).await;
+        stage.behave(away, Manner::Sound);
+        for founder in 0..3 {
+            assert_paid(&stage, founder, payee).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newcomer_of_a_lost_change_can_be_added_again() {
+    let (mut stage, payee) = strand_restored_founders().await;
+    stage.until_these_serve(&[0, 1, 2]).await;
+    stage.anchors[3] = Arc::new(Mutex::new(stage.anchors[0].saved()));
+    stage.swap_disks(3, None).await;
+    stage.agree_by(&[0, 1], &[0, 1, 3]).await;
+    stage.until_anchored_at(1, &[0, 1, 3]).await;
+    assert_paid(&stage, 3, payee).await;
+}
+
+/// A limit: one old disk among three members must lose nothing, whatever the keys that left may say.
+#[tokio::test(start_paused = true)]
+async fn a_restored_founder_that_has_met_most_members_of_a_change_stays_with_them() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = [0, 1, 2].map(|node| stage.back_up(node));
+    stage.start(3).await;
+    stage.start(4).await;
+    stage.agree_by(&[0, 1], &[0, 3, 4]).await;
+    stage.until_anchored_at(1, &[0, 3, 4]).await;
+    let payee = Key::from_seed(b"payee");
+    let order = stage.sign(&payee, Order { nonce: 0, id: None, instruction: Instruction::Faucet });
+    eventually("a payment", async || stage.nodes[0].writes.send(order.clone()).await.ok()).await;
+    (0..3).for_each(|founder| stage.behave(founder, Manner::CutOff));
+    for (founder, backup) in backups.into_iter().enumerate().rev() {
+        let anchor = Anchor::of_founders(stage.nodes[0].genesis());
+        stage.anchors[founder] = Arc::new(Mutex::new(anchor));
+        stage.swap_disks(founder, Some(backup)).await;
+        (1..3).for_each(|leaver| stage.behave(leaver, Manner::CutOff));
+    }
+    // It is shown the change, and then hears the leavers before it has caught up.
+    let introduction = stage.introduction(&stage.anchors[3].saved().membership());
+    (3..5).for_each(|newcomer| stage.behave(newcomer, Manner::CutOff));
+    sleep(Duration::from_secs(1)).await;
+    stage.nodes[0].answer_peer(key(3).address(), introduction).await.unwrap();
+    (1..3).for_each(|leaver| stage.behave(leaver, Manner::Sound));
+    sleep(Duration::from_secs(10)).await;
+    assert!(!stage.nodes[0].status().ready);
+
+    (3..5).for_each(|newcomer| stage.behave(newcomer, Manner::Sound));
+    assert_paid(&stage, 0, payee.address()).await;
 }

@@ -293,17 +293,19 @@ async fn a_node_takes_no_membership_that_a_majority_has_not_signed_for() {
         ("fewer voters", &[&[0]], seat(&0)),
         ("no voters", &[], seat(&0)),
     ];
-    let send = async |voters, extra| {
+    let send = async |term, voters, extra| {
         let seats = founders.iter().map(seat).chain([extra]).collect();
-        stage.send_members(2, 0, 1_000, voters, seats).await
+        stage.send_members(2, 0, term, voters, seats).await
     };
     for (name, voters, extra) in forgeries {
-        assert!(!send(voters, extra).await, "it has taken {name}");
+        assert!(!send(1_000, voters, extra).await, "it has taken {name}");
     }
-    assert!(send(&[founders], learning(LEARNER)).await);
 
     stage.behave(0, Manner::Sound);
     stage.until_these_serve(&[0, 1]).await;
+    (0..2).for_each(|node| stage.behave(node, Manner::CutOff));
+    sleep(SECOND).await;
+    assert!(send(2_000, &[founders], learning(LEARNER)).await, "it refuses the true members");
 }
 
 #[tokio::test(start_paused = true)]
