@@ -10,4 +10,4 @@ that storage had stopped before storage had said why. With a quota, or space tha
 
 **Cost.** None.
 
-**Test.** The case `others_fill_disks refused`. It is a race between threads, so the case does not show it every time.
+**Test.** `a_full_disk_is_known_for_one_though_the_log_stops_before_storage_has_said_why`, and the case `others_fill_disks refused`. It is a race between threads, so the case does not show it every time.

@@ -157,3 +157,44 @@ fn wherever_the_power_is_cut_a_log_in_spares_keeps_what_it_synced_and_a_start_of
         model = moment.unwrap_or_else(|| panic!("after cut {cut}, it is as it never was"));
     }
 }
+
+/// A run that is killed after the first record leaves a file that the next run trusts and writes on.
+/// If its name were not synced by then, a power cut could take the file with all that it holds.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_spare_s_name_is_synced_before_it_has_a_record() {
+    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+    let folder = tempfile::tempdir().unwrap();
+    let mut log = LogFiles::open(folder.path()).unwrap();
+    let watcher = inotify::init(CreateFlags::NONBLOCK).unwrap();
+    let of_interest = WatchFlags::MOVED_TO | WatchFlags::MODIFY | WatchFlags::CLOSE_NOWRITE;
+    inotify::add_watch(&watcher, folder.path(), of_interest).unwrap();
+    // To allocate a spare would count as a write to it.
+    let stock = tempfile::tempdir().unwrap();
+    let spare = Ready(stock.path().join("spare"));
+    Spares(true).lend(&spare.0).unwrap();
+    log.prepare(2_000, false, &spare).unwrap();
+
+    // No sync can be watched, but here the folder is opened for nothing else.
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 4_096];
+    let mut events = inotify::Reader::new(&watcher, &mut buffer);
+    let steps = Vec::from_iter(std::iter::from_fn(|| events.next().ok().map(|it| it.events())));
+    let sync = ReadFlags::CLOSE_NOWRITE | ReadFlags::ISDIR;
+    assert_eq!(steps[..3], [ReadFlags::MOVED_TO, sync, ReadFlags::MODIFY]);
+}
+
+/// Lends one spare, as the ballast does.
+#[cfg(target_os = "linux")]
+struct Ready(PathBuf);
+
+#[cfg(target_os = "linux")]
+impl Headroom for Ready {
+    fn make(&self, _: u64) -> Option<Box<dyn Send + '_>> {
+        None
+    }
+
+    fn lend(&self, path: &Path) -> io::Result<bool> {
+        fs::rename(&self.0, path).map(|()| true)
+    }
+}

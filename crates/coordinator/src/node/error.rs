@@ -8,11 +8,13 @@ use coppice_consensus::Fatal;
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
 use nix::errno::Errno;
+use tokio::sync::mpsc::Receiver;
 
 use crate::chores::Divergence;
 use crate::config::TlsFiles;
 use crate::layout::LAYOUT;
 use crate::machine::disk::DiskFailure;
+use crate::storage::Stopped;
 
 /// The end of a node. Each message says what to do.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +79,16 @@ pub enum NodeError {
 }
 
 impl NodeError {
+    /// Why the log has stopped. It can notice that storage has, before that has said why.
+    pub(crate) async fn behind(fatal: Fatal, storage: &mut Receiver<DiskFailure>) -> NodeError {
+        match &fatal {
+            Fatal::StateMachine(why) if *why == Stopped.to_string() => {
+                storage.recv().await.map_or(fatal.into(), NodeError::from)
+            }
+            _ => fatal.into(),
+        }
+    }
+
     /// A failed write of history stops the state machine too, which may be the first to say so.
     pub(crate) fn may_be_disk_failure(&self) -> bool {
         matches!(
