@@ -34,9 +34,11 @@ pub(super) const SPARE_BYTES: u64 = SPARE_PAYLOAD_BYTES + (256 << 10);
 const SLACK_BYTES: u64 = 1 << 20;
 /// A memtable of the history.
 const LONG_WRITE_BYTES: u64 = 16 << 20;
-/// The most that a node takes of a file system that has other nodes too. They all reserve for the same
-/// batches, and for a backend's proofs that is far more than will be stored.
-const MOST_SHARED_BYTES: u64 = 256 << 20;
+/// A node may always take so much of a file system that has other nodes too.
+const LEAST_SHARED_BYTES: u64 = 256 << 20;
+/// It takes more while so many times as much stays unused. They all reserve for the same batches, and
+/// for a backend's proofs that is far more than will be stored. Five thus leave 4/9 of what was free.
+const UNUSED_PER_SHARED_BYTE: u64 = 4;
 /// The log, and the two writers of blobs.
 const BORROWERS: usize = 3;
 /// Space that has been free for less time may be on its way to another program.
@@ -161,7 +163,10 @@ impl Ballast {
     fn most_bytes(&self) -> u64 {
         match self.neighbours.get() {
             _ if !self.is_wanted => 0,
-            Some(Ok(neighbours)) if neighbours.exist() => MOST_SHARED_BYTES,
+            Some(Ok(neighbours)) if neighbours.exist() => {
+                let unused = self.measure().map_or(0, |(_, unused)| unused);
+                most_shared_bytes(self.stock().spares.len() as u64 * SPARE_BYTES, unused)
+            }
             _ => u64::MAX,
         }
     }
@@ -266,6 +271,11 @@ impl Headroom for Ballast {
     }
 }
 
+/// What is `held` is not given up because the disk is filling, since it is held for just that.
+fn most_shared_bytes(held: u64, unused: u64) -> u64 {
+    (unused / UNUSED_PER_SHARED_BYTE).max(LEAST_SHARED_BYTES).max(held)
+}
+
 #[cfg(target_os = "linux")]
 fn allocate(file: &File) -> io::Result<()> {
     use nix::fcntl::{FallocateFlags, fallocate};
@@ -322,12 +332,36 @@ mod tests {
         let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let ballasts = folders.each_ref().map(|folder| Ballast::of(folder.path(), true));
         assert!(ballasts.iter().all(|ballast| ballast.capacity().is_ok()));
-        assert_eq!(ballasts.each_ref().map(Ballast::most_bytes), [MOST_SHARED_BYTES; 2]);
+        ballasts.iter().for_each(|ballast| ballast.most_unused.store(1 << 30, Relaxed));
+        assert_eq!(ballasts.each_ref().map(Ballast::most_bytes), [LEAST_SHARED_BYTES; 2]);
+    }
+
+    /// What each of so many `nodes` holds in the end, and what they leave of the `free` bytes.
+    fn share(nodes: u64, free: u64, reserved: u64) -> (u64, u64) {
+        let step = |held: u64, _| {
+            let wanted = reserved.min(held + LONG_WRITE_BYTES);
+            wanted.min(most_shared_bytes(held, free - nodes * held))
+        };
+        let held = (0..10_000).fold(0, step);
+        (held, free - nodes * held)
+    }
+
+    #[test]
+    fn nodes_on_one_file_system_hold_all_that_it_can_spare_and_keep_it_when_it_fills() {
+        assert_eq!(share(5, 30 << 30, 3 << 30).0, 3 << 30);
+        assert!(share(5, 10 << 30, 3 << 30).1 > 4 << 30, "they would refuse those batches");
+        assert!(share(40, 50 << 30, 1 << 40).1 > 3 << 30, "they have filled the disk");
+        assert_eq!(most_shared_bytes(3 << 30, 0), 3 << 30);
     }
 
     // Known issue: they accept batches for which they hold no space, and another program can take it.
     #[test]
     #[should_panic(expected = "it holds less than it has promised")]
+    fn nodes_on_one_tight_file_system_hold_all_that_they_have_promised() {
+        assert_eq!(share(5, 10 << 30, 3 << 30).0, 3 << 30, "it holds less than it has promised");
+    }
+
+    #[test]
     fn nodes_on_one_file_system_can_hold_what_a_large_batch_reserves() {
         let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let ballasts = folders.each_ref().map(|folder| Ballast::of(folder.path(), true));
