@@ -25,7 +25,7 @@ The rules about sole answers, silent peers and peers that are too early are dele
 **Cost.** 40 bytes or so for each page, a hash of each page as it is applied, and new formats for history, snapshots and two messages
 between peers. While only one peer has a part of history, reads of that part fail until repair has copied it. What lies before a part that no
 peer has cannot be copied. The last copy of a final proof from a backend with seals does not spread once its parts are gone. Of three members, a
-node that has taken a snapshot waits 2 s more for a frozen third, and answers nothing while a liar says that its state differs.
+node that has taken a snapshot waits 5 s more for a frozen third, and answers nothing while a liar says that its state differs.
 Meanwhile it [says that it is not ready](bug-ready-while-in-doubt.md).
 
 **What has no fix.** Of three members A, B and C, let B be far behind and C silent, and let A lead and send B a snapshot.

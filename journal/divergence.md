@@ -29,6 +29,5 @@ peer that differs earns a warning and nothing more.
 `cargo test -p coppice-coordinator --test simulated divergence` flips one bit on its way to a
 follower: in a payment, in an announcement that causes no event, and in a snapshot.
 
-**Left.** A node serves for up to 5 s on a silently wrong state before the next checkpoint. Holding
-every restart until one had passed would have added as much to every recovery. For what the clone costs
-with 20,000 provers, see `scale.md`.
+**Since then.** A node could serve for 5 s on a silently wrong state. So the whole state is now digested on the apply path,
+as often as a budget allows, and [reads wait for that](bug-diverged-replica-serves.md).

@@ -4,7 +4,10 @@
 //! disk says that the entry is committed. So what a client is told is not one replica's mistake, and
 //! a majority would refuse a fork of it even after a power cut to all.
 //!
-//! Each member is asked about the latest entry, and one answer serves everybody who was waiting.
+//! It confirms a checkpoint in the same way, with no need of its disk. A look at the market waits for
+//! one that covers the state which it saw, and any other answer for the latest there is.
+//!
+//! Each member is asked about the latest of each kind, and one answer serves everybody who was waiting.
 //!
 //! A node is ready only while that works. To find out, it also gives an empty answer to itself.
 
@@ -14,14 +17,14 @@ use std::time::Duration;
 
 use coppice_proof::{Address, Digest};
 use futures::StreamExt;
-use futures::future::join;
+use futures::future::join3;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
-use super::divergence::{Testimony, WAIT_FOR_ENTRY};
+use super::divergence::{Testimony, WAIT_FOR_ENTRY, until_it_can_testify};
 use crate::log::Log;
 use crate::peers::{Peers, Topic};
-use crate::replica::{Mark, Provenance, Replica};
+use crate::replica::{Confirmation, Mark, Provenance, Replica};
 
 /// A member that has not confirmed by now is asked again, since the question may have been lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -44,11 +47,15 @@ impl Confirmer {
                 let _ = self.replica.answer(async { Ok(()) }).await;
             }
         };
-        join(self.gather(), try_answers).await;
+        let Replica { entries, states, trail, .. } = &*self.replica;
+        let entry = || trail.lock().latest_events().map(|(at, digest)| (Mark::Events(at), digest));
+        let state = || trail.lock().latest_state().map(|(at, digest)| (Mark::State(at), digest));
+        join3(self.gather(entries, entry), self.gather(states, state), try_answers).await;
     }
 
-    async fn gather(&self) {
-        let (mut wants, mut questions) = (self.replica.wanted.subscribe(), FuturesUnordered::new());
+    async fn gather(&self, of: &Confirmation, latest: impl Fn() -> Option<(Mark, Digest)>) {
+        let (mut wants, mut questions) = (of.wanted.subscribe(), FuturesUnordered::new());
+        let mut checkpoints = self.replica.checkpoint.subscribe();
         // The last entry that each member has confirmed, and when it was last asked since.
         let mut agreed = BTreeMap::<Address, u64>::new();
         let mut asked = BTreeMap::<Address, Instant>::new();
@@ -56,14 +63,16 @@ impl Confirmer {
             let (wanted, now) = (*wants.borrow_and_update(), Instant::now());
             let quorum = self.replica.membership.lock().quorum();
             let reached = |member| agreed.get(&member).copied().unwrap_or(0);
-            let is_waited_for = self.publish(quorum.reached(reached)) < wanted;
-            let latest = self.replica.trail.lock().latest_events().filter(|_| is_waited_for);
-            if let Some((index, digest)) = latest {
+            let is_waited_for = self.publish(of, quorum.reached(reached)) < wanted;
+            checkpoints.mark_unchanged();
+            if let Some((mark, digest)) = latest().filter(|_| is_waited_for) {
+                // Some answers wait for a checkpoint that has yet to come, and others do not.
+                let wanted = wanted.min(mark.index());
                 asked.retain(|_, at| now - *at < ASK_AGAIN_AFTER);
                 for member in quorum.members() {
                     if reached(member) < wanted && !asked.contains_key(&member) {
                         asked.insert(member, now);
-                        questions.push(self.ask(member, index, digest));
+                        questions.push(self.ask(member, mark, digest));
                     }
                 }
             }
@@ -75,31 +84,32 @@ impl Confirmer {
                     *last = index.max(*last);
                 },
                 _ = wants.changed() => {}
+                _ = checkpoints.changed(), if is_waited_for => {}
                 () = sleep(ASK_AGAIN_AFTER / 2), if is_waited_for => {}
             }
         }
     }
 
     /// Lets go the answers that wait for no entry after `index`, and says how far that has now come.
-    /// The running digest says nothing of a state that came from a snapshot.
-    fn publish(&self, index: u64) -> u64 {
+    /// A majority may include the author of a borrowed state, and so that needs more.
+    fn publish(&self, of: &Confirmation, index: u64) -> u64 {
         let trail = self.replica.trail.lock();
-        self.replica.confirmed.send_if_modified(|confirmed| {
+        of.reached.send_if_modified(|confirmed| {
             let is_news = index > *confirmed && trail.provenance() != Provenance::Doubted;
             is_news.then(|| *confirmed = index).is_some()
         });
-        *self.replica.confirmed.borrow()
+        *of.reached.borrow()
     }
 
-    /// The `member` and the `index`, if the one confirms the other.
-    async fn ask(&self, member: Address, index: u64, own: Digest) -> Option<(Address, u64)> {
+    /// The `member` and the index of the `mark`, if the one confirms the other.
+    async fn ask(&self, member: Address, mark: Mark, own: Digest) -> Option<(Address, u64)> {
         if member == self.replica.own {
-            self.log.remember(index).await.ok()?;
+            until_it_can_testify(&self.log, &self.replica, mark).await?;
         } else {
-            let question = self.peers.message(Topic::Digest, &Mark::Events(index));
+            let question = self.peers.message(Topic::Digest, &mark);
             let testimony: Testimony = self.peers.ask(member, question, PATIENCE).await?;
             testimony.digest().filter(|theirs| *theirs == own)?;
         }
-        Some((member, index))
+        Some((member, mark.index()))
     }
 }

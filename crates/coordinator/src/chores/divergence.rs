@@ -23,13 +23,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::log::Log;
-use crate::machine::Workers;
 use crate::peers::{Peers, Topic};
 use crate::replica::{Mark, Provenance, Replica};
 
 const ROUND: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(2);
-/// How often a replica looks whether its state is borrowed, and asks a peer that has no digest yet.
+/// How often a replica looks whether its state is borrowed.
 const DOUBT_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a question about an entry waits for it to be applied here, and synced by a slow disk.
 pub(super) const WAIT_FOR_ENTRY: Duration = Duration::from_secs(5);
@@ -71,7 +70,6 @@ impl fmt::Display for Divergence {
 pub(crate) struct Comparer {
     pub(crate) peers: Arc<Peers>,
     pub(crate) replica: Arc<Replica>,
-    pub(crate) quick_workers: Workers,
 }
 
 impl Comparer {
@@ -142,22 +140,15 @@ impl Comparer {
         }
     }
 
-    /// Asks until the peer knows, or falls silent, or there is a later state to ask about.
+    /// A peer that lags is heard, if it is no further behind than one that can confirm.
     async fn ask_about_state(&self, peer: Address, index: u64) -> Testimony {
         let question = self.peers.message(Topic::Digest, &Mark::State(index));
-        let is_latest = || self.replica.trail.lock().latest_state().is_some_and(|it| it.0 == index);
-        loop {
-            match self.peers.ask(peer, question.clone(), PATIENCE).await {
-                Some(Testimony::Unknown) if is_latest() => sleep(DOUBT_INTERVAL).await,
-                answer => return answer.unwrap_or(Testimony::Unknown),
-            }
-        }
+        self.peers.ask(peer, question, WAIT_FOR_ENTRY).await.unwrap_or(Testimony::Unknown)
     }
 
     async fn find_divergence(&self) -> Divergence {
         let mut reported = BTreeSet::new();
         loop {
-            self.digest_checkpoint().await;
             // By the end of the pause the others should have come as far.
             let marks = self.replica.trail.lock().latest();
             sleep(ROUND).await;
@@ -175,14 +166,6 @@ impl Comparer {
         }
     }
 
-    async fn digest_checkpoint(&self) {
-        let checkpoint = self.replica.trail.lock().take_checkpoint();
-        if let Some((index, market)) = checkpoint {
-            let digest = self.quick_workers.run(move || Digest::of_value("market", &market)).await;
-            self.replica.trail.lock().note_state(index, digest);
-        }
-    }
-
     async fn compare(&self, (mark, own): (Mark, Digest)) -> Divergence {
         let question = self.peers.message(Topic::Digest, &mark);
         let answers: Vec<(_, Testimony)> =
@@ -195,13 +178,20 @@ impl Comparer {
     }
 }
 
-/// Tells a peer this node's digest at the place that it asks about, if it has one. For an entry, that
-/// is also a [confirmation](super::confirmation).
+pub(super) async fn until_it_can_testify(log: &Log, replica: &Replica, mark: Mark) -> Option<()> {
+    match mark {
+        Mark::Events(index) => log.remember(index).await.ok(),
+        Mark::State(index) => {
+            replica.checkpoint.subscribe().wait_for(|last| *last >= index).await.ok().map(drop)
+        }
+    }
+}
+
+/// Tells a peer this node's digest at the place that it asks about, if it has one. That is
+/// also a [confirmation](super::confirmation).
 pub(crate) async fn answer_digest(log: &Log, replica: &Replica, question: &[u8]) -> Option<Bytes> {
     let mark = codec::decode(question)?;
-    if let Mark::Events(index) = mark {
-        timeout(WAIT_FOR_ENTRY, log.remember(index)).await.ok()?.ok()?;
-    }
+    timeout(WAIT_FOR_ENTRY, until_it_can_testify(log, replica, mark)).await.ok()??;
     let trail = replica.trail.lock();
     let is_own = trail.provenance() == Provenance::Own;
     let testimony = trail.at(mark).map(if is_own { Testimony::Own } else { Testimony::Borrowed });

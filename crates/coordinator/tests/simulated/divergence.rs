@@ -10,7 +10,6 @@ use coppice_market::{Amount, Announcement, Instruction, Market, Order};
 use coppice_proof::Address;
 use coppice_protocol::log::Record;
 use coppice_protocol::{Action, Key, LedgerQuery, SignedRequest};
-use coppice_testbed::eventually;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -150,13 +149,11 @@ async fn a_replica_whose_state_differs_in_silence_stops() {
     assert!(why.contains("the state after log entry"), "{why}");
 }
 
-/// A limit: memory can change after whichever check a node makes last.
 #[tokio::test(start_paused = true)]
-async fn a_bare_look_at_damaged_memory_is_answered_until_the_next_comparison_of_states() {
+async fn a_replica_that_starts_from_a_snapshot_of_its_damaged_memory_answers_no_read() {
     let (stage, victim) = damage_memory().await;
-    let account = async || stage.nodes[victim].reads.account(stage.operator.address()).await.ok();
-    assert_ne!(eventually("it to serve", account).await.hot_key, Some(HOT_KEY));
-    timeout(Duration::from_secs(7), stage.nodes[victim].failed()).await.unwrap();
+    let asking = assert_it_never_misstates_the_hot_key(&stage, victim);
+    timeout(Duration::from_secs(7), asking).await.expect("it has not stopped");
 }
 
 /// `mislead` has the others apply one of two payments with one nonce. A follower must then give no
@@ -225,7 +222,7 @@ async fn a_replica_whose_state_differs_in_silence_answers_no_read() {
 }
 
 /// Asks `victim` for the operator's account until it stops, and demands that no answer is wrong.
-async fn assert_it_never_misstates_the_hot_key(stage: &Stage, victim: usize) {
+pub(crate) async fn assert_it_never_misstates_the_hot_key(stage: &Stage, victim: usize) {
     while stage.nodes[victim].failed().now_or_never().is_none() {
         if let Ok(account) = stage.nodes[victim].reads.account(stage.operator.address()).await {
             assert_eq!(account.hot_key, Some(HOT_KEY), "a replica misstated an account");
@@ -319,7 +316,7 @@ pub(crate) async fn catch_up_by_snapshot(damaged: Address) -> (Stage, usize) {
     (stage, victim)
 }
 
-const HOT_KEY: Address = Address([7; 20]);
+pub(crate) const HOT_KEY: Address = Address([7; 20]);
 
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_takes_up_a_bad_snapshot_stops() {
@@ -366,7 +363,7 @@ async fn dupe_by_snapshot() -> (Stage, usize, usize) {
 }
 
 /// The hot keys that `node` states over half a minute.
-async fn hot_keys_stated(stage: &Stage, node: usize) -> Vec<Option<Address>> {
+pub(crate) async fn hot_keys_stated(stage: &Stage, node: usize) -> Vec<Option<Address>> {
     let mut keys = Vec::new();
     for _ in 0..30 {
         let account = stage.nodes[node].reads.account(stage.operator.address());
@@ -382,10 +379,15 @@ async fn of_three_members_a_leader_s_false_snapshot_is_not_served_and_stops_no_h
     let (mut stage, victim, third) = dupe_by_snapshot().await;
     assert_eq!(hot_keys_stated(&stage, victim).await, [], "it served a false snapshot");
     assert!(!stage.nodes[victim].status().ready);
+    // To the third, that is just like damage to its own memory. It serves once anybody agrees with it.
+    assert_eq!(hot_keys_stated(&stage, third).await, [], "it served a state that nobody shares");
+    let leader = stage.leader();
+    stage.tamper(leader, Arc::new(Rot(Lane::Bulk, HOT_KEY.as_bytes().to_vec().into())));
+    sleep(Duration::from_secs(2)).await;
     assert_eq!(hot_keys_stated(&stage, third).await, [Some(HOT_KEY); 30]);
+    assert!(stage.nodes[third].failed().now_or_never().is_none());
 
     // A restart does not make the state its own.
-    let leader = stage.leader();
     stage.cut_power(&[victim]).await;
     let echo = Echo { liar: stage.nodes[leader].address(), dupe: stage.nodes[victim].clone() };
     stage.tamper(leader, Arc::new(echo));

@@ -6,6 +6,7 @@ mod clocks;
 mod confirmation;
 mod crowding;
 mod daemon;
+mod damaged_memory;
 mod divergence;
 mod doubts;
 mod endless_job;

@@ -126,7 +126,7 @@ impl Stage {
         Stage::of(genesis, Duration::ZERO, 0).await
     }
 
-    async fn of(genesis: GenesisFile, check_time: Duration, depth: u8) -> Stage {
+    pub(crate) async fn of(genesis: GenesisFile, check_time: Duration, depth: u8) -> Stage {
         let size = genesis.coordinators.len();
         let mut stage = Stage {
             nodes: Vec::new(),

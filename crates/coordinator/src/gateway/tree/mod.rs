@@ -79,8 +79,12 @@ impl Reads {
 
     /// A page of one job's offers and leases.
     pub async fn attempts(&self, query: AttemptsQuery) -> Result<AttemptPage, ApiError> {
+        self.log.read_state(self.attempt_page(query)).await
+    }
+
+    async fn attempt_page(&self, query: AttemptsQuery) -> Result<AttemptPage, ApiError> {
         let AttemptsQuery { job, from } = query;
-        let (_, depth) = self.find_tree(job.batch.into()).await?;
+        let depth = self.accepted_batch(job.batch.into()).await?.record.admission.depth;
         let (attempts, lease_time) =
             self.replica.look(|market| (market.attempts(job), market.lease_time())).await;
         if depth.slot(job.position).is_none() {
@@ -165,7 +169,7 @@ impl TreeWatch {
         let (reads, batch) = (self.reads.clone(), self.batch);
         reads
             .replica
-            .answer(async {
+            .answer_from_state(async {
                 let (status, tree, time, lease_time) = {
                     let market = reads.replica.market();
                     (market.batch(batch), market.tree(batch), market.now(), market.lease_time())

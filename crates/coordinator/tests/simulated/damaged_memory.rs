@@ -1,0 +1,135 @@
+//! A market that changes in silence, with no record or event to show for it.
+
+use std::time::Duration;
+
+use coppice_coordinator::Node;
+use coppice_market::{Amount, Instruction, Order, Span};
+use coppice_proof::{Address, Digest};
+use coppice_protocol::{ErrorCode, GenesisFile, Hello, Notice};
+use futures::{StreamExt, stream};
+use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::divergence::{
+    HOT_KEY, assert_it_never_misstates_the_hot_key, catch_up_by_snapshot, hot_keys_stated, order,
+};
+use crate::stage::{Stage, member};
+
+const WRONG_KEY: Address = Address([8; 20]);
+
+/// Puts `after` in the first place where the market has `before`.
+fn replace<T: Serialize>(node: &Node, before: T, after: T) {
+    let [before, after] = [before, after].map(|it| postcard::to_stdvec(&it).unwrap());
+    node.damage(|market| {
+        let mut bytes = postcard::to_stdvec(market).unwrap();
+        let place = bytes.windows(before.len()).position(|window| window == before).unwrap();
+        bytes.splice(place..place + before.len(), after);
+        *market = postcard::from_bytes(&bytes).unwrap();
+    });
+}
+
+/// Three nodes with so many idle `accounts`, an operator with a hot key, and a follower.
+async fn market_with(accounts: u32) -> (Stage, usize) {
+    let mut genesis = GenesisFile::new("stage", (0..3).map(member).collect());
+    let address = |number: u32| Address(*Digest::of_value("", &number).0.first_chunk().unwrap());
+    genesis.balances.extend((0..accounts).map(|number| (address(number), Amount(1))));
+    genesis.faucet = Some(Amount(1 << 40));
+    let stage = Stage::of(genesis, Duration::ZERO, 0).await;
+    let request = order(&stage, Instruction::Authorize(Some(HOT_KEY)));
+    let victim = stage.follower();
+    stage.nodes[victim].writes.send(request).await.unwrap();
+    (stage, victim)
+}
+
+/// The larger market cannot afford a checkpoint at each entry.
+#[tokio::test(start_paused = true)]
+async fn no_read_is_answered_from_a_damaged_market_and_its_node_stops_within_two_seconds() {
+    for accounts in [0, 30_000] {
+        let (stage, victim) = market_with(accounts).await;
+        replace(&stage.nodes[victim], HOT_KEY, WRONG_KEY);
+        let asking = assert_it_never_misstates_the_hot_key(&stage, victim);
+        timeout(Duration::from_secs(2), asking).await.expect("it has not stopped");
+    }
+}
+
+/// Only the leader's word is against it, so it does not stop.
+#[tokio::test(start_paused = true)]
+async fn of_three_members_a_damaged_one_answers_no_read_while_another_has_a_borrowed_state() {
+    let (stage, laggard) = catch_up_by_snapshot(WRONG_KEY).await;
+    let (leader, victim) = (stage.leader(), 3 - stage.leader() - laggard);
+    replace(&stage.nodes[victim], HOT_KEY, WRONG_KEY);
+    assert_eq!(hot_keys_stated(&stage, victim).await, [], "a replica misstated an account");
+    assert_eq!(hot_keys_stated(&stage, leader).await, [Some(HOT_KEY); 30]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_request_is_refused_because_of_damage() {
+    let (stage, victim) = market_with(0).await;
+    let node = &stage.nodes[victim];
+    let balance = node.inspect(|market, _| market.account(stage.operator.address()).balance);
+    replace(node, balance, Amount(1));
+    let instruction = Instruction::Transfer { to: HOT_KEY, amount: Amount(1_000) };
+    let error =
+        node.writes.send(stage.sign(&stage.operator, Order { nonce: 3, id: None, instruction }));
+    assert_eq!(error.await.unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_is_not_let_go_because_its_damage_has_been_overwritten() {
+    let (stage, victim) = market_with(0).await;
+    let node = &stage.nodes[victim];
+    replace(node, HOT_KEY, WRONG_KEY);
+    let mend = async {
+        sleep(Duration::from_millis(200)).await;
+        replace(node, WRONG_KEY, HOT_KEY);
+    };
+    let (account, ()) = tokio::join!(node.reads.account(stage.operator.address()), mend);
+    assert!(account.is_err(), "a replica misstated an account");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_waits_for_no_entry_in_a_small_market_and_for_few_in_a_large_one() {
+    for (accounts, most) in [(0, 20), (30_000, 250)] {
+        let (stage, reader) = market_with(accounts).await;
+        for _ in 0..20 {
+            let began = Instant::now();
+            stage.nodes[reader].reads.market().await.unwrap();
+            assert!(began.elapsed() < Duration::from_millis(most), "{:?}", began.elapsed());
+            sleep(Duration::from_millis(7)).await;
+        }
+    }
+}
+
+/// Whether a prover is told of a wrong rule, if it connects so long after the damage.
+async fn is_welcome_wrong(delay: Duration) -> bool {
+    let (stage, victim) = market_with(0).await;
+    let (prover, node) = (stage.hire("prover", 1).await, &stage.nodes[victim]);
+    // The longest wait for a checkpoint begins when the entries of one moment have all come.
+    let applied = || node.inspect(|_, index| index);
+    let mut before = None;
+    while before.replace(applied()) != Some(applied()) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    let rules = node.inspect(|market, _| market.rules().clone());
+    let mut wrong = rules.clone();
+    wrong.heartbeat_interval = Span(rules.heartbeat_interval.0 ^ 1);
+    replace(node, &rules, &wrong);
+    sleep(delay).await;
+    let hello = stage.sign(&prover, Hello::default());
+    let Ok(mut feed) = node.work.open(hello, stream::pending()).await else { return false };
+    let notices = feed.next().await.and_then(Result::ok).unwrap_or_default();
+    let wrong = wrong.heartbeat_interval;
+    notices.iter().any(|it| matches!(it, Notice::Welcome(it) if it.heartbeat_interval == wrong))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prover_hears_nothing_from_a_market_that_was_damaged_a_tenth_of_a_second_ago() {
+    assert!(!is_welcome_wrong(Duration::from_millis(100)).await);
+}
+
+// Known issue: a work stream waits for the latest checkpoint, and not for the next.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was told what a damaged market says")]
+async fn a_prover_hears_nothing_from_a_market_that_has_just_been_damaged() {
+    assert!(!is_welcome_wrong(Duration::ZERO).await, "it was told what a damaged market says");
+}
