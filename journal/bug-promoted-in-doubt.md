@@ -8,6 +8,6 @@ for a few seconds more. But it told the market that it could vote as soon as it 
 
 **Fix.** A newcomer says so only once it is ready. Present members do not wait, or a liar could prevent its own removal.
 
-**Cost.** A change of members takes up to 6 s longer if the newcomer needs a snapshot.
+**Cost.** A change of members takes longer if the newcomer needs a snapshot, by the time that [its confirmation](bug-diverged-replica-serves.md) takes.
 
 **Test.** `a_newcomer_gets_no_vote_while_its_snapshot_is_in_doubt`

@@ -38,7 +38,7 @@ turns, of which the last was the quietest. Those up to `7eebc49` cost no more: 2
 | speed | An order takes five round trips, not two, and a batch four, not one | [one coordinator's word](bug-one-coordinator-answers.md), [expiry](bug-refused-then-applied.md) |
 | speed | A reboot takes two more round trips and a sync. A restart takes a second more if a member is silent | [old disks](bug-stale-watermark.md) |
 | speed | Eight pings a second from each follower | [a deaf leader](bug-deaf-leader.md) |
-| speed | Answers wait about 0.3 s after an outage, and up to 6 s after a peer's snapshot | [stale time](bug-late-after-a-pause.md), [divergence](bug-diverged-replica-serves.md) |
+| speed | Answers wait about 0.3 s after an outage, and about 0.1 s after a peer's snapshot | [stale time](bug-late-after-a-pause.md), [divergence](bug-diverged-replica-serves.md) |
 | speed | Opening a new keystore takes about 0.2 s more | [keystores](bug-weak-keystores.md) |
 | speed | A job is shown as failing after 32 reports, not 16 | [panels](bug-sound-job-shown-as-failing.md) |
 | speed | The policies `timeout` and `duplicate` notice a stall 9 s later, so their published figures are too good | [short leases](bug-leases-too-short-for-the-network.md) |
