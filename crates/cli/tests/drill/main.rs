@@ -121,6 +121,15 @@ fn skew_acts_on_running_nodes_and_is_forgotten_once_it_ends() {
 }
 
 #[test]
+fn a_skew_keeps_its_place_among_the_batches_however_slow_the_machine_is() {
+    let (code, report, _) = Drill::start("instant-skew.toml", "").finish();
+
+    assert_eq!(report["violations"], json!([]));
+    assert_eq!(["before", "after"].map(|name| &report["rollups"][name]["late"]), [1, 0]);
+    assert_eq!(code, Some(0));
+}
+
+#[test]
 fn every_kind_of_fault_costs_time_but_no_right_answer() {
     let (code, report, _) =
         Drill::start("faults.toml", "--speedup 4 --provers-per-process 8").finish();

@@ -47,8 +47,15 @@ impl Clients {
     }
 
     /// Plays the rollups until the scenario's `duration` is over and every proof has been checked.
-    pub(super) async fn operate(&self, stage: &Stage, recorder: &Recorder) -> Result<()> {
+    /// Each first waits for its `turn`, which is told the moment of its first seal.
+    pub(super) async fn operate(
+        &self,
+        stage: &Stage,
+        recorder: &Recorder,
+        turn: impl AsyncFn(Duration),
+    ) -> Result<()> {
         try_join_all(self.operators.iter().map(async |operator| {
+            turn(operator.first_seal().unwrap_or_default()).await;
             let (work, checked) = (operator.operate(recorder), watch::Sender::new(0));
             operator.read_during(work, &self.readers, &checked, recorder).await
         }))
@@ -60,7 +67,9 @@ impl Clients {
     /// Waits until every rollup that starts before this `moment` has had its first batch answered.
     pub(super) async fn wait_for_first_answers(&self, moment: Duration) {
         for operator in &self.operators {
-            operator.wait_for_first_answer(moment).await;
+            if operator.first_seal().is_some_and(|sealed| sealed < moment) {
+                operator.wait_for_first_answer().await;
+            }
         }
     }
 

@@ -1,4 +1,8 @@
 //! Inflicts a scenario's faults on real processes. Each runs by itself, so they may overlap.
+//!
+//! A skew decides which batches are late, so it keeps its place among them however slow the machine
+//! is. It follows the rollups that start before it, lasts until the network has noticed it, and is
+//! followed by the rollups that start after it.
 
 use std::path::Path;
 use std::time::Duration;
@@ -19,19 +23,31 @@ use crate::scenario::{Fault, FaultKind, Role, Target};
 const ROLLBACK_AGE: Duration = Duration::from_mins(1);
 /// How long a fault waits for an election to tell it whom to strike, in real time.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a skew waits for the first batches that were sealed before it, in real time.
-const ADMISSION_TIMEOUT: Duration = Duration::from_mins(1);
+/// How long a skew waits for an answer before it begins or ends, in real time.
+const ANSWER_TIMEOUT: Duration = Duration::from_mins(1);
 const ELECTION_POLL: Duration = Duration::from_millis(20);
 
 pub(super) struct Faults<'a> {
     drill: &'a Drill,
     program: &'a Path,
     cuts: Mutex<Cuts>,
+    /// For each fault, a signal that it has been undone.
+    undone: Vec<CancellationToken>,
 }
 
 impl<'a> Faults<'a> {
     pub(super) fn new(drill: &'a Drill, program: &'a Path) -> Self {
-        Self { drill, program, cuts: Mutex::default() }
+        let undone = drill.stage.scenario.faults.iter().map(|_| CancellationToken::new()).collect();
+        Self { drill, program, cuts: Mutex::default(), undone }
+    }
+
+    /// Waits for the real end of every skew that the scenario ends by this `moment`.
+    pub(super) async fn wait_for_skews_before(&self, moment: Duration) {
+        for (fault, undone) in self.drill.stage.scenario.faults.iter().zip(&self.undone) {
+            if fault.kind == FaultKind::Skew && fault.end() <= moment {
+                undone.cancelled().await;
+            }
+        }
     }
 
     /// Plays every fault that starts before the run has `drained`, to the end of its aftermath.
@@ -41,7 +57,7 @@ impl<'a> Faults<'a> {
     }
 
     async fn play(&self, index: usize, fault: &Fault, drained: &CancellationToken) -> Result<()> {
-        let Drill { recorder, cluster, .. } = self.drill;
+        let Drill { recorder, cluster, clients, .. } = self.drill;
         let clock = recorder.clock;
         let comes =
             async |moment| drained.run_until_cancelled(clock.sleep_until(moment)).await.is_some();
@@ -56,18 +72,21 @@ impl<'a> Faults<'a> {
             return Ok(());
         }
         if fault.kind == FaultKind::Skew {
-            // Otherwise the speed of the machine would decide which clock gives them their deadlines.
-            let admitted = self.drill.clients.wait_for_first_answers(fault.at);
-            _ = timeout(ADMISSION_TIMEOUT, admitted).await;
+            _ = timeout(ANSWER_TIMEOUT, clients.wait_for_first_answers(fault.at)).await;
         }
         let targets = self.targets(fault).await;
         let end = clock.now() + fault.duration;
         recorder.record(Fact::FaultStarted { fault: index, nodes: targets.clone() });
         self.start(index, fault, &targets).await?;
+        if fault.kind == FaultKind::Skew {
+            // A node answers only once the market's time has followed its clock, or outvoted it.
+            _ = timeout(ANSWER_TIMEOUT, clients.readers[0].market()).await;
+        }
 
         clock.sleep_until(end).await;
         recorder.record(Fact::FaultEnded { fault: index });
         self.end(index, fault, &targets).await?;
+        self.undone[index].cancel();
 
         let over = clock.now() + Fault::AFTERMATH;
         for node in cluster.nodes() {

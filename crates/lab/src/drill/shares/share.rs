@@ -97,7 +97,7 @@ impl Share {
     /// Plays until no share's rollups need this one's provers.
     async fn drain(&self) -> Result<()> {
         let rollups = async {
-            self.clients.operate(&self.hand, &self.recorder).await?;
+            self.clients.operate(&self.hand, &self.recorder, async |_| {}).await?;
             self.meetings.attend(Occasion::Drained).await?;
             self.clients.wait_for_last_lease(&self.hand).await
         };
