@@ -1,7 +1,9 @@
 //! Short drills on real processes, sped up.
 //!
-//! They assert only what holds however slow the machine is: a lease may expire or a batch be late,
-//! but no promise may break.
+//! They assert only what holds however slow the machine is: a lease may expire, but no promise may
+//! break. The checker gives a late mark two real seconds, which a starved machine cannot keep. So a
+//! drill that must pass has windows longer than [`LONGEST_DRILL`], times its speedup. The seeded
+//! simulation judges how promptly marks come.
 
 mod shares;
 
