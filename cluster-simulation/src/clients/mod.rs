@@ -79,13 +79,13 @@ impl Play {
         }
         let readers: Vec<_> =
             (0..plot.size()).map(|node| connect(plot, &self.network, node)).collect();
-        let mut auditor = Auditor::new(&readers, recorder);
+        let (mut auditor, streamed) = (Auditor::new(&readers, recorder), watch::Sender::new(0));
         tokio::select! {
             biased;
             Some(Ok(Err(error))) = provers.join_next() => return Err(error.context("a prover failed")),
             Err(error) = auditor.follow() => return Err(error.context("the auditor failed")),
-            Err(error) = follow_the_ledger(&readers[0]) => return Err(error),
-            traded = self.trade(&readers) => traded?,
+            Err(error) = follow_the_ledger(&readers[0], &streamed) => return Err(error),
+            traded = self.trade(&readers, &streamed) => traded?,
         }
         provers.shutdown().await;
         // An order that a prover sent as it was stopped may still be on its way.
@@ -93,7 +93,7 @@ impl Play {
         auditor.close(plot.genesis.balances.keys().copied()).await.context("the audit failed")
     }
 
-    async fn trade(&self, readers: &[Client]) -> Result<()> {
+    async fn trade(&self, readers: &[Client], streamed: &watch::Sender<u64>) -> Result<()> {
         let Self { plot, recorder, .. } = self;
         let rollups = plot.stage.cast.rollups.iter().enumerate().map(async |(number, rollup)| {
             let client = connect(plot, &self.network, number);
@@ -110,10 +110,18 @@ impl Play {
             pauper::submit_unpaid(plot, &readers[0], recorder)
         )?;
         recorder.record(Fact::ProbeStopped);
-        while readers[0].market().await?.headroom.busy_slots > 0 {
+        let entries = loop {
+            let market = readers[0].market().await?;
+            if market.headroom.busy_slots == 0 {
+                break market.supply.next_serial;
+            }
             sleep(SETTLING_INTERVAL).await;
-        }
-        self.fetch_again(batches.into_iter().flatten(), readers).await
+        };
+        self.fetch_again(batches.into_iter().flatten(), readers).await?;
+        // The SDK refuses a page with a gap, so a node that skips an entry only stops the stream.
+        tracing::info!(entries, "waiting for the stream of the ledger to reach its end");
+        streamed.subscribe().wait_for(|streamed| *streamed >= entries).await?;
+        Ok(())
     }
 
     /// Final proofs are kept for good, whichever disks have been lost since they were first read.
@@ -146,12 +154,13 @@ async fn until_there_is_space<T, E: Into<anyhow::Error>, Answer: Future<Output =
 }
 
 /// One stream, kept through every fault. The auditor reads pages, and so never resumes one.
-async fn follow_the_ledger(client: &Client) -> Result<Infallible> {
+async fn follow_the_ledger(client: &Client, streamed: &watch::Sender<u64>) -> Result<Infallible> {
     let (mut entries, mut due) = (client.follow_ledger(LedgerQuery::default()), 0);
     loop {
         let serial = entries.try_next().await?.context("the ledger's stream ended")?.serial;
         ensure!(serial == due, "the ledger's stream gave entry {serial} in place of {due}");
         due += 1;
+        streamed.send_replace(due);
     }
 }
 
