@@ -46,3 +46,15 @@ differ. The simulation runs seeds 0 to 199 and stops at a failure. A blank was n
   model and `boot_gate.rs`.
 
 One whole `cargo xtask mutants` at `b6b5f5c` caught all fifteen, in under a quarter of an hour.
+
+## After the fixes
+
+The first whole run on the fixed code, with sixteen bugs, had two misses and one near miss. Each instrument was strengthened, and no
+mutant was changed.
+
+- **The fuzzer missed `bond-escapes`.** Of its 530 random orders about 45 came from a bonded prover, and none of those unbonded too
+  much. Now a prover that has just claimed asks for a little more than is free.
+- **The simulation missed `stream-skips`.** The SDK has learnt to refuse a page with a gap, so the planted bug only stopped the stream,
+  and nothing noticed a stream that had stopped. Now a run ends only when the stream has reached the end of the ledger.
+- **It caught `watermark-not-compared` only at seed 143,** because a gate that opens too early does harm only if the right election
+  follows. Any change deals the seeds anew, so that was luck. The check `gate_holds` now sees such a gate as it opens.
