@@ -10,8 +10,9 @@ The run did not end because the simulated operator sent each abandoned batch aga
 
 **Fix.** A report of running out of a lease that was shorter than the window is only a *plea*, and no verdict rests on one.
 
-- If half of a panel's answers are pleas, it is drawn afresh, and its members get *overtime*: leases 64 times as long, up to the window.
+- If half of a panel's answers by head are pleas, it is drawn afresh, and its members get *overtime*: leases 64 times as long, up to the window.
 - Fewer pleas count as silence, so a minority cannot put a verdict off with them.
+  They are still remembered. At first they were forgotten, and stake counted too, so rich liars could keep overtime from a job for ever.
 - Only members get overtime, and nobody can choose to be drawn. So stallers cannot park a job with it.
 - Overtime holds at most a quarter of the fleet, or three quarters while no other rollup is active. One slot is always allowed.
   So endless jobs do not give their operator the fleet.

@@ -16,8 +16,9 @@
 //! If nobody is left to draw, the first two are replaced by a plain majority of heads.
 //!
 //! A report of running out of a lease that was shorter than the window is only a *plea* for more time.
-//! No verdict rests on one. If half of the answers are pleas, a new panel gets the time. Fewer count as
-//! silence, so a minority cannot put a verdict off by pleading.
+//! No verdict rests on one: a panel that would give one counts its pleas as silence from then on. But
+//! once half of the answers by head are pleas, a new panel gets the time. So a minority can neither
+//! put a verdict off by pleading, nor keep the time from a job by giving another cause.
 
 use std::collections::BTreeMap;
 
@@ -50,6 +51,9 @@ pub(super) struct Panel {
     pub reports: BTreeMap<Address, Report>,
     /// The least lease that a member gets. It is nothing until a panel has pleaded for time.
     pub overtime: Span,
+    window: Span,
+    /// Whether these members would have given their verdict, had their pleas counted.
+    has_heard_enough: bool,
     /// Its entry among the alarms.
     pub alarm: LeaseTime,
     /// When its first member was drawn.
@@ -101,12 +105,6 @@ pub(super) enum Finding {
     NotBefore(LeaseTime),
 }
 
-enum Pleas {
-    None,
-    Few,
-    Granted,
-}
-
 /// Some of a panel's members.
 #[derive(Clone, Copy, Default)]
 struct Count {
@@ -154,9 +152,19 @@ impl Roll {
 }
 
 impl Panel {
-    pub(super) fn new(position: Position, system: SystemName) -> Panel {
-        let (seats, reports, overtime, alarm, began_at) = Default::default();
-        Panel { position, system, seats, reports, overtime, alarm, began_at }
+    pub(super) fn new(position: Position, system: SystemName, window: Span) -> Panel {
+        let (seats, reports, overtime, has_heard_enough, alarm, began_at) = Default::default();
+        Panel {
+            position,
+            system,
+            seats,
+            reports,
+            overtime,
+            window,
+            has_heard_enough,
+            alarm,
+            began_at,
+        }
     }
 
     /// A plea for time that its members already get says nothing new.
@@ -167,7 +175,7 @@ impl Panel {
     }
 
     pub(super) fn dismiss_members(&mut self) {
-        (self.seats, self.began_at) = (Vec::new(), None);
+        (self.seats, self.began_at, self.has_heard_enough) = (Vec::new(), None, false);
     }
 
     /// Works out how long each member is awaited. One that was asked is, until its lease is due.
@@ -202,8 +210,14 @@ impl Panel {
         provers: &Provers,
         now: LeaseTime,
         patience: Span,
-        window: Span,
     ) -> Finding {
+        if self.has_heard_enough
+            && let Some(overtime) = self.overtime_wanted()
+        {
+            self.overtime = overtime;
+            self.reports.retain(|_, report| !report.pleads_for(overtime));
+            return Finding::Undecided;
+        }
         let patient_until = *self.began_at.get_or_insert(now) + patience;
         let mut roll = Roll::default();
         self.seats.iter().for_each(|seat| self.count(seat, now, &mut roll));
@@ -232,10 +246,10 @@ impl Panel {
         let has_stake = roll.reported.stake > roll.silent.stake;
         match self.most_common_cause() {
             Some(cause) if has_heads && (has_stake || now >= patient_until) => {
-                match self.strike_pleas(window) {
-                    Pleas::None => Finding::Failing(cause),
-                    Pleas::Few => self.deliberate(lottery, provers, now, patience, window),
-                    Pleas::Granted => Finding::Undecided,
+                if std::mem::replace(&mut self.has_heard_enough, true) {
+                    Finding::Failing(cause)
+                } else {
+                    self.deliberate(lottery, provers, now, patience)
                 }
             }
             _ if now < patient_until => Finding::NotBefore(patient_until),
@@ -243,38 +257,39 @@ impl Panel {
         }
     }
 
-    /// Takes all pleas out of the reports, and grants overtime if they were half of the answers.
-    fn strike_pleas(&mut self, window: Span) -> Pleas {
-        let answers = self.answers().count();
-        let pleas = self.answers().filter(|report| report.pleads_for(window));
-        let mut leases = Vec::from_iter(pleas.map(|plea| plea.time_allowed));
-        self.reports.retain(|_, report| !report.pleads_for(window));
-        if leases.is_empty() {
-            Pleas::None
-        } else if 2 * leases.len() < answers {
-            Pleas::Few
-        } else {
-            leases.sort();
-            self.overtime = leases[leases.len() / 2].scaled(OVERTIME_GROWTH, 1).min(window);
-            Pleas::Granted
+    /// How long the next panel's leases should be, if half of the answers are pleas.
+    fn overtime_wanted(&self) -> Option<Span> {
+        let answer = |seat: &Seat| Some((seat.drawn_by, *self.reports.get(&seat.prover)?));
+        let mut answers = Vec::from_iter(self.seats.iter().filter_map(answer));
+        // In a fleet too small to fill the seats, every prover has one, however it was drawn.
+        if answers.iter().filter(|it| it.0 == Weight::Head).count() >= SEATS {
+            answers.retain(|it| it.0 == Weight::Head);
         }
+        let pleas = answers.iter().filter(|it| it.1.pleads_for(self.window));
+        let mut leases = Vec::from_iter(pleas.map(|it| it.1.time_allowed));
+        leases.sort();
+        let usual = leases.get(leases.len() / 2).filter(|_| 2 * leases.len() >= answers.len())?;
+        Some(usual.scaled(OVERTIME_GROWTH, 1).min(self.window))
     }
 
-    fn answers(&self) -> impl Iterator<Item = &Report> {
-        self.seats.iter().filter_map(|seat| self.reports.get(&seat.prover))
+    /// The member's report, unless it is a plea that counts as silence by now.
+    fn report(&self, seat: &Seat) -> Option<&Report> {
+        let counts = |report: &&Report| !(self.has_heard_enough && report.pleads_for(self.window));
+        self.reports.get(&seat.prover).filter(counts)
     }
 
     fn count(&self, seat: &Seat, now: LeaseTime, roll: &mut Roll) {
-        match self.reports.contains_key(&seat.prover) {
-            true => roll.reported.add(seat),
-            false if now < seat.awaited_until => roll.awaited.add(seat),
-            false => roll.silent.add(seat),
+        let is_awaited = now < seat.awaited_until && !self.reports.contains_key(&seat.prover);
+        match self.report(seat) {
+            Some(_) => roll.reported.add(seat),
+            None if is_awaited => roll.awaited.add(seat),
+            None => roll.silent.add(seat),
         }
     }
 
     fn most_common_cause(&self) -> Option<FailureCause> {
         let mut tally: Vec<(FailureCause, usize)> = Vec::new();
-        for &Report { cause, .. } in self.answers() {
+        for &Report { cause, .. } in self.seats.iter().filter_map(|seat| self.report(seat)) {
             match tally.iter_mut().find(|it| it.0 == cause) {
                 Some((_, count)) => *count += 1,
                 None => tally.push((cause, 1)),

@@ -45,6 +45,14 @@ impl Story {
         self
     }
 
+    /// The gang holds nearly all of the stake.
+    fn rich(mut self) -> Story {
+        for &prover in self.gang.keys() {
+            self.fleet.world.order(prover, Instruction::Stake(STAKE.scaled(90, 1))).unwrap();
+        }
+        self
+    }
+
     /// When the prover ends its lease, and with which report, unless it is with a proof.
     fn plan(&self, offer: &Assignment) -> Option<(Span, Option<FailureCause>)> {
         let (job, out_of_time) = (offer.lease.job, Some(FailureCause::OutOfTime));
@@ -169,4 +177,22 @@ fn a_minority_that_pleads_for_time_gets_none_and_hides_no_unprovable_job() {
     let (outcome, took) = story.tell(0, None);
     assert!(outcome == BatchChange::Failing && took < WINDOW);
     assert!(story.longest_lease < WINDOW);
+}
+
+#[test]
+fn nor_does_one_that_holds_nearly_all_of_the_stake() {
+    let mut story = Story::new(100, WINDOW, None).with_gang(30, Trick::PleadAndStall).rich();
+    let (outcome, took) = story.tell(0, None);
+    assert!(outcome == BatchChange::Failing && took < WINDOW, "it took {took}");
+    assert!(story.longest_lease < WINDOW);
+}
+
+#[test]
+fn rich_liars_do_not_outvote_the_pleas_of_most_provers() {
+    for gang in [30, 45] {
+        let story = Story::new(100, HOUR.scaled(2, 1), Some(50));
+        let mut story = story.with_gang(gang, Trick::Report(FailureCause::OutOfMemory)).rich();
+        assert_eq!(story.tell(0, None).0, BatchChange::Final, "{gang} liars");
+        assert_eq!(story.fleet.late("hard"), 0, "{gang} liars");
+    }
 }
