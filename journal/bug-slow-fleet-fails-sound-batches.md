@@ -33,4 +33,4 @@ If one fast prover joins a slow fleet, the batch becomes final, and slow provers
 `slow_provers_that_run_out_of_time_are_slashed_if_a_fast_one_then_proves_the_job` shows it.
 
 **Test.** `a_fleet_that_is_thirty_times_slower_than_declared_has_no_sound_batch_abandoned`, `nor_has_one_that_is_slower_still_while_the_window_has_room`,
-`a_run_ends_though_its_jobs_need_longer_than_their_window`, and those of `crates/market/tests/market/overtime.rs`.
+`a_daemon_proves_a_job_that_takes_a_hundred_times_its_work`, `a_run_ends_though_its_jobs_need_longer_than_their_window`, and those of `crates/market/tests/market/overtime.rs`.

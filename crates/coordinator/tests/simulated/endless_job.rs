@@ -6,11 +6,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Signer;
-use coppice_market::Span;
+use coppice_market::{Amount, Span};
 use coppice_proof::SystemName;
 use coppice_protocol::Key;
 use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker};
 use coppice_testbed::eventually;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::daemon::{Line, stage_with_a_stake, submit_to};
@@ -46,4 +47,43 @@ async fn a_job_that_never_finishes_is_given_back_before_its_lease_expires() {
     eventually("its bond to wait", async || view().await?.waiting_bonds.first().map(drop)).await;
     let left = expiry - client.market().await.unwrap().lease_time;
     assert!((Span(500)..=Span(3_000)).contains(&left), "it was given back with {left} left");
+}
+
+/// Needs two minutes for any job, and watches the time as the stock worker does.
+struct Slow(HonestWorker);
+
+#[async_trait]
+impl Worker for Slow {
+    fn systems(&self) -> Vec<SystemName> {
+        self.0.systems()
+    }
+
+    async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
+        tokio::select! {
+            biased;
+            () = sleep(Duration::from_mins(2)) => self.0.prove(job).await,
+            out_of_time = HonestWorker::run_out_of_time(job) => Err(out_of_time),
+        }
+    }
+}
+
+/// The daemon learns that the job is long, and passes on leases that are too short for it.
+#[tokio::test(start_paused = true)]
+async fn a_daemon_proves_a_job_that_takes_a_hundred_times_its_work() {
+    let (stage, address) = stage_with_a_stake().await;
+    let worker = Arc::new(Slow(HonestWorker::new(stage.nodes[0].genesis().systems()).inline()));
+    let client = Line::to(&stage, Duration::ZERO).client();
+    let signer = Signer::new(client.clone(), Key::from_seed(b"prover"));
+    let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
+    tokio::spawn(daemon.with_caution(Caution::default()).run(CancellationToken::new()));
+    let batch = submit_to(&stage, "heron", (0, 1_000), transactions().bytes().clone()).await;
+
+    let mut record = client.batch(batch).await.unwrap().record;
+    while record.is_open() {
+        assert!(record.failing.is_none(), "a sound job was shown as failing");
+        assert!(client.market().await.unwrap().time < record.admission.deadline, "it is late");
+        sleep(Duration::from_secs(5)).await;
+        record = client.batch(batch).await.unwrap().record;
+    }
+    assert_eq!(stage.nodes[0].reads.prover(address).await.unwrap().tally.slashed, Amount::ZERO);
 }
