@@ -117,6 +117,8 @@ async fn assert_that_a_staller_is_slashed(occasion: Occasion, lie: Option<Lie>) 
             until_recovered(&stage, 1).await;
         }
         Occasion::LostDisk => {
+            // Its last reading must show the loss.
+            sleep(Duration::from_secs(2)).await;
             stage.swap_disks(1, None).await;
             until_recovered(&stage, 1).await;
         }
