@@ -1,5 +1,6 @@
 //! The seam between the daemon and whatever does its jobs.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -91,8 +92,8 @@ pub struct Job {
 pub(crate) struct Arrival {
     inputs: JobInputs,
     digest: Digest,
-    /// How long their download took, if they had one.
-    took: Option<Duration>,
+    /// When their download ran, if they had one.
+    download: Option<Range<Instant>>,
     at: Instant,
 }
 
@@ -123,11 +124,16 @@ impl Job {
 
     /// Takes over the inputs that came for another offer, if they are its own.
     pub(crate) fn inherit(&mut self, arrival: &Arrival) {
-        if Some(arrival.digest) == self.assignment.input_digest {
-            let own = Arrival { took: None, at: Instant::now(), ..arrival.clone() };
+        if self.has(arrival) {
+            let own = Arrival { at: Instant::now(), ..arrival.clone() };
             self.arrival.send_replace(Some(own));
             *self.inputs.get_mut() = Some(arrival.inputs.clone());
         }
+    }
+
+    /// Whether these inputs are the ones that its offer names.
+    pub(crate) fn has(&self, arrival: &Arrival) -> bool {
+        Some(arrival.digest) == self.assignment.input_digest
     }
 
     /// Its inputs then count as having come only once they are on the `shelf`.
@@ -179,7 +185,7 @@ impl Job {
         }
         let fetched = fetched.map_err(GaveUp::because)?;
         // The digest may be the lie, so inputs that do not have it are tried all the same.
-        if let Some(arrival) = check(&self.assignment, &fetched, Some(began.elapsed())) {
+        if let Some(arrival) = check(&self.assignment, &fetched, Some(began..Instant::now())) {
             self.shelve(&arrival).await;
             self.arrival.send_replace(Some(arrival));
         }
@@ -212,9 +218,14 @@ impl Job {
         self.arrival.borrow().as_ref().map(|arrival| arrival.at.elapsed())
     }
 
+    /// When its inputs were downloaded, for this offer or an earlier one.
+    pub(crate) fn download(&self) -> Option<Range<Instant>> {
+        self.arrival.borrow().as_ref()?.download.clone()
+    }
+
     /// How long its inputs took, unless they had come before its offer.
     pub(crate) fn fetching_time(&self) -> Option<Duration> {
-        self.arrival.borrow().as_ref()?.took
+        self.download().filter(|it| it.end > self.taken_at).map(|it| it.end - it.start)
     }
 
     /// How long ago the daemon took the job up.
@@ -253,9 +264,13 @@ impl Job {
     }
 }
 
-fn check(assignment: &Assignment, inputs: &JobInputs, took: Option<Duration>) -> Option<Arrival> {
+fn check(
+    assignment: &Assignment,
+    inputs: &JobInputs,
+    download: Option<Range<Instant>>,
+) -> Option<Arrival> {
     let digest = assignment.input_digest.filter(|&digest| digest == inputs.digest())?;
-    Some(Arrival { inputs: inputs.clone(), digest, took, at: Instant::now() })
+    Some(Arrival { inputs: inputs.clone(), digest, download, at: Instant::now() })
 }
 
 #[cfg(test)]
@@ -266,16 +281,46 @@ mod tests {
     use crate::prudence::Prudence;
     use crate::{Caution, Qualm};
 
-    /// What comes of a job with a lease of 70 s, if its inputs took so many `seconds`.
-    fn verdict(is_merge: bool, seconds: u64) -> Result<(), Qualm> {
+    /// A job with a lease of 70 s, whose inputs were downloaded in these `seconds` from now.
+    fn fetched(is_merge: bool, seconds: Range<u64>) -> Job {
         let mut offer = *crate::book::tests::offer(0);
-        offer.time_allowed = Span::seconds(70);
+        (offer.time_allowed, offer.work) = (Span::seconds(70), coppice_proof::Work(1_000));
         offer.task.children = is_merge.then_some([coppice_proof::ProofId(Digest::ZERO); 2]);
         let job = Job::new(offer, Client::builder(["oak.invalid:7400"]).build().unwrap(), None);
-        let (inputs, took) = (JobInputs::Leaf(Bytes::new()), Some(Duration::from_secs(seconds)));
-        let arrival = Arrival { inputs, digest: Digest::ZERO, took, at: Instant::now() };
+        let at = |seconds| Instant::now() + Duration::from_secs(seconds);
+        let (inputs, download) =
+            (JobInputs::Leaf(Bytes::new()), Some(at(seconds.start)..at(seconds.end)));
+        let arrival = Arrival { inputs, digest: Digest::ZERO, download, at: Instant::now() };
         job.arrival.send_replace(Some(arrival));
-        Prudence::new(Caution::default()).check_line(&job)
+        job
+    }
+
+    fn verdict(is_merge: bool, seconds: u64) -> Result<(), Qualm> {
+        Prudence::new(Caution::default()).check_line(&fetched(is_merge, 0..seconds))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lease_needs_time_for_a_second_download_and_for_a_second_proof_if_it_had_any() {
+        let is_claimed = |proving, fetching| {
+            let job = fetched(false, 0..fetching);
+            let paces = [(job.assignment().task.profile.system, proving)].into();
+            Prudence::new(Caution { paces, ..Caution::default() })
+                .check_second_download(&job)
+                .is_ok()
+        };
+        assert!(is_claimed(10.0, 30) && !is_claimed(10.0, 31));
+        assert!(is_claimed(30.0, 10) && !is_claimed(30.0, 11));
+        assert!(is_claimed(50.0, 10) && !is_claimed(50.0, 11));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn downloads_that_shared_the_line_are_counted_once() {
+        let fit = |seconds: &[Range<u64>]| {
+            let jobs = Vec::from_iter(seconds.iter().map(|it| fetched(false, it.clone())));
+            Prudence::new(Caution::default()).could_fetch_all_again(jobs.iter())
+        };
+        assert!(fit(&[0..30, 0..30, 5..35]) && fit(&[0..20, 100..115]));
+        assert!(!fit(&[0..20, 20..40]));
     }
 
     #[tokio::test(start_paused = true)]

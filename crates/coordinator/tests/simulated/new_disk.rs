@@ -8,10 +8,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Signer;
 use coppice_market::*;
-use coppice_proof::{SystemName, Transactions};
+use coppice_proof::SystemName;
 use coppice_protocol::{AttemptsQuery, Key};
 use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker};
-use coppice_testbed::{Lie, eventually};
+use coppice_testbed::{Lie, Road, eventually};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -45,7 +45,8 @@ struct Machine {
     proving: Duration,
 }
 
-const ONE_SLOT: Machine = Machine { slots: 1, byte_time: BYTE_TIME, proving: Duration::ZERO };
+const ONE_SLOT: Machine =
+    Machine { slots: 1, byte_time: BYTE_TIME, proving: Duration::from_secs(1) };
 
 impl Machine {
     fn run(self, stage: &Stage, line: Line, folder: &Path) -> AbortOnDropHandle<()> {
@@ -59,63 +60,114 @@ impl Machine {
         }))
     }
 
-    /// Kills the daemon once it has a lease in each slot. The next run must win those very leases.
-    async fn wins_after_a_restart(self, depth: u8, data: Bytes, folders: [&Path; 2]) {
+    /// Submits leaves of so many bytes, each followed by a pause of so many seconds. Kills the daemon
+    /// once it has claimed them all. Gives the ends of the very leases that it still held.
+    async fn restart(
+        self,
+        leaves: &[(u64, u64)],
+        folders: [&Path; 2],
+        second_line: fn(&Stage, Duration) -> Line,
+    ) -> Vec<LeaseOutcome> {
         let (stage, address) = stage_with_a_stake().await;
         let (reads, line) = (&stage.nodes[0].reads, || Line::to(&stage, self.byte_time));
-        let first = self.run(&stage, line().with_liars(Lie::SwallowsProofs), folders[0]);
-        submit_to(&stage, "heron", (depth, 1_000), data).await;
-        let leases = eventually("a lease in each slot", async || {
-            let mut open = reads.prover(address).await.ok()?.assignments;
-            open.retain(|it| it.expires_at.is_some());
-            (open.len() == self.slots as usize).then_some(open)
-        })
-        .await;
+        let first = self.run(&stage, line(), folders[0]);
+        let submit = async {
+            for (&(bytes, pause), rollup) in leaves.iter().zip(["heron", "egret", "ibis"]) {
+                submit_to(&stage, rollup, (0, 1_000), batch_of(bytes, 1)).await;
+                sleep(Duration::from_secs(pause)).await;
+            }
+        };
+        let claims = eventually("a claim of each leaf", async || {
+            let ProverView { mut assignments, tally, .. } = reads.prover(address).await.ok()?;
+            assignments.retain(|it| it.expires_at.is_some());
+            (assignments.len() + tally.won as usize == leaves.len()).then_some(assignments)
+        });
+        let ((), leases) = tokio::join!(submit, claims);
+        assert!(!leases.is_empty(), "it was too quick to be killed under a lease");
         drop(first);
 
-        let _second = self.run(&stage, line(), folders[1]);
-        let client = Line::to(&stage, Duration::ZERO).client();
+        let _second = self.run(&stage, second_line(&stage, self.byte_time), folders[1]);
+        let (client, mut outcomes) = (Line::to(&stage, Duration::ZERO).client(), Vec::new());
         for Assignment { lease, .. } in leases {
             let query = AttemptsQuery { job: lease.job, from: lease.attempt };
-            let outcome = loop {
+            outcomes.push(loop {
                 let page = client.attempts(query).await.unwrap();
                 if let Some(record) = page.ended.iter().find(|it| it.lease == lease) {
                     break record.outcome;
                 }
                 sleep(Duration::from_secs(1)).await;
-            };
-            assert!(matches!(outcome, LeaseOutcome::Won { .. }), "its lease ran out: {outcome:?}");
+            });
         }
+        outcomes
     }
 
-    async fn wins_on_a_new_disk(self, depth: u8, data: Bytes) {
+    async fn on_a_new_disk(
+        self,
+        leaves: &[(u64, u64)],
+        second_line: fn(&Stage, Duration) -> Line,
+    ) -> Vec<LeaseOutcome> {
         let disks = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        self.wins_after_a_restart(depth, data, [disks[0].path(), disks[1].path()]).await;
+        self.restart(leaves, [disks[0].path(), disks[1].path()], second_line).await
+    }
+
+    async fn wins_on_a_new_disk(self, leaves: &[(u64, u64)]) {
+        assert_all_won(&self.on_a_new_disk(leaves, Line::to).await);
     }
 }
 
-/// The leaf takes 30 s to fetch, and its first offer allows 23 s.
+fn assert_all_won(outcomes: &[LeaseOutcome]) {
+    let is_won = |outcome: &_| matches!(outcome, LeaseOutcome::Won { .. });
+    assert!(outcomes.iter().all(is_won), "its lease ran out: {outcomes:?}");
+}
+
+/// It takes 30 s to fetch, and its first offer allows 23 s.
+const LARGE_LEAF: &[(u64, u64)] = &[(3_000_000, 0)];
+
 #[tokio::test(start_paused = true)]
 async fn a_daemon_that_is_restarted_on_a_new_disk_still_wins_its_lease() {
-    ONE_SLOT.wins_on_a_new_disk(0, batch_of(3_000_000, 1)).await;
+    ONE_SLOT.wins_on_a_new_disk(LARGE_LEAF).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_daemon_on_the_slowest_line_wins_its_lease_on_a_new_disk() {
     let machine = Machine { byte_time: Duration::from_micros(60), ..ONE_SLOT };
-    machine.wins_on_a_new_disk(0, batch_of(600_000, 1)).await;
+    machine.wins_on_a_new_disk(&[(600_000, 0)]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_daemon_that_cannot_write_its_disk_wins_its_lease_after_a_restart() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let folder = file.path().join("inputs");
-    ONE_SLOT.wins_after_a_restart(0, batch_of(3_000_000, 1), [&folder, &folder]).await;
+    assert_all_won(&ONE_SLOT.restart(LARGE_LEAF, [&folder, &folder], Line::to).await);
 }
 
+/// Each lease has time to fetch its own inputs again, but the first has none for both.
+#[tokio::test(start_paused = true)]
+async fn a_daemon_holds_no_more_leases_than_it_could_win_on_a_new_disk() {
+    let machine = Machine { slots: 4, proving: Duration::from_secs(6), ..ONE_SLOT };
+    machine.wins_on_a_new_disk(&[(800_000, 8), (500_000, 0)]).await;
+}
+
+/// Each leaf's first offer is too short, and the second comes while the other's lease runs.
 #[tokio::test(start_paused = true)]
 async fn a_daemon_with_several_large_leases_wins_them_all_on_a_new_disk() {
-    let leaves = Transactions::new((0..4).map(|fill| vec![fill; 700_000])).unwrap();
-    let machine = Machine { slots: 4, proving: Duration::from_secs(3), ..ONE_SLOT };
-    machine.wins_on_a_new_disk(2, leaves.bytes().clone()).await;
+    let machine = Machine { slots: 4, proving: Duration::from_secs(6), ..ONE_SLOT };
+    machine.wins_on_a_new_disk(&[(1_000_000, 0), (1_000_000, 0), (700_000, 0)]).await;
+}
+
+/// One false copy fits in the time that is kept for the restart.
+#[tokio::test(start_paused = true)]
+async fn false_inputs_after_a_restart_on_a_new_disk_cost_no_bond() {
+    let with_a_liar = |stage: &Stage, byte_time| {
+        Line::to(stage, byte_time).with_a_liar(Lie::Inputs(3_000_000), Road::Stream)
+    };
+    assert_all_won(&ONE_SLOT.on_a_new_disk(LARGE_LEAF, with_a_liar).await);
+}
+
+/// A limit: the market cannot tell this from a stall.
+#[tokio::test(start_paused = true)]
+async fn a_line_that_slows_down_after_a_restart_on_a_new_disk_can_cost_the_bond() {
+    let slower = |stage: &Stage, byte_time| Line::to(stage, byte_time * 4);
+    let outcomes = ONE_SLOT.on_a_new_disk(&[(800_000, 0)], slower).await;
+    assert!(matches!(outcomes[..], [LeaseOutcome::Expired { .. }]), "{outcomes:?}");
 }

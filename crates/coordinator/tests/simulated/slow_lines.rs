@@ -55,19 +55,33 @@ async fn two_large_jobs_that_come_together_are_both_won() {
     .await;
 }
 
-/// Each offer would lapse long before its inputs had come, and the next daemon would have the job by then.
-#[tokio::test(start_paused = true)]
-async fn large_leaves_and_merges_do_not_go_round_a_fleet_of_slow_lines() {
+async fn stage_with_a_fleet(daemons: u8, byte_time: Duration) -> Stage {
     let stage = Stage::new(3, 0, |_| {}).await;
-    for number in 0..30 {
+    for number in 0..daemons {
         let key = Key::from_seed(&[number]);
         stage.open_account(&key, Instruction::Stake(FUNDS)).await;
-        let signer = Signer::new(Line::to(&stage, BYTE_TIME).client(), key);
+        let signer = Signer::new(Line::to(&stage, byte_time).client(), key);
         let worker = Arc::new(HonestWorker::new(stage.nodes[0].genesis().systems()).inline());
         let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
         tokio::spawn(daemon.with_caution(Caution::default()).run(CancellationToken::new()));
     }
     sleep(Duration::from_secs(3)).await;
+    stage
+}
+
+/// A download takes 36 s, and a first renewal lasts 6 s.
+#[tokio::test(start_paused = true)]
+async fn a_leaf_does_not_go_round_a_fleet_of_the_slowest_lines_for_ever() {
+    let stage = stage_with_a_fleet(30, BYTE_TIME * 6).await;
+    let batch = submit_to(&stage, "heron", (0, 1_000), batch_of(600_000, 1)).await;
+    let reads = &stage.nodes[0].reads;
+    eventually("finality", async || reads.batch(batch).await.unwrap().record.finality).await;
+}
+
+/// Each offer would lapse long before its inputs had come, and the next daemon would have the job by then.
+#[tokio::test(start_paused = true)]
+async fn large_leaves_and_merges_do_not_go_round_a_fleet_of_slow_lines() {
+    let stage = stage_with_a_fleet(30, BYTE_TIME).await;
     let leaves = Transactions::new([vec![1; 500_000], vec![2; 500_000]]).unwrap();
     let batch = submit_to(&stage, "heron", (1, 250_000), leaves.bytes().clone()).await;
     let (began, reads) = (Instant::now(), &stage.nodes[0].reads);

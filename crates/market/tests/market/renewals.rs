@@ -109,9 +109,10 @@ fn eighteen_accounts_that_renew_keep_no_job_from_the_next_prover() {
     offer_to_ben_when_due(&mut world, &stalled);
 }
 
-/// Ada has fetched for so long, and asks for a longer lease. Gives her next offer.
-fn ask_for_more_time(world: &mut World, fetching: Span) -> Assignment {
+/// Ada renews after a `delay`, fetches for so long, and asks for a longer lease. Gives her next offer.
+fn ask_for_more_time(world: &mut World, delay: Span, fetching: Span) -> Assignment {
     let offer = world.offer_to(ADA);
+    world.wait(delay);
     renew(world, &offer).unwrap();
     world.wait(fetching);
     let Claim { lease, terms, .. } = Claim::from(&offer).unclaimed();
@@ -132,17 +133,26 @@ fn with_a_leaf_for_ada(bytes: u32) -> World {
 
 #[test]
 fn a_later_lease_has_time_for_two_downloads_as_long_as_the_first_but_only_on_a_real_line() {
-    let next = |bytes| ask_for_more_time(&mut with_a_leaf_for_ada(bytes), Span::seconds(30));
+    let next = |bytes| ask_for_more_time(&mut with_a_leaf_for_ada(bytes), STEP, Span::seconds(30));
     let plain = next(0).time_allowed;
     assert!(next(900_000).time_allowed >= plain + Span::seconds(60));
     assert_eq!(next(80_000).time_allowed, plain + Span::seconds(10));
 }
 
 #[test]
+fn a_later_lease_is_longer_though_the_renewal_came_too_late() {
+    let next = |bytes| {
+        let mut world = with_a_leaf_for_ada(bytes);
+        ask_for_more_time(&mut world, Span::seconds(5), Span::seconds(25)).time_allowed
+    };
+    assert!(next(900_000) >= next(0) + Span::seconds(60));
+}
+
+#[test]
 fn asking_for_time_to_fetch_does_not_show_a_job_as_failing() {
     let mut world = with_a_leaf_for_ada(LARGE);
     for _ in 0..20 {
-        ask_for_more_time(&mut world, Span::seconds(1));
+        ask_for_more_time(&mut world, STEP, Span::seconds(1));
     }
     assert!(!world.story().contains(&(BatchChange::Failing, 0)));
 }

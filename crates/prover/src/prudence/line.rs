@@ -1,7 +1,10 @@
-//! How long inputs would take to come, by what is known before their first byte.
+//! How long inputs would take to come, by what other downloads have taken.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
+
+use tokio::time::Instant;
 
 /// A line that is slower than this cannot upload to a coordinator either.
 const SLOWEST_BYTES_PER_SECOND: f64 = 16_000.0;
@@ -33,6 +36,17 @@ impl Line {
         let rate = rates.fold(SLOWEST_BYTES_PER_SECOND, f64::max).min(QUICKEST_BYTES_PER_SECOND);
         DOWNLOADS * bytes as f64 <= rate * within.as_secs_f64()
     }
+}
+
+/// For how long at least one of the `downloads` ran.
+pub(super) fn busy_time(mut downloads: Vec<Range<Instant>>) -> Duration {
+    downloads.sort_by_key(|download| download.start);
+    let (mut busy, mut until) = (Duration::ZERO, None::<Instant>);
+    for Range { start, end } in downloads {
+        busy += end.saturating_duration_since(until.map_or(start, |until| until.max(start)));
+        until = until.max(Some(end));
+    }
+    busy
 }
 
 #[cfg(test)]

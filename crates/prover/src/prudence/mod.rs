@@ -156,17 +156,35 @@ impl Prudence {
         }
     }
 
-    /// Whether a run that had lost the job's inputs could fetch them again in time. As long again is
-    /// kept for the restart and for the way of the proof.
+    /// Whether a run that had lost the job's inputs could fetch them again in time.
     pub(crate) fn check_second_download(&self, job: &Job) -> Result<(), Qualm> {
-        let (offer, allowed) = (job.assignment(), job.assignment().time_allowed);
-        let left = allowed - self.speed.expect(offer).unwrap_or_default();
+        let offer = job.assignment();
         match job.fetching_time().map(Span::from) {
-            Some(took) if took.scaled(2, 1) > left => {
-                Err(Qualm::TooLargeToFetchAgain { took, allowed })
+            Some(took) if !self.outlasts_a_restart(offer, took) => {
+                Err(Qualm::TooLargeToFetchAgain { took, allowed: offer.time_allowed })
             }
             _ => Ok(()),
         }
+    }
+
+    /// The same for all the `jobs` at once, each with an equal share of the line.
+    pub(crate) fn could_fetch_all_again<'j>(&self, jobs: impl Iterator<Item = &'j Job>) -> bool {
+        let fetched = Vec::from_iter(jobs.filter_map(|job| Some((job, job.download()?))));
+        let all = line::busy_time(fetched.iter().map(|(_, download)| download.clone()).collect());
+        fetched.len() < 2
+            || fetched.iter().all(|(job, download)| {
+                let on_its_share = (download.end - download.start) * fetched.len() as u32;
+                self.outlasts_a_restart(job.assignment(), all.min(on_its_share).into())
+            })
+    }
+
+    /// Whether the lease has time for a download and a proof, after what a restart may have wasted.
+    /// That is taken to be a download's time, or a proof's if it is longer and the lease has time for two.
+    fn outlasts_a_restart(&self, offer: &Assignment, download: Span) -> bool {
+        let proving = self.speed.expect(offer).unwrap_or_default();
+        let left = offer.time_allowed - proving;
+        let wasted = if proving <= left { download.max(proving) } else { download };
+        wasted + download <= left
     }
 
     /// Whether the inputs of all the `fetching` jobs are so small that each will come in time,

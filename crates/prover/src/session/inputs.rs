@@ -8,6 +8,7 @@
 //!
 //! The disk may be lost as well. So if the lease has no time for a second download, the daemon gives
 //! the offer back and keeps the inputs. The market's later offers of that job have that time.
+//! If only its other downloads take that time away, the claim waits for one of their jobs to be proved.
 
 use std::collections::BTreeSet;
 use std::future::pending;
@@ -54,6 +55,8 @@ impl Session<'_> {
             let ahead = fetching().filter(|other| goes_first(other.assignment().lease));
             ahead.for_each(|other| job.give_way_to(other));
             self.unclaimed.insert(lease);
+        } else if is_offer && job.download().is_some() {
+            self.unclaimed.insert(lease);
         }
         if let Some(shelf) =
             self.shelf.as_ref().filter(|_| !is_offer || self.unclaimed.contains(&lease))
@@ -98,6 +101,7 @@ impl Session<'_> {
         }
         let qualm = prudence.check_second_download(job).err();
         let cause = qualm.and_then(|qualm| prudence.report(offer, qualm));
+        self.kept.retain(|kept| kept.job != offer.lease.job || !job.has(&kept.arrival));
         self.kept.extend(job.arrival().map(|arrival| Kept {
             job: offer.lease.job,
             arrival,
@@ -105,8 +109,14 @@ impl Session<'_> {
             awaits_offer: qualm.is_some(),
         }));
         let Some(qualm) = qualm else {
-            self.unclaimed.remove(&offer.lease);
-            return self.claim(offer.lease);
+            // A proof that is made takes only a moment to deliver.
+            if !self.proving.contains_key(&offer.lease)
+                || prudence.could_fetch_all_again(self.claimed_jobs().chain([job]))
+            {
+                self.unclaimed.remove(&offer.lease);
+                self.claim(offer.lease);
+            }
+            return;
         };
         self.leave_unclaimed(offer.lease, qualm, cause);
         self.book.given_back(offer.lease);
@@ -114,6 +124,18 @@ impl Session<'_> {
         if !self.promises.is_looking() {
             self.forget_inputs(&[]);
         }
+    }
+
+    fn claimed_jobs(&self) -> impl Iterator<Item = &Job> {
+        let claimed = self.proving.iter().filter(|(lease, _)| !self.unclaimed.contains(lease));
+        claimed.map(|(_, (_, job))| &**job)
+    }
+
+    /// Call it when a job is no longer being proved, and so may have made room for others.
+    pub(super) fn claim_all_that_wait(&mut self) {
+        let waiting = self.unclaimed.iter().filter_map(|lease| self.proving.get(lease));
+        let fetched = waiting.map(|(_, job)| Arc::clone(job)).filter(|job| !job.is_fetching());
+        Vec::from_iter(fetched).iter().for_each(|job| self.claim_if_waiting(job));
     }
 
     /// Lets go of an offer that waits for its inputs, if it does. The market is told of any `cause`.

@@ -274,7 +274,10 @@ impl<'a> Session<'a> {
                 self.release(lease, answer.err());
                 self.upkeep.review();
             }
-            Done::Proof(proof, took) => self.proved(lease, proof, took),
+            Done::Proof(proof, took) => {
+                self.proved(lease, proof, took);
+                self.claim_all_that_wait();
+            }
             Done::Delivery(Ok(outcome), took) => {
                 self.report(lease, Step::Delivered { outcome, took });
                 self.book.ended(lease, outcome);
