@@ -63,6 +63,12 @@ impl Client {
         self.transport.leave(self.transport.preferred());
     }
 
+    /// Does as [`Client::move_on`], and does not come back by itself. Use it when the present
+    /// coordinator may be lying in a way that takes long to notice.
+    pub fn move_home(&self) {
+        self.transport.move_home_from(self.transport.preferred());
+    }
+
     /// The network that requests are signed for.
     pub async fn network(&self) -> Result<NetworkId, Error> {
         let tell = |mut stub: Stub| async move {

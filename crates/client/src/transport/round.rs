@@ -4,6 +4,7 @@
 //! that a failed coordinator's clients scatter evenly. Calls start at the *preferred* coordinator,
 //! which is whichever last proved quicker than the one before. A client that is away from home
 //! looks in now and then, and moves back when it can, so load evens out again after a failure.
+//! But a liar is always ready, so a client that suspects one takes a new home.
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,8 +25,7 @@ impl Transport {
     /// The round, turned so that `index` comes last if it is still there.
     pub(super) fn after(&self, index: Index) -> Vec<Index> {
         let mut round = self.state.lock().round.clone();
-        let place = round.iter().position(|other| *other == index);
-        round.rotate_left(place.map_or(0, |place| place + 1));
+        turn_past(&mut round, index);
         round
     }
 
@@ -55,6 +55,12 @@ impl Transport {
     pub(crate) fn leave(&self, index: Index) {
         self.trouble.notify_one();
         self.prefer(index, self.after(index)[0]);
+    }
+
+    /// Leaves `index` for good: the round is turned, so that the next is the home and `index` is last.
+    pub(crate) fn move_home_from(&self, index: Index) {
+        turn_past(&mut self.state.lock().round, index);
+        self.leave(index);
     }
 
     /// Moves the preference, unless another call has already, and stops using `from` as the spare.
@@ -107,6 +113,11 @@ impl Transport {
             state.look_home_at = Some(state.next_look_home());
         }
     }
+}
+
+fn turn_past(round: &mut [Index], index: Index) {
+    let place = round.iter().position(|other| *other == index);
+    round.rotate_left(place.map_or(0, |place| place + 1));
 }
 
 impl State {

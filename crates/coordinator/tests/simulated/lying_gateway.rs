@@ -217,6 +217,21 @@ async fn hidden_offers_and_lapses_do_not_idle_a_daemon_for_good() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_daemon_does_not_go_back_to_a_gateway_that_has_idled_it() {
+    let (stage, _) = stage_with_a_stake().await;
+    let hide = Lie::Notices(|it| unless(it, |it| !matches!(it, Notice::Welcome(_))));
+    let _daemon =
+        start(&stage, Line::to(&stage, Duration::ZERO).with_a_liar(hide, Road::Calls), None);
+    for (rollup, patience) in [("heron", 100), ("egret", 5), ("ibis", 5), ("crane", 5)] {
+        let batch = submit_to(&stage, rollup, (0, 1_000), batch_of(100, 1)).await;
+        sleep(Duration::from_secs(patience)).await;
+        let finality = stage.nodes[0].reads.batch(batch).await.unwrap().record.finality;
+        assert!(finality.is_some(), "the daemon is idle, and {rollup} waits");
+        sleep(Duration::from_secs(40)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn overstated_bonds_do_not_idle_a_daemon_for_good() {
     work_goes_on(Lie::Notices(|mut notice| {
         if let Notice::Offered(offer) = &mut notice {

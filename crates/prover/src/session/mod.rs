@@ -169,7 +169,7 @@ impl<'a> Session<'a> {
     }
 
     fn change_gateway(&mut self) {
-        self.signer.client().move_on();
+        self.signer.client().move_home();
         self.work = self.signer.work();
     }
 
