@@ -12,15 +12,23 @@ use crate::circuit::{Domain, compress, from_digest, to_digest};
 const LEAF_WORK: Work = Work(2_500);
 const MERGE_WORK: Work = Work(5_000);
 
+pub(crate) fn check_state(state: State) -> Result<(), CheckError> {
+    from_digest(state.0).map(drop).ok_or_else(not_a_state)
+}
+
+fn not_a_state() -> CheckError {
+    CheckError::rejected(
+        "a state must be four little-endian 64-bit words, each below 2^64 - 2^32 + 1",
+    )
+}
+
 /// Rejects exactly the batches that the circuits cannot prove.
 pub(crate) fn describe(
     depth: Depth,
     start: State,
     transactions: &Transactions,
 ) -> Result<Manifest, CheckError> {
-    let mut state = from_digest(start.0).ok_or(CheckError::rejected(
-        "a state must be four little-endian 64-bit words, each below 2^64 - 2^32 + 1",
-    ))?;
+    let mut state = from_digest(start.0).ok_or_else(not_a_state)?;
     let (mut leaves, mut commitments) = (Vec::new(), Vec::new());
     for range in transactions.split(depth) {
         let input_end = u32::try_from(range.end).expect("a batch is smaller than 4 GiB");

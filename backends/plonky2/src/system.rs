@@ -79,6 +79,11 @@ impl ProofSystem for Plonky2 {
         Ok(())
     }
 
+    fn validate_start(&self, profile: &Profile, start: State) -> Result<(), CheckError> {
+        self.validate(profile)?;
+        batch::check_state(start)
+    }
+
     fn describe(
         &self,
         profile: &Profile,

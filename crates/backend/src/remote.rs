@@ -72,6 +72,12 @@ macro_rules! proof_system {
                 Ok(())
             }
 
+            fn validate_start(&self, profile: &Profile, start: State) -> Result<(), CheckError> {
+                let profile = wire::Profile { start: Some(start.0.into()), ..profile.into() };
+                expect!(Done, self.enquire(call::Kind::Validate(profile))?);
+                Ok(())
+            }
+
             fn describe(
                 &self,
                 profile: &Profile,

@@ -108,7 +108,12 @@ fn answer(
             reply::Kind::Done(Empty {})
         }
         call::Kind::Validate(profile) => {
-            system.validate(&profile.try_into()?)?;
+            let start = profile.start.as_ref().map(|it| wire::fixed("start", it)).transpose()?;
+            let profile = profile.try_into()?;
+            match start {
+                Some(start) => system.validate_start(&profile, State(start))?,
+                None => system.validate(&profile)?,
+            }
             reply::Kind::Done(Empty {})
         }
         call::Kind::Describe(batch) => {

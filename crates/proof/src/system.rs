@@ -24,6 +24,11 @@ pub trait ProofSystem: fmt::Debug + Send + Sync {
     /// Whether a rollup may register `profile`.
     fn validate(&self, profile: &Profile) -> Result<(), CheckError>;
 
+    /// Whether it may also register this `start`. A system that takes any state can leave this out.
+    fn validate_start(&self, profile: &Profile, _start: State) -> Result<(), CheckError> {
+        self.validate(profile)
+    }
+
     /// Runs `transactions` from `start`, and says what each leaf has to prove and what that costs.
     /// It rejects a batch that cannot be proved.
     fn describe(

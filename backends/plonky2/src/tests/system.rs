@@ -126,6 +126,12 @@ fn what_cannot_be_proved_is_not_admitted() {
 }
 
 #[test]
+fn a_rollup_cannot_start_from_bytes_that_are_no_state() {
+    assert!(SYSTEM.validate_start(&profile(0), START).is_ok());
+    assert_rejected(SYSTEM.validate_start(&profile(0), State(Digest([0xff; 32]))));
+}
+
+#[test]
 fn the_state_does_not_depend_on_the_tree() {
     let deep = SYSTEM.describe(&profile(8), START, &transactions()).unwrap();
     assert_eq!(deep.end(), manifest().end());

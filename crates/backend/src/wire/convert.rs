@@ -31,6 +31,7 @@ impl From<&Profile> for wire::Profile {
             system: profile.system.to_string(),
             depth: profile.depth.get().into(),
             settings: Bytes::copy_from_slice(profile.settings.as_bytes()),
+            start: None,
         }
     }
 }

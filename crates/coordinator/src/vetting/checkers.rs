@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use coppice_market::Rules;
-use coppice_proof::{CheckError, Profile, ProofSystem, SystemName, Systems};
+use coppice_proof::{CheckError, Profile, ProofSystem, State, SystemName, Systems};
 use coppice_protocol::BackendStatus;
 use coppice_protocol::log::Terms;
 use tokio::sync::Mutex;
@@ -48,15 +48,15 @@ impl Checkers {
     }
 
     /// Anybody may ask this for nothing, so it never has more than one of a backend's threads.
-    pub(crate) async fn validate(&self, profile: Profile) -> Result<(), CheckError> {
+    pub(crate) async fn validate(&self, profile: Profile, start: State) -> Result<(), CheckError> {
         let system = self.systems.get(profile.system)?.clone();
         let Some(backend) = self.backends.get(&profile.system) else {
-            return system.validate(&profile);
+            return system.validate_start(&profile, start);
         };
         let turn = backend.validating.clone().lock_owned().await;
         let in_turn = move || {
             let _turn = turn;
-            system.validate(&profile)
+            system.validate_start(&profile, start)
         };
         backend.checker.run(in_turn).await
     }

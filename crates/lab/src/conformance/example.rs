@@ -22,6 +22,14 @@ fn work(input_bytes: usize) -> Work {
     Work(JOB_TIME.0 + (input_bytes / BYTES_PER_MILLISECOND) as u64)
 }
 
+/// As in a system whose states are field elements, not all bytes are a state.
+fn check_state(state: State) -> Result<(), CheckError> {
+    if state == State(Digest([0xff; 32])) {
+        return Err(CheckError::rejected("the example has no state of all ones"));
+    }
+    Ok(())
+}
+
 /// A proof system called `example`, which takes no settings.
 #[derive(Debug)]
 pub struct Example {
@@ -110,6 +118,10 @@ impl ProofSystem for Example {
         self.inner(profile).map(drop)
     }
 
+    fn validate_start(&self, profile: &Profile, start: State) -> Result<(), CheckError> {
+        self.validate(profile).and_then(|()| check_state(start))
+    }
+
     fn describe(
         &self,
         profile: &Profile,
@@ -120,6 +132,7 @@ impl ProofSystem for Example {
         if is_deadly && self.flaw() == Some(Flaw::DiesOfPoison) {
             crash();
         }
+        check_state(start)?;
         let mut manifest = self.stand_in.describe(&self.inner(profile)?, start, transactions)?;
         for index in 0..profile.depth.leaves() {
             manifest.leaves[usize::from(index)].work = work(manifest.input_range(index).len());

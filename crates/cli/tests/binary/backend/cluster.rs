@@ -82,6 +82,18 @@ fn each_prover_does_its_own_system_and_anybody_verifies_offline() {
     operator.fails(verify, FAILED, "bad_proof");
 }
 
+#[test]
+fn a_start_that_the_backend_refuses_costs_neither_the_fee_nor_the_name() {
+    let network = Network::with_backend(1, &[]);
+    let operator = network.newcomer();
+    let register = "coppice rollup register real --system example --start";
+    let refused = operator.attempt(&format!("{register} {}", "ff".repeat(32)));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("all ones"), "{refused:?}");
+    assert!(!operator.run("coppice ledger list default").to_lowercase().contains("regist"));
+    operator.run(&format!("{register} {}", "01".repeat(32)));
+    assert!(operator.run("coppice ledger list default").to_lowercase().contains("regist"));
+}
+
 /// The backend makes no proof, so only the inputs' digest can bring the claim about.
 #[test]
 fn a_backend_s_large_leaf_is_checked_by_its_digest_and_kept_on_disk() {
