@@ -32,6 +32,6 @@ with about a download's time to spare. One false copy fits in that. A lost disk 
 **Test.** `a_daemon_that_is_restarted_on_a_new_disk_still_wins_its_lease`, `a_daemon_on_the_slowest_line_wins_its_lease_on_a_new_disk`,
 `a_daemon_that_cannot_write_its_disk_wins_its_lease_after_a_restart`, `a_daemon_with_several_large_leases_wins_them_all_on_a_new_disk`,
 `a_daemon_holds_no_more_leases_than_it_could_win_on_a_new_disk`, `false_inputs_after_a_restart_on_a_new_disk_cost_no_bond`,
-`a_line_that_slows_down_after_a_restart_on_a_new_disk_can_cost_the_bond` (the limit), `a_later_lease_is_longer_though_the_renewal_came_too_late`,
+`a_line_that_slows_down_after_a_restart_on_a_new_disk_loses_the_lease` (the limit), `a_later_lease_is_longer_though_the_renewal_came_too_late`,
 `a_later_lease_has_time_for_two_downloads_as_long_as_the_first_but_only_on_a_real_line`, `asking_for_time_to_fetch_does_not_show_a_job_as_failing`.
 The first used to demand a win within 20 s of the restart, in which its line cannot bring the leaf. It now demands that the very lease is won.

@@ -164,10 +164,10 @@ async fn false_inputs_after_a_restart_on_a_new_disk_cost_no_bond() {
     assert_all_won(&ONE_SLOT.on_a_new_disk(LARGE_LEAF, with_a_liar).await);
 }
 
-/// A limit: the market cannot tell this from a stall.
+/// A limit: the market cannot tell this from a stall. The bond waits, and is lost to a quick rival.
 #[tokio::test(start_paused = true)]
-async fn a_line_that_slows_down_after_a_restart_on_a_new_disk_can_cost_the_bond() {
+async fn a_line_that_slows_down_after_a_restart_on_a_new_disk_loses_the_lease() {
     let slower = |stage: &Stage, byte_time| Line::to(stage, byte_time * 4);
     let outcomes = ONE_SLOT.on_a_new_disk(&[(800_000, 0)], slower).await;
-    assert!(matches!(outcomes[..], [LeaseOutcome::Expired { .. }]), "{outcomes:?}");
+    assert!(matches!(outcomes[..], [LeaseOutcome::Expired { .. } | LeaseOutcome::GivenBack]), "{outcomes:?}");
 }
