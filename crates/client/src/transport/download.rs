@@ -33,8 +33,6 @@ const LOOKS_TO_RACE: usize = 6;
 const LAGGARD: f64 = 4.0;
 /// A copy that gets no byte in 20 s is given up. Looks are counted, since this process may be paused.
 const IDLE_LOOKS: u32 = 200;
-/// How often a moving copy that has won no race keeps the call from running out of patience.
-const SIGN_OF_LIFE: Duration = Duration::from_secs(30);
 /// gRPC puts a flag and a length of four bytes before a message.
 const HEADER_BYTES: usize = 5;
 
@@ -142,7 +140,6 @@ impl Race<'_> {
     ) -> Option<Result<Answer, ApiError>> {
         let (mut call, mut seen, mut idle_looks) = (Box::pin(call), None, 0);
         let _place = Place(&self.copies, index);
-        let mut sign_at = Instant::now() + SIGN_OF_LIFE;
         while idle_looks < IDLE_LOOKS {
             if let Ok(answer) = timeout(LOOK, &mut call).await {
                 return Some(answer);
@@ -151,9 +148,10 @@ impl Race<'_> {
             idle_looks = if reading == seen { idle_looks + 1 } else { 0 };
             seen = reading;
             let Some((length, left)) = reading else { continue };
-            if self.look(index, length, left)? || (idle_looks == 0 && Instant::now() >= sign_at) {
+            if self.look(index, length, left)? {
                 progress.note();
-                sign_at = Instant::now() + SIGN_OF_LIFE;
+            } else if idle_looks == 0 {
+                progress.note_sign_of_life();
             }
         }
         self.transport.state.lock().disconnect(index);

@@ -16,20 +16,35 @@ use crate::Error;
 
 /// When a call last got anywhere. An upload that is moving is neither hedged nor given up.
 #[derive(Clone)]
-pub(crate) struct Progress(Arc<Mutex<Instant>>);
+pub(crate) struct Progress(Arc<Mutex<Moments>>);
+
+struct Moments {
+    progress: Instant,
+    /// When any byte of an answer last came, however slowly.
+    sign_of_life: Instant,
+}
 
 impl Progress {
     pub(super) fn since(start: Instant) -> Self {
-        Self(Arc::new(Mutex::new(start)))
+        Self(Arc::new(Mutex::new(Moments { progress: start, sign_of_life: start })))
     }
 
     /// Says that bytes have just left.
     pub(crate) fn note(&self) {
-        *self.0.lock() = Instant::now();
+        *self.0.lock() = Moments { progress: Instant::now(), sign_of_life: Instant::now() };
+    }
+
+    /// Keeps the call from being given up, but not from being hedged.
+    pub(super) fn note_sign_of_life(&self) {
+        self.0.lock().sign_of_life = Instant::now();
     }
 
     pub(super) fn last(&self) -> Instant {
-        *self.0.lock()
+        self.0.lock().progress
+    }
+
+    pub(super) fn last_sign_of_life(&self) -> Instant {
+        self.0.lock().sign_of_life
     }
 }
 
@@ -219,7 +234,7 @@ impl<'a> Hedge<'a> {
     /// never failed.
     fn give_up_at(&self) -> Option<Instant> {
         let since = if self.failures == 0 || self.haste == Haste::Download {
-            self.progress.last()
+            self.progress.last_sign_of_life()
         } else {
             self.started
         };

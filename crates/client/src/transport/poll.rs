@@ -102,7 +102,7 @@ impl Transport {
                 let attempt = move || attempt(index, progress);
                 attempts.push(self.fetch_vote(voter, rest, limit, attempt));
             }
-            let give_up_at = progress.last().checked_add(self.patience);
+            let give_up_at = progress.last_sign_of_life().checked_add(self.patience);
             let slow_at = Instant::now() + self.slow_vote();
             tokio::select! {
                 biased;
@@ -124,7 +124,7 @@ impl Transport {
             is_split = votes.values().zip(votes.values().skip(1)).any(|(a, b)| !a.agrees_with(b));
             asks_all |= is_split || running.is_empty();
             let is_in_trouble = (last_failure.is_some() || is_split) && haste != Haste::Download;
-            let since = if is_in_trouble { started } else { progress.last() };
+            let since = if is_in_trouble { started } else { progress.last_sign_of_life() };
             if since.elapsed() >= self.patience {
                 let count = || format!("{} answered, and no majority agrees", votes.len());
                 let last_failure = last_failure.unwrap_or_else(count);

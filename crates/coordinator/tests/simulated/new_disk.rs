@@ -169,5 +169,8 @@ async fn false_inputs_after_a_restart_on_a_new_disk_cost_no_bond() {
 async fn a_line_that_slows_down_after_a_restart_on_a_new_disk_loses_the_lease() {
     let slower = |stage: &Stage, byte_time| Line::to(stage, byte_time * 4);
     let outcomes = ONE_SLOT.on_a_new_disk(&[(800_000, 0)], slower).await;
-    assert!(matches!(outcomes[..], [LeaseOutcome::Expired { .. } | LeaseOutcome::GivenBack]), "{outcomes:?}");
+    assert!(
+        matches!(outcomes[..], [LeaseOutcome::Expired { .. } | LeaseOutcome::GivenBack]),
+        "{outcomes:?}"
+    );
 }

@@ -71,3 +71,27 @@ async fn a_coordinator_cannot_hold_a_download_up_by_sending_ever_more_slowly() {
     let seconds = download(4 * MEGABYTE, Sender { drag: 14, ..HONEST }).await;
     assert!(seconds <= 60, "it took {seconds} s");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_download_that_has_no_rival_may_outlast_the_client_s_patience() {
+    let is_first = Cell::new(true);
+    let attempt = |meter: Meter, _| {
+        let is_up = is_first.replace(false);
+        async move {
+            if !is_up {
+                return Err(ApiError::unavailable("it is down"));
+            }
+            sleep(Duration::from_millis(550)).await;
+            meter.count(&[0, 0, 0, 0, 200]);
+            for _ in 0..200 {
+                sleep(Duration::from_secs(1)).await;
+                meter.count(&[0]);
+            }
+            Ok(())
+        }
+    };
+    let urls = (0..3).map(|node| parse_url(&format!("node{node}.invalid:7400")).unwrap());
+    let patience = Duration::from_secs(30);
+    let transport = Arc::new(Transport::new(urls.collect(), Connector::default(), patience, 0));
+    assert_eq!(transport.download(attempt).await, Ok(()));
+}
