@@ -22,7 +22,7 @@ A digest that each change keeps up would be cheaper, but it is made from the val
 **Cost.** Each answer takes one more round trip between coordinators, and [one sync](bug-commit-point.md). Under load each node keeps one or two questions to
 each peer on their way. After a peer's snapshot, answers wait for a comparison, and 5 s more if the peers that could tell are frozen.
 
-Under load, reads and refusals wait for the next checkpoint: up to 0.1 s in a market of 1 MB, 0.35 s at 10 MB and 1.1 s at 100 MB. Strangers have 32 pages read at once,
+Under load, reads and refusals wait for the next checkpoint. By calculation that is up to 0.1 s in a market of 1 MB, 0.35 s at 10 MB and 1.1 s at 100 MB. Strangers have 32 pages read at once,
 so they get fewer a second. The log stands still while the market is digested, which is 8 MB of encoding a second up to 1 MB, 28 at 10 MB and 90 at 100 MB.
 Snapshots carry the new digest and its budget.
 
