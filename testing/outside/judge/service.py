@@ -7,6 +7,7 @@ from .times import CLOCK_SLACK, TOLD
 from .verdict import check
 
 LONGEST_PAUSE = 8  # Seconds without an acknowledgement while only a minority has failed.
+LONGEST_REBOOT = 30  # Seconds without one after the last machine has come back from a reboot.
 
 
 @check
@@ -16,6 +17,10 @@ def faults(r, want):
     reads = [c for name in list(r.calls) if name.startswith(("Get", "List")) and name != "GetNodeStatus" for c in r.calls[name]]
     first_sent, last_payment = first((subject(c), c.start) for c in writes), max(c.start for c in writes if c.who.startswith("payer"))
     fresh = sorted(first((subject(c), c) for c in sorted(writes, key=lambda c: c.end) if c.answer is not None).values(), key=lambda c: c.end)
+    def resumption(since): return min((c.end for c in fresh if c.end > since), default=math.inf)
+    def longest_pause(start, end, victims=()):
+        times = [start, *(c.end for c in fresh if start < c.end < end and c.node not in (None, *victims)), end]
+        return max(b - a for a, b in itertools.pairwise(times))
     for fault in r.calls["fault"]:
         name, plan, since = fault.request, fault.answer, fault.start + TOLD
         outage = fault in r.outages
@@ -33,11 +38,14 @@ def faults(r, want):
                 a, b = before[-1], after[0]
                 lost = (b.answer.lease_time - a.answer.lease_time) / 1000 - (b.end - a.start - (fault.end - fault.start))
                 want(lost < 3, "P39 an outage takes at most a second or two from each lease", name, lost)
-        if fault.end > last_payment or {"storm", "blackout"} & set(plan.values()): continue
-        sound = [c.end for c in fresh if fault.start < c.end < fault.end and c.node is not None and plan.get(c.node, "restart") == "restart"]
-        times = [fault.start, *sound, fault.end]
-        pause, wait = max(b - a for a, b in itertools.pairwise(times)), min((c.end for c in fresh if c.end > fault.end), default=math.inf) - fault.end
-        if name == "power-all": want(wait < 30, "P23 service resumes once every member has rebooted", name, wait)
+        if fault.end > last_payment: continue
+        if upheaval := next((it for it in r.calls["upheaval"] if fault.start < it.end <= fault.end), None):  # Only while it lasts may no majority be up.
+            want((resumed := resumption(upheaval.end)) - upheaval.end < LONGEST_REBOOT, "P23 service resumes once every member has rebooted", name, resumed - upheaval.end)
+            pause = max(longest_pause(fault.start, upheaval.start), longest_pause(resumed, fault.end))
+            want(pause < LONGEST_PAUSE, "P21 the majority keeps serving", name, f"before or after the {upheaval.request}, nothing was acknowledged for {pause:.1f} s")
+            continue
+        pause, wait = longest_pause(fault.start, fault.end, [n for n in plan if plan[n] != "restart"]), resumption(fault.end) - fault.end
+        if name == "power-all": want(wait < LONGEST_REBOOT, "P23 service resumes once every member has rebooted", name, wait)
         elif name in ("kill-all", "stop-three") or "restart" in plan.values(): want((wait if outage else pause) < 10, "P22 restarted processes resume within 10 s", name, pause, wait)
         elif not outage: want(pause < LONGEST_PAUSE, "P21 the majority keeps serving", name, plan, f"the sound nodes acknowledged nothing for {pause:.1f} s")
 
@@ -52,7 +60,9 @@ def recoveries(r, want):
     limit = max([r.calls["setup"][0].end + r.setup["seconds"], *(c.end for c in r.calls["recovery"])]) + REST_LIMIT
     then = min((c.answer.lease_time for c in r.good("GetMarket") if c.start > limit), default=max(c.answer.lease_time for c in r.good("GetMarket")))
     for key, lease in r.leases.items() if r.rested else []:
-        if lease.HasField("term"): want(lease.ended_at <= then or key in r.in_doubt, "P24 only a lease in doubt outlasts the rest", key)
+        if not lease.HasField("term"): continue
+        may_wait = key in r.in_doubt and lease.ended_at <= lease.term.expires_at + 1000 * (LONGEST_DOUBT + CLOCK_SLACK)
+        want(lease.ended_at <= then or may_wait, "P24 only a lease in doubt outlasts the rest, and for ten minutes at most", key)
     for c in r.calls["damage"]: want(c.answer["repaired"], "P54 a node with a flipped bit repairs itself", c.request, c.answer)
     for c in r.calls["audit"]:
         if c.who == "inspector": want(not c.answer["missing"], "P54 a repaired node answers every read", c.node, c.answer["missing"])

@@ -1,0 +1,74 @@
+"""doubts.py [none|reboot|wipe|grow|forgotten]: a valid proof is left with one coordinator of three, which is cut off at the time.
+
+With `forgotten`, that coordinator loses its disk and recovers. Then a second gets the proof, and is cut off until after the slash would be due.
+Must hold (promise 7): two of three received the proof in time, so the lease is not slashed.
+
+Otherwise the key that signed it is revoked, so that no other coordinator ever takes it. Then nothing happens, or all reboot,
+or another coordinator loses its disk, or two more join. Must hold (promise 13): only a minority had the proof, so the lease is slashed.
+"""
+
+from council import *
+
+FAULT = [*sys.argv[1:], "none"][0]
+del sys.argv[1:]  # Council would take the first for a port.
+L, SLASH_DELAY_MS = Council("doubts", 18800, 3, spare=2, links=True), 2000
+
+
+async def main():
+    operator, owner = L.client("kestrel"), L.client("owner")
+    assert (leader := await L.up(slash_delay=SLASH_DELAY_MS, lease_allowance=30_000)) is not None
+    hot, holder, other = owner.with_hot_key(), (leader + 1) % 3, (leader + 2) % 3
+    operator.nodes = owner.nodes = hot.nodes = L.founders
+    await operator.order(register=actors.registration("kestrel", 0, 0, 600_000, 5, 200))
+    await owner.order(stake=20 * actors.STAKE)
+    await owner.order(authorize=dict(address=hot.address))
+    await hot.call("Send", hot.sign(announce=dict(serial=1, slots=1, systems=["stand-in"])))
+    assert (await actors.submit(operator, "kestrel", 0, [b"a"])).answer
+    while not (offers := (await owner.call("GetProver", pb.AccountQuery(address=owner.address))).answer.assignments):
+        await asyncio.sleep(0.1)
+    lease, proof = offers[0].lease, prove(offers[0].task)
+    expiry = (await hot.call("Send", hot.sign(claim=dict(lease=lease)), node=holder)).answer.leased.expires_at
+    delivery = hot.sign(deliver=dict(lease=lease, proof=blob(proof)))
+
+    async def attempts():
+        return (await owner.call("ListAttempts", pb.AttemptsQuery(job=lease.job))).answer
+
+    async def leave_with(n):
+        L.isolate([n])
+        await asyncio.sleep(0.1)
+        await hot.once(n, "Deliver", delivery, proof, 0.5)
+
+    async def lose_disk(n):
+        L.reboot(n)
+        await L.copy(None, f"n{n}/data")
+        L.start(n)
+
+    await leave_with(holder)
+    if FAULT == "forgotten":
+        await lose_disk(holder)
+        L.cut()
+        assert await L.healthy() is not None
+        await leave_with(other)
+    else:
+        assert (await owner.call("Send", owner.sign(order=dict(nonce=2, instruction=dict(authorize={}))), node=leader)).answer
+        if FAULT == "reboot":
+            L.reboot(*L.founders)
+            for n in L.founders:
+                L.start(n)
+        L.cut()
+        if FAULT == "wipe":
+            await lose_disk(other)
+        if FAULT == "grow":
+            await L.renew_members(None, 3, 4)
+    assert (await attempts()).lease_time < expiry, "the faults took longer than the lease"
+    while not (endings := (page := await attempts()).ended) or endings[0].lease != lease:
+        if page.lease_time > expiry + 10 * SLASH_DELAY_MS:
+            L.cut()
+        if page.lease_time > expiry + 70 * SLASH_DELAY_MS:
+            return ["the lease is still open 70 slash delays after its expiry"]
+        await asyncio.sleep(1)
+    say(ending := f"the lease ended as {(outcome := kind(endings[0].outcome))}, {(endings[0].ended_at - expiry) // 1000} s after its expiry")
+    return [ending] * ((outcome == "expired") == (FAULT == "forgotten"))
+
+
+L.run(main)

@@ -1,0 +1,57 @@
+"""lost_change.py [apart|together|in_turn]: every founder's disk and anchor is restored from before a replacement, whose newcomer is left running.
+
+The founders serve again. Then they reboot: one after another, or all together, or so with one cut off from the other two for ten seconds.
+
+Must hold (promises 18 and 24): once they reach each other, every founder serves, and has the payment that they acknowledged.
+"""
+
+from council import *
+
+START = [*sys.argv[1:], "apart"][0]
+del sys.argv[1:]  # Council would take the first for a port.
+L = Council("lost_change", 18900, 3, spare=1, links=True)
+
+
+def power_cut(nodes):
+    L.reboot(*nodes)
+    for n in nodes:
+        L.start(n)
+
+
+def conditions():
+    return {n: L.get(n, "/readyz").strip()[:150] for n in L.founders} | L.dead()
+
+
+async def main():
+    payer = L.client("payer")
+    assert await L.up() is not None
+    for n in L.founders:
+        await L.back_up(n)
+    anchor = (L.folder / "n0/anchor.toml").read_text()
+    await L.renew_members(2, 3)
+    for _ in range(3):  # So the lost history has the later terms.
+        power_cut(L.present)
+        assert await L.healthy() is not None
+    L.reboot(*L.founders)
+    for n in L.founders:
+        await L.copy(f"n{n}/old", f"n{n}/data")
+        L.put(f"n{n}/anchor.toml", anchor)
+    L.isolate([3])
+    power_cut(L.founders)
+    assert await L.pay(payer, L.founders, 60)
+    L.cut()
+    await asyncio.sleep(3)
+    if await L.healthy(30, L.founders) is None:
+        return [f"a founder stops serving once the newcomer reaches it: {conditions()}"]
+    L.cut(link for n in (0, 2) for link in [(1, n), (n, 1)] if START == "apart")
+    for nodes in [[0], [1], [2]] if START == "in_turn" else [L.founders]:
+        power_cut(nodes)
+        await asyncio.sleep(10)
+    L.cut()
+    if await L.healthy(60, L.founders) is None:
+        return [f"the founders do not serve: {conditions()}"]
+    nonces = [await L.nonce(payer, n) for n in L.founders]
+    return [f"one payment was acknowledged, and the founders show {nonces}"] * (nonces != [1, 1, 1])
+
+
+L.run(main)
