@@ -6,15 +6,17 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_client::Signer;
-use coppice_market::{Amount, FailureCause, Instruction, Tally};
+use coppice_market::{Amount, FailureCause, GiveBack, Instruction, Tally};
 use coppice_proof::SystemName;
 use coppice_protocol::{Key, SignedRequest};
 use coppice_prover::{Config, Daemon, GaveUp, HonestWorker, Job, Worker};
 use coppice_testbed::{FUNDS, Lie, Road};
-use tokio::time::sleep;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::daemon::{Line, submit};
+use crate::punctual::{Drops, is_slashed, two_leases};
 use crate::stage::{Stage, proof_for};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -107,4 +109,35 @@ async fn a_proof_that_one_gateway_falsely_calls_late_still_wins() {
     let lie = |line: Line| line.with_a_liar(Lie::CallsProofsLate, Road::Calls);
     let (tally, _) = outcome(ending, lie).await;
     assert!(tally.won > 0 && tally.slashed == Amount::ZERO, "{tally:?}");
+}
+
+/// Whether a lease is slashed whose report reached a majority after its expiry, within the grace.
+async fn is_slashed_after_a_report_in_the_grace(is_censored: bool) -> bool {
+    let (stage, prover, leases) = two_leases().await;
+    let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::OutOfTime };
+    let request = stage.sign(&prover, report);
+    if is_censored {
+        (0..3).for_each(|node| stage.tamper(node, Arc::new(Drops(request.payload.clone()))));
+    }
+    sleep(Duration::from(leases[0].time_allowed) + SECOND / 4).await;
+
+    let followers = (0..3).filter(|node| *node != stage.leader());
+    let sent = followers.map(|node| stage.nodes[node].writes.send(request.clone()));
+    let _ = timeout(3 * SECOND, join_all(sent)).await;
+    stage.network.tampers.lock().clear();
+    sleep(10 * SECOND).await;
+    is_slashed(&stage, &leases[0]).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_report_in_the_grace_costs_no_bond() {
+    assert!(!is_slashed_after_a_report_in_the_grace(false).await);
+}
+
+// Known issue: the nodes vouch only for what came before the expiry, so a leader that keeps a later
+// report out of the log until the grace is over has its prover slashed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a censor cost a bond")]
+async fn a_report_in_the_grace_that_is_kept_out_of_the_log_costs_no_bond() {
+    assert!(!is_slashed_after_a_report_in_the_grace(true).await, "a censor cost a bond");
 }

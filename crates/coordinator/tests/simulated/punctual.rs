@@ -108,7 +108,7 @@ async fn a_jam_on_a_majority_s_links_is_reported_and_one_narrow_link_is_not() {
 }
 
 /// Keeps every message with these bytes from a node.
-struct Drops(Bytes);
+pub(crate) struct Drops(pub(crate) Bytes);
 
 impl Tamper for Drops {
     fn message(&self, _: Lane, message: Bytes) -> Option<Bytes> {
