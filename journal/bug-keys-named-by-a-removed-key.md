@@ -15,7 +15,7 @@ The market of an empty or old disk may be in an era whose keys are all stolen. S
 needs the consent of half of its members other than oneself. A node that was away while so many were removed can be misled in any case.
 
 After a restart Raft does not know what is committed, so a follower could wait for ever to apply the agreement. But every log saves its commit point before it writes
-a membership, and a leader sends the two together.
+a membership, and a leader sends the two together. It sends only what it had applied when it began to lead that follower, since it may be deposed at any time.
 
 Two other ways were dropped. To discount what a removed key wrote fails, since it can first send the true entries of its own removal. To give a say only to
 keys that an anchor proves leaves the false list in the log, where it still misleads the others' boot gates.

@@ -56,12 +56,16 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, id: NodeId, seat: &String) -> Link {
-        Link { to: Member::new(id, Seat::read(seat).contact), network: self.clone() }
+        let committed = self.peers.log.watermark().applied().max(self.lineage.lock().last());
+        Link { to: Member::new(id, Seat::read(seat).contact), committed, network: self.clone() }
     }
 }
 
 pub(super) struct Link {
     to: Member,
+    /// What this node had applied when the link was made, in this run or before. What it applies
+    /// later may be from its successor's log, and would commit the wrong entries of this one.
+    committed: Option<LogId>,
     network: Network,
 }
 
@@ -142,9 +146,7 @@ impl Link {
             append.entries.iter().any(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
         if has_membership {
             // Raft forgets the commit point in a restart, and the follower needs it: see `lineup`.
-            let saved = self.network.peers.log.watermark().applied();
-            let applied = saved.max(self.network.lineage.lock().last());
-            append.leader_commit = append.leader_commit.max(applied);
+            append.leader_commit = append.leader_commit.max(self.committed);
             self.share_incarnations().await?;
         }
         let answer = self.ask_as_leader(Request::Append { append, pipelined }, patience).await?;

@@ -2,10 +2,12 @@
 //!
 //! If every disk and anchor is restored from before a change, a newcomer that still runs has true
 //! proof of it. A node that reaches too few of its members must believe that, as one that had missed
-//! the change would. It goes back when it has both of these:
+//! the change would. It goes back when it has all of these:
 //!
-//! - **Most of the change's own members know nothing of it.** A majority of them had saved it before
-//!   it was complete, so most disks are old. Keys that the change removed cannot say this.
+//! - **Most of the change's own members know nothing of it.** Keys that the change removed cannot
+//!   say this. But a minority that was restored can, together with members that were away.
+//! - **One of those has committed another history.** Until then they can all catch up, and lose
+//!   nothing. A node that the change removed cannot ask, but none who knows of that listens to it.
 //! - **Its members confirm the earlier anchor,** as they would have if it had asked them first.
 
 use std::sync::Arc;
@@ -17,7 +19,7 @@ use tokio::time::sleep;
 
 use super::Steward;
 use super::anchor::{ASKING_INTERVAL, Standing, Standings, tally};
-use crate::peers::{Confirmation, node_id};
+use crate::peers::{Confirmation, contacts, node_id};
 
 impl Standing {
     fn lacks_last_change_of(&self, anchor: &Anchor) -> bool {
@@ -50,8 +52,12 @@ impl Steward {
             Some(Some(standing)) => standing.lacks_last_change_of(trusted),
             _ => member.address == own,
         };
-        let unaware = change.members.iter().filter(is_unaware).count();
-        if 2 * unaware <= change.members.len() || !self.may_have_lost(trusted) {
+        let (unaware, rest): (Vec<_>, Vec<_>) = change.members.iter().partition(is_unaware);
+        if unaware.len() <= rest.len() || !self.may_have_lost(trusted) {
+            return None;
+        }
+        let (unaware, rest) = (contacts(unaware), contacts(rest));
+        if change.includes(own) && !self.log.consensus.have_forked(&unaware, &rest).await {
             return None;
         }
 

@@ -179,6 +179,21 @@ async fn restored_founders_have_lost_nothing_once_the_newcomer_of_a_lost_change_
     }
 }
 
+/// Nobody has replayed its log, so the fork shows only in what the disks say is committed.
+#[tokio::test(start_paused = true)]
+async fn restored_founders_get_over_the_newcomers_of_a_lost_change_that_reboot_with_them() {
+    for members in [&[0, 1, 3][..], &[0, 1, 2, 3, 4]] {
+        let (mut stage, payee) = restore_the_founders_after(members).await;
+        stage.cut_power(&Vec::from_iter(0..stage.nodes.len())).await;
+        stage.behave(1, Manner::CutOff);
+        sleep(Duration::from_secs(5)).await;
+        stage.behave(1, Manner::Sound);
+        for founder in 0..3 {
+            assert_paid(&stage, founder, payee).await;
+        }
+    }
+}
+
 /// Their processes restart in turn, each while one of the others is away.
 #[tokio::test(start_paused = true)]
 async fn restored_founders_get_over_the_newcomer_of_a_lost_change_at_every_start() {
@@ -235,4 +250,36 @@ async fn a_restored_founder_that_has_met_most_members_of_a_change_stays_with_the
 
     (3..5).for_each(|newcomer| stage.behave(newcomer, Manner::Sound));
     assert_paid(&stage, 0, payee.address()).await;
+}
+
+/// Two disks of five are old. With the founder that was away, three members know nothing of the change.
+#[tokio::test(start_paused = true)]
+async fn founders_that_have_not_forked_catch_up_with_the_newcomers_that_they_have_met() {
+    let mut stage = Stage::new(3, 0, |_| {}).await;
+    let backups = [1, 2].map(|node| (node, stage.back_up(node)));
+    stage.behave(0, Manner::CutOff);
+    stage.until_these_serve(&[1, 2]).await;
+    stage.start(3).await;
+    stage.start(4).await;
+    stage.agree_by(&[1, 2], &[0, 1, 2, 3, 4]).await;
+    stage.until_anchored_at(1, &[1, 2, 3, 4]).await;
+    let payee = Key::from_seed(b"payee");
+    let order = stage.sign(&payee, Order { nonce: 0, id: None, instruction: Instruction::Faucet });
+    eventually("a payment", async || stage.nodes[1].writes.send(order.clone()).await.ok()).await;
+
+    (1..3).for_each(|founder| stage.behave(founder, Manner::CutOff));
+    for (founder, backup) in backups {
+        let anchor = Anchor::of_founders(stage.nodes[0].genesis());
+        stage.anchors[founder] = Arc::new(Mutex::new(anchor));
+        stage.swap_disks(founder, Some(backup)).await;
+    }
+    // Only the newcomers can tell the last founder of the change, and they are slow to.
+    sleep(Duration::from_secs(5)).await;
+    (3..5).for_each(|newcomer| stage.behave(newcomer, Manner::CutOff));
+    stage.behave(0, Manner::Sound);
+    sleep(Duration::from_secs(5)).await;
+    (3..5).for_each(|newcomer| stage.behave(newcomer, Manner::Sound));
+    for member in 0..5 {
+        assert_paid(&stage, member, payee.address()).await;
+    }
 }
