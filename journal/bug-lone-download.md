@@ -9,4 +9,4 @@ and began again, for ever, so it claimed nothing.
 
 **Cost.** If the only coordinator that answers sends very slowly, the client waits for up to an hour. It cannot tell that from a slow line.
 
-**Test.** `a_download_that_has_no_rival_may_outlast_the_client_s_patience`
+**Test.** `a_download_that_has_no_rival_may_outlast_the_client_s_patience`, `a_lone_slow_sender_holds_a_download_only_until_another_is_back`

@@ -11,8 +11,8 @@ in time, and the market cannot excuse it, since a staller could say the same. So
 - The daemon claims only if the lease has time for the proof and for two downloads as long as its first. Otherwise it gives the offer back, which
   costs no stake, and keeps the inputs (`prover/src/session/inputs.rs`). It claims the job's next offer on those.
 - A restart fetches the inputs of all its leases at once. So a claim also waits while they would not all come in time, or until its own proof is made.
-- Once an offer of a job has been renewed, its later leases are longer by twice the time since that offer (`market/src/lease/offer.rs`). That covers
-  every download that has ended by then. The most is a second for each 8 kB of inputs. The time to due does not change.
+- Once an offer of a job has been renewed, its later leases are longer by twice the longest time that such an offer has waited for its inputs (`market/src/lease/offer.rs`).
+  The most is a second for each 8 kB of inputs. The time to due does not change.
 - To give a renewed offer back for lack of time never counts towards a panel, since a later lease may do.
 
 The growth that follows any report of lack of time would not have done. It ends at a multiple of the job's work, and a sound job would then
@@ -20,7 +20,7 @@ be shown as failing. To give every lease time for the slowest line would let a s
 
 **Cost.** A rule of the market, and one stored time for each contested job. A daemon whose download takes over half of the lease loses its first offer, which
 is a miss on its record, and the job may go to another. If every line is that slow, the job can take a second download's time more.
-A staller that renews makes later leases of a job with large inputs longer, for other stallers too. Under `race` the job is raced when it is due all the same.
+A staller that [feigns a slow download](bug-renewal-lengthens-leases.md) makes later leases of a job with large inputs longer, for other stallers too. Under `race` the job is raced when it is due all the same.
 
 On a slow line a daemon with several slots claims later, and may find that the job has gone to another.
 

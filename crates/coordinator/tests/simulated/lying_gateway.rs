@@ -35,8 +35,8 @@ async fn costs_no_bond_with_a_rival_after(seconds: u64, bytes: u64, lies: &[Lie]
     costs_no_bond(seconds, bytes, |line| lies.iter().fold(line, tell)).await;
 }
 
-async fn costs_no_bond(seconds: u64, bytes: u64, spoil: impl Fn(Line) -> Line) {
-    costs_no_bond_on(BYTE_TIME, seconds, bytes, spoil).await;
+async fn costs_no_bond(seconds: u64, bytes: u64, spoil: impl Fn(Line) -> Line) -> Tally {
+    costs_no_bond_on(BYTE_TIME, seconds, bytes, spoil).await
 }
 
 async fn costs_no_bond_on(
@@ -44,7 +44,7 @@ async fn costs_no_bond_on(
     seconds: u64,
     bytes: u64,
     spoil: impl Fn(Line) -> Line,
-) {
+) -> Tally {
     let (stage, address) = stage_with_a_stake().await;
     let (reads, rival) = (&stage.nodes[0].reads, Key::from_seed(b"rival"));
     stage.open_account(&rival, Instruction::Stake(FUNDS)).await;
@@ -56,7 +56,9 @@ async fn costs_no_bond_on(
     tokio::spawn(rival.run(CancellationToken::new()));
     eventually("finality", async || reads.batch(batch).await.unwrap().record.finality).await;
     sleep(Duration::from_secs(60)).await;
-    assert_eq!(reads.prover(address).await.unwrap().tally.slashed, Amount::ZERO, "it was slashed");
+    let tally = reads.prover(address).await.unwrap().tally;
+    assert_eq!(tally.slashed, Amount::ZERO, "it was slashed");
+    tally
 }
 
 /// Nobody lies. The daemon's report makes the next lease longer, so that the download nearly fits.
@@ -70,8 +72,9 @@ async fn a_lone_daemon_proves_a_leaf_that_it_has_time_to_fetch_only_once() {
     let (stage, address) = stage_with_a_stake().await;
     let _daemon = start(&stage, Line::to(&stage, BYTE_TIME), None);
     submit_to(&stage, "heron", (0, 1_000), batch_of(FITS_ONCE, 1)).await;
-    let prover = async || stage.nodes[0].reads.prover(address).await.ok();
-    eventually("the job to be won", async || prover().await.filter(|it| it.tally.won == 1)).await;
+    // One download takes 16 s.
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(stage.nodes[0].reads.prover(address).await.unwrap().tally.won, 1);
 }
 
 /// Every offer says that its inputs have so many bytes, or says nothing of them.
@@ -138,10 +141,11 @@ async fn false_inputs_that_fit_a_false_digest_cost_no_bond() {
     costs_no_bond(25, FITS_ONCE, spoil).await;
 }
 
-/// There is no time to fetch the inputs again, once the daemon has found that it holds the lease.
+/// The rival would come first if the daemon fetched the inputs again, on finding that it holds the lease.
 #[tokio::test(start_paused = true)]
 async fn a_claim_that_is_denied_after_a_long_download_costs_no_bond() {
-    costs_no_bond(45, TOO_LARGE, |line| line.with_liars(Lie::DENIED_CLAIM)).await;
+    let tally = costs_no_bond(45, TOO_LARGE, |line| line.with_liars(Lie::DENIED_CLAIM)).await;
+    assert_eq!(tally.won, 1, "it did not keep its inputs");
 }
 
 /// The line has 20 kB a second, and has not been measured.

@@ -98,6 +98,10 @@ impl Machine {
                 sleep(Duration::from_secs(1)).await;
             });
         }
+        if are_all_won(&outcomes) {
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(std::fs::read_dir(folders[1]).map_or(0, Iterator::count), 0, "inputs stay");
+        }
         outcomes
     }
 
@@ -115,9 +119,12 @@ impl Machine {
     }
 }
 
+fn are_all_won(outcomes: &[LeaseOutcome]) -> bool {
+    outcomes.iter().all(|outcome| matches!(outcome, LeaseOutcome::Won { .. }))
+}
+
 fn assert_all_won(outcomes: &[LeaseOutcome]) {
-    let is_won = |outcome: &_| matches!(outcome, LeaseOutcome::Won { .. });
-    assert!(outcomes.iter().all(is_won), "its lease ran out: {outcomes:?}");
+    assert!(are_all_won(outcomes), "its lease ran out: {outcomes:?}");
 }
 
 /// It takes 30 s to fetch, and its first offer allows 23 s.

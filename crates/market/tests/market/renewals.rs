@@ -148,6 +148,72 @@ fn a_later_lease_is_longer_though_the_renewal_came_too_late() {
     assert!(next(900_000) >= next(0) + Span::seconds(60));
 }
 
+/// The length of the next lease, after so long in which nobody was there to take the job.
+fn lease_after_a_wait(is_claimed: bool, wait: Span) -> Span {
+    let mut world = with_a_leaf_for_ada(10_000_000);
+    let offer = world.offer_to(ADA);
+    renew(&mut world, &offer).unwrap();
+    world.wait(Span::seconds(1));
+    if is_claimed {
+        world.claim(&offer).unwrap();
+    }
+    world.announce(ADA, 0).unwrap();
+    world.wait(wait);
+    world.join(BEN, 1);
+    world.wait(STEP);
+    world.offer_to(BEN).time_allowed
+}
+
+#[test]
+fn a_lease_does_not_grow_by_time_in_which_nobody_was_fetching() {
+    for is_claimed in [true, false] {
+        let [soon, late] = [200, 400].map(|it| lease_after_a_wait(is_claimed, Span::seconds(it)));
+        assert_eq!(late, soon, "the wait was taken for a download");
+    }
+}
+
+/// For how long three leases in a row keep a large leaf under `timeout`, after Ada's `prelude`.
+fn three_stalls(prelude: fn(&mut World, &Assignment)) -> Span {
+    let mut world = World::new(Policy::Timeout, 0);
+    world.join(ADA, 1);
+    submit_leaf(&mut world, 0, 10_000_000);
+    let offer = world.offer_to(ADA);
+    prelude(&mut world, &offer);
+    let mut held = Span::ZERO;
+    for _ in 0..3 {
+        let is_new = |it: &Assignment| it.expires_at.is_none();
+        while !world.assignments(ADA).iter().any(is_new) {
+            world.announce(ADA, 1).unwrap();
+            world.wait(STEP);
+        }
+        let lease = world.assignments(ADA).into_iter().find(is_new).unwrap();
+        world.claim(&lease).unwrap();
+        world.wait(lease.time_allowed);
+        held = held + lease.time_allowed;
+    }
+    held
+}
+
+#[test]
+fn one_renewal_does_not_make_each_stall_longer_than_the_last() {
+    let plain = three_stalls(|_, _| ());
+    let renewed = three_stalls(|world, offer| _ = renew(world, offer));
+    assert!(renewed <= plain + Span::seconds(3), "{renewed} for {plain}");
+}
+
+// Known issue: an offer that was renewed and has lapsed may be a slow download. So its prover's next
+// lease is long, and under `timeout` nobody else gets the job until that has run out.
+#[test]
+#[should_panic(expected = "it held the job for")]
+fn a_staller_that_feigns_a_slow_download_holds_a_job_no_longer_under_timeout() {
+    let plain = three_stalls(|_, _| ());
+    let feigned = three_stalls(|world, offer| {
+        renew(world, offer).unwrap();
+        world.wait(offer.time_allowed.scaled(2, 1));
+    });
+    assert!(feigned <= plain.scaled(2, 1), "it held the job for {feigned}, and not {plain}");
+}
+
 #[test]
 fn asking_for_time_to_fetch_does_not_show_a_job_as_failing() {
     let mut world = with_a_leaf_for_ada(LARGE);

@@ -95,3 +95,24 @@ async fn a_download_that_has_no_rival_may_outlast_the_client_s_patience() {
     let transport = Arc::new(Transport::new(urls.collect(), Connector::default(), patience, 0));
     assert_eq!(transport.download(attempt).await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_slow_sender_holds_a_download_only_until_another_is_back() {
+    let (is_first, back_at) = (Cell::new(true), Instant::now() + Duration::from_secs(300));
+    let attempt = |meter: Meter, _| {
+        let drips = is_first.replace(false);
+        async move {
+            if !drips && Instant::now() < back_at {
+                return Err(ApiError::unavailable("it is down"));
+            }
+            meter.count(&[0, 0, 0, 1, 0]);
+            for _ in 0..256 {
+                sleep(if drips { Duration::from_secs(10) } else { STEP }).await;
+                meter.count(&[0]);
+            }
+            Ok(())
+        }
+    };
+    transport(0).download(attempt).await.unwrap();
+    assert!(back_at.elapsed() < Duration::from_secs(10), "it took {:?} more", back_at.elapsed());
+}
