@@ -23,7 +23,10 @@ If the new names each send more than an equal share, they are late whoever they 
 so here the three are served. The new ones then get less than an equal share, and together at least a twentieth of the fleet.
 The three then take more than one share for each name.
 
-**Why no scheduler can do better.** Two promises meet here. *On time:* an honest rollup meets its deadlines, even beside a paid
+**That is still open,** since the shipped rules break the promise of one share for each name. `newcomers_that_send_more_than_an_equal_share_still_get_one` is expected to fail.
+It has a fix, which is to ship `most_standing = 0`, but that would bring back the flood under many names.
+
+**Why no scheduler can end both bugs.** Two promises meet here. *On time:* an honest rollup meets its deadlines, even beside a paid
 [flood under many names](bug-flood-under-many-names.md). *One share:* no operator takes more than an equal share for each name, while others want theirs.
 Take a fleet of honest provers with capacity 1, and one log of commands. Three names each send 0.24 of it, steadily. Later four more names each send 0.24 too, and go on.
 All seven have accounts of their own, and pay the fees.
@@ -34,6 +37,8 @@ All seven have accounts of their own, and pay the fees.
 Who owns a key is not in the log, so the market is given the same commands in both runs, and makes the same offers. For a long enough T, the work that it gives the three cannot meet both bounds.
 Chance does not help: it then fails in one of the runs at least half of the time. Nor do prices or deposits, which both sides pay alike in both runs.
 Nor does refusing the four, which is a share of nothing in run B. Nothing depends on the number seven: a rule that changes sides at some number of names only moves the case.
+
+*On time* is meant here without the limit that a rollup has only its equal share. With that limit, equal shares keep both promises.
 
 So a network has to choose. With the shipped rules it serves run A among seven names or more, and only there does a share exceed an equal one. A standing holds no machine idle,
 so the three get no more than they send, and the four get all the rest. With `most_standing = 0` in its genesis a network serves run B: every share is then equal, and a flood under many names makes others late.

@@ -191,6 +191,17 @@ fn a_newcomer_whose_bursts_fill_a_small_backlog_is_not_taken_for_a_flood() {
     }
 }
 
+// Known issue: among seven names or more, one that sends more than an equal share yields it to standings.
+#[test]
+#[should_panic(expected = "less than an equal share")]
+fn newcomers_that_send_more_than_an_equal_share_still_get_one() {
+    let new = "name = 'new', count = 4, start = '5m', every = '25s', depth = 6, window = '4m', \
+        backlog_limit = 10";
+    // A seventh of the fleet proves over 20 such batches in their 15 minutes.
+    let accepted = run_among(150, 20, &[FIRST_COMERS, new]).rollups["new-0"].accepted;
+    assert!(accepted >= 20, "{accepted} batches are less than an equal share");
+}
+
 /// Four names that start after five minutes, and each send more than a seventh of the fleet can prove.
 const EAGER: &str = "name = 'new', count = 4, start = '5m', every = '25s', depth = 6, window = '4m', backlog_limit = 10";
 
