@@ -17,8 +17,14 @@
 //!
 //! A report of running out of a lease that was shorter than the window is only a *plea* for more time.
 //! No verdict rests on one: a panel that would give one counts its pleas as silence from then on. But
-//! once half of the answers by head are pleas, a new panel gets the time. So a minority can neither
-//! put a verdict off by pleading, nor keep the time from a job by giving another cause.
+//! a new panel gets the time once:
+//!
+//! - the pleas by head are 16 more than the other answers by head,
+//! - or nobody is left to draw, and half of all answers are pleas,
+//! - or the panel's patience has run out, and only its pleas keep it from a verdict.
+//!
+//! So a minority can neither put a verdict off by pleading, nor keep the time from a job by giving
+//! another cause.
 
 use std::collections::BTreeMap;
 
@@ -211,11 +217,10 @@ impl Panel {
         now: LeaseTime,
         patience: Span,
     ) -> Finding {
-        if self.has_heard_enough
-            && let Some(overtime) = self.overtime_wanted()
-        {
-            self.overtime = overtime;
-            self.reports.retain(|_, report| !report.pleads_for(overtime));
+        // In the order of the draw, since a liar can answer sooner than the others.
+        let heard = self.seats.iter().take_while(|seat| !self.is_awaited(seat, now));
+        let by_head = heard.filter(|seat| seat.drawn_by == Weight::Head);
+        if self.pleas_lead_by(SEATS, by_head) && self.grant_overtime() {
             return Finding::Undecided;
         }
         let patient_until = *self.began_at.get_or_insert(now) + patience;
@@ -242,34 +247,52 @@ impl Panel {
             return Finding::NotBefore(at);
         }
         // Nobody is awaited, so a vacancy means that nobody is left to draw.
-        let has_heads = roll.vacancy().is_none() || roll.reported.heads() > roll.silent.heads();
+        let has_asked_all = roll.vacancy().is_some();
+        let do_most_plead = has_asked_all && self.pleas_lead_by(0, self.seats.iter());
+        if do_most_plead && self.grant_overtime() {
+            return Finding::Undecided;
+        }
+        let has_heads = !has_asked_all || roll.reported.heads() > roll.silent.heads();
         let has_stake = roll.reported.stake > roll.silent.stake;
         match self.most_common_cause() {
             Some(cause) if has_heads && (has_stake || now >= patient_until) => {
                 if std::mem::replace(&mut self.has_heard_enough, true) {
                     Finding::Failing(cause)
+                } else if do_most_plead && self.grant_overtime() {
+                    Finding::Undecided
                 } else {
                     self.deliberate(lottery, provers, now, patience)
                 }
             }
             _ if now < patient_until => Finding::NotBefore(patient_until),
-            _ => Finding::Undecided,
+            _ => {
+                self.grant_overtime();
+                Finding::Undecided
+            }
         }
     }
 
-    /// How long the next panel's leases should be, if half of the answers are pleas.
-    fn overtime_wanted(&self) -> Option<Span> {
-        let answer = |seat: &Seat| Some((seat.drawn_by, *self.reports.get(&seat.prover)?));
-        let mut answers = Vec::from_iter(self.seats.iter().filter_map(answer));
-        // In a fleet too small to fill the seats, every prover has one, however it was drawn.
-        if answers.iter().filter(|it| it.0 == Weight::Head).count() >= SEATS {
-            answers.retain(|it| it.0 == Weight::Head);
-        }
-        let pleas = answers.iter().filter(|it| it.1.pleads_for(self.window));
-        let mut leases = Vec::from_iter(pleas.map(|it| it.1.time_allowed));
+    /// A sample needs a `lead`, or a minority would often have half of it by chance.
+    fn pleas_lead_by<'a>(&self, lead: usize, seats: impl Iterator<Item = &'a Seat>) -> bool {
+        let answers = Vec::from_iter(seats.filter_map(|seat| self.reports.get(&seat.prover)));
+        let pleas = answers.iter().filter(|report| report.pleads_for(self.window)).count();
+        2 * pleas >= answers.len() + lead
+    }
+
+    /// Gives the next panel longer leases, if this one has heard enough, and has any plea.
+    fn grant_overtime(&mut self) -> bool {
+        let answers = self.seats.iter().filter_map(|seat| self.reports.get(&seat.prover));
+        let pleas = answers.filter(|it| self.has_heard_enough && it.pleads_for(self.window));
+        let mut leases = Vec::from_iter(pleas.map(|plea| plea.time_allowed));
         leases.sort();
-        let usual = leases.get(leases.len() / 2).filter(|_| 2 * leases.len() >= answers.len())?;
-        Some(usual.scaled(OVERTIME_GROWTH, 1).min(self.window))
+        let Some(usual) = leases.get(leases.len() / 2) else { return false };
+        self.overtime = usual.scaled(OVERTIME_GROWTH, 1).min(self.window);
+        self.reports.retain(|_, report| !report.pleads_for(self.overtime));
+        true
+    }
+
+    fn is_awaited(&self, seat: &Seat, now: LeaseTime) -> bool {
+        now < seat.awaited_until && !self.reports.contains_key(&seat.prover)
     }
 
     /// The member's report, unless it is a plea that counts as silence by now.
@@ -279,10 +302,9 @@ impl Panel {
     }
 
     fn count(&self, seat: &Seat, now: LeaseTime, roll: &mut Roll) {
-        let is_awaited = now < seat.awaited_until && !self.reports.contains_key(&seat.prover);
         match self.report(seat) {
             Some(_) => roll.reported.add(seat),
-            None if is_awaited => roll.awaited.add(seat),
+            None if self.is_awaited(seat, now) => roll.awaited.add(seat),
             None => roll.silent.add(seat),
         }
     }

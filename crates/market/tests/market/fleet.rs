@@ -23,6 +23,12 @@ impl Fleet {
         Fleet::with_stake(provers, extra, STAKE)
     }
 
+    pub(crate) fn under(policy: Policy, provers: u8, extra: Span) -> Fleet {
+        let mut genesis = Fleet::genesis();
+        genesis.rules.policy = policy;
+        Fleet::in_world(World::starting_from(&genesis, 8), provers, extra, STAKE)
+    }
+
     pub(crate) fn with_stake(provers: u8, extra: Span, stake: Amount) -> Fleet {
         Fleet::in_world(World::starting_from(&Fleet::genesis(), 8), provers, extra, stake)
     }

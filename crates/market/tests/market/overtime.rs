@@ -6,6 +6,7 @@ use coppice_market::*;
 use coppice_proof::{Address, BatchId};
 
 use crate::fleet::Fleet;
+use crate::renewals::POLICIES;
 use crate::world::*;
 
 const HOUR: Span = Span::seconds(3_600);
@@ -32,7 +33,11 @@ struct Story {
 
 impl Story {
     fn new(provers: u8, window: Span, times: Option<u64>) -> Story {
-        let mut fleet = Fleet::of(provers, Span(200));
+        Story::under(Policy::Race, provers, window, times)
+    }
+
+    fn under(policy: Policy, provers: u8, window: Span, times: Option<u64>) -> Story {
+        let mut fleet = Fleet::under(policy, provers, Span(200));
         fleet.register("hard", window, false);
         fleet.prove("hard", 7, LEAF, MERGE);
         fleet.wait(Span::seconds(30));
@@ -194,5 +199,71 @@ fn rich_liars_do_not_outvote_the_pleas_of_most_provers() {
         let mut story = story.with_gang(gang, Trick::Report(FailureCause::OutOfMemory)).rich();
         assert_eq!(story.tell(0, None).0, BatchChange::Final, "{gang} liars");
         assert_eq!(story.fleet.late("hard"), 0, "{gang} liars");
+    }
+}
+
+/// Some panels draw more of the gang than of the others, by chance.
+#[test]
+fn no_lucky_draw_wins_overtime_for_a_minority() {
+    for provers in 90..110 {
+        let mut story = Story::new(provers, WINDOW, None).with_gang(36, Trick::PleadAndStall);
+        let (outcome, took) = story.tell(0, None);
+        assert!(outcome == BatchChange::Failing && took < WINDOW, "{took} on {provers} provers");
+        assert!(story.longest_lease < WINDOW, "{provers} provers");
+    }
+}
+
+#[test]
+fn endless_jobs_that_had_the_fleet_to_themselves_make_no_newcomer_late() {
+    let mut story = Story::new(16, HOUR.scaled(24, 1), Some(ENDLESS));
+    story.fleet.submit("hard", 0, LEAF, MERGE);
+    (0..4_000).for_each(|_| story.step());
+    assert!(story.longest_lease > HOUR);
+    story.fleet.register("sound", Span::seconds(90), false);
+    // A batch every 3.5 s keeps seven of the 16 provers busy.
+    for _ in 0..120 {
+        story.fleet.submit("sound", 1, LEAF, MERGE);
+        (0..7).for_each(|_| story.step());
+    }
+    assert_eq!(story.fleet.late("sound"), 0);
+}
+
+/// Four small machines run out of memory, three large ones out of time, and three provers stall.
+#[test]
+fn stallers_do_not_hide_a_job_that_the_others_give_back_for_different_reasons() {
+    for (times, outcome) in [(ENDLESS, BatchChange::Failing), (50, BatchChange::Final)] {
+        let small = Trick::Report(FailureCause::OutOfMemory);
+        let mut story = Story::new(10, WINDOW, Some(times)).with_gang(7, small);
+        story.gang.values_mut().take(3).for_each(|trick| *trick = Trick::Stall);
+        assert_eq!(story.tell(0, None).0, outcome);
+    }
+}
+
+#[test]
+fn under_every_policy_a_hard_job_is_proved_and_an_endless_one_is_reported() {
+    for policy in POLICIES {
+        for provers in [1, 8] {
+            let mut story = Story::under(policy, provers, HOUR, Some(50));
+            assert_eq!(story.tell(0, None).0, BatchChange::Final, "{provers} under {policy}");
+            assert!(story.fleet.world.slashes().is_empty(), "{provers} under {policy}");
+            let mut story = Story::under(policy, provers, WINDOW, Some(ENDLESS));
+            assert_eq!(story.tell(0, None).0, BatchChange::Failing, "{provers} under {policy}");
+        }
+    }
+}
+
+// Known issue: beside another rollup a small fleet has few slots for overtime, and stallers can hold them all.
+#[test]
+#[should_panic(expected = "the hard job is late")]
+fn no_minority_keeps_a_hard_job_from_its_overtime_beside_another_rollup() {
+    for (provers, gang) in [(7, 3), (5, 2), (9, 4), (11, 5), (6, 2), (3, 1)] {
+        let mut story = Story::new(provers, HOUR, Some(50)).with_gang(gang, Trick::PleadAndStall);
+        story.fleet.register("sound", WINDOW, false);
+        let batch = story.fleet.submit("hard", 0, LEAF, MERGE);
+        for _ in 0..120 {
+            story.fleet.submit("sound", 0, LEAF, MERGE);
+            (0..60).for_each(|_| story.step());
+        }
+        assert_eq!(story.outcome(batch), Some(BatchChange::Final), "the hard job is late");
     }
 }

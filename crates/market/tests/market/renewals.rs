@@ -7,7 +7,7 @@ use coppice_proof::{Address, Work};
 
 use crate::world::*;
 
-const POLICIES: [Policy; 3] = [Policy::Race, Policy::Timeout, Policy::Duplicate];
+pub(crate) const POLICIES: [Policy; 3] = [Policy::Race, Policy::Timeout, Policy::Duplicate];
 /// A renewal for so many bytes lasts as long as the lease would.
 const LARGE: u32 = 50_000_000;
 const STEP: Span = Span(250);
