@@ -14,6 +14,9 @@ To ask only whether the lease has expired would be cheaper. But an expired lease
 
 **Cost.** A late proof is uploaded to a majority. Each give-back of a lease costs a call to a majority, and waits up to 5 s for it.
 If a liar calls a proof late and the others take until 5 s after the expiry to check it, the daemon gives up the reward to be sure of the bond.
+A careful daemon makes no report if its proof was ready with half of the lease to spare, on the slowest line. The lease was then long enough,
+and the daemon was cut off, so that report would be false evidence about the job. It loses its bond, though a report would have saved that if nobody else proved the job quickly.
 
 **Test.** `a_job_whose_proof_is_refused_as_late_is_given_back_as_out_of_time`, `a_proof_that_one_gateway_falsely_calls_late_still_wins`,
-`a_late_proof_that_is_large_for_its_line_is_given_back_in_time`, `a_gateway_cannot_swallow_a_report_that_is_sent_after_the_expiry`
+`a_late_proof_that_is_large_for_its_line_is_given_back_in_time`, `a_gateway_cannot_swallow_a_report_that_is_sent_after_the_expiry`,
+`only_a_proof_that_was_ready_with_half_of_its_lease_to_spare_had_enough_time`

@@ -38,6 +38,11 @@ impl Line {
     }
 }
 
+/// How long so many bytes take on the slowest line.
+pub(super) fn longest_time(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
+}
+
 /// For how long at least one of the `downloads` ran.
 pub(super) fn busy_time(mut downloads: Vec<Range<Instant>>) -> Duration {
     downloads.sort_by_key(|download| download.start);

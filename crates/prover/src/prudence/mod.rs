@@ -63,6 +63,8 @@ struct Taken {
     proving_since: Option<Instant>,
     /// Whether a claim exists. Whoever has seen it may use it, whatever the answer was.
     is_signed: bool,
+    /// Whether its proof was ready in time for the slowest line, with half of the lease to spare.
+    was_early: bool,
 }
 
 pub(crate) struct Prudence {
@@ -240,12 +242,28 @@ impl Prudence {
         }
     }
 
+    /// Notes how much of the job's lease is left, now that it has a proof of so many `bytes`.
+    pub(crate) fn has_proof(&mut self, job: &Job, bytes: usize) {
+        let Assignment { lease, time_allowed, expires_at, .. } = *job.assignment();
+        let needed = Span::from(job.age() + line::longest_time(bytes));
+        if let Some(taken) = self.taken.get_mut(&lease) {
+            // A lease of an earlier run is older than its job.
+            taken.was_early = expires_at.is_none() && needed <= time_allowed.scaled(1, 2);
+        }
+    }
+
+    /// Whether the lease was long enough, so that a late proof means that this machine was cut off.
+    pub(crate) fn had_enough_time(&self, lease: LeaseId) -> bool {
+        self.taken.get(&lease).is_some_and(|taken| taken.was_early)
+    }
+
     pub(crate) fn follow(&mut self, lease: LeaseId, step: Step<'_>, now: Instant) {
         match step {
             Step::Offered(assignment) | Step::Resumed(assignment) => {
                 let is_signed = assignment.expires_at.is_some();
                 let (assignment, proving_since) = (assignment.clone(), Some(now));
-                self.taken.insert(lease, Taken { assignment, proving_since, is_signed });
+                let taken = Taken { assignment, proving_since, is_signed, was_early: false };
+                self.taken.insert(lease, taken);
             }
             Step::Claiming => {
                 self.taken.get_mut(&lease).into_iter().for_each(|it| it.is_signed = true)

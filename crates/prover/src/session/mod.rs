@@ -284,8 +284,9 @@ impl<'a> Session<'a> {
             }
             Done::Delivery(Err(refusal), _) => {
                 tracing::debug!(%lease, %refusal, "the delivery was refused");
+                let had_time = self.prudence.as_ref().is_some_and(|it| it.had_enough_time(lease));
                 self.report(lease, Step::DeliveryRefused);
-                if refusal.is(RefusalCode::LeaseExpired) {
+                if refusal.is(RefusalCode::LeaseExpired) && !had_time {
                     self.book.failed(lease, FailureCause::OutOfTime);
                 } else {
                     self.release(lease, Some(refusal));
@@ -308,6 +309,9 @@ impl<'a> Session<'a> {
         let job = self.proving.remove(&lease).map(|(_, job)| job);
         if let Some(prudence) = &mut self.prudence {
             job.iter().for_each(|job| prudence.fetched(job));
+            if let (Some(job), Ok(proof)) = (&job, &proof) {
+                prudence.has_proof(job, proof.len());
+            }
             let ran_on = |reason: &GaveUp| reason.cause == Some(FailureCause::OutOfTime);
             prudence.proved(lease, took.filter(|_| proof.as_ref().err().is_none_or(ran_on)));
         }
