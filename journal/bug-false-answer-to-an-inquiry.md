@@ -10,7 +10,8 @@ Then it fell silent, and the lease was excused. It was the same when the members
 of request. Until that is set, nobody takes up a doubt, and a node that has lost its disk can still deny. An answer carries the exhibits that the log lacks, and the node that asked logs them ahead
 of its doubts. A node that gives a name logs its exhibit next, in a record of its own: a leader that censors the request must not hold up the name by that.
 
-Former hot keys are not remembered. So if a prover has changed its key since the offer, any key's signature counts as an exhibit. To refuse it could cost an honest prover its bond.
+A revoked key's signature must count too, or an honest prover could lose its bond. At first any key's did, once the prover had changed its key. Now an account remembers
+the hot keys that it has replaced while a lease was open. It forgets them at its first change of key after those leases have ended.
 
 **The limit: a liar that works with the staller.** Take two runs of A, B and C, in which B reboots.
 
@@ -21,8 +22,9 @@ B and C see the same in both: a signed request, and no bytes to check. A majorit
 the proof, since A would say that it has none. The liar gains nothing where [a majority can deny](bug-withheld-proof-in-doubt.md) without those who have rebooted or left.
 
 **Cost.** A new record in the log, a stored form and a rule of the market, and the format of an answer. A request that is named or asked about is in the log once more, without its proof.
+A leader that keeps an exhibit out also keeps the node that asked from counting as recovered, until it is replaced or that lease ends.
 
 **Test.** `a_staller_is_slashed_though_a_coordinator_lies_to_one_that_has_rebooted`, `a_staller_is_slashed_though_a_coordinator_lies_while_the_members_change`,
 `a_staller_is_slashed_though_a_coordinator_names_a_request_that_it_has_made_up`, `an_exhibit_counts_only_for_its_own_prover_lease_and_kind`,
-`a_revoked_key_s_proof_is_not_slashed_if_its_last_holder_only_answers_an_inquiry`.
+`a_revoked_key_s_proof_is_not_slashed_if_its_last_holder_only_answers_an_inquiry`, `after_changes_of_its_hot_key_only_the_keys_that_worked_for_a_lease_can_show_a_request`.
 The limit is shown by `a_staller_is_slashed_though_it_signs_for_a_coordinator_that_lies_after_a_reboot`, which is expected to fail.

@@ -23,11 +23,15 @@ struct Account {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Accounts(BTreeMap<Address, Account>);
+pub(crate) struct Accounts {
+    all: BTreeMap<Address, Account>,
+    /// The hot keys that may have signed for a lease that is still open, and when each was replaced.
+    former_keys: BTreeMap<Address, Vec<(Address, LeaseTime)>>,
+}
 
 impl Accounts {
     fn get(&self, account: Address) -> Account {
-        self.0.get(&account).copied().unwrap_or_default()
+        self.all.get(&account).copied().unwrap_or_default()
     }
 
     pub(crate) fn may_work(&self, account: Address, signer: Address) -> Result<(), Refusal> {
@@ -49,20 +53,22 @@ impl Accounts {
         signer == account || hot_key == Some(signer) && authorized_at <= time
     }
 
-    /// Whether `signer` may have worked for `account` at some moment since that `time`. Former hot keys
-    /// are not remembered, so after a change any key may have.
+    /// Whether `signer` may have worked for `account` at some moment since that `time`, at which
+    /// a lease that is still open was offered.
     pub(crate) fn may_have_worked(
         &self,
         account: Address,
         signer: Address,
         time: LeaseTime,
     ) -> bool {
-        self.may_work(account, signer).is_ok() || self.get(account).authorized_at >= time
+        let mut former = self.former_keys.get(&account).into_iter().flatten();
+        self.may_work(account, signer).is_ok()
+            || former.any(|&(key, until)| key == signer && until >= time)
     }
 
     /// An account takes memory on every replica, so a key that never had money cannot open one.
     pub(crate) fn check_authorize(&self, account: Address, ledger: &Ledger) -> Result<(), Refusal> {
-        if self.0.contains_key(&account) {
+        if self.all.contains_key(&account) {
             Ok(())
         } else {
             ledger.check_balance(account, Amount(1))
@@ -70,19 +76,32 @@ impl Accounts {
     }
 
     /// Names a hot key, which lives on the proving machine and cannot take money off it.
-    pub(crate) fn authorize(&mut self, account: Address, hot_key: Option<Address>, now: LeaseTime) {
-        let state = self.0.entry(account).or_default();
+    /// The account's `oldest_offer` that still locks a bond says which former keys matter.
+    pub(crate) fn authorize(
+        &mut self,
+        account: Address,
+        hot_key: Option<Address>,
+        oldest_offer: Option<LeaseTime>,
+        now: LeaseTime,
+    ) {
+        let state = self.all.entry(account).or_default();
+        let mut former = self.former_keys.remove(&account).unwrap_or_default();
         if state.hot_key != hot_key {
+            former.extend(state.hot_key.map(|key| (key, now)));
             (state.hot_key, state.authorized_at) = (hot_key, now);
+        }
+        former.retain(|&(_, until)| oldest_offer.is_some_and(|offered_at| until >= offered_at));
+        if !former.is_empty() {
+            self.former_keys.insert(account, former);
         }
     }
 
     pub(crate) fn use_nonce(&mut self, account: Address) {
-        self.0.entry(account).or_default().next_nonce += 1;
+        self.all.entry(account).or_default().next_nonce += 1;
     }
 
     pub(crate) fn start_unbonding(&mut self, account: Address, delay: Span, clock: &Clock) {
-        let state = self.0.entry(account).or_default();
+        let state = self.all.entry(account).or_default();
         state.withdrawable_at = clock.lease_time() + delay;
         state.withdrawable_date = clock.now() + delay;
     }
@@ -113,6 +132,6 @@ impl Accounts {
 
     /// Whether every nonce that `earlier` has used is used here too.
     pub(crate) fn could_follow(&self, earlier: &Accounts) -> bool {
-        earlier.0.iter().all(|(&it, then)| self.get(it).next_nonce >= then.next_nonce)
+        earlier.all.iter().all(|(&it, then)| self.get(it).next_nonce >= then.next_nonce)
     }
 }

@@ -7,9 +7,14 @@ use coppice_proof::MachineName;
 use super::Prover;
 use crate::lease::Phase;
 use crate::rollup::Rollups;
-use crate::{FarmSize, ProverView, WaitingBond};
+use crate::{FarmSize, LeaseTime, ProverView, WaitingBond};
 
 impl Prover {
+    /// When the oldest of the leases that lock its bonds was offered.
+    pub(crate) fn oldest_offer(&self, rollups: &Rollups) -> Option<LeaseTime> {
+        self.bonds.iter().filter_map(|&id| Some(rollups.find_lease(id).ok()?.1.offered_at)).min()
+    }
+
     pub(crate) fn view(&self, rollups: &Rollups) -> ProverView {
         self.view_of(&Vec::from_iter(self.indexes()), rollups)
     }

@@ -107,7 +107,9 @@ impl Market {
                 if self.account(account).hot_key != hot_key {
                     self.stop_machines_of_hot_key(account);
                 }
-                self.accounts.authorize(account, hot_key, self.clock.lease_time());
+                let oldest_offer =
+                    self.provers.find(account).and_then(|it| it.oldest_offer(&self.rollups));
+                self.accounts.authorize(account, hot_key, oldest_offer, self.clock.lease_time());
             }
             Instruction::Register(registration) => {
                 self.scheduler.add_rollup(registration.name, register::terms(&registration));
