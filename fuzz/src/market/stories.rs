@@ -13,6 +13,8 @@ pub(super) struct Stories {
     open: BTreeMap<LeaseId, Assignment>,
     paid: BTreeSet<JobId>,
     abstained_on: BTreeSet<LeaseId>,
+    /// The leases that some coordinator has had a doubt about.
+    doubted: BTreeSet<LeaseId>,
     /// For each lease that was given back, whether that was early enough to be free.
     given_back: BTreeMap<LeaseId, bool>,
     /// Those that were given back for lack of time, which a slow winner excuses.
@@ -41,6 +43,7 @@ impl Stories {
     pub(super) fn follow(&mut self, command: &Command, events: &[Event], market: &Market) {
         if let Command::Checkup(checkup) = command {
             self.abstained_on.extend(checkup.abstentions.iter().map(|it| it.lease));
+            self.doubted.extend(checkup.doubts.iter().map(|it| it.lease));
         }
         // An abandon withdraws a batch's offers before it tells the readers.
         for event in events {
@@ -189,7 +192,10 @@ impl Stories {
                     let view = market.coordinator(member).unwrap_or_default();
                     Some(view.workload.cleared_until) > lease.expires_at
                 });
-                (is_unchecked || !is_cleared && bound.is_some_and(|at| at <= market.lease_time()))
+                let is_doubted = self.doubted.contains(&lease.lease);
+                (is_unchecked
+                    || is_doubted
+                    || !is_cleared && bound.is_some_and(|at| at <= market.lease_time()))
                     && lease.expires_at < Some(market.lease_time())
             }
             LeaseOutcome::Cancelled => {
