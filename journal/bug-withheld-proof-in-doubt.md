@@ -25,6 +25,12 @@ It slashes in spite of those if a majority of the old members, and one of the ne
 It would then be missing from the old majority while the change lasts. To hold the change until the leases expire would let a prover put off the removal of a stolen key. Neither has been built.
 `a_proof_that_one_node_has_costs_its_bond_though_another_has_been_replaced` shows it, and is expected to fail.
 
+**Still open: after a revocation.** The argument about a reboot needs B to be able to take the proof in just before it. Once the proof's hot key is revoked, B cannot. So B could say then what it has
+of that key's, and a later reboot would not matter. Today it speaks only at the expiry. So a proof that raced its key's revocation is excused if enough nodes reboot or lose a disk before then.
+The log as it is cannot settle that: it has the revocation, but not who had the proof, and a gateway's refusal never enters it. A fix needs names at the revocation, the signer in each name and a date on each doubt.
+It must also undo B's word if the key is authorized again, or an honest bond is lost. It has not been built.
+`a_revoked_key_s_proof_that_one_node_has_costs_its_bond_though_another_reboots_later` shows it, and is expected to fail.
+
 **Cost.** The honest prover of the second run loses the same standing.
 
 **Test.** `a_lease_that_is_excused_for_a_doubt_costs_its_record_and_makes_no_batch_late`,

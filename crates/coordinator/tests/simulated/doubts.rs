@@ -1,5 +1,6 @@
 //! What a coordinator that may have lost its disk can deny, and for how long it is in doubt.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_market::{Assignment, Blob, Claim, LeaseOutcome, Rules, Span};
@@ -9,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::guises::guise;
 use crate::network::Manner;
-use crate::punctual::{leave_free, leave_with};
+use crate::punctual::{Censor, Drops, leave_free, leave_with};
 use crate::recollection::{
     authorize, forgery, is_slashed_soon, one_lease, outcome, until_expiry, until_recovered,
 };
@@ -79,18 +80,59 @@ async fn a_proof_is_not_slashed_if_each_of_its_holders_fails_before_it_can_tell_
     assert!(!is_slashed_soon(&stage, &held).await, "a punctual proof was slashed");
 }
 
+/// A hot key leaves a valid proof with node 1 alone, and is revoked. Well after that node 2 `reboots`.
+async fn is_a_revoked_key_s_proof_slashed(reboots: bool) -> bool {
+    let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
+    leave_with(&stage, &[1], &from_a_hot_key(&stage, &prover, &held).await).await;
+    authorize(&stage, &prover, 3, None).await;
+    sleep(Duration::from_secs(5)).await;
+    stage.cut_power(if reboots { &[2] } else { &[] }).await;
+    is_slashed_soon(&stage, &held).await
+}
+
+// Known issue: no node says what it had when a key is revoked, though it can take in nothing of that key's afterwards.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a reboot put it in doubt")]
+async fn a_revoked_key_s_proof_that_one_node_has_costs_its_bond_though_another_reboots_later() {
+    assert!(is_a_revoked_key_s_proof_slashed(false).await);
+    assert!(is_a_revoked_key_s_proof_slashed(true).await, "a reboot put it in doubt");
+}
+
+/// Authorizes a hot key, which signs for a valid proof.
+async fn from_a_hot_key(stage: &Stage, prover: &Key, held: &Assignment) -> ProofUpload {
+    let (hot_key, proof) = (Key::from_seed(b"hot"), proof_for(held));
+    authorize(stage, prover, 2, Some(&hot_key)).await;
+    let (network, delivery) =
+        (stage.nodes[0].genesis().id(), Claim::from(held).deliver(Blob::of(&proof)));
+    let request = SignedRequest::new(&hot_key, network, prover.address(), delivery);
+    ProofUpload { request, proof }
+}
+
+/// Both followers have the proof. One loses its disk, and can log the other's exhibit only under a new leader.
+#[tokio::test(start_paused = true)]
+async fn a_proof_is_not_slashed_if_a_holder_loses_its_disk_and_the_leader_keeps_its_exhibit_out() {
+    for has_backup in [false, true] {
+        let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
+        let (leader, upload) = (stage.leader(), guise(&stage, &prover, &held, 0));
+        let holders = [1, 2].map(|it| (leader + it) % 3);
+        let backup = has_backup.then(|| stage.back_up(holders[0]));
+        stage.tamper(leader, Arc::new(Censor(Drops(upload.request.payload.clone()))));
+        leave_with(&stage, &holders, &upload).await;
+        stage.swap_disks(holders[0], backup).await;
+        stage.behave(holders[0], Manner::MissesProofs);
+
+        until_expiry(&stage, holders[1], &held, Span::ZERO).await;
+        let ended = timeout(Duration::from_secs(15), outcome(&stage, holders[1], &held)).await;
+        assert!(!matches!(ended, Ok(LeaseOutcome::Expired { .. })), "a punctual proof was slashed");
+        until_recovered(&stage, holders[0]).await;
+    }
+}
+
 /// The holders' calls hang, so the log hears of the proof only from the one that has lost it.
 #[tokio::test(start_paused = true)]
 async fn a_revoked_key_s_proof_is_not_slashed_if_its_last_holder_only_answers_an_inquiry() {
     let (mut stage, prover, held) = one_lease(3, Duration::ZERO).await;
-    let (hot_key, proof) = (Key::from_seed(b"hot"), proof_for(&held));
-    authorize(&stage, &prover, 2, Some(&hot_key)).await;
-    let (network, delivery) =
-        (stage.nodes[0].genesis().id(), Claim::from(&held).deliver(Blob::of(&proof)));
-    let upload = ProofUpload {
-        request: SignedRequest::new(&hot_key, network, prover.address(), delivery),
-        proof,
-    };
+    let upload = from_a_hot_key(&stage, &prover, &held).await;
     (0..3).for_each(|node| stage.behave(node, Manner::Frozen));
     for node in &stage.nodes[1..] {
         let _ = timeout(Duration::from_millis(100), node.writes.deliver(upload.clone())).await;
@@ -131,6 +173,28 @@ async fn is_slashed_after_two_have_joined(holders: &[usize], dies: bool) -> bool
 async fn after_a_change_of_members_a_proof_saves_its_bond_only_if_the_old_ones_cannot_deny_it() {
     assert!(is_slashed_after_two_have_joined(&[2], false).await, "a withheld proof cost no bond");
     assert!(!is_slashed_after_two_have_joined(&[1, 2], true).await, "a punctual proof was slashed");
+}
+
+/// Three become five. Then one holder leaves, and the other comes back on an old disk.
+#[tokio::test(start_paused = true)]
+async fn a_proof_is_not_slashed_after_two_changes_of_members_and_the_loss_of_its_last_copy() {
+    let edit = |rules: &mut Rules| (rules.speedup, rules.slash_delay) = (10, Span::seconds(3));
+    let mut stage = Stage::new(3, 0, edit).await;
+    let (prover, leases) = stage.lease_leaves("prover").await;
+    leave_with(&stage, &[1, 2], &guise(&stage, &prover, &leases[0], 0)).await;
+    for newcomer in [3, 4] {
+        stage.start(newcomer).await;
+        stage.behave(newcomer, Manner::MissesProofs);
+    }
+    stage.agree_by(&[0, 1], &[0, 1, 2, 3, 4]).await;
+    eventually("the change", async || (stage.nodes[0].status().anchor == 1).then_some(())).await;
+    stage.agree_by(&[0, 1, 3], &[0, 1, 3, 4]).await;
+    stage.nodes[2].failed().await;
+    stage.swap_disks(1, Some(stage.back_up(1))).await;
+    until_recovered(&stage, 1).await;
+
+    assert!(Some(stage.nodes[0].inspect(|it, _| it.lease_time())) < leases[0].expires_at);
+    assert!(!is_slashed_soon(&stage, &leases[0]).await, "a punctual proof was slashed");
 }
 
 // Known issue: a member that leaves gives no last word, so it counts as one that is down.
@@ -206,6 +270,14 @@ async fn is_junk_slashed_after_a_doubt(holder: Manner) -> bool {
 #[tokio::test(start_paused = true)]
 async fn junk_that_its_holder_has_found_out_saves_no_bond_though_another_is_in_doubt() {
     assert!(is_junk_slashed_after_a_doubt(Manner::Sound).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn junk_that_is_found_out_as_all_reboot_saves_no_bond_though_its_holder_goes_down() {
+    let (stage, held) = leave_junk(one_lease(3, SLOW_CHECK).await, &[1, 1], false).await;
+    sleep(3 * SLOW_CHECK).await;
+    stage.behave(1, Manner::CutOff);
+    assert!(is_slashed_soon(&stage, &held).await, "junk saved a bond");
 }
 
 // Known issue: a doubt is lifted only once its witness has cleared the expiry, however soon that finds the junk out.

@@ -41,6 +41,8 @@ impl Tamper for HasProofFor {
 enum Occasion {
     Reboot,
     LostDisk,
+    /// So early that its last reading does not show the loss.
+    LostDiskAtOnce,
     Newcomer,
 }
 
@@ -116,9 +118,10 @@ async fn assert_that_a_staller_is_slashed(occasion: Occasion, lie: Option<Lie>) 
             stage.cut_power(&[1]).await;
             until_recovered(&stage, 1).await;
         }
-        Occasion::LostDisk => {
-            // Its last reading must show the loss.
-            sleep(Duration::from_secs(2)).await;
+        Occasion::LostDisk | Occasion::LostDiskAtOnce => {
+            if let Occasion::LostDisk = occasion {
+                sleep(Duration::from_secs(2)).await;
+            }
             stage.swap_disks(1, None).await;
             until_recovered(&stage, 1).await;
         }
@@ -158,7 +161,7 @@ async fn a_staller_is_slashed_though_a_coordinator_lies_while_the_members_change
 
 #[tokio::test(start_paused = true)]
 async fn a_staller_is_slashed_though_a_coordinator_names_a_request_that_it_has_made_up() {
-    for occasion in [Occasion::Reboot, Occasion::LostDisk] {
+    for occasion in [Occasion::Reboot, Occasion::LostDisk, Occasion::LostDiskAtOnce] {
         let lie = Lie::InTheLog(Evidence::InTheProversName);
         assert_that_a_staller_is_slashed(occasion, Some(lie)).await;
     }

@@ -116,6 +116,15 @@ impl Tamper for Drops {
     }
 }
 
+/// The leader alone drops it, and only as a proposal.
+pub(crate) struct Censor(pub(crate) Drops);
+
+impl Tamper for Censor {
+    fn message(&self, lane: Lane, message: Bytes) -> Option<Bytes> {
+        if lane == Lane::Log { self.0.message(lane, message) } else { Some(message) }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_give_back_that_is_kept_out_of_the_log_until_expiry_costs_no_bond() {
     let (stage, prover, leases) = two_leases().await;
@@ -135,13 +144,6 @@ async fn a_give_back_that_is_kept_out_of_the_log_until_expiry_costs_no_bond() {
 
 #[tokio::test(start_paused = true)]
 async fn an_early_give_back_that_one_gateway_had_is_free_however_long_it_is_kept_out() {
-    /// The leader alone drops it, and only as a proposal.
-    struct Censor(Drops);
-    impl Tamper for Censor {
-        fn message(&self, lane: Lane, message: Bytes) -> Option<Bytes> {
-            if lane == Lane::Log { self.0.message(lane, message) } else { Some(message) }
-        }
-    }
     let (stage, prover, leases) = two_leases().await;
     let report = GiveBack { lease: leases[0].lease, terms: None, cause: FailureCause::Other };
     let request = stage.sign(&prover, report);
