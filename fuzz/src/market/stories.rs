@@ -156,6 +156,7 @@ impl Stories {
         if matches!(record.outcome, LeaseOutcome::Won { .. }) {
             self.won_after.insert(lease.lease.job, record.ended_at - record.offered_at);
         }
+        let is_doubted = self.doubted.contains(&lease.lease);
         let is_deserved = match record.outcome {
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
@@ -170,7 +171,9 @@ impl Stories {
                         !is_free && !was_too_short && has_expired && slashed == lease.bond
                     }
                     // A winner in the very millisecond of its offer was not slow.
-                    LeaseOutcome::GivenBack => is_free || won_after > Some(&Span::ZERO),
+                    LeaseOutcome::GivenBack => {
+                        is_free || won_after > Some(&Span::ZERO) || is_doubted && has_expired
+                    }
                     _ => false,
                 }
             }
@@ -192,7 +195,6 @@ impl Stories {
                     let view = market.coordinator(member).unwrap_or_default();
                     Some(view.workload.cleared_until) > lease.expires_at
                 });
-                let is_doubted = self.doubted.contains(&lease.lease);
                 (is_unchecked
                     || is_doubted
                     || !is_cleared && bound.is_some_and(|at| at <= market.lease_time()))
