@@ -34,6 +34,7 @@ turns, of which the last was the quietest. Those up to `7eebc49` cost no more: 2
 | capacity | Very long jobs leave a part of the fleet idle. With a few fast machines among slow ones, extra work can rise from 9% to 24% | [the reserve](bug-no-slot-for-a-first-batch.md), [slow machines](bug-slow-machines-missed-deadlines.md) |
 | speed | Every read, receipt and notice waits one more round trip and a sync | [divergence](bug-diverged-replica-serves.md), [the commit point](bug-commit-point.md) |
 | speed | Under load a read or a refusal waits for a digest of the whole market: up to 0.1 s at 1 MB, and 0.35 s at 10 MB | [divergence](bug-diverged-replica-serves.md) |
+| speed | A market of over 2 MB or so is saved every 30 s even at rest. A node whose state no majority shares saves nothing, and its log grows | [replay](bug-slow-restart-at-rest.md), [damaged snapshots](bug-damage-spread-by-a-snapshot.md) |
 | money | A proof that only a minority had in time is not paid | [late proofs](bug-late-proof-paid.md) |
 | speed | An order takes five round trips, not two, and a batch four, not one | [one coordinator's word](bug-one-coordinator-answers.md), [expiry](bug-refused-then-applied.md) |
 | speed | A reboot takes two more round trips and a sync. A restart takes a second more if a member is silent | [old disks](bug-stale-watermark.md) |

@@ -96,6 +96,17 @@ impl Platter {
         *bytes.nth(offset).expect("the segments are that long") ^= 1;
     }
 
+    /// Flips a bit of these bytes in each row that has them, as bad memory might. No checksum fails.
+    pub fn flip_in_cached_rows(&mut self, bytes: &[u8]) {
+        for value in self.rows.values_mut() {
+            if let Some(place) = value.windows(bytes.len()).position(|window| window == bytes) {
+                let mut damaged = value.to_vec();
+                damaged[place] ^= 1;
+                *value = damaged.into();
+            }
+        }
+    }
+
     /// Whether a power cut would tear a segment.
     pub fn has_unsynced_blobs(&self) -> bool {
         self.segments.values().any(|segment| segment.synced < segment.bytes.len())

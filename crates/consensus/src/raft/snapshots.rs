@@ -13,6 +13,9 @@ use crate::error::Alarm;
 
 /// Replaying a byte of the log, with its signatures, costs at least as much as saving this many.
 const REPLAY_COST: u64 = 8;
+/// A snapshot is put off at most so many times in a row. A light entry may still be costly to replay,
+/// as when the application digests its whole state.
+const MOST_DELAYS: u8 = 2;
 const ROOM_PAUSE: Duration = Duration::from_secs(1);
 
 /// Raft asks for the current snapshot between two applies, which is no time to read a large file.
@@ -47,6 +50,7 @@ struct Progress {
     latest: Option<SnapshotMeta>,
     latest_bytes: u64,
     weight_since: u64,
+    delays: u8,
 }
 
 impl Snapshots {
@@ -73,9 +77,13 @@ impl Snapshots {
     /// Whether a snapshot now would save more than it costs. If so, the caller must take one.
     pub(crate) fn claim_if_worthwhile(&self) -> bool {
         let mut progress = self.0.progress.lock();
-        let is_worthwhile = progress.weight_since > progress.latest_bytes / REPLAY_COST;
+        let is_overdue = progress.delays >= MOST_DELAYS;
+        let cost = if is_overdue { 0 } else { progress.latest_bytes / REPLAY_COST };
+        let is_worthwhile = progress.weight_since > cost;
         if is_worthwhile {
-            progress.weight_since = 0;
+            (progress.weight_since, progress.delays) = (0, 0);
+        } else {
+            progress.delays = progress.delays.saturating_add(1);
         }
         is_worthwhile
     }

@@ -79,6 +79,26 @@ fn the_queue_is_bounded_and_so_is_a_command() {
     });
 }
 
+/// To replay an entry can cost as much as the state is large, however light the entry is.
+#[test]
+fn a_light_log_behind_a_large_state_gets_a_snapshot_within_half_a_minute() {
+    simulate(async {
+        let mut cluster = Cluster::new(1, LAN, 0);
+        cluster.ballast = 1 << 20;
+        let mut cluster = cluster.launch().await;
+        let (leader, mut sizes) = (cluster.leader().await, Vec::new());
+        for _ in 0..2 {
+            cluster.write(leader, 1).await;
+            sleep(31 * SECOND).await;
+            cluster.disk(leader).edit_snapshot(|state| {
+                sizes.push(state.len());
+                state
+            });
+        }
+        assert!(sizes[0] < sizes[1], "a restart would replay all since the first");
+    });
+}
+
 #[test]
 fn a_node_that_fell_behind_the_compacted_log_gets_a_large_snapshot_in_pieces() {
     simulate(async {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use coppice_coordinator::Node;
 use coppice_market::{Amount, Instruction, Order, Span};
 use coppice_proof::{Address, Digest};
-use coppice_protocol::{ErrorCode, GenesisFile, Hello, Notice};
+use coppice_protocol::{ErrorCode, GenesisFile, Hello, LedgerQuery, Notice};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::divergence::{
     HOT_KEY, assert_it_never_misstates_the_hot_key, catch_up_by_snapshot, hot_keys_stated, order,
 };
+use crate::network::Manner;
 use crate::stage::{Stage, member};
 
 const WRONG_KEY: Address = Address([8; 20]);
@@ -60,6 +61,33 @@ async fn of_three_members_a_damaged_one_answers_no_read_while_another_has_a_borr
     replace(&stage.nodes[victim], HOT_KEY, WRONG_KEY);
     assert_eq!(hot_keys_stated(&stage, victim).await, [], "a replica misstated an account");
     assert_eq!(hot_keys_stated(&stage, leader).await, [Some(HOT_KEY); 30]);
+}
+
+/// The laggard would take the damage for the truth, and the two would confirm each other for good.
+#[tokio::test(start_paused = true)]
+async fn a_leader_s_damage_does_not_reach_a_laggard_by_a_snapshot() {
+    let (stage, laggard) = catch_up_by_snapshot(WRONG_KEY).await;
+    let (leader, third) = (stage.leader(), 3 - stage.leader() - laggard);
+    stage.behave(laggard, Manner::CutOff);
+    replace(&stage.nodes[leader], HOT_KEY, Address([9; 20]));
+    sleep(Duration::from_secs(60)).await;
+    stage.behave(laggard, Manner::Sound);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(hot_keys_stated(&stage, leader).await, [], "a replica misstated an account");
+    assert_eq!(hot_keys_stated(&stage, third).await, [Some(HOT_KEY); 30]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_cures_damaged_memory() {
+    let (mut stage, victim) = market_with(0).await;
+    // With one member away no majority is against it, so it runs on for as long as it is left to.
+    stage.behave(3 - stage.leader() - victim, Manner::CutOff);
+    sleep(Duration::from_secs(15)).await;
+    replace(&stage.nodes[victim], HOT_KEY, WRONG_KEY);
+    sleep(Duration::from_secs(60)).await;
+    stage.restart(victim, false).await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(hot_keys_stated(&stage, victim).await, [Some(HOT_KEY); 30]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,4 +160,17 @@ async fn a_prover_hears_nothing_from_a_market_that_was_damaged_a_tenth_of_a_seco
 #[should_panic(expected = "it was told what a damaged market says")]
 async fn a_prover_hears_nothing_from_a_market_that_has_just_been_damaged() {
     assert!(!is_welcome_wrong(Duration::ZERO).await, "it was told what a damaged market says");
+}
+
+// Known issue: the table checks what it reads from the disk, but not what it has in its cache.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it gave a ledger that no other node has")]
+async fn no_ledger_is_read_from_history_that_was_damaged_in_memory() {
+    let (stage, victim) = market_with(0).await;
+    let query = LedgerQuery { from: 0, account: None, limit: 0 };
+    let sound = stage.nodes[victim].reads.ledger(query).await.unwrap();
+    stage.disks[victim].with(|it| it.flip_in_cached_rows(stage.operator.address().as_bytes()));
+    if let Ok(page) = stage.nodes[victim].reads.ledger(query).await {
+        assert_eq!(page, sound, "it gave a ledger that no other node has");
+    }
 }

@@ -145,6 +145,27 @@ fn so_are_offers_that_are_given_back_at_once() {
     assert!(records <= 1_200, "{records} records in a minute");
 }
 
+// Known issue: the ration bounds how fast such records come, but not how many, and nobody pays for them.
+#[test]
+#[should_panic(expected = "records are kept for good, and nobody has paid")]
+fn a_prover_that_lets_offers_lapse_day_and_night_pays_or_leaves_no_more_records() {
+    let waste = |world: &mut World| _ = announce(world, ADA, 0, 64).unwrap();
+    let (_, mut world) = records_left(waste);
+    let burnt = world.market.supply().burnt;
+    for _ in 0..10 {
+        world.events.clear();
+        for _ in 0..60 {
+            waste(&mut world);
+            world.wait(Span::seconds(1));
+        }
+    }
+    let records = world.events.iter().filter(|it| matches!(it, Event::Ended(_))).count();
+    assert!(
+        records == 0 || world.market.supply().burnt > burnt,
+        "in the twelfth minute {records} records are kept for good, and nobody has paid"
+    );
+}
+
 /// Tern's proofs are a backend's, and its first batch is open.
 fn with_a_backend(levels: u8) -> (World, BatchId) {
     let (mut world, mut tern) =
