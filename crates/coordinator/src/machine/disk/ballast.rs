@@ -350,6 +350,8 @@ mod tests {
     fn nodes_on_one_file_system_hold_all_that_it_can_spare_and_keep_it_when_it_fills() {
         assert_eq!(share(5, 30 << 30, 3 << 30).0, 3 << 30);
         assert!(share(5, 10 << 30, 3 << 30).1 > 4 << 30, "they would refuse those batches");
+        let left_by_two_networks = share(5, share(5, 30 << 30, 3 << 30).1, 3 << 30).1;
+        assert!(left_by_two_networks > 4 << 30, "a third would refuse those batches");
         assert!(share(40, 50 << 30, 1 << 40).1 > 3 << 30, "they have filled the disk");
         assert_eq!(most_shared_bytes(3 << 30, 0), 3 << 30);
     }
