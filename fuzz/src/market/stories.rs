@@ -193,7 +193,8 @@ impl Stories {
                 let is_unchecked = self.abstained_on.contains(&lease.lease);
                 let is_cleared = market.membership().quorum().is_met(|member| {
                     let view = market.coordinator(member).unwrap_or_default();
-                    Some(view.workload.cleared_until) > lease.expires_at
+                    Some(view.workload.cleared_until)
+                        > lease.expires_at.map(|at| at + market.rules().slash_delay)
                 });
                 (is_unchecked
                     || is_doubted

@@ -134,10 +134,7 @@ async fn a_report_in_the_grace_costs_no_bond() {
     assert!(!is_slashed_after_a_report_in_the_grace(false).await);
 }
 
-// Known issue: the nodes vouch only for what came before the expiry, so a leader that keeps a later
-// report out of the log until the grace is over has its prover slashed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a censor cost a bond")]
 async fn a_report_in_the_grace_that_is_kept_out_of_the_log_costs_no_bond() {
     assert!(!is_slashed_after_a_report_in_the_grace(true).await, "a censor cost a bond");
 }

@@ -17,8 +17,8 @@ const NO_ANSWER: Span = Span(u64::MAX);
 /// How one coordinator's vetting stands.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Workload {
-    /// It has named, abstained on or doubted every request that it had in time for a lease that
-    /// expired before this. That is about the past, so it stays true when its coordinator stops.
+    /// It has named, abstained on or doubted every request that it had in time, and whose deadline
+    /// was before this. That is about the past, so it stays true when its coordinator stops.
     pub cleared_until: LeaseTime,
     /// How far its copy of the log is synced. Only its own next run reads this, to tell an old disk.
     pub synced: u64,

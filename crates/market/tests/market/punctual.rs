@@ -337,6 +337,30 @@ fn a_give_back_that_a_minority_had_in_time_counts_only_if_it_cannot_be_ruled_out
 }
 
 #[test]
+fn a_slash_waits_for_a_majority_s_word_on_the_grace_and_only_a_majority_saves_a_report_in_it() {
+    for holders in [0, 2, 3] {
+        let (mut world, ada, _) = two_expired_leases();
+        let grace_ends = world.market.awaits(ada.lease, RequestKind::OutOfTime).unwrap();
+        world
+            .workloads
+            .extend(COORDINATORS[..3].iter().map(|&it| (it, Workload::idle(grace_ends))));
+        world.wait(Span::seconds(60));
+        assert_eq!(world.outcome(&ada), None);
+
+        let report = GiveBack { lease: ada.lease, terms: None, cause: FailureCause::OutOfTime };
+        let (kind, report) = (report.kind(), signed(ADA, report));
+        let received_at = Some(world.market.expiry(ada.lease).unwrap() + Span(1));
+        let name = Name { lease: ada.lease, request: report.digest, kind, received_at };
+        COORDINATORS[..holders].iter().for_each(|&by| say(&mut world, by, name));
+        world.workloads.clear();
+        world.wait(Span::seconds(2));
+        assert!(world.deliver(&ada).is_err(), "a late proof was paid");
+        assert_eq!(world.apply(Command::GiveBack(report)).is_ok(), holders == 3);
+        assert_eq!(is_slashed(&world, &ada), holders < 3);
+    }
+}
+
+#[test]
 fn a_name_needs_no_more_care_once_its_lease_has_been_given_back() {
     let (mut world, ada, _) = two_expired_leases();
     let Command::GiveBack(report) = name_give_back(&mut world, 3, &ada, ada.time_allowed - Span(1))

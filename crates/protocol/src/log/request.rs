@@ -115,7 +115,7 @@ impl Request {
     pub fn exhibit(&self) -> Option<Exhibit> {
         let (lease, kind) = match self {
             Request::Deliver(signed) => (signed.request.lease, RequestKind::Delivery),
-            Request::GiveBack(signed) => (signed.request.lease, RequestKind::GiveBack),
+            Request::GiveBack(signed) => (signed.request.lease, signed.request.kind()),
             _ => return None,
         };
         let (account, signer) = on_signed!(self, signed => (signed.account, signed.signer));

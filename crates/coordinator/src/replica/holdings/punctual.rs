@@ -32,9 +32,11 @@ const REFUTATION_BYTES: u64 = 96;
 pub(crate) const MEMO_BYTES: u64 =
     Rules::MEMO_BYTES_PER_LEASE - MAX_PROOFS_PER_LEASE as u64 * REFUTATION_BYTES;
 
-/// A request that was here before its lease's expiry, or seemed so when it came.
+/// A request that was here before its deadline, or seemed so when it came.
 pub(super) struct Punctual {
     pub(super) lease: LeaseId,
+    pub(super) kind: RequestKind,
+    /// Its lease's, or the end of the grace for a report of running out of time.
     expiry: LeaseTime,
     account: Address,
     signer: Address,
@@ -61,15 +63,7 @@ pub(super) struct Orphan {
     pub(super) expires_at: LeaseTime,
 }
 
-fn kind_with(proof: Option<Blob>) -> RequestKind {
-    proof.map_or(RequestKind::GiveBack, |_| RequestKind::Delivery)
-}
-
 impl Punctual {
-    pub(super) fn kind(&self) -> RequestKind {
-        kind_with(self.proof)
-    }
-
     fn is_in_time(&self) -> bool {
         self.received_at < self.expiry
     }
@@ -89,6 +83,7 @@ impl Holding {
         &mut self,
         signed: &Signed<T>,
         lease: LeaseId,
+        kind: RequestKind,
         proof: Option<Blob>,
         market: &Market,
     ) {
@@ -98,9 +93,10 @@ impl Holding {
             (it.received_at, it.seen_at) = (received_at, seen_at);
             return;
         }
-        let expiry = market.awaits(lease, kind_with(proof)).filter(|expiry| received_at < *expiry);
+        let expiry = market.awaits(lease, kind).filter(|expiry| received_at < *expiry);
         self.punctual = expiry.map(|expiry| Punctual {
             lease,
+            kind,
             expiry,
             account: signed.account,
             signer: signed.signer,
@@ -131,7 +127,7 @@ impl Holding {
 
     /// The same, if it also matters to the market.
     pub(super) fn counts(&self, market: &Market) -> Option<&Punctual> {
-        let is_awaited = |it: &Punctual| market.awaits(it.lease, it.kind()).is_some();
+        let is_awaited = |it: &Punctual| market.awaits(it.lease, it.kind).is_some();
         self.saves().filter(|it| is_awaited(it) && !it.is_void(market))
     }
 
@@ -158,7 +154,7 @@ impl Holding {
                     && (it.seen_at > named_at || self.docket.is_being_checked())
             }
         };
-        is_news.then_some(Name { lease: it.lease, request, kind: it.kind(), received_at })
+        is_news.then_some(Name { lease: it.lease, request, kind: it.kind, received_at })
     }
 }
 
@@ -169,7 +165,7 @@ impl Holdings {
         let taken =
             market.expiry(lease).and_then(|_| self.take_in(&request, Blob::of(&[]), market));
         let held = taken.and_then(|_| self.find_mut(&request));
-        held.map(|held| held.witness(signed, lease, None, market)).is_some()
+        held.map(|held| held.witness(signed, lease, signed.request.kind(), None, market)).is_some()
     }
 
     /// If the request came in time, keeps the blob that `make` makes of its lease, envelope, time

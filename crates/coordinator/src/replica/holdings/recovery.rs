@@ -89,7 +89,7 @@ impl Holdings {
         let list = self.by_request().filter_map(|(request, held)| {
             held.counts(market).map(|it| {
                 (
-                    Doubt { lease: it.lease, kind: it.kind(), witness: None, is_inherited: false },
+                    Doubt { lease: it.lease, kind: it.kind, witness: None, is_inherited: false },
                     request,
                 )
             })
@@ -104,9 +104,9 @@ impl Holdings {
         are_wanted: impl Fn(LeaseId, Digest) -> bool,
     ) -> Exhibits {
         let exhibit = |(request, held): (Digest, &Holding)| {
-            let it = held.counts(market).filter(|it| market.lacks_exhibit(it.lease, it.kind()))?;
+            let it = held.counts(market).filter(|it| market.lacks_exhibit(it.lease, it.kind))?;
             are_wanted(it.lease, request).then_some(())?;
-            Some(((it.lease, it.kind()), SignedRequest::decode(it.envelope.clone()).ok()?))
+            Some(((it.lease, it.kind), SignedRequest::decode(it.envelope.clone()).ok()?))
         };
         self.by_request().filter_map(exhibit).collect()
     }
@@ -120,7 +120,7 @@ impl Holdings {
     ) -> BTreeSet<Doubt> {
         let held = self.by_request().filter_map(|(request, held)| {
             let it = held.punctual.as_ref()?;
-            Some([Some(request), None].map(|request| (it.lease, it.kind(), request)))
+            Some([Some(request), None].map(|request| (it.lease, it.kind, request)))
         });
         let held: BTreeSet<_> = held.flatten().collect();
         // All who had a request may have lost it, one after another. Then their doubts are in the log.
