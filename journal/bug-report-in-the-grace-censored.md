@@ -18,3 +18,6 @@ towards that slash. A rule of the market has changed, and `RequestKind` has a th
 
 **Test.** `a_report_in_the_grace_that_is_kept_out_of_the_log_costs_no_bond`, which failed before, and
 `a_slash_waits_for_a_majority_s_word_on_the_grace_and_only_a_majority_saves_a_report_in_it`.
+
+The later slash deals the lab's runs anew, and `hoarding_does_not_pay` then failed on its one seed (57.0 s against 53 s). Of seeds 1 to 12,
+two are over that bound without the fix and two with it, and their means are 50.7 s and 50.5 s. So the test now bounds the mean of the twelve.
