@@ -40,14 +40,6 @@ impl Lineage {
         Some(LogId::new(first.leader_id, index))
     }
 
-    /// Whether the two have different ids at some index.
-    pub(super) fn contradicts(&self, other: &Lineage) -> bool {
-        self.firsts.iter().chain(&other.firsts).any(|first| {
-            let ids = self.id_at(first.index).zip(other.id_at(first.index));
-            ids.is_some_and(|(ours, theirs)| ours != theirs)
-        })
-    }
-
     /// Whether `push` could have made it. A peer's is checked before it is used.
     pub(super) fn is_well_formed(&self) -> bool {
         let rises =

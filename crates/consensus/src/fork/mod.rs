@@ -13,7 +13,6 @@
 //! A fork is refused before its vote is adopted, and its sender is shut out for a while. A message
 //! with an outdated vote is left for Raft to reject: a deposed leader may differ in good faith.
 
-pub(crate) mod inquiry;
 mod lineage;
 mod report;
 #[cfg(test)]

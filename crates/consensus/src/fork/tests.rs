@@ -224,14 +224,6 @@ async fn what_no_log_could_hold_is_refused_before_it_reaches_the_disk() {
     }
 }
 
-#[test]
-fn two_lineages_contradict_only_where_both_have_an_entry() {
-    for (shared, last, contradicts) in [(9, 9, false), (3, 3, false), (5, 9, false), (4, 5, true)] {
-        let (ours, theirs) = (lineage(5, 5), lineage(shared, last));
-        assert_eq!([ours.contradicts(&theirs), theirs.contradicts(&ours)], [contradicts; 2]);
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_leader_cannot_commit_another_log_than_the_one_that_it_has_sent() {
     let (node, other) = (node().await, id(OWN, 100));

@@ -43,26 +43,12 @@ pub(super) struct Standing {
     pub(super) latest: Membership,
 }
 
-impl Standing {
-    /// Every membership has the founders' era, and its methods rely on that.
-    pub(super) fn is_well_formed(&self) -> bool {
-        !self.anchored.eras.is_empty() && !self.latest.eras.is_empty()
-    }
-}
-
 pub(super) type Standings = BTreeMap<Address, Option<Standing>>;
 
 impl Steward {
-    pub(super) fn standing(&self) -> Standing {
-        Standing { anchored: self.anchor.saved().membership(), latest: self.replica.membership() }
-    }
-
     pub(crate) fn answer_standing(&self) -> Bytes {
-        codec::encode(&self.standing())
-    }
-
-    pub(super) fn question(&self) -> Bytes {
-        self.peers.message(Topic::Standing, &())
+        let (anchored, latest) = (self.anchor.saved().membership(), self.replica.membership());
+        codec::encode(&Standing { anchored, latest })
     }
 
     pub(super) async fn ask_standing(&self, member: &Member) -> Option<Standing> {
@@ -71,10 +57,10 @@ impl Steward {
     }
 
     pub(super) async fn ask_standing_of(&self, peer: Address) -> Option<Standing> {
-        self.peers
-            .ask(peer, self.question(), ASKING_INTERVAL)
-            .await
-            .filter(Standing::is_well_formed)
+        let question = self.peers.message(Topic::Standing, &());
+        let standing: Standing = self.peers.ask(peer, question, ASKING_INTERVAL).await?;
+        // Every membership has the founders' era, and its methods rely on that.
+        (!standing.anchored.eras.is_empty() && !standing.latest.eras.is_empty()).then_some(standing)
     }
 
     /// Saves each era once consensus has dropped those who left. Until then a boot gate may need
@@ -141,8 +127,6 @@ impl Steward {
     /// Says whether the others have confirmed the trusted anchor.
     async fn confirm_once(&self) -> bool {
         let (anchor, standings) = self.survey_members().await;
-        let earlier = self.undo_lost_change(&anchor, &standings).await;
-        let (anchor, standings) = earlier.unwrap_or((anchor, standings));
         // The others' markets may be further on than any anchor.
         let (mut enrolled, mut voters) = (Vec::new(), BTreeSet::new());
         for Standing { latest, .. } in standings.values().flatten() {
@@ -190,12 +174,7 @@ impl Steward {
 }
 
 /// Whether enough of `members` know of no era after those of `anchor`.
-pub(super) fn tally(
-    anchor: &Anchor,
-    members: &Proposal,
-    own: Address,
-    standings: &Standings,
-) -> Confirmation {
+fn tally(anchor: &Anchor, members: &Proposal, own: Address, standings: &Standings) -> Confirmation {
     let knows_no_later = |member: &Address| match standings.get(member) {
         Some(Some(standing)) => anchor.covers(&standing.anchored),
         _ => false,

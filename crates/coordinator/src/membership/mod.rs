@@ -10,11 +10,10 @@
 //! | a new era | drops those who left, who then stop ([`retirement`]) | |
 //!
 //! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
-//! its way back, if need be after an [`introduction`]. A restore from backups can leave a [`lost_change`].
+//! its way back, if need be after an [`introduction`].
 
 mod anchor;
 mod introduction;
-mod lost_change;
 mod readiness;
 mod retirement;
 mod steer;
@@ -54,7 +53,6 @@ impl Steward {
         tasks.spawn_urgent(self.clone().confirm_anchor());
         tasks.spawn_urgent(self.clone().introduce_self());
         tasks.spawn(self.clone().renew_anchor());
-        tasks.spawn(self.clone().watch_for_lost_change());
         tasks.spawn(self.clone().report_anchor());
         tasks.spawn(self.clone().brief_peers());
         tasks.spawn(self.clone().steer());

@@ -46,8 +46,6 @@ pub(super) struct Roster {
     /// All of the above, but for those removed. It is read for every message.
     admitted: Vec<(NodeId, Address)>,
     pub(super) removed: BTreeSet<Address>,
-    /// The newcomers of a change that a restore has lost, until they are named anew.
-    lost: BTreeSet<Address>,
     /// Those whom the market has named, and who are not members at present.
     bystanders: BTreeSet<Address>,
     /// The members in the market, and the newcomers that it has promoted.
@@ -67,11 +65,6 @@ impl Roster {
         Eras { present, incoming, earlier: self.earlier.clone(), removed }
     }
 
-    /// Whether nothing that `address` says may be heard.
-    pub(super) fn is_shut_out(&self, address: Address) -> bool {
-        self.removed.contains(&address) || self.lost.contains(&address)
-    }
-
     /// Those on their way in and those who have left may only ask where they stand.
     pub(super) fn is_bystander(&self, address: Address) -> bool {
         self.bystanders.contains(&address) || self.removed.contains(&address)
@@ -89,7 +82,6 @@ impl Roster {
         let voters =
             if membership.is_promoted() { membership.latest() } else { membership.present() };
         self.counted = &voters.addresses() | &membership.present().addresses();
-        self.lost.retain(|it| !membership.is_enrolled(*it));
         let named = membership.agreements().flat_map(|agreed| agreed.proposal.addresses());
         self.bystanders = named.filter(|it| !membership.present().includes(*it)).collect();
     }
@@ -105,7 +97,6 @@ impl Roster {
                 && self.admitted.iter().all(|known| known.0 != *id && known.1 != address)
             {
                 self.admitted.push((*id, address));
-                self.lost.remove(&address);
             }
         }
     }
@@ -147,9 +138,7 @@ impl Peers {
         // This spares any check of signatures for a stranger's replay of the public chain, and for a
         // branch from an earlier era, which removed keys can make as long as they like.
         let names_peer = || shown.agreements().any(|it| it.proposal.includes(peer));
-        let is_lost = self.roster.read().lost.contains(&peer);
-        if !is_lost
-            && (before.has_vote(peer) || before.is_start_of(shown) && names_peer())
+        if (before.has_vote(peer) || before.is_start_of(shown) && names_peer())
             && let Some(later) = before.advanced_to(shown)
             && later != before
             && (before.has_vote(peer) || later.has_vote(peer))
@@ -159,23 +148,6 @@ impl Peers {
             *trusted = later;
             self.admit(&trusted);
         }
-    }
-
-    /// Goes by an `earlier` anchor, and hears no more from those whom only the `lost` one names.
-    /// Does nothing, and says so, if another is trusted by now.
-    pub(crate) fn go_back(&self, lost: &Anchor, earlier: &Anchor) -> bool {
-        let mut trusted = self.trusted.lock();
-        if *trusted != *lost {
-            return false;
-        }
-        trusted.clone_from(earlier);
-        self.admit(earlier);
-        self.roster.write().update(|roster| {
-            (roster.expected, roster.reported, roster.counted_elsewhere) = Default::default();
-            let chain = lost.membership();
-            roster.lost.extend(chain.agreements().flat_map(|it| it.proposal.addresses()));
-        });
-        true
     }
 
     /// Admits the voters of `anchor`, and shuts out those whom it shows as removed.
