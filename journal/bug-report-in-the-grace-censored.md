@@ -18,6 +18,13 @@ towards that slash. A rule of the market has changed, and `RequestKind` has a th
 
 **Test.** `a_report_in_the_grace_that_is_kept_out_of_the_log_costs_no_bond`, which failed before, and
 `a_slash_waits_for_a_majority_s_word_on_the_grace_and_only_a_majority_saves_a_report_in_it`.
+With faults inside the grace: `a_report_in_the_grace_outlasts_a_power_cut_a_lost_disk_and_a_change_of_members`,
+`no_fault_in_the_grace_lets_a_late_proof_or_another_late_give_back_count`.
+
+A name is first renewed 30 s after its deadline, and lasts 150 s. So with a `slash_delay` of two minutes or more, a report that is kept out of the log for 150 s
+can end in an excused lease, sooner than it did. No honest prover loses by that.
 
 The later slash deals the lab's runs anew, and `hoarding_does_not_pay` then failed on its one seed (57.0 s against 53 s). Of seeds 1 to 12,
-two are over that bound without the fix and two with it, and their means are 50.7 s and 50.5 s. So the test now bounds the mean of the twelve.
+two are over that bound without the fix and two with it, and their means are 50.7 s and 50.5 s. Of seeds 1 to 120, 30 are over it under version 4 of the rules and 27 under version 5.
+So the test now holds the twelve to what they took under version 4: a mean of 50.7 s, a worst of 58.6 s, and two over 53 s. Other sets of twelve differ by more than
+that leaves, so a change that deals the runs anew may fail it by luck. Then compare the 120 (`coppice attack scenarios/stragglers.toml --duration 10m --only hoarding --seed N`).

@@ -12,6 +12,7 @@ mod doubts;
 mod endless_job;
 mod expiry;
 mod false_witness;
+mod grace;
 mod guises;
 mod interruptions;
 mod introductions;
