@@ -3,7 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use coppice_market::*;
-use coppice_proof::{BatchId, Epoch, JobId, RollupName, Sequence};
+use coppice_proof::{Address, BatchId, Epoch, JobId, RollupName, Sequence};
+
+const KINDS: [RequestKind; 3] =
+    [RequestKind::Delivery, RequestKind::GiveBack, RequestKind::OutOfTime];
+
+/// Who had each, and its witness.
+type Doubts = BTreeSet<(Address, Option<Address>)>;
 
 #[derive(Default)]
 pub(super) struct Stories {
@@ -13,8 +19,8 @@ pub(super) struct Stories {
     open: BTreeMap<LeaseId, Assignment>,
     paid: BTreeSet<JobId>,
     abstained_on: BTreeSet<LeaseId>,
-    /// The leases that some coordinator has had a doubt about.
-    doubted: BTreeSet<LeaseId>,
+    /// The doubts about each kind of a lease's requests.
+    doubts: BTreeMap<(LeaseId, RequestKind), Doubts>,
     /// For each lease that was given back, whether that was early enough to be free.
     given_back: BTreeMap<LeaseId, bool>,
     /// Those that were given back for lack of time, which a slow winner excuses.
@@ -43,7 +49,12 @@ impl Stories {
     pub(super) fn follow(&mut self, command: &Command, events: &[Event], market: &Market) {
         if let Command::Checkup(checkup) = command {
             self.abstained_on.extend(checkup.abstentions.iter().map(|it| it.lease));
-            self.doubted.extend(checkup.doubts.iter().map(|it| it.lease));
+            for &Doubt { lease, kind, witness, .. } in &checkup.doubts {
+                self.doubts
+                    .entry((lease, kind))
+                    .or_default()
+                    .insert((checkup.coordinator, witness));
+            }
         }
         // An abandon withdraws a batch's offers before it tells the readers.
         for event in events {
@@ -139,6 +150,28 @@ impl Stories {
         self.offers.push(offer.clone());
     }
 
+    /// Whether doubts leave no majority that can rule out a request of this `kind`. A doubt lasts until
+    /// its witness has cleared the deadline, and for good if that witness has lost the request too.
+    fn is_in_doubt(&self, lease: &Assignment, kind: RequestKind, market: &Market) -> bool {
+        let Some(doubts) = self.doubts.get(&(lease.lease, kind)) else { return false };
+        let has_spoken =
+            |it| has_cleared(it, lease, kind, market) && !doubts.contains(&(it, Some(it)));
+        let rules_it_out = |member| {
+            let mut witnesses = doubts.iter().filter(|it| it.0 == member).filter_map(|it| it.1);
+            has_spoken(member) && witnesses.all(has_spoken)
+        };
+        !market.membership().quorum().is_met(rules_it_out)
+    }
+
+    /// Whether the `command` claims this `offer`, and others hold all the leases that the policy allows.
+    fn is_crowded_out(&self, offer: &Assignment, command: &Command, market: &Market) -> bool {
+        let rivals = self.open.values().filter(|it| it.lease.job == offer.lease.job);
+        let held = rivals.filter(|it| it.expires_at.is_some()).count();
+        matches!(command, Command::Claim(it) if it.request.lease == offer.lease)
+            && offer.expires_at.is_none()
+            && held >= market.rules().policy.most_live_leases()
+    }
+
     fn ended(&mut self, record: &LeaseRecord, command: &Command, market: &Market) {
         let lease = self.open.remove(&record.lease).expect("a lease ends once");
         assert_eq!((record.prover, record.machine), (lease.prover(), lease.machine));
@@ -156,7 +189,8 @@ impl Stories {
         if matches!(record.outcome, LeaseOutcome::Won { .. }) {
             self.won_after.insert(lease.lease.job, record.ended_at - record.offered_at);
         }
-        let is_doubted = self.doubted.contains(&lease.lease);
+        let is_unchecked = self.abstained_on.contains(&lease.lease);
+        let is_in_doubt = |kind| self.is_in_doubt(&lease, kind, market);
         let is_deserved = match record.outcome {
             outcome if self.given_back.contains_key(&lease.lease) => {
                 let is_waived = abandoned_at.is_some_and(|at| Some(at) < lease.expires_at);
@@ -172,7 +206,8 @@ impl Stories {
                     }
                     // A winner in the very millisecond of its offer was not slow.
                     LeaseOutcome::GivenBack => {
-                        is_free || won_after > Some(&Span::ZERO) || is_doubted && has_expired
+                        let may_have_come = is_unchecked || is_in_doubt(RequestKind::Delivery);
+                        is_free || won_after > Some(&Span::ZERO) || has_expired && may_have_come
                     }
                     _ => false,
                 }
@@ -190,14 +225,10 @@ impl Stories {
             }
             LeaseOutcome::Excused => {
                 let bound = lease.expires_at.map(|at| at + market.rules().longest_slash_delay());
-                let is_unchecked = self.abstained_on.contains(&lease.lease);
-                let is_cleared = market.membership().quorum().is_met(|member| {
-                    let view = market.coordinator(member).unwrap_or_default();
-                    Some(view.workload.cleared_until)
-                        > lease.expires_at.map(|at| at + market.rules().slash_delay)
-                });
+                let has_cleared = |it| has_cleared(it, &lease, RequestKind::OutOfTime, market);
+                let is_cleared = market.membership().quorum().is_met(has_cleared);
                 (is_unchecked
-                    || is_doubted
+                    || is_cleared && KINDS.into_iter().any(is_in_doubt)
                     || !is_cleared && bound.is_some_and(|at| at <= market.lease_time()))
                     && lease.expires_at < Some(market.lease_time())
             }
@@ -208,7 +239,9 @@ impl Stories {
                         .expires_at
                         .is_none_or(|expiry| at < expiry && expiry <= market.lease_time())
                 };
-                is_proved || abandoned_at.is_some_and(is_waived)
+                is_proved
+                    || self.is_crowded_out(&lease, command, market)
+                    || abandoned_at.is_some_and(is_waived)
             }
             LeaseOutcome::Lapsed => lease.expires_at.is_none(),
         };
@@ -269,4 +302,12 @@ impl Stories {
             }
         }
     }
+}
+
+/// Whether `member` has said all that it had by the deadline for this `kind` of request.
+fn has_cleared(member: Address, lease: &Assignment, kind: RequestKind, market: &Market) -> bool {
+    let grace =
+        if kind == RequestKind::OutOfTime { market.rules().slash_delay } else { Span::ZERO };
+    let cleared_until = market.coordinator(member).unwrap_or_default().workload.cleared_until;
+    Some(cleared_until) > lease.expires_at.map(|at| at + grace)
 }
