@@ -17,6 +17,9 @@ have gone on serving without the newcomers' payments, even after they had met th
 In the second run only a minority of disks is old, so a founder that learns of the change must not go on serving without it. So it cannot in the first run either.
 If the restore is meant to stand, the operator must stop the newcomers, and start the founders again.
 
+The same argument condemns the part that was fixed. Founders that reach each other ignore the newcomer in both runs, and in the second
+[they go on serving without its payments](bug-restored-anchors-fork.md). Only a founder that cannot reach the others learns of the change, and stops.
+
 **Cost.** None.
 
 **Test.** `restored_founders_that_reach_each_other_ignore_the_newcomer_of_a_lost_change`,

@@ -46,6 +46,8 @@ pub enum Lie {
     KeepsClaims(&'static Mutex<Vec<SignedRequest>>),
     /// Keeps every give-back here, and says that it was applied. Only by calls.
     KeepsGiveBacks(&'static Mutex<Vec<SignedRequest>>),
+    /// Drops every renewal of an offer, and says that it was applied. Only by calls.
+    SwallowsRenewals,
     /// Gives these bytes for every final proof.
     FinalProof(&'static [u8]),
     /// Gives so many false bytes for every job's inputs.
@@ -177,6 +179,7 @@ fn distort(lie: Lie, road: Road, mut update: WorkUpdate) -> WorkUpdate {
         Lie::SwallowsProofs
         | Lie::CallsProofsLate
         | Lie::KeepsGiveBacks(_)
+        | Lie::SwallowsRenewals
         | Lie::FinalProof(_)
         | Lie::Inputs(_)
         | Lie::DragsInputs(_)
@@ -191,6 +194,11 @@ fn false_inputs(bytes: usize) -> JobInputs {
     JobInputs::Leaf(vec![7; bytes].into())
 }
 
+fn keeps_requests(lie: Lie) -> bool {
+    use Lie::*;
+    matches!(lie, KeepsClaims(_) | KeepsGiveBacks(_) | SwallowsRenewals | SwallowsAnnouncements(_))
+}
+
 /// Gives the receipt that `lie` makes up for a request that it does not pass on.
 fn keep(lie: Lie, request: SignedRequest) -> Option<Receipt> {
     let network = request.network;
@@ -202,6 +210,9 @@ fn keep(lie: Lie, request: SignedRequest) -> Option<Receipt> {
         Lie::KeepsGiveBacks(kept) if request.open::<GiveBack>(network).is_ok() => {
             kept.lock().push(request);
             Some(Receipt::Applied)
+        }
+        Lie::SwallowsRenewals => {
+            request.open::<Claim>(network).ok()?.request.is_renewal.then_some(Receipt::Applied)
         }
         Lie::SwallowsAnnouncements(picks) => {
             let announcement = request.open::<Announcement>(network).ok()?;
@@ -235,7 +246,7 @@ async fn answer(
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(relay), call).await
         }
-        (Lie::KeepsClaims(_) | Lie::KeepsGiveBacks(_) | Lie::SwallowsAnnouncements(_), "Send") => {
+        (_, "Send") if keeps_requests(lie) => {
             let relay = async |call: Request<proto::SignedRequest>| {
                 let request = SignedRequest::from_wire(call.get_ref().clone());
                 match keep(lie, request.expect("both ends are sound")) {
@@ -250,6 +261,11 @@ async fn answer(
                 Ok(Response::<proto::JobInputs>::new(false_inputs(bytes).to_wire()))
             };
             Grpc::new(ProstCodec::default()).unary(service_fn(spoil), call).await
+        }
+        (Lie::SwallowsRenewals, "GetInputs") => {
+            // Behind the inputs its answer would be so slow that the client asked another gateway.
+            sleep(Duration::from_millis(500)).await;
+            pass_on(node, call).await
         }
         (Lie::DragsInputs(left), "GetInputs") => drag(left, pass_on(node, call).await).await,
         (Lie::SwallowsProofs, "Deliver") => {

@@ -258,3 +258,16 @@ async fn founders_that_have_met_no_newcomer_do_not_serve_without_a_payment_that_
         assert_eq!(account.balance, FUNDS, "the founders serve without the payment");
     }
 }
+
+// Known issue: founders that reach each other take no introduction, so their fork goes on.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the founders serve without the payment")]
+async fn founders_that_have_forked_stop_serving_once_the_newcomers_reach_them() {
+    let (stage, payee) = restore_two_of_five(Duration::ZERO).await;
+    sleep(Duration::from_secs(10)).await;
+    (3..5).for_each(|newcomer| stage.behave(newcomer, Manner::Sound));
+    sleep(Duration::from_secs(60)).await;
+    if let Ok(account) = stage.nodes[0].reads.account(payee).await {
+        assert_eq!(account.balance, FUNDS, "the founders serve without the payment");
+    }
+}

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use coppice_client::Signer;
 use coppice_market::*;
 use coppice_proof::SystemName;
-use coppice_protocol::{AttemptsQuery, Key};
+use coppice_protocol::{AttemptsQuery, Key, SignedRequest};
 use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker};
 use coppice_testbed::{Lie, Road, eventually};
 use tokio::time::sleep;
@@ -43,10 +43,15 @@ struct Machine {
     slots: u32,
     byte_time: Duration,
     proving: Duration,
+    first_line: fn(&Stage, Duration) -> Line,
 }
 
-const ONE_SLOT: Machine =
-    Machine { slots: 1, byte_time: BYTE_TIME, proving: Duration::from_secs(1) };
+const ONE_SLOT: Machine = Machine {
+    slots: 1,
+    byte_time: BYTE_TIME,
+    proving: Duration::from_secs(1),
+    first_line: Line::to,
+};
 
 impl Machine {
     fn run(self, stage: &Stage, line: Line, folder: &Path) -> AbortOnDropHandle<()> {
@@ -69,8 +74,8 @@ impl Machine {
         second_line: fn(&Stage, Duration) -> Line,
     ) -> Vec<LeaseOutcome> {
         let (stage, address) = stage_with_a_stake().await;
-        let (reads, line) = (&stage.nodes[0].reads, || Line::to(&stage, self.byte_time));
-        let first = self.run(&stage, line(), folders[0]);
+        let reads = &stage.nodes[0].reads;
+        let first = self.run(&stage, (self.first_line)(&stage, self.byte_time), folders[0]);
         let submit = async {
             for (&(bytes, pause), rollup) in leaves.iter().zip(["heron", "egret", "ibis"]) {
                 submit_to(&stage, rollup, (0, 1_000), batch_of(bytes, 1)).await;
@@ -180,4 +185,16 @@ async fn a_line_that_slows_down_after_a_restart_on_a_new_disk_loses_the_lease() 
         matches!(outcomes[..], [LeaseOutcome::Expired { .. } | LeaseOutcome::GivenBack]),
         "{outcomes:?}"
     );
+}
+
+// Known issue: a daemon that has passed on an offer claims the job's next one, however short that is.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its lease ran out: [Expired")]
+async fn a_gateway_that_swallows_a_renewal_and_a_pass_costs_no_bond_on_a_new_disk() {
+    static KEPT: parking_lot::Mutex<Vec<SignedRequest>> = parking_lot::Mutex::new(Vec::new());
+    let first_line = |stage: &Stage, byte_time| {
+        let line = Line::to(stage, byte_time).with_a_liar(Lie::SwallowsRenewals, Road::Calls);
+        line.with_a_liar(Lie::KeepsGiveBacks(&KEPT), Road::Calls)
+    };
+    Machine { first_line, ..ONE_SLOT }.wins_on_a_new_disk(LARGE_LEAF).await;
 }

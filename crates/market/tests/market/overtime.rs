@@ -267,3 +267,79 @@ fn no_minority_keeps_a_hard_job_from_its_overtime_beside_another_rollup() {
         assert_eq!(story.outcome(batch), Some(BatchChange::Final), "the hard job is late");
     }
 }
+
+/// It takes 75 minutes under `race`, 11 hours under `duplicate` and 22 under `timeout`. The story gives it ten.
+fn report_beside_stallers(policy: Policy) {
+    let mut story = Story::under(policy, 100, WINDOW, Some(ENDLESS)).with_gang(30, Trick::Stall);
+    assert_eq!(story.tell(0, None).0, BatchChange::Failing);
+}
+
+#[test]
+fn stallers_do_not_hide_an_endless_job_for_long_under_race() {
+    report_beside_stallers(Policy::Race);
+}
+
+// Known issue: a panel's members get their whole windows one after another, and a staller's counts for nothing.
+#[test]
+#[should_panic(expected = "it is neither final nor failing")]
+fn stallers_do_not_hide_an_endless_job_for_long_under_timeout() {
+    report_beside_stallers(Policy::Timeout);
+}
+
+// Known issue: the same, with two at a time.
+#[test]
+#[should_panic(expected = "it is neither final nor failing")]
+fn stallers_do_not_hide_an_endless_job_for_long_under_duplicate() {
+    report_beside_stallers(Policy::Duplicate);
+}
+
+// Known issue: the same wait, with no staller. The bound is the one that `race` keeps.
+#[test]
+#[should_panic(expected = "it took too long")]
+fn an_endless_job_is_failing_within_ten_windows_under_every_policy() {
+    for policy in POLICIES {
+        let (outcome, took) = Story::under(policy, 100, WINDOW, Some(ENDLESS)).tell(0, None);
+        assert_eq!(outcome, BatchChange::Failing);
+        assert!(took < WINDOW.scaled(10, 1), "it took too long under {policy}: {took}");
+    }
+}
+
+/// How many of 16 slots an endless job holds on average, while seven other rollups want them all.
+/// That is in their second hour. It first has the fleet to itself for so many `steps`.
+fn slots_of_an_endless_job(steps: usize) -> usize {
+    let mut story = Story::new(16, HOUR.scaled(24, 1), Some(ENDLESS));
+    story.fleet.submit("hard", 0, LEAF, MERGE);
+    (0..steps).for_each(|_| story.step());
+    let others = Vec::from_iter((0..7).map(|number| format!("sound-{number}")));
+    others.iter().for_each(|name| story.fleet.register(name, WINDOW, false));
+    let mut held = Vec::new();
+    for _ in 0..720 {
+        for name in &others {
+            let rollup = story.fleet.world.market.rollup(name.parse().unwrap()).unwrap();
+            for _ in rollup.next_batch().sequence.0..rollup.next_final.0 + 4 {
+                story.fleet.submit(name, 0, LEAF, MERGE);
+            }
+        }
+        (0..20).for_each(|_| story.step());
+        held.push(
+            story.endings.keys().filter(|it| it.1.job.batch.rollup.as_str() == "hard").count(),
+        );
+    }
+    held[360..].iter().sum::<usize>().div_ceil(360)
+}
+
+// Known issue: overtime is capped at a quarter of the fleet, and not at its rollup's share.
+#[test]
+#[should_panic(expected = "it holds more than its share")]
+fn an_endless_job_holds_only_its_share_of_a_busy_fleet() {
+    let slots = slots_of_an_endless_job(0);
+    assert!(slots <= 3, "it holds more than its share of two: {slots}");
+}
+
+// Known issue: overtime that was granted in an idle fleet is not taken back when others come.
+#[test]
+#[should_panic(expected = "it holds more than its share")]
+fn an_endless_job_that_had_the_fleet_to_itself_goes_back_to_its_share() {
+    let slots = slots_of_an_endless_job(4_000);
+    assert!(slots <= 3, "it holds more than its share of two: {slots}");
+}
