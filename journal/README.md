@@ -146,6 +146,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A node that missed a removal goes on hearing the removed key after it is back in touch](bug-thief-outlasts-the-cut.md)
 - [On a full disk, a new member said that it had history which was only in its memory](bug-ready-with-history-in-memory.md)
 - [Removed keys capture a node as it starts, though all its members are up](bug-stranger-heard-first.md)
+- [Old members whose anchors are restored too can serve without a change that they have forgotten (open)](bug-restored-anchors-fork.md)
 
 ## Wrong answers
 
@@ -178,6 +179,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A newcomer that is still learning passes for a voter](bug-learner-s-false-anchor.md)
 - [A command pays, and then fails because it cannot write](bug-paid-but-cannot-print.md)
 - [Clocks that were behind could move the time on, at its very end](bug-end-of-time.md)
+- [A leader with damaged memory taught it to a member that had been away, and then answered wrongly for good](bug-damage-spread-by-a-snapshot.md)
 
 ## Crashes, hangs, and resources that anybody could use up
 
@@ -252,8 +254,14 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [Input that crashed a backend held up another rollup's batches](bug-batch-held-for-another-rollup.md)
 - [A node stopped for good when its history met a disk that was full for a moment](bug-full-disk-taken-for-broken.md)
 - [Introductions keep the members from connecting to a node that is not ready](bug-introductions-hold-the-door.md)
-- [After a restore of every disk, a newcomer of a lost change stops the nodes that restart (partly open)](bug-newcomer-of-a-lost-change.md)
+- [After a restore of every disk and anchor, a newcomer of a lost change stops the founders (open)](bug-newcomer-of-a-lost-change.md)
 - [Beside a dead member, a coordinator that was removed is slow to exit](bug-ten-seconds-become-fifteen.md)
+- [A rollup could register a starting state from which it can never submit](bug-bad-start-state.md)
+- [A lying leader can make a follower skip entries](bug-leader-with-two-logs.md)
+- [A long download from the only coordinator in reach never ended](bug-lone-download.md)
+- [A request with a head of 40 kB was taken, where the bound is 32 KiB](bug-long-request-head.md)
+- [A page of another site could not resume a stream of events](bug-preflight-refused.md)
+- [A restart of a large market at rest could take minutes](bug-slow-restart-at-rest.md)
 
 ## Slashes
 
@@ -305,11 +313,15 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A proof was slashed if its first holder lost its disk before the second got it](bug-first-holder-loses-its-disk.md)
 - [A daemon that was restarted under a lease could not fetch its inputs again in time](bug-restart-loses-inputs.md)
 - [A coordinator whose machine was suspended could call a punctual proof late](bug-suspended-machine-dates-a-proof-late.md)
-- [One coordinator that lies can save a staller's bond, when another reboots or the members change](bug-false-answer-to-an-inquiry.md)
+- [One coordinator that lied could save a staller's bond, when another rebooted or the members changed](bug-false-answer-to-an-inquiry.md)
+- [A daemon whose proof came too late was slashed, where a report would have been free](bug-no-report-after-a-late-proof.md)
+- [A proof that was sent in a short outage went unpaid, though the coordinators were back in time](bug-proof-waits-for-a-silent-member.md)
+- [A censoring leader has a daemon slashed whose last report came just after the expiry](bug-report-in-the-grace-censored.md)
+- [A daemon that was restarted on a new or read-only disk lost its bond](bug-restart-on-a-new-disk.md)
 
 ## Late batches
 
-- [A fleet that is far slower than declared has sound batches shown as failing](bug-slow-fleet-fails-sound-batches.md)
+- [A job that takes far longer than declared is shown as failing, though it is sound](bug-slow-fleet-fails-sound-batches.md)
 - [A fast minority that held its proofs back made most batches late](bug-sandbaggers-taught-longer-leases.md)
 - [One minimum stake kept every job from an idle fleet](bug-fast-record-outweighed-misses.md)
 - [An outage, or another rollup's endless job, sent idle daemons to rest for minutes](bug-idle-daemons-rest.md)
@@ -342,10 +354,15 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A prover could hold a large job up for nothing, by renewing its offer](bug-renewal-is-a-free-stall.md)
 - [One slow second held offers back for a minute](bug-slow-second-holds-offers-back.md)
 - [After an outage, the first prover back was given the others' finished jobs](bug-outage-starts-races.md)
+- [A large leaf went round a fleet of very slow lines](bug-leaf-goes-round-slow-lines.md)
+- [An outage of the coordinators made offers lapse](bug-outage-lapses-offers.md)
+- [After one renewal, each lease of a large job was three times as long as the last](bug-renewal-lengthens-leases.md)
 
 ## Tests and tools
 
 - [Tests could hang with no limit, or fail for starting too early](bug-tests-hang-or-race.md)
 - [The check could fail on a newer Rust](bug-unpinned-toolchain.md)
 - [A drill no longer notices one coordinator's wrong answer to a batch](bug-drills-outvoted-a-node.md)
-- [The drill of skewed clocks had one second to admit its first batch](bug-skew-drill-raced-its-admission.md)
+- [The drill of skewed clocks raced the wall clock](bug-skew-drill-raced-its-admission.md)
+- [The short drills failed on late marks when the machine was starved](bug-drills-judged-a-starved-machine.md)
+- [A test of late inputs failed now and then (no bug in this code)](bug-late-inputs-test.md)

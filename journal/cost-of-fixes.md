@@ -18,7 +18,7 @@ turns, of which the last was the quietest. Those up to `7eebc49` cost no more: 2
 
 | kind | cost | for |
 |---|---|---|
-| format | The layout is 25 and the rules' version is 4. An older directory is refused, and cannot be converted | many |
+| format | The layout is 26 and the rules' version is 5. An older directory is refused, and cannot be converted | many |
 | protocol | Peers have new messages, so old and new coordinators cannot be mixed. New fields of `coppice.v1` are optional | many |
 | availability | Signing, an audit, and a batch's status or proof need a majority in the client's own reach | [one coordinator's word](bug-one-coordinator-answers.md) |
 | availability | A repeat with `--nonce` or `--sequence` that is refused for a reason that can pass has status 5, not 3 | [refused, then applied](bug-refused-then-applied.md) |
@@ -52,5 +52,13 @@ turns, of which the last was the quietest. Those up to `7eebc49` cost no more: 2
 | money | A window that is too tight for its tree pays about 2% more | [short windows](bug-short-window-jumped-the-queue.md) |
 | speed | After an outage, a stalled lease is raced up to 3 s later | [races after an outage](bug-outage-starts-races.md) |
 | disk | A daemon syncs large inputs to its disk before it claims them | [restarts](bug-restart-loses-inputs.md) |
+| speed | Under load, a read of the market or a refusal waits for a digest of it. By calculation that is up to 0.1 s at 1 MB of state, and 0.35 s at 10 MB | [divergence](bug-diverged-replica-serves.md) |
+| availability | Of three members, a leader that has given one a false snapshot can keep the third from serving | [divergence](bug-diverged-replica-serves.md) |
+| disk | A snapshot is saved only once a majority has confirmed it, and a large market is saved at least every 30 s | [spread damage](bug-damage-spread-by-a-snapshot.md), [slow restarts](bug-slow-restart-at-rest.md) |
+| disk | Nodes on one file system take all that open batches reserve, while four times as much stays unused | [other programs](bug-others-fill-disks.md) |
+| speed | An endless job is reported only after 2 to 7 windows, and may hold a part of the fleet until then | [slow fleets](bug-slow-fleet-fails-sound-batches.md) |
+| speed | An expired lease is slashed one round of readings later | [censored reports](bug-report-in-the-grace-censored.md) |
+| speed | A daemon whose download takes over half of the lease gives up its first offer. Each give-back is a call to a majority | [new disks](bug-restart-on-a-new-disk.md), [late proofs](bug-no-report-after-a-late-proof.md) |
+| availability | A follower that is behind takes a list of members only once it has applied the agreement to it | [removed keys](bug-keys-named-by-a-removed-key.md) |
 | memory | Each backend has 3 to 9 checking processes, not 2. On a full disk up to 64 MiB of history waits in memory | [poison](bug-new-accounts-restart-checkers.md), [other programs](bug-others-fill-disks.md) |
 | memory | Up to 512 MiB more for uploads | [room for proofs](bug-batches-crowd-out-proofs.md) |
