@@ -366,3 +366,4 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [The drill of skewed clocks raced the wall clock](bug-skew-drill-raced-its-admission.md)
 - [The short drills failed on late marks when the machine was starved](bug-drills-judged-a-starved-machine.md)
 - [A test of late inputs failed now and then (no bug in this code)](bug-late-inputs-test.md)
+- [A test of a lying coordinator failed now and then, because its own observer was lied to](bug-onlooker-heard-the-liar.md)

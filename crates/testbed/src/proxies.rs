@@ -1,8 +1,10 @@
 //! A proxy before each coordinator, at which a test can lose, hold back or falsify any call.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc};
 
+use async_trait::async_trait;
 use bytes::{BufMut, Bytes, BytesMut};
+use coppice_client::{Connection, Dial, Tcp};
 use coppice_protocol::{ApiError, Wire};
 use futures::{FutureExt, future::BoxFuture};
 use http_body_util::{BodyExt, Full};
@@ -79,7 +81,18 @@ async fn pass_on(coordinator: Channel, head: http::request::Parts, body: Body) -
     reply.unwrap_or_else(|_| Status::unavailable("the coordinator is down").into_http())
 }
 
+/// Dials the coordinator behind each proxy in its place.
+struct Bypass(BTreeMap<String, String>);
+
+#[async_trait]
+impl Dial for Bypass {
+    async fn dial(&self, address: &str) -> io::Result<Box<dyn Connection>> {
+        Tcp.dial(self.0.get(address).map_or(address, String::as_str)).await
+    }
+}
+
 /// The proxies of a cluster. Its genesis file names them, so a client finds no way round.
+/// Only the cluster's own clients have one, so that a test can learn the truth.
 pub struct Proxies {
     urls: Vec<String>,
     script: Arc<Mutex<Script>>,
@@ -98,9 +111,13 @@ impl Proxies {
                 ports.push(port.with_nodelay(Some(true)));
             }
         });
-        let cluster = cluster.start().await;
+        let mut cluster = cluster.start().await;
+        let address = |url: &String| url.trim_start_matches("http://").to_owned();
+        let behind = cluster.cleartext_urls();
+        let bypass = urls.iter().map(address).zip(behind.iter().map(address));
+        cluster.dialer = Arc::new(Bypass(bypass.collect()));
         let script = Arc::new(Mutex::new(Arc::new(|call: Call| call.forward().boxed()) as Script));
-        let places = ports.into_iter().zip(cluster.cleartext_urls()).enumerate();
+        let places = ports.into_iter().zip(behind).enumerate();
         let servers = places.map(|(node, (port, url))| {
             AbortOnDropHandle::new(tokio::spawn(serve(node, port, url, Arc::clone(&script))))
         });

@@ -14,9 +14,9 @@ use crate::failure::Outcome;
 
 #[derive(clap::Args)]
 pub(crate) struct NetworkOptions {
-    /// Coordinators to use, with commas between; any one that is up will do. Write each as
-    /// https://ADDRESS@host:port, or without the address if it has an authority's certificate
-    /// [default: those of `coppice dev`]
+    /// Coordinators to use, with commas between; one is enough to find the others, but signing
+    /// needs a majority in reach. Write each as https://ADDRESS@host:port, or without the address
+    /// if it has an authority's certificate [default: those of `coppice dev`]
     #[arg(long, env = "COPPICE_RPC_URL", value_name = "URLS", help_heading = "Network")]
     #[arg(value_delimiter = ',')]
     rpc_url: Vec<String>,

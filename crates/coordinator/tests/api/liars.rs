@@ -201,3 +201,22 @@ fn a_value_of_a_later_version_spoils_no_message() {
     assert_eq!(Reason::from_wire(proto::Reason::default()), Ok(Reason::Unknown));
     assert_eq!(Pot::from_wire(proto::Pot::default()), Ok(Pot::Unknown));
 }
+
+/// These tests learn the truth from such a client, and it tries every URL when a node is slow.
+#[tokio::test]
+async fn a_cluster_s_own_client_never_meets_a_proxy() -> Result<()> {
+    let stage = Stage::set().await?;
+    let mut lie = stage.payer.client().account(PAYEE).await?;
+    let balance = std::mem::take(&mut lie.balance);
+    stage.proxies.follow(move |call| async move {
+        match call.method() {
+            "GetAccount" => call.answer::<proto::Account>(lie),
+            _ => call.forward().await,
+        }
+    });
+    for _ in 0..2 * NODES {
+        stage.payer.client().move_on();
+        assert_eq!(stage.payer.client().account(PAYEE).await?.balance, balance);
+    }
+    Ok(())
+}

@@ -8,8 +8,9 @@ mod web;
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
-use coppice_client::{Client, Signer};
+use coppice_client::{Client, Dial, Signer, Tcp};
 use coppice_coordinator::Config;
 use coppice_market::{Amount, Instruction};
 use coppice_protocol::{GenesisFile, Key, Member, NodeStatus, RpcUrl};
@@ -27,6 +28,8 @@ pub struct Cluster {
     genesis: GenesisFile,
     seats: Vec<Seat>,
     folder: TempDir,
+    /// How its own clients connect.
+    pub(crate) dialer: Arc<dyn Dial>,
 }
 
 struct Seat {
@@ -102,7 +105,7 @@ impl Cluster {
         let seats: Vec<_> = (0..size).map(|node| Seat::new(folder.path(), node)).collect();
         let mut genesis = GenesisFile::new("testbed", seats.iter().map(Seat::member).collect());
         genesis.faucet = Some(FUNDS);
-        Builder(Cluster { genesis, seats, folder })
+        Builder(Cluster { genesis, seats, folder, dialer: Arc::new(Tcp) })
     }
 
     /// The network's genesis file.
@@ -132,12 +135,13 @@ impl Cluster {
 
     /// A client that knows of every node.
     pub fn client(&self) -> Client {
-        Client::builder(self.urls()).patience(PATIENCE).build().expect("the URLs are sound")
+        let builder = Client::builder(self.urls()).dialer(self.dialer.clone());
+        builder.patience(PATIENCE).build().expect("the URLs are sound")
     }
 
     /// A client that knows of one node only.
     pub fn client_of(&self, node: usize) -> Client {
-        let builder = Client::builder([&self.urls()[node]]);
+        let builder = Client::builder([&self.urls()[node]]).dialer(self.dialer.clone());
         builder.patience(PATIENCE).build().expect("the URL is sound")
     }
 

@@ -11,8 +11,8 @@ use crate::output::Output;
 const EXAMPLES: &str = "\
 The trust anchor says who the members are, so that a removed key cannot mislead a node on an empty
 or old disk. The node renews it by itself, and `genesis found` and `coordinator init --join` write
-the first. Use this for a member that moves to a new machine, or that was away while most of the
-others were replaced. Name only a present member that you trust, with its address in the URL.
+the first. Use this for a member that moves to a new machine, or that was away while half or more
+of the others were replaced. Name only a present member that you trust, with its address in the URL.
 Without a majority to ask, copy that member's anchor file instead.
 
 Example:

@@ -22,7 +22,7 @@ const HASTE: &str = "--timeout 2s";
 struct Stage {
     cluster: Cluster,
     proxies: Proxies,
-    /// It goes round the proxies, as long as the nodes answer promptly.
+    /// It goes round the proxies.
     onlooker: Client,
 }
 
