@@ -17,6 +17,9 @@ If a liar calls a proof late and the others take until 5 s after the expiry to c
 A careful daemon makes no report if its proof was ready with half of the lease to spare, on the slowest line. The lease was then long enough,
 and the daemon was cut off, so that report would be false evidence about the job. It loses its bond, though a report would have saved that if nobody else proved the job quickly.
 
+The daemon may now claim its next job before it reports the give-back. `a_job_whose_proof_is_too_large_to_deliver_is_given_back` assumed the other order, and failed
+once on a busy machine. It now demands that this lease's own next step is the give-back.
+
 **Test.** `a_job_whose_proof_is_refused_as_late_is_given_back_as_out_of_time`, `a_proof_that_one_gateway_falsely_calls_late_still_wins`,
 `a_late_proof_that_is_large_for_its_line_is_given_back_in_time`, `a_gateway_cannot_swallow_a_report_that_is_sent_after_the_expiry`,
 `only_a_proof_that_was_ready_with_half_of_its_lease_to_spare_had_enough_time`

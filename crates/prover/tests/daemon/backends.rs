@@ -121,6 +121,7 @@ async fn a_job_whose_proof_is_too_large_to_deliver_is_given_back() -> Result<()>
     daemon.allow(100);
     stage.submit().await?;
     let lease = daemon.sees(Seen::Leased).await;
-    assert_eq!(daemon.sees(Seen::GivenBack).await, lease);
+    // Its slot is free before a majority has confirmed the give-back.
+    assert_eq!(daemon.next_step_of(lease).await, Seen::GivenBack);
     Ok(())
 }

@@ -193,6 +193,17 @@ impl Running {
         assert_eq!(seen, expected, "{lease}");
         lease
     }
+
+    /// Waits for the next step of one `lease`. Others may be claimed and given back meanwhile.
+    pub(crate) async fn next_step_of(&mut self, lease: LeaseId) -> Seen {
+        loop {
+            let step = timeout(PATIENCE, self.steps.recv()).await;
+            match step.ok().flatten().expect("another step") {
+                (of, seen) if of == lease => return seen,
+                (other, seen) => assert!(matches!(seen, Seen::Leased | Seen::GivenBack), "{other}"),
+            }
+        }
+    }
 }
 
 struct Hand {
