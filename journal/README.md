@@ -262,6 +262,7 @@ The outside cases that they name were scripts for real processes. Commit `388aef
 - [A request with a head of 40 kB was taken, where the bound is 32 KiB](bug-long-request-head.md)
 - [A page of another site could not resume a stream of events](bug-preflight-refused.md)
 - [A restart of a large market at rest could take minutes](bug-slow-restart-at-rest.md)
+- [A node that is cut off while it catches up follows a key that is removed meanwhile (open)](bug-thief-leads-a-node-that-catches-up.md)
 
 ## Slashes
 

@@ -4,7 +4,7 @@
 
 **Speed.** `coppice bench` ran on the old and a newer commit in turn, three times each, on one busy host of 32 cores. The fixes up to
 `dc32253` cost nothing beyond the noise. Those up to `a598ca6` cost about a quarter of the throughput: 31%, 22% and 18% in the three
-turns, of which the last was the quietest. Those up to `7eebc49` cost no more: 22% at the median. The cost was not traced to one fix. The likely ones are that
+turns, of which the last was the quietest. Those up to `7eebc49` cost 22% at the median, and all of them, at `11911a2`, 24%. The cost was not traced to one fix. The likely ones are that
 [every answer waits for a majority](bug-diverged-replica-serves.md), and that [a memo is synced with each proof](bug-restart-forgets-a-proof.md).
 
 | commit | jobs a second | p99 acknowledgement, ms | coordinators' CPU a job, µs |
@@ -15,6 +15,8 @@ turns, of which the last was the quietest. Those up to `7eebc49` cost no more: 2
 | `a598ca6` | 5,925, 6,527, 7,324 | 208, 197, 176 | 3,169, 2,931, 2,675 |
 | `48445ee` again | 9,613, 8,673, 9,294 | 157, 170, 159 | 2,021, 2,179, 2,054 |
 | `7eebc49` | 7,229, 6,878, 7,298 | 183, 190, 183 | 2,729, 2,797, 2,662 |
+| `48445ee` again | 8,845, 9,045, 9,195 | 163, 166, 159 | 2,155, 2,067, 2,083 |
+| `11911a2` | 6,253, 6,877, 7,086 | 202, 184, 184 | 3,044, 2,799, 2,749 |
 
 | kind | cost | for |
 |---|---|---|

@@ -20,7 +20,7 @@ use coppice_prover::{
 use coppice_testbed::{Cluster, Links, PATIENCE, eventually};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Duration, sleep, timeout};
+use tokio::time::{Duration, Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -196,8 +196,9 @@ impl Running {
 
     /// Waits for the next step of one `lease`. Others may be claimed and given back meanwhile.
     pub(crate) async fn next_step_of(&mut self, lease: LeaseId) -> Seen {
+        let deadline = Instant::now() + PATIENCE;
         loop {
-            let step = timeout(PATIENCE, self.steps.recv()).await;
+            let step = timeout_at(deadline, self.steps.recv()).await;
             match step.ok().flatten().expect("another step") {
                 (of, seen) if of == lease => return seen,
                 (other, seen) => assert!(matches!(seen, Seen::Leased | Seen::GivenBack), "{other}"),
