@@ -5,7 +5,7 @@ that nobody proved. An early give-back that was only delayed was charged as a la
 
 **Cause.** Coordinators [named](bug-slashes-put-off.md) only deliveries, and the market dated a give-back by its place in the log.
 
-**Fix.** A gateway passes each give-back of a claimed lease on to the others (`vetting/witness.rs`). Each names it, with the time at which
+**Fix.** A gateway passes each give-back of a claimed lease on to the others (`receipts/journal.rs`). Each names it, with the time at which
 it came, and proposes it again until it is logged. The market takes it after the expiry if a majority has named it, and prices it by
 when a majority had it. One that a minority had, and that cannot be ruled out when the slash is due, is taken as a late one. Otherwise
 a staller could be excused by a give-back at the last moment, while a coordinator is down.

@@ -5,7 +5,7 @@
 **Cause.** A node that has rebooted asks the others which proofs they had, and gives a silent one 10 s. It asks again for the change, where a majority
 that has finished asking is enough. But all finish at about the same moment, and a node never asked again one that had said "not yet". So it waited another 10 s.
 
-**Fix.** It asks each peer until that one has finished, and keeps its first list (`chores/inquiry.rs`).
+**Fix.** It asks each peer until that one has finished, and keeps its first list (`receipts/inquiry.rs`).
 
 **Cost.** A few more questions, for at most those 10 s.
 

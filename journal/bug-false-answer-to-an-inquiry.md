@@ -3,7 +3,7 @@
 **How it showed.** Found by reading, and then played in a test. One of three coordinators told a node that had rebooted that it had a proof for a staller's lease.
 Then it fell silent, and the lease was excused. It was the same when the members changed, since all of them inquire then. A made-up name in the log did as well as a false answer.
 
-**Cause.** An answer to an inquiry (`chores/inquiry.rs`), a name and a doubt hold nothing that a prover has signed. A node logged a
+**Cause.** An answer to an inquiry (`receipts/inquiry.rs`), a name and a doubt hold nothing that a prover has signed. A node logged a
 [doubt](bug-forgery-unchecked-after-a-restart.md) for each that it heard of. So one machine's word took away another's vote, and the staller need not know of it.
 
 **Fix.** An *exhibit* is a prover's signed request, put in the log only to show that it exists. Every replica checks the signature, and the lease remembers one bit for each kind

@@ -4,7 +4,7 @@
 
 **Cause.** When a request came was known only in memory. After a restart a node said that it had nothing for that lease.
 
-**Fix.** A node syncs a *memo* beside each punctual proof or give-back: the signed request, and when it came (`vetting/witness.rs`). After a
+**Fix.** A node syncs a *memo* beside each punctual proof or give-back: the signed request, and when it came (`receipts/journal.rs`). After a
 restart it reads its memos back, and sends those requests again, before it clears any further expiry or calls any proof late. A memo is a blob, so it shares
 its proof's sync and is swept like any other. It is stamped with the node's key, since clients choose the bytes of other blobs.
 

@@ -5,7 +5,7 @@ command, those in the minority diverge and stop.
 
 **Cause.** Raising `VERSION` was left to memory.
 
-**Fix.** `fuzz/rules.toml` pins a digest of every answer, event and final state in 128 fixed runs of the market's fuzzer to the version. A test fails
+**Fix.** `testing/fuzz/rules.toml` pins a digest of every answer, event and final state in 128 fixed runs of the market's fuzzer to the version. A test fails
 when either changes. `cargo xtask rules` records the digest anew, and refuses unless the version has been raised. A change to the fuzzer's own moves
 changes the commands too. Only then does `cargo xtask rules --same` record it under the same version, on its author's word.
 

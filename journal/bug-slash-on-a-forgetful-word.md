@@ -7,7 +7,7 @@ the other stayed down. The prover was slashed, though never more than a minority
 the members that were down. That saved no proof from a longer absence, and [let stallers off](bug-withheld-proof-in-doubt.md).
 
 **Fix.** A node that starts, unless [its watermark shows](bug-late-proof-excused-after-restarts.md) that no memo is lost, asks the others which punctual requests they hold, and reads in the log which have been named or doubted
-(`chores/inquiry.rs`). For each that it lacks, it puts a *doubt* in the log: it cannot deny that lease's deliveries, or its give-backs.
+(`receipts/inquiry.rs`). For each that it lacks, it puts a *doubt* in the log: it cannot deny that lease's deliveries, or its give-backs.
 Until then it clears no expiry, and its status says `repairing`. While only a minority has failed, it hears of every request that a majority had.
 Those who are asked also send their requests round again, so most such proofs are simply paid. The count of boots and the wait are gone.
 

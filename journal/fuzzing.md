@@ -4,13 +4,13 @@
 need only stable Rust and gcc, and most decoders are private to a running node.
 
 **The engine.** cargo-fuzz and bolero both want a tool installed, and rebuild every dependency with
-their flags. Neither was tried. rustc's coverage counters are stable, so `fuzz/instrument` adds them to
+their flags. Neither was tried. rustc's coverage counters are stable, so `testing/fuzz/instrument` adds them to
 our own crates alone, and `libfuzzer-sys` is an optional dependency. postcard and prost are generic, so
 much of their code is compiled into our crates and counted too. The TOML parser gives no guidance.
 
 **The way in.** A feature that exports private decoders would be unified into builds of the whole
 workspace. Instead three real coordinators play one story, and the targets damage what it recorded.
-The price is speed, and that `fuzz/` knows where a peer message keeps its topic.
+The price is speed, and that `testing/fuzz/` knows where a peer message keeps its topic.
 
 ## What was run
 

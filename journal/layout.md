@@ -67,7 +67,7 @@ No dependency was unused. The trouble was in finding one's way, and in a few thi
 | was | is |
 |---|---|
 | 27 modules side by side in the lab, with 102 imports between them | 14 folders with 40. `live/` has all that runs real processes, `history/` what clients saw, and `bench/` all three benchmarks |
-| `simulation/` beside `lab/sim/` | `cluster-simulation/`, for what it runs |
+| `simulation/` beside `lab/sim/` | `testing/cluster-simulation/`, for what it runs |
 | `Operation` was an operator, and `Operator` its queue; three `Latency`, two `Plot`, two `Progress` | `Operator` and `Outbox`; one of each |
 | percentiles worked out in four ways, one with a crate of its own | `Latency::of`. `coppice bench` is now exact, where it kept three digits |
 | two table writers that counted letters, and so misaligned a name in wide ones | `comfy-table` |

@@ -40,7 +40,7 @@ the lease clock moved 1.1 to 1.9 s.
 
 **It can fail.** Each run ends by doctoring its record in 20 ways, such as a lost transfer, a job
 paid twice and a stale read, and each must break the right promise. A real binary built with
-`mutants/stale-read.toml` gave 425 violations. It also showed a hole in the checker, since closed: a
+`testing/mutants/stale-read.toml` gave 425 violations. It also showed a hole in the checker, since closed: a
 false `nonce_gap` stopped the run instead of being judged.
 
 **Not covered then:** power cuts, lying coordinators, floods, fairness, scale, the limit on live leases,

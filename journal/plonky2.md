@@ -84,4 +84,4 @@ the index, three for the states, the merge's commitment, and the leaf's two) and
 again. `src/tests/circuits.rs` caught all twelve. Flipping one bit in each of a merge's 134,820 bytes
 gave no proof that passed, and no panic. None of this is an audit: the tests use the stock witness
 generator, and would not find a gate that is itself under-constrained. There is no fuzz target,
-because `fuzz/` is in the main workspace.
+because `testing/fuzz/` is in the main workspace.

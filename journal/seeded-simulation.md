@@ -1,7 +1,7 @@
 # Whole coordinators in a seeded simulation
 
 **Problem.** A drill plays a few faults a minute and never the same way twice. The bugs that matter
-need three faults in the right order, milliseconds apart. `cluster-simulation/` runs the shipped code on a
+need three faults in the right order, milliseconds apart. `testing/cluster-simulation/` runs the shipped code on a
 simulated network, clock and disk: `cargo xtask simulate --seeds N`.
 
 ## How it is built

@@ -1,4 +1,4 @@
-//! `cargo xtask fuzz`: coverage-guided runs of the targets in `fuzz/`, on stable Rust.
+//! `cargo xtask fuzz`: coverage-guided runs of the targets in `testing/fuzz/`, on stable Rust.
 
 use std::fs;
 use std::path::Path;
@@ -12,8 +12,9 @@ use crate::{cargo_command, run, target_directory};
 pub(crate) fn fuzz(root: &Path, seconds: &str, named: &[&str]) -> Result<()> {
     let seconds: u32 = seconds.parse().context("--seconds takes a whole number")?;
     let build = "build --locked --package coppice-fuzz --bin guided --features libfuzzer-sys";
-    run(cargo_command(root, build).env("RUSTC_WORKSPACE_WRAPPER", root.join("fuzz/instrument")))
-        .context("the build failed; libFuzzer needs a C++ compiler, such as g++")?;
+    run(cargo_command(root, build)
+        .env("RUSTC_WORKSPACE_WRAPPER", root.join("testing/fuzz/instrument")))
+    .context("the build failed; libFuzzer needs a C++ compiler, such as g++")?;
 
     let program = target_directory(root).join("debug/guided");
     let listing = String::from_utf8(Command::new(&program).output()?.stdout)?;

@@ -29,7 +29,7 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test, some simula
        cargo xtask fuzz --seconds N [TARGET...]
                            coverage-guided fuzzing, of each target in turn (needs g++)
        cargo xtask mutants [NAME...]
-                           plants each bug in mutants/, and shows what catches it
+                           plants each bug in testing/mutants/, and shows what catches it
        cargo xtask outside [--seeds 1,2] [--seconds N]
                            real nodes under faults, judged by what clients see (needs root)
        cargo xtask outside cases [WORD...]

@@ -1,6 +1,6 @@
 //! `cargo xtask mutants`: proof that the tests can fail.
 //!
-//! Each file in `mutants/` is a bug. It is planted in a scratch copy of the tree, never in the tree
+//! Each file in `testing/mutants/` is a bug. It is planted in a scratch copy of the tree, never in the tree
 //! itself, and every instrument that it names must then fail, and pass without it.
 
 use std::collections::BTreeSet;
@@ -43,14 +43,17 @@ fn load(root: &Path) -> Result<Vec<(String, Mutant)>> {
         let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         Ok((name, mutant.with_context(|| path.display().to_string())?))
     };
-    files(&root.join("mutants"))?.into_iter().map(read).collect()
+    files(&root.join("testing/mutants"))?.into_iter().map(read).collect()
 }
 
 /// Tries the `named` mutants, or else all, and prints a line for each instrument.
 pub(crate) fn hunt(root: &Path, named: &[&str]) -> Result<()> {
     let mut mutants = load(root)?;
     mutants.retain(|(name, _)| named.is_empty() || named.contains(&name.as_str()));
-    ensure!(mutants.len() >= named.len(), "name each mutant as its file in mutants/ is named");
+    ensure!(
+        mutants.len() >= named.len(),
+        "name each mutant as its file in testing/mutants/ is named"
+    );
 
     let scratch = Scratch::copy(root)?;
     let (mut controls, mut misses) = (BTreeSet::new(), 0);

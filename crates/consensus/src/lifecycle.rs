@@ -53,7 +53,7 @@ async fn live(node: &Node, machine: Machine) -> Result<Infallible, Fatal> {
         never = complaints::watch_leaders(node) => match never {},
         fatal = compact(node, raft) => fatal.map_err(|error| Fatal::Raft(error.to_string())),
         Err(fatal) = gate::catch_up(node, raft, partial) => Err(fatal),
-        fatal = gate::witness::keep_telling(node) => Err(fatal),
+        fatal = gate::attester::keep_telling(node) => Err(fatal),
         fatal = save_commit_point(node) => fatal,
     }
 }

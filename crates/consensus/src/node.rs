@@ -90,9 +90,9 @@ impl Node {
         let incarnations = self.log.incarnations();
         let Some(raft) = self.raft.get() else {
             let vote = self.found_on_disk.vote.max(self.saved_vote());
-            let is_witness = self.freshness() == Freshness::Current;
+            let is_attester = self.freshness() == Freshness::Current;
             let found = self.found_on_disk.clone();
-            return Ok(Report { vote, has_lost_data, incarnations, is_witness, ..found });
+            return Ok(Report { vote, has_lost_data, incarnations, is_attester, ..found });
         };
         let (boot, log) = (self.boot(), self.log.clone());
         let report = raft.with_raft_state(move |state| Report {
@@ -107,7 +107,7 @@ impl Node {
             leading: state.server_state.is_leader(),
             has_lost_data,
             incarnations,
-            is_witness: true,
+            is_attester: true,
         });
         report.await.or(Err(Refusal::Stopped))
     }

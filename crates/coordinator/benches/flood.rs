@@ -9,7 +9,7 @@ use anyhow::Result;
 use coppice_client::Operator;
 use coppice_market::{Amount, LeaseId, Registration, Span};
 use coppice_proof::{Depth, Digest, StandInSettings, State, Transactions, Work};
-use coppice_prover::{Config, Daemon, HonestWorker, Observer, Step};
+use coppice_prover::{Config, Daemon, HonestExecutor, Observer, Step};
 use coppice_testbed::{Attack, Cluster, Flood};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -83,7 +83,7 @@ async fn measure(attack: Option<Attack>) -> Result<()> {
 async fn populate(cluster: &Cluster, waits: &Arc<Waits>) -> Result<JoinSet<Result<()>>> {
     let mut honest = JoinSet::new();
     for _ in 0..PROVERS {
-        let worker = Arc::new(HonestWorker::new(cluster.genesis().systems()));
+        let worker = Arc::new(HonestExecutor::new(cluster.genesis().systems()));
         let config = Config { slots: 1, stake_target: Some(Amount(100_000_000)) };
         let daemon = Daemon::new(cluster.signer().await, worker, config).observed_by(waits.clone());
         honest.spawn(async { Ok(daemon.run(CancellationToken::new()).await?) });

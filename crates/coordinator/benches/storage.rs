@@ -12,7 +12,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::{
-    machine::{Disk, Workers},
+    machine::{Disk, ThreadPool},
     storage::{Chapter, Content, Peers, Settings, Storage},
 };
 use coppice_market::{
@@ -161,7 +161,7 @@ impl Peers for Alone {
 async fn open(disk: Disk) -> anyhow::Result<(Arc<Storage>, JoinHandle<impl Sized>)> {
     let settings = Settings { systems: Systems::default(), retention: Span::ZERO };
     let (storage, upkeep) =
-        Storage::open(disk, settings, Arc::new(Alone), Workers::inline()).await?;
+        Storage::open(disk, settings, Arc::new(Alone), ThreadPool::inline()).await?;
     Ok((storage, tokio::spawn(upkeep.run(|| None))))
 }
 

@@ -11,6 +11,7 @@
 //! | `chores` | what is done unasked: readings of the clock, hints, comparing digests |
 //! | `membership` | carries out changes of members |
 //! | `vetting` | has a majority check an upload's bytes, sync them and sign verdicts |
+//! | `receipts` | remembers which deliveries and give-backs came in time |
 //! | `log` | orders requests and verdicts, never the bytes, and recovers their signers |
 //! | `replica` | applies them to the market, and tells provers, readers and history |
 //! | `strain` | times the queues, and asks for less work when they grow |
@@ -30,6 +31,7 @@ pub mod machine;
 mod membership;
 mod node;
 mod peers;
+mod receipts;
 mod replica;
 mod server;
 pub mod storage;
@@ -37,7 +39,8 @@ mod strain;
 mod vetting;
 
 pub use chores::Divergence;
-pub use config::{Config, ConfigError, Limits, TlsFiles, sweep_watermarks};
+pub use config::{Config, ConfigError, TlsFiles, sweep_watermarks};
+pub use coppice_admission::Limits;
 pub use gateway::{Feed, Reads, Work, Writes};
 pub use machine::Machine;
 pub use node::{Node, NodeError, Settings};

@@ -11,7 +11,7 @@ use crate::prudence::Prudence;
 use crate::session::Session;
 use crate::shelf::Shelf;
 use crate::upkeep::Upkeep;
-use crate::{Caution, Observer, Worker};
+use crate::{Caution, Executor, Observer};
 
 /// What a prover's owner decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +40,7 @@ pub enum DaemonError {
 #[must_use]
 pub struct Daemon {
     signer: Signer,
-    worker: Arc<dyn Worker>,
+    executor: Arc<dyn Executor>,
     config: Config,
     observer: Option<Arc<dyn Observer>>,
     caution: Option<Caution>,
@@ -50,9 +50,9 @@ pub struct Daemon {
 impl Daemon {
     /// A daemon that works for `signer`'s account, with its own key or its hot key. Daemons
     /// that share an account each need a name: see [`Signer::on_machine`].
-    pub fn new(signer: Signer, worker: Arc<dyn Worker>, config: Config) -> Self {
+    pub fn new(signer: Signer, executor: Arc<dyn Executor>, config: Config) -> Self {
         let signer = signer.with_new_instance();
-        Self { signer, worker, config, observer: None, caution: None, input_folder: None }
+        Self { signer, executor, config, observer: None, caution: None, input_folder: None }
     }
 
     /// Has it pass on offers that it would not finish, or that would put too much at risk.
@@ -75,11 +75,11 @@ impl Daemon {
     ///
     /// Dropping the future instead is a crash. The next run finds the leases again.
     pub async fn run(self, shutdown: CancellationToken) -> Result<(), DaemonError> {
-        let Self { signer, worker, config, observer, caution, input_folder } = self;
+        let Self { signer, executor, config, observer, caution, input_folder } = self;
         if config.stake_target.is_some() && !signer.is_owner() {
             return Err(DaemonError::HotKeyCannotStake);
         }
-        let upkeep = Upkeep::new(signer.clone(), config, worker.clone());
+        let upkeep = Upkeep::new(signer.clone(), config, executor.clone());
         let draining = CancellationToken::new();
 
         // A refusal ends the upkeep as a shutdown would, since the leases are still worth finishing.
@@ -92,7 +92,7 @@ impl Daemon {
         let prudence = caution.map(Prudence::new);
         let shelf = input_folder.map(|folder| Arc::new(Shelf::open(folder)));
         let session =
-            Session::new(signer, worker, observer, prudence, shelf, &upkeep, config.slots);
+            Session::new(signer, executor, observer, prudence, shelf, &upkeep, config.slots);
         let (refusal, ()) = tokio::try_join!(keep_up, session.run(&draining))?;
         refusal.map_or(Ok(()), Err)
     }

@@ -21,7 +21,7 @@
 //! It announces only the proof systems that are fit for work, and claims no offer for any other. So
 //! a backend that breaks can cost the bonds of the leases in hand, and no more.
 //!
-//! How one job is done is up to a [`Worker`]. This crate has only the [`HonestWorker`].
+//! How one job is done is up to a [`Executor`]. This crate has only the [`HonestExecutor`].
 //!
 //! # Where things are
 //!
@@ -32,6 +32,7 @@
 mod book;
 mod calibration;
 mod daemon;
+mod executor;
 mod honest;
 mod observer;
 mod promises;
@@ -40,12 +41,11 @@ mod retry;
 mod session;
 mod shelf;
 mod upkeep;
-mod worker;
 
 pub use calibration::calibrate;
 pub use daemon::{Config, Daemon, DaemonError};
-pub use honest::HonestWorker;
+pub use executor::{Executor, GaveUp, Job, LeaseTimes};
+pub use honest::HonestExecutor;
 pub use observer::{Observer, Step};
 pub use prudence::{Caution, Qualm};
 pub use retry::until_answered;
-pub use worker::{GaveUp, Job, LeaseTimes, Worker};

@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::retry::until_answered;
-use crate::{Config, DaemonError, Worker};
+use crate::{Config, DaemonError, Executor};
 
 /// How often a prover that is short of its stake target looks for money that was sent to it, and
 /// one machine of a farm for slashes of the others.
@@ -41,7 +41,7 @@ const CHECKUP_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) struct Upkeep {
     signer: Signer,
     config: Config,
-    worker: Arc<dyn Worker>,
+    executor: Arc<dyn Executor>,
     doubt: Notify,
     income: Notify,
     neglect: Notify,
@@ -50,9 +50,9 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
-    pub(crate) fn new(signer: Signer, config: Config, worker: Arc<dyn Worker>) -> Self {
+    pub(crate) fn new(signer: Signer, config: Config, executor: Arc<dyn Executor>) -> Self {
         let (doubt, income, neglect, had_name) = Default::default();
-        Self { signer, config, worker, doubt, income, neglect, had_name }
+        Self { signer, config, executor, doubt, income, neglect, had_name }
     }
 
     /// Asks for a look, because something may be amiss.
@@ -105,7 +105,7 @@ impl Upkeep {
         let mut pause = CHECKUP_INTERVAL * (256 + (self.signer.instance() % 256) as u32) / 512;
         loop {
             sleep(std::mem::replace(&mut pause, CHECKUP_INTERVAL)).await;
-            let systems = self.worker.systems();
+            let systems = self.executor.systems();
             let serial_if_fit = |view: Option<ProverView>| {
                 let fit = view.filter(|view| self.is_announced(Some(view), &systems));
                 fit.map(|view| view.announcement_serial)
@@ -126,13 +126,13 @@ impl Upkeep {
 
     /// The first look waits to be asked for, so that the work stream is open before any offer is made.
     async fn keep_fit(&self) -> DaemonError {
-        let (mut short, mut systems) = (false, self.worker.systems());
+        let (mut short, mut systems) = (false, self.executor.systems());
         let shares_stake = self.signer.machine().machine.and(self.config.stake_target).is_some();
         loop {
             tokio::select! {
                 biased;
                 () = self.doubt.notified() => {}
-                () = self.worker.systems_change_from(&systems) => {}
+                () = self.executor.systems_change_from(&systems) => {}
                 () = self.income.notified(), if short => {}
                 () = sleep(FUNDS_INTERVAL), if short => {}
                 // Only the stake: a daemon that is resting must stay paused.
@@ -142,7 +142,7 @@ impl Upkeep {
                 }
             }
             // One reading is both announced and watched, so no change can fall between the two.
-            systems = self.worker.systems();
+            systems = self.executor.systems();
             match until_answered(|| self.mend(&systems)).await {
                 Ok(Some(shortfall)) => short = shortfall > Amount::ZERO,
                 // One coordinator's word must not stop a prover.
@@ -179,7 +179,7 @@ impl Upkeep {
                 (self.signer.client(), serial_if_in_service(self.view().await?));
             loop {
                 if let Some(serial) = serial {
-                    self.announce(serial, 0, self.worker.systems()).await?;
+                    self.announce(serial, 0, self.executor.systems()).await?;
                 }
                 serial = client.agreed_machine(self.signer.machine(), serial_if_in_service).await?;
                 if serial.is_none() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use coppice_client::{Operator, Signer};
 use coppice_market::{Amount, Assignment, Instruction, Policy, Registration, Span};
 use coppice_proof::{Depth, Digest, Sequence, StandInSettings, State, Transactions, Work};
-use coppice_prover::{Config, Daemon, HonestWorker};
+use coppice_prover::{Config, Daemon, HonestExecutor};
 use coppice_testbed::{Cluster, eventually};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -67,10 +67,10 @@ impl Network {
         let (staller, offer) = lease(&cluster).await;
         eventually("a slash", async || staller.client().slash(offer.lease).await.ok()).await;
 
-        let worker = Arc::new(HonestWorker::new(cluster.genesis().systems()));
+        let executor = Arc::new(HonestExecutor::new(cluster.genesis().systems()));
         let config = Config { slots: 1, stake_target: Some(STAKE) };
         let (daemon, mut clients) =
-            (Daemon::new(cluster.signer().await, worker, config), JoinSet::new());
+            (Daemon::new(cluster.signer().await, executor, config), JoinSet::new());
         clients.spawn(async { daemon.run(CancellationToken::new()).await.unwrap() });
         operator.wait_final(Sequence(0)).await.unwrap();
         operator.submit(&payments()).await.unwrap();

@@ -28,7 +28,7 @@ impl Contents {
             }
             Change::Commit(through) => summary.committed = Some(through),
             Change::Incarnations(table) => {
-                (summary.witnessed, self.incarnations) = (table.total(), table);
+                (summary.attested, self.incarnations) = (table.total(), table);
             }
             Change::Purge(through) => {
                 summary.purged = summary.purged.max(Some(through));

@@ -141,7 +141,7 @@ impl LogFiles {
             purged: state.purged().map(|id| id.0),
             last: state.last().map(|id| id.0),
             committed: state.committed().map(|id| id.0),
-            witnessed: incarnations.total(),
+            attested: incarnations.total(),
         };
         Ok(Contents { summary, incarnations, entries: Default::default() })
     }

@@ -73,7 +73,7 @@ impl Disk {
     pub async fn found(self, founders: &Members) -> Result<(), Fatal> {
         assert!(!founders.is_empty(), "a cluster needs a voter");
         // A start that waited at the gate may have left only the others' incarnations here.
-        let summary = Summary { witnessed: 0, ..self.log.summary() };
+        let summary = Summary { attested: 0, ..self.log.summary() };
         if self.snapshot.is_some() || summary != Summary::default() {
             return Err(Fatal::AlreadyFounded);
         }
@@ -125,7 +125,7 @@ pub(crate) struct Summary {
     /// The last entry that the log knows to be committed.
     pub(crate) committed: Option<LogId>,
     /// The total of the incarnations.
-    pub(crate) witnessed: u64,
+    pub(crate) attested: u64,
 }
 
 /// Holds one snapshot, and replaces it atomically and durably.

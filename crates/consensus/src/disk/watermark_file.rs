@@ -188,7 +188,7 @@ mod tests {
         synced: Floor { vote: Some(LEADER), log: LAST },
         applied: LAST,
         incarnation: u32::MAX,
-        witnessed: u64::MAX,
+        attested: u64::MAX,
     };
 
     struct Machine {

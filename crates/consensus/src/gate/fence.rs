@@ -105,7 +105,7 @@ mod tests {
                 leading: false,
                 has_lost_data: false,
                 incarnations: Default::default(),
-                is_witness: false,
+                is_attester: false,
             }
         };
         (0..).map(NodeId).zip(rosters.iter().copied().map(report)).collect()

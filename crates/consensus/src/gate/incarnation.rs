@@ -7,9 +7,9 @@
 //!
 //! - **A start that has no watermark** merges the others' tables and takes a higher incarnation. It
 //!   votes and acknowledges only once enough of the *other* voters have synced that: [`is_announced`].
-//! - **A start that has one** keeps the incarnation in it, once *witnesses* that make a majority
+//! - **A start that has one** keeps the incarnation in it, once *attesters* that make a majority
 //!   with it know of no later one. They include one of the majority above.
-//! - **A witness** is a node that has merged the tables since it last may have lost its own.
+//! - **An attester** is a node that has merged the tables since it last may have lost its own.
 //! - **The table travels with every membership,** so that new voters know what the old ones did.
 //! - **Every request has a [`Stamp`],** so that a process which was only paused or cut off while
 //!   its key ran elsewhere is refused.
@@ -110,23 +110,23 @@ impl Stamp {
     }
 }
 
-/// A node that knows less of itself than the `latest` merged table does has gone back, and is no witness.
+/// A node that knows less of itself than the `latest` merged table does has gone back, and is no attester.
 pub(super) fn dismiss_superseded(round: &mut Round, latest: &Incarnations) {
     for (id, report) in round {
-        report.is_witness &= report.incarnations.of(*id) >= latest.of(*id);
+        report.is_attester &= report.incarnations.of(*id) >= latest.of(*id);
     }
 }
 
 /// Whether a disk that reaches its watermark may be relied on, if these know of no later run.
 pub(super) fn is_vouched_for(round: &Round) -> bool {
-    newest_roster(round).is_some_and(|roster| roster.has_majority(round, |it| it.is_witness))
+    newest_roster(round).is_some_and(|roster| roster.has_majority(round, |it| it.is_attester))
 }
 
 /// Whether enough of the others hold this `incarnation` of `own`.
 ///
-/// A majority of them will do only if they are witnesses. One that is just starting may have moved
+/// A majority of them will do only if they are attesters. One that is just starting may have moved
 /// too, and two keys that told only each other's new machines could go back and vouch for each other.
-/// Without witnesses, as in a cold start, it takes as many as a survey does.
+/// Without attesters, as in a cold start, it takes as many as a survey does.
 pub(super) fn is_announced(
     round: &Round,
     own: (NodeId, bool),
@@ -141,7 +141,7 @@ pub(super) fn is_announced(
         .is_some_and(|roster| roster.voters.iter().flatten().all(|it| holders.contains_key(it)));
     most_others(round, own, holds)
         && (counts_itself
-            || most_others(round, own, |it| it.is_witness && holds(it))
+            || most_others(round, own, |it| it.is_attester && holds(it))
             || all_hold
             || old_disks.is_some_and(|old_disks| partial::is_enough(&holders, old_disks)))
 }

@@ -19,6 +19,7 @@
 //! This is safe while the nodes that have lost data and not yet passed the gate are a minority,
 //! and no more than [`Config::old_disks`](crate::Config::old_disks) if that is set.
 
+pub(crate) mod attester;
 mod barrier;
 pub(crate) mod fence;
 mod incarnation;
@@ -28,7 +29,6 @@ pub(crate) mod partial;
 mod roster;
 mod survey;
 mod watermark;
-pub(crate) mod witness;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -60,7 +60,7 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Res
     let id = node.config.id;
     match node.freshness() {
         Freshness::Current => {
-            if witness::is_latest(node).await? {
+            if attester::is_latest(node).await? {
                 tracing::info!(node = %id, "the disk is as the last process left it");
                 return Ok(Floor::default());
             }
@@ -71,7 +71,7 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Res
     }
     let (floor, round) = ask_the_others(node, partial).await;
     set_log_floor(node, floor.log);
-    witness::announce(node, &round).await?;
+    attester::announce(node, &round).await?;
     Ok(floor)
 }
 
@@ -98,7 +98,7 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
             Ok(floor) => return (floor, latest),
             Err(waiting) => waiting,
         };
-        if most_others(&latest, (config.id, counts_itself(node)), |report| report.is_witness)
+        if most_others(&latest, (config.id, counts_itself(node)), |report| report.is_attester)
             && let Some(floor) = barriers.attempt(node, &latest, &contacts).await
         {
             return (floor, latest);
@@ -227,7 +227,7 @@ fn round_of(node: &Node, answers: Vec<Option<(NodeId, Report)>>) -> Round {
         let latest = report.vote.max(report.last.map(|last| last.leader_id));
         latest.is_none_or(|vote| node.terms.check_horizon(*id, vote).is_ok())
     });
-    witness::take_in(node, &mut round);
+    attester::take_in(node, &mut round);
     for roster in round.values_mut().filter_map(|report| report.roster.as_mut()) {
         roster.excuse_removed(&eras);
         if !node.config.trust_disk {

@@ -62,7 +62,7 @@ pub(crate) struct Report {
     pub(crate) has_lost_data: bool,
     pub(crate) incarnations: Incarnations,
     /// It has not lost any of those since it merged the others'.
-    pub(crate) is_witness: bool,
+    pub(crate) is_attester: bool,
 }
 
 impl Report {
@@ -96,7 +96,7 @@ impl Report {
             leading: false,
             has_lost_data: false,
             incarnations: log.incarnations(),
-            is_witness: false,
+            is_attester: false,
         })
     }
 }

@@ -60,7 +60,7 @@ pub(crate) struct Mark {
     pub(crate) applied: Option<LogId>,
     pub(crate) incarnation: Incarnation,
     /// The total of the incarnations that are synced.
-    pub(crate) witnessed: u64,
+    pub(crate) attested: u64,
     pub(crate) footnote: Option<Footnote>,
 }
 
@@ -81,7 +81,7 @@ struct State {
     found: Option<LogId>,
     applied: Option<LogId>,
     incarnation: Incarnation,
-    witnessed: u64,
+    attested: u64,
     /// This run's, and that with which the last one ended.
     footnote: Option<Footnote>,
     last_footnote: Option<Footnote>,
@@ -95,10 +95,9 @@ impl Watermark {
         committed: Option<LogId>,
     ) -> io::Result<(Self, Freshness)> {
         let Report { vote, last: log, boot, .. } = *disk;
-        let (mark, witnessed) =
-            (store.as_mut().and_then(|it| it.load()), disk.incarnations.total());
+        let (mark, attested) = (store.as_mut().and_then(|it| it.load()), disk.incarnations.total());
         let freshness = match mark {
-            Some(mark) if witnessed < mark.witnessed => Freshness::Old,
+            Some(mark) if attested < mark.attested => Freshness::Old,
             _ => Freshness::of(Floor { vote, log }, mark.map(|mark| mark.synced)),
         };
         let is_active = freshness == Freshness::Current;
@@ -120,7 +119,7 @@ impl Watermark {
             found: log,
             applied,
             incarnation,
-            witnessed,
+            attested,
             footnote,
             last_footnote,
         };
@@ -146,10 +145,10 @@ impl Watermark {
     /// Call it after a sync of the log, and before anybody hears of that sync.
     pub(crate) fn note_synced(
         &self,
-        Summary { vote, last, witnessed, .. }: Summary,
+        Summary { vote, last, attested, .. }: Summary,
     ) -> io::Result<()> {
         let vote = vote.map(|vote| vote.leader_id);
-        self.update(|state| (state.vote, state.log, state.witnessed) = (vote, last, witnessed))
+        self.update(|state| (state.vote, state.log, state.attested) = (vote, last, attested))
     }
 
     /// Call it before anybody hears of this incarnation.
@@ -163,8 +162,8 @@ impl Watermark {
     }
 
     /// The total of the incarnations that are synced.
-    pub(crate) fn witnessed(&self) -> u64 {
-        self.0.lock().witnessed
+    pub(crate) fn attested(&self) -> u64 {
+        self.0.lock().attested
     }
 
     /// Call it before the log is truncated, or a crash in between would leave an old-looking disk.
@@ -213,8 +212,8 @@ impl Watermark {
 impl State {
     fn save(&mut self) -> io::Result<()> {
         let synced = Floor { vote: self.vote, log: self.log.max(self.snapshot) };
-        let Self { applied, incarnation, witnessed, footnote, .. } = *self;
-        let mark = Mark { synced, applied, incarnation, witnessed, footnote };
+        let Self { applied, incarnation, attested, footnote, .. } = *self;
+        let mark = Mark { synced, applied, incarnation, attested, footnote };
         self.store.as_mut().filter(|_| self.is_active).map_or(Ok(()), |store| store.save(mark))
     }
 }

@@ -97,7 +97,7 @@ impl Log {
     }
 
     pub(crate) async fn sync_incarnations(&self) -> io::Result<()> {
-        let is_synced = self.summary()?.witnessed == self.watermark.witnessed();
+        let is_synced = self.summary()?.attested == self.watermark.attested();
         if is_synced { Ok(()) } else { self.write_and_sync([]).await }
     }
 

@@ -125,7 +125,7 @@ impl Link {
     async fn share_incarnations(&self) -> Sent<()> {
         let (peers, peer) = (&self.network.peers, self.to.id);
         let report: Report =
-            self.ask_as_leader(Request::Witness(peers.log.incarnations()), APPEND_PATIENCE).await?;
+            self.ask_as_leader(Request::Attest(peers.log.incarnations()), APPEND_PATIENCE).await?;
         let heard = peers.hear(peer, self.network.terms.is_voter(peer), &report.incarnations);
         heard.map_err(|error| Unreachable::new(&error).into())
     }

@@ -8,7 +8,7 @@ use crate::harness::{Cluster, SECOND, members, signature, simulate};
 
 /// How a probe begins on the wire, and a request that tells of incarnations.
 const PROBE: [u8; 2] = [1, 0];
-const WITNESS: [u8; 2] = [1, 11];
+const ATTEST: [u8; 2] = [1, 11];
 
 fn assert_none_has_stopped(cluster: &Cluster) {
     for (id, node) in &cluster.running {
@@ -53,7 +53,7 @@ fn a_key_that_goes_back_to_its_first_machine_catches_up_before_it_votes() {
 }
 
 #[test]
-fn a_witness_that_has_been_wiped_still_knows_of_the_later_run() {
+fn an_attester_that_has_been_wiped_still_knows_of_the_later_run() {
     simulate(async {
         let wipe = async |cluster: &mut Cluster| {
             cluster.wipe(3);
@@ -173,7 +173,7 @@ fn a_voter_cannot_stop_the_others_by_saying_that_they_have_run_elsewhere() {
         let run = (later, signature(liar, &later.to_be_bytes()));
         let say = async |told, about| {
             let table = vec![(NodeId(about), &run)];
-            let request = postcard::to_extend(&table, WITNESS.to_vec()).unwrap();
+            let request = postcard::to_extend(&table, ATTEST.to_vec()).unwrap();
             cluster.replica(told).handle(liar, request.into()).await;
             sleep(3 * SECOND).await;
         };
@@ -196,7 +196,7 @@ fn starts_that_died_after_telling_one_node_do_not_stop_a_later_run() {
         sleep(3 * SECOND).await;
         let [unlucky, told, ..] = cluster.followers().await[..] else { unreachable!() };
         cluster.network.lock().censor = Some(Box::new(move |from, to, request| {
-            let is_lost = from.0 == unlucky && to.0 != told && request.starts_with(&WITNESS);
+            let is_lost = from.0 == unlucky && to.0 != told && request.starts_with(&ATTEST);
             (!is_lost).then_some(request)
         }));
         for _ in 0..2 {

@@ -36,7 +36,7 @@ fn four_of_five_keep_what_only_one_of_them_remembers_and_three_wait() {
     simulate(async {
         let mut cluster = five(1, LAN, 0).await;
         let (leader, followers) = (cluster.leader().await, cluster.followers().await);
-        let [witness, forgetful, ..] = followers[..] else { unreachable!() };
+        let [attester, forgetful, ..] = followers[..] else { unreachable!() };
         let backup = cluster.disk(forgetful).backup();
         followers[2..].iter().for_each(|id| cluster.kill(*id));
         cluster.write(leader, 100).await;
@@ -47,9 +47,9 @@ fn four_of_five_keep_what_only_one_of_them_remembers_and_three_wait() {
             cluster.start(*id).await;
         }
         sleep(10 * SECOND).await;
-        let awaited = [NodeId(leader), NodeId(witness)].into();
+        let awaited = [NodeId(leader), NodeId(attester)].into();
         assert_eq!(cluster.status(forgetful).gate, Gate::WaitingFor(awaited));
-        cluster.start(witness).await;
+        cluster.start(attester).await;
         cluster.settle().await;
     });
 }

@@ -17,7 +17,7 @@ use crate::log::{Identity, Log};
 use crate::replica::{Replica, space};
 use crate::storage::Storage;
 use crate::strain::Strain;
-use crate::vetting::Checkers;
+use coppice_worker::Checkers;
 
 /// How long a reading may stay uncommitted before clients are sent elsewhere. An election and the
 /// backlog behind it fit with room to spare, or the loss of a leader would hang up on every prover.

@@ -91,7 +91,7 @@ impl Comparer {
             if self.replica.trail.lock().provenance() == Provenance::Own {
                 opponents.clear();
             } else if let Some((index, own)) = latest
-                && let Some(provenance) = self.hear_witnesses(index, own, &mut opponents).await
+                && let Some(provenance) = self.hear_attesters(index, own, &mut opponents).await
             {
                 self.judge(index, provenance);
                 sleep(ROUND).await;
@@ -105,7 +105,7 @@ impl Comparer {
     }
 
     /// What the others make of the borrowed state after the entry at `index`, if enough of them say.
-    async fn hear_witnesses(
+    async fn hear_attesters(
         &self,
         index: u64,
         own: Digest,
@@ -115,19 +115,19 @@ impl Comparer {
         opponents.retain(|peer| colleagues.contains(peer));
         let ask = async |&peer| (peer, self.ask_about_state(peer, index).await);
         let mut answers: FuturesUnordered<_> = colleagues.iter().map(&ask).collect();
-        let (mut agreed, mut witnesses) = (BTreeSet::from([self.replica.own]), 0);
+        let (mut agreed, mut attesters) = (BTreeSet::from([self.replica.own]), 0);
         while let Some((peer, testimony)) = answers.next().await {
-            let is_witness = matches!(testimony, Testimony::Own(_));
+            let is_attester = matches!(testimony, Testimony::Own(_));
             if testimony.digest() == Some(own) {
                 agreed.insert(peer);
                 opponents.remove(&peer);
-                witnesses += usize::from(is_witness);
-            } else if is_witness {
+                attesters += usize::from(is_attester);
+            } else if is_attester {
                 opponents.insert(peer);
                 self.judge(index, Provenance::Doubted);
             }
-            // One witness may be the snapshot's author.
-            if witnesses >= 2 && quorum.is_met(|member| agreed.contains(&member)) {
+            // One attester may be the snapshot's author.
+            if attesters >= 2 && quorum.is_met(|member| agreed.contains(&member)) {
                 return Some(Provenance::Own);
             }
         }

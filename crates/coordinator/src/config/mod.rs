@@ -1,7 +1,5 @@
 //! One coordinator's settings. What all coordinators must share is in the genesis file instead.
 
-mod limits;
-
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -12,7 +10,7 @@ use coppice_backend::Programs;
 use coppice_proof::Address;
 use serde::{Deserialize, Serialize};
 
-pub use self::limits::Limits;
+use coppice_admission::Limits;
 
 /// A coordinator's config file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,11 +15,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, maybe_done};
 use parking_lot::Mutex;
 
-use crate::machine::Workers;
+use crate::machine::ThreadPool;
 use crate::replica::Recovered;
 
 /// Up to this much of the log is recovered in place, which takes under a millisecond. Raft hands
-/// over a short backlog an entry at a time, and on a busy machine a trip to the workers for each
+/// over a short backlog an entry at a time, and on a busy machine a trip to the pool for each
 /// takes as long as the next needs to arrive.
 const LIGHT_BYTES: usize = 4 << 10;
 /// The most entries that are recovered before they are known to be committed.
@@ -29,13 +29,13 @@ type Recovering = BoxFuture<'static, Vec<Recovered>>;
 
 pub(super) struct Recovery {
     opener: Arc<Opener>,
-    workers: Workers,
+    pool: ThreadPool,
     ahead: Mutex<BTreeMap<LogIndex, (Vec<Bytes>, Recovering)>>,
 }
 
 impl Recovery {
-    pub(super) fn new(opener: Arc<Opener>, workers: Workers) -> Recovery {
-        Recovery { opener, workers, ahead: Mutex::default() }
+    pub(super) fn new(opener: Arc<Opener>, pool: ThreadPool) -> Recovery {
+        Recovery { opener, pool, ahead: Mutex::default() }
     }
 
     /// The records of each of `entries`. All are set going at once, unless there is little to do.
@@ -63,8 +63,8 @@ impl Recovery {
     }
 
     fn start(&self, records: Vec<Bytes>) -> Recovering {
-        let (workers, recover) = (self.workers.clone(), self.recoverer());
-        let mut work = Box::pin(maybe_done(async move { workers.map(records, recover).await }));
+        let (pool, recover) = (self.pool.clone(), self.recoverer());
+        let mut work = Box::pin(maybe_done(async move { pool.map(records, recover).await }));
         // The first poll hands the work to the pool.
         work.as_mut().now_or_never();
         Box::pin(async move {
@@ -103,7 +103,7 @@ mod tests {
     #[tokio::test]
     async fn what_was_sighted_counts_only_if_the_same_is_committed() {
         let opener = Arc::new(Opener::new(NetworkId(Digest::ZERO)));
-        let recovery = Recovery::new(opener, Workers::inline());
+        let recovery = Recovery::new(opener, ThreadPool::inline());
         let record = |byte| Bytes::from(vec![byte; 2 * LIGHT_BYTES]);
         (1..100).for_each(|index| recovery.sight(LogIndex(index), &[record(1)]));
         assert_eq!(recovery.ahead.lock().len(), MOST_AHEAD);

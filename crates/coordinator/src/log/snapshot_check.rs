@@ -9,7 +9,7 @@ use coppice_protocol::{Anchor, GenesisFile};
 
 use super::applier::decode_snapshot;
 use super::lineup::is_agreed;
-use crate::machine::Workers;
+use crate::machine::ThreadPool;
 use crate::replica::{Replica, Snapshot};
 
 pub(crate) struct SnapshotCheck {
@@ -17,7 +17,7 @@ pub(crate) struct SnapshotCheck {
     pub(crate) replica: Arc<Replica>,
     /// Gives the anchor that this node trusts.
     pub(crate) trusted: Box<dyn Fn() -> Anchor + Send + Sync>,
-    pub(crate) workers: Workers,
+    pub(crate) pool: ThreadPool,
 }
 
 #[async_trait]
@@ -34,6 +34,6 @@ impl consensus::SnapshotCheck for SnapshotCheck {
             }
             Ok(index >= applied && theirs.could_follow(&ours))
         };
-        self.workers.run(check).await
+        self.pool.run(check).await
     }
 }

@@ -4,12 +4,10 @@
 //! random number, so whole coordinators can run in a seeded simulation.
 
 mod anchor_store;
-mod backends;
 pub mod disk;
 mod network;
 mod tasks;
 mod wall_clock;
-mod workers;
 
 use std::sync::Arc;
 
@@ -17,13 +15,13 @@ use coppice_market::BootId;
 use tokio::runtime::Handle;
 
 pub use self::anchor_store::AnchorStore;
-pub use self::backends::Backends;
 pub use self::disk::Disk;
 pub use self::network::{Lane, Network, Unreachable};
 pub(crate) use self::tasks::Tasks;
 pub(crate) use self::wall_clock::SystemClock;
 pub use self::wall_clock::WallClock;
-pub use self::workers::Workers;
+pub use coppice_worker::Backends;
+pub use coppice_worker::ThreadPool;
 
 /// All that one start of a node is given to work with.
 pub struct Machine {
@@ -43,12 +41,12 @@ pub struct Machine {
     /// so that a backlog of proofs never makes a healthy coordinator look dead.
     pub heavy_runtime: Handle,
     /// Recovers the signers in the log.
-    pub log_workers: Workers,
+    pub log_pool: ThreadPool,
     /// Hashes uploads. The time at which a proof counts as received must not wait behind a backlog
     /// of checks.
-    pub quick_workers: Workers,
+    pub quick_pool: ThreadPool,
     /// Checks batches and proofs.
-    pub check_workers: Workers,
+    pub check_pool: ThreadPool,
     /// Checks those of the proof systems that are separate programs.
     pub backends: Backends,
 }

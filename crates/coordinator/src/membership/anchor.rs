@@ -181,9 +181,9 @@ fn tally(anchor: &Anchor, members: &Proposal, own: Address, standings: &Standing
     };
     let members = members.addresses();
     let others = members.iter().copied().filter(|member| *member != own);
-    let (witnesses, missing): (Vec<_>, Vec<_>) = others.partition(knows_no_later);
+    let (attesters, missing): (Vec<_>, Vec<_>) = others.partition(knows_no_later);
     let missing: BTreeSet<_> = missing.into_iter().map(node_id).collect();
-    if witnesses.len() > missing.len() || missing.is_empty() {
+    if attesters.len() > missing.len() || missing.is_empty() {
         Confirmation::ByOthers
     } else if 2 * (members.len() - missing.len()) > members.len() {
         Confirmation::WithSelf(missing)

@@ -15,9 +15,7 @@
 //! one peer's word: it is checked by a digest in the replicated state, or two must agree (`corroborate`).
 
 mod archive;
-mod blobs;
 mod corroborate;
-mod gauge;
 mod history;
 mod keepsake;
 mod key_locks;
@@ -34,11 +32,9 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-pub(crate) use self::gauge::{Duty, Gauge, Watermark};
 pub(crate) use self::history::missing_from_history;
 use self::{
     archive::Pin,
-    blobs::{Blobs, WHOLE},
     history::{History, first_page},
     keepsake::Keepsake,
     key_locks::KeyLocks,
@@ -46,13 +42,15 @@ use self::{
     repair::{DOWNLOAD_BUDGET, MENDING_BUDGET, Progress},
 };
 pub use self::{
-    blobs::Content,
     history::{Chapter, Link, SlashRecord},
     peers::Peers,
-    repair::{Health, Needs, Upkeep},
+    repair::{Health, Upkeep},
 };
-use crate::machine::Workers;
 use crate::machine::disk::{Disk, DiskFailure};
+use coppice_worker::ThreadPool;
+use coppice_worker::blobs::{self, Blobs, WHOLE};
+pub use coppice_worker::blobs::{Content, Needs, Stopped};
+pub(crate) use coppice_worker::{Duty, Gauge, Watermark};
 
 const READS_AT_ONCE: usize = 16;
 
@@ -64,11 +62,6 @@ pub struct Settings {
     /// How long a batch's data and inner proofs stay after its finality, at the least.
     pub retention: Span,
 }
-
-/// Storage has stopped, because the disk failed or the node is shutting down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this node's storage has stopped; try another coordinator")]
-pub struct Stopped;
 
 /// This node cannot answer just now. Another may, and so may this one later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,7 +84,7 @@ pub enum Unavailable {
 pub struct Storage {
     pub(crate) gauge: Gauge,
     settings: Settings,
-    workers: Workers,
+    pool: ThreadPool,
     peers: Neighbours,
     blobs: Blobs,
     history: History,
@@ -110,7 +103,7 @@ impl Storage {
         disk: Disk,
         settings: Settings,
         peers: Arc<dyn Peers>,
-        workers: Workers,
+        pool: ThreadPool,
     ) -> Result<(Arc<Self>, Upkeep), DiskFailure> {
         let gauge = Gauge::new(disk.segments.clone()).await?;
         let (blobs, [short_writer, long_writer]) = Blobs::open(disk.segments).await?;
@@ -118,7 +111,7 @@ impl Storage {
         let storage = Arc::new(Self {
             gauge,
             settings,
-            workers,
+            pool,
             peers: Neighbours::new(peers),
             blobs,
             history,

@@ -19,14 +19,14 @@ const AT_ONCE: usize = 8;
 impl Examiner {
     /// Reads this node's memos back, and then checks for ever what they leave open.
     pub(crate) async fn check_leftovers(self: Arc<Self>) {
-        let memory = self.witness.recall().await;
+        let memory = self.receipts.recall().await;
         // The peers are told of no forgery that is quickly found out, which spares them a doubt.
         self.check_unjudged().await;
         self.replica.holdings.lock().memory = memory;
         loop {
             self.replica.holdings.lock().forget_memos();
-            self.witness.list_memos();
-            self.witness.refute_junk().await;
+            self.receipts.list_memos();
+            self.receipts.refute_junk().await;
             sleep(INTERVAL).await;
             self.check_unjudged().await;
         }

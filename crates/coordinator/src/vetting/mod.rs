@@ -11,17 +11,15 @@
 //!
 //! Everyone stores every proof, but a majority's checks are enough. So the gateway names one
 //! ([`duty_rota`]). The others, if they are busy with costly checks, stand by: they check only what
-//! the log has not accepted a moment later ([`checker`] says how long that is).
+//! the log has not accepted a moment later ([`coppice_worker::Checker`] says how long that is).
 //!
 //! Clients resend when answers are slow, which is when there is least to spare. So a resent request
 //! goes out by name, and its bytes follow only to a coordinator that turns out to lack them.
 //!
 //! A coordinator that is behind, overloaded or unable to check says nothing. It never says "bad".
-//! Its readings tell the market how much it can check ([`checker`]), and which slashes must wait
-//! ([`witness`]).
+//! Its readings tell the market how much it can check ([`coppice_worker::Checker`]), and which slashes must wait
+//! ([`crate::receipts`]).
 
-mod checker;
-mod checkers;
 mod courier;
 mod duty_rota;
 mod examine;
@@ -31,19 +29,16 @@ mod queues;
 mod room;
 mod tally;
 mod vote;
-mod witness;
 
 use coppice_proof::Address;
 use coppice_protocol::SignedRequest;
 use coppice_protocol::log::{Attestation, Request, Sealed};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::checkers::Checkers;
 pub(crate) use self::examine::Examiner;
 pub(crate) use self::gather::{Gatherer, Ruling};
 pub(crate) use self::queues::Queues;
 pub(crate) use self::room::{Rooms, Turn};
-pub(crate) use self::witness::Witness;
 use crate::replica::Opinion;
 use crate::storage::Content;
 

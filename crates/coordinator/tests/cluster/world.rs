@@ -9,7 +9,7 @@ use coppice_client::{Client, Operator, Signer};
 use coppice_market::{Amount, LeaseId, Pot, Reason, Registration, Span};
 use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, Transactions, Work};
 use coppice_protocol::LedgerQuery;
-use coppice_prover::{Config, Daemon, HonestWorker};
+use coppice_prover::{Config, Daemon, HonestExecutor};
 use coppice_testbed::Cluster;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -53,7 +53,7 @@ impl World {
 
     pub(crate) async fn hire(&mut self, cluster: &Cluster, provers: usize) {
         for _ in 0..provers {
-            let worker = Arc::new(HonestWorker::new(cluster.genesis().systems()));
+            let worker = Arc::new(HonestExecutor::new(cluster.genesis().systems()));
             let config = Config { slots: 4, stake_target: Some(Amount(10_000_000)) };
             let daemon = Daemon::new(follower(cluster).await, worker, config);
             let dismissal = self.dismissal.clone();

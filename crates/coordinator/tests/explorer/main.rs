@@ -10,7 +10,7 @@ use coppice_client::{Operator, Signer};
 use coppice_market::{Amount, Instruction, LeaseId, Policy, Registration, Rewind, Span};
 use coppice_proof::{BatchId, Depth, Digest, Sequence, StandInSettings, State, Transactions, Work};
 use coppice_protocol::{GenesisFile, RpcUrl};
-use coppice_prover::{Config, Daemon, HonestWorker};
+use coppice_prover::{Config, Daemon, HonestExecutor};
 use coppice_testbed::{Cluster, eventually};
 use tokio_util::sync::CancellationToken;
 
@@ -78,7 +78,7 @@ async fn forge_and_go_broke(cluster: &Cluster) -> (Signer, LeaseId) {
 /// An honest prover joins, proves the rest of `batch`, and leaves.
 async fn prove(cluster: &Cluster, batch: BatchId) -> Signer {
     let (signer, dismissal) = (cluster.signer().await, CancellationToken::new());
-    let worker = Arc::new(HonestWorker::new(cluster.genesis().systems()));
+    let worker = Arc::new(HonestExecutor::new(cluster.genesis().systems()));
     let config = Config { slots: 32, stake_target: Some(Amount(10_000_000)) };
     let daemon = tokio::spawn(Daemon::new(signer.clone(), worker, config).run(dismissal.clone()));
     signer.client().wait_final(batch).await.unwrap();

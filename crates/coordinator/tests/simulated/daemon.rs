@@ -13,7 +13,7 @@ use coppice_proof::{
     Address, BatchId, Depth, Digest, Sequence, StandInSettings, State, SystemName, Work,
 };
 use coppice_protocol::{Key, LedgerQuery, Notice, SignedRequest, Welcome};
-use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker};
+use coppice_prover::{Caution, Config, Daemon, Executor, GaveUp, HonestExecutor, Job};
 use coppice_testbed::{FUNDS, Lie, Road, eventually};
 use futures::{StreamExt, channel::mpsc};
 use hyper_util::rt::TokioIo;
@@ -165,9 +165,9 @@ async fn costs_nothing_on(lie: Lie, road: Road) {
 
     let mut line = Line::to(&stage, Duration::ZERO);
     line.doors[0] = line.doors[0].clone().behind(lie, road);
-    let worker = Arc::new(HonestWorker::new(stage.nodes[0].genesis().systems()).inline());
+    let executor = Arc::new(HonestExecutor::new(stage.nodes[0].genesis().systems()).inline());
     let config = Config { slots: 1, stake_target: Some(stake) };
-    let daemon = Daemon::new(Signer::new(line.client(), key), worker, config);
+    let daemon = Daemon::new(Signer::new(line.client(), key), executor, config);
     let caution = Caution { max_at_risk: Some(stake), ..Caution::default() };
     tokio::spawn(daemon.with_caution(caution).run(CancellationToken::new()));
     eventually("its announcement", async || reads.prover(address).await.ok()).await;
@@ -246,10 +246,10 @@ async fn made_up_losses_do_not_idle_a_daemon_for_good() {
 }
 
 /// Never ends a job, so each of its leases expires.
-struct Stuck(HonestWorker);
+struct Stuck(HonestExecutor);
 
 #[async_trait]
-impl Worker for Stuck {
+impl Executor for Stuck {
     fn systems(&self) -> Vec<SystemName> {
         self.0.systems()
     }
@@ -273,9 +273,9 @@ async fn a_gateway_that_hides_slashes_does_not_let_a_daemon_pass_its_limit() {
     });
     let mut line = Line::to(&stage, Duration::ZERO);
     line.doors[0] = line.doors[0].clone().behind(hide, Road::Stream);
-    let worker = Arc::new(Stuck(HonestWorker::new(stage.nodes[0].genesis().systems())));
+    let executor = Arc::new(Stuck(HonestExecutor::new(stage.nodes[0].genesis().systems())));
     let config = Config { slots: 1, stake_target: None };
-    let daemon = Daemon::new(Signer::new(line.client(), key), worker, config);
+    let daemon = Daemon::new(Signer::new(line.client(), key), executor, config);
     let caution = Caution { max_at_risk: Some(limit), ..Caution::default() };
     tokio::spawn(daemon.with_caution(caution).run(CancellationToken::new()));
 
@@ -292,9 +292,9 @@ pub(crate) fn start(
     line: Line,
     max_at_risk: Option<Amount>,
 ) -> AbortOnDropHandle<()> {
-    let worker = Arc::new(HonestWorker::new(stage.nodes[0].genesis().systems()).inline());
+    let executor = Arc::new(HonestExecutor::new(stage.nodes[0].genesis().systems()).inline());
     let signer = Signer::new(line.client(), Key::from_seed(b"prover"));
-    let daemon = Daemon::new(signer, worker, Config { slots: 2, stake_target: None });
+    let daemon = Daemon::new(signer, executor, Config { slots: 2, stake_target: None });
     let daemon = daemon.with_caution(Caution { max_at_risk, ..Caution::default() });
     AbortOnDropHandle::new(tokio::spawn(async {
         daemon.run(CancellationToken::new()).await.unwrap()
@@ -382,11 +382,11 @@ async fn the_report_of_a_pass_cannot_be_used_once_the_offer_is_claimed() {
     assert!(client.send(&report).await.unwrap_err().is(RefusalCode::WrongTerms));
 }
 
-/// Runs out of time on every job, and says so as late as the stock worker does.
-struct TooSlow(HonestWorker);
+/// Runs out of time on every job, and says so as late as the stock executor does.
+struct TooSlow(HonestExecutor);
 
 #[async_trait]
-impl Worker for TooSlow {
+impl Executor for TooSlow {
     fn systems(&self) -> Vec<SystemName> {
         self.0.systems()
     }
@@ -408,9 +408,9 @@ async fn a_running_daemon_that_is_too_slow_loses_no_more_than_its_limit_and_can_
     stage.open_account(&slow, Instruction::Stake(FUNDS)).await;
     stage.open_account(&quick, Instruction::Stake(FUNDS)).await;
     let (address, client) = (slow.address(), Line::to(&stage, Duration::ZERO).client());
-    let worker = Arc::new(TooSlow(HonestWorker::new(stage.nodes[0].genesis().systems())));
+    let executor = Arc::new(TooSlow(HonestExecutor::new(stage.nodes[0].genesis().systems())));
     let config = Config { slots: 4, stake_target: None };
-    let daemon = Daemon::new(Signer::new(client.clone(), slow), worker, config);
+    let daemon = Daemon::new(Signer::new(client.clone(), slow), executor, config);
     let caution = Caution { max_at_risk: Some(limit), ..Caution::default() };
     tokio::spawn(daemon.with_caution(caution).run(CancellationToken::new()));
 

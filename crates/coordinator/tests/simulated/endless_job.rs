@@ -9,7 +9,7 @@ use coppice_client::Signer;
 use coppice_market::{Amount, Span};
 use coppice_proof::SystemName;
 use coppice_protocol::Key;
-use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker};
+use coppice_prover::{Caution, Config, Daemon, Executor, GaveUp, HonestExecutor, Job};
 use coppice_testbed::eventually;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -17,27 +17,27 @@ use tokio_util::sync::CancellationToken;
 use crate::daemon::{Line, stage_with_a_stake, submit_to};
 use crate::stage::transactions;
 
-/// Never finishes a job, and watches the time as the stock worker does.
-struct Endless(HonestWorker);
+/// Never finishes a job, and watches the time as the stock executor does.
+struct Endless(HonestExecutor);
 
 #[async_trait]
-impl Worker for Endless {
+impl Executor for Endless {
     fn systems(&self) -> Vec<SystemName> {
         self.0.systems()
     }
 
     async fn prove(&self, job: &Job) -> Result<Bytes, GaveUp> {
-        Err(HonestWorker::run_out_of_time(job).await)
+        Err(HonestExecutor::run_out_of_time(job).await)
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_job_that_never_finishes_is_given_back_before_its_lease_expires() {
     let (stage, address) = stage_with_a_stake().await;
-    let worker = Arc::new(Endless(HonestWorker::new(stage.nodes[0].genesis().systems())));
+    let executor = Arc::new(Endless(HonestExecutor::new(stage.nodes[0].genesis().systems())));
     let client = Line::to(&stage, Duration::ZERO).client();
     let signer = Signer::new(client.clone(), Key::from_seed(b"prover"));
-    let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
+    let daemon = Daemon::new(signer, executor, Config { slots: 1, stake_target: None });
     tokio::spawn(daemon.with_caution(Caution::default()).run(CancellationToken::new()));
     submit_to(&stage, "heron", (0, 1_000), transactions().bytes().clone()).await;
 
@@ -49,11 +49,11 @@ async fn a_job_that_never_finishes_is_given_back_before_its_lease_expires() {
     assert!((Span(500)..=Span(3_000)).contains(&left), "it was given back with {left} left");
 }
 
-/// Needs two minutes for any job, and watches the time as the stock worker does.
-struct Slow(HonestWorker);
+/// Needs two minutes for any job, and watches the time as the stock executor does.
+struct Slow(HonestExecutor);
 
 #[async_trait]
-impl Worker for Slow {
+impl Executor for Slow {
     fn systems(&self) -> Vec<SystemName> {
         self.0.systems()
     }
@@ -62,7 +62,7 @@ impl Worker for Slow {
         tokio::select! {
             biased;
             () = sleep(Duration::from_mins(2)) => self.0.prove(job).await,
-            out_of_time = HonestWorker::run_out_of_time(job) => Err(out_of_time),
+            out_of_time = HonestExecutor::run_out_of_time(job) => Err(out_of_time),
         }
     }
 }
@@ -71,10 +71,10 @@ impl Worker for Slow {
 #[tokio::test(start_paused = true)]
 async fn a_daemon_proves_a_job_that_takes_a_hundred_times_its_work() {
     let (stage, address) = stage_with_a_stake().await;
-    let worker = Arc::new(Slow(HonestWorker::new(stage.nodes[0].genesis().systems()).inline()));
+    let executor = Arc::new(Slow(HonestExecutor::new(stage.nodes[0].genesis().systems()).inline()));
     let client = Line::to(&stage, Duration::ZERO).client();
     let signer = Signer::new(client.clone(), Key::from_seed(b"prover"));
-    let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
+    let daemon = Daemon::new(signer, executor, Config { slots: 1, stake_target: None });
     tokio::spawn(daemon.with_caution(Caution::default()).run(CancellationToken::new()));
     let batch = submit_to(&stage, "heron", (0, 1_000), transactions().bytes().clone()).await;
 

@@ -9,7 +9,7 @@ use coppice_client::Signer;
 use coppice_market::{Amount, FailureCause, GiveBack, Instruction, Tally};
 use coppice_proof::SystemName;
 use coppice_protocol::{Key, SignedRequest};
-use coppice_prover::{Config, Daemon, GaveUp, HonestWorker, Job, Worker};
+use coppice_prover::{Config, Daemon, Executor, GaveUp, HonestExecutor, Job};
 use coppice_testbed::{FUNDS, Lie, Road};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -23,7 +23,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// It misses the expiry, as one does that asks a silent gateway for the time.
 struct EndsLate {
-    stock: HonestWorker,
+    stock: HonestExecutor,
     ending: Ending,
 }
 
@@ -38,7 +38,7 @@ const LATE_FAILURE: Ending = Ending { after: |lease| lease + SECOND, proof_bytes
 const LATE_PROOF: Ending = Ending { proof_bytes: Some(1_000), ..LATE_FAILURE };
 
 #[async_trait]
-impl Worker for EndsLate {
+impl Executor for EndsLate {
     fn systems(&self) -> Vec<SystemName> {
         self.stock.systems()
     }
@@ -58,9 +58,9 @@ async fn outcome(ending: Ending, spoil: impl Fn(Line) -> Line) -> (Tally, Amount
     let address = key.address();
     stage.open_account(&key, Instruction::Stake(FUNDS)).await;
     let signer = Signer::new(spoil(Line::to(&stage, Duration::ZERO)).client(), key);
-    let stock = HonestWorker::new(stage.nodes[0].genesis().systems());
-    let worker = Arc::new(EndsLate { stock, ending });
-    let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
+    let stock = HonestExecutor::new(stage.nodes[0].genesis().systems());
+    let executor = Arc::new(EndsLate { stock, ending });
+    let daemon = Daemon::new(signer, executor, Config { slots: 1, stake_target: None });
     tokio::spawn(daemon.run(CancellationToken::new()));
 
     submit(&stage, ending.proof_bytes.unwrap_or(1_000)).await;

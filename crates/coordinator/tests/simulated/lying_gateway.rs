@@ -7,7 +7,7 @@ use coppice_client::Signer;
 use coppice_market::*;
 use coppice_proof::Digest;
 use coppice_protocol::{Key, Notice, Welcome};
-use coppice_prover::{Caution, Config, Daemon, HonestWorker};
+use coppice_prover::{Caution, Config, Daemon, HonestExecutor};
 use coppice_testbed::{FUNDS, Lie, Road, eventually};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -21,8 +21,8 @@ const TOO_LARGE: u64 = 3_000_000;
 const FITS_ONCE: u64 = 1_600_000;
 
 fn daemon(stage: &Stage, line: Line, key: Key) -> Daemon {
-    let worker = Arc::new(HonestWorker::new(stage.nodes[0].genesis().systems()).inline());
-    Daemon::new(Signer::new(line.client(), key), worker, Config { slots: 1, stake_target: None })
+    let executor = Arc::new(HonestExecutor::new(stage.nodes[0].genesis().systems()).inline());
+    Daemon::new(Signer::new(line.client(), key), executor, Config { slots: 1, stake_target: None })
 }
 
 async fn a_leaf_costs_no_bond(bytes: u64, lie: Lie) {

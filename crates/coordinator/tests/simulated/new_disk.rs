@@ -10,7 +10,7 @@ use coppice_client::Signer;
 use coppice_market::*;
 use coppice_proof::SystemName;
 use coppice_protocol::{AttemptsQuery, Key, SignedRequest};
-use coppice_prover::{Caution, Config, Daemon, GaveUp, HonestWorker, Job, Worker};
+use coppice_prover::{Caution, Config, Daemon, Executor, GaveUp, HonestExecutor, Job};
 use coppice_testbed::{Lie, Road, eventually};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -23,10 +23,10 @@ use crate::stage::{Stage, batch_of};
 const BYTE_TIME: Duration = Duration::from_micros(10);
 
 /// Takes so much longer over each job, once it has the inputs.
-struct Slow(HonestWorker, Duration);
+struct Slow(HonestExecutor, Duration);
 
 #[async_trait]
-impl Worker for Slow {
+impl Executor for Slow {
     fn systems(&self) -> Vec<SystemName> {
         self.0.systems()
     }
@@ -55,7 +55,7 @@ const ONE_SLOT: Machine = Machine {
 
 impl Machine {
     fn run(self, stage: &Stage, line: Line, folder: &Path) -> AbortOnDropHandle<()> {
-        let stock = HonestWorker::new(stage.nodes[0].genesis().systems()).inline();
+        let stock = HonestExecutor::new(stage.nodes[0].genesis().systems()).inline();
         let signer = Signer::new(line.client(), Key::from_seed(b"prover"));
         let config = Config { slots: self.slots, stake_target: None };
         let daemon = Daemon::new(signer, Arc::new(Slow(stock, self.proving)), config);

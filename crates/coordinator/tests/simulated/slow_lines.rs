@@ -7,7 +7,7 @@ use coppice_client::Signer;
 use coppice_market::*;
 use coppice_proof::Transactions;
 use coppice_protocol::{JobInputs, Key};
-use coppice_prover::{Caution, Config, Daemon, HonestWorker};
+use coppice_prover::{Caution, Config, Daemon, HonestExecutor};
 use coppice_testbed::{FUNDS, eventually};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -61,8 +61,8 @@ async fn stage_with_a_fleet(daemons: u8, byte_time: Duration) -> Stage {
         let key = Key::from_seed(&[number]);
         stage.open_account(&key, Instruction::Stake(FUNDS)).await;
         let signer = Signer::new(Line::to(&stage, byte_time).client(), key);
-        let worker = Arc::new(HonestWorker::new(stage.nodes[0].genesis().systems()).inline());
-        let daemon = Daemon::new(signer, worker, Config { slots: 1, stake_target: None });
+        let executor = Arc::new(HonestExecutor::new(stage.nodes[0].genesis().systems()).inline());
+        let daemon = Daemon::new(signer, executor, Config { slots: 1, stake_target: None });
         tokio::spawn(daemon.with_caution(Caution::default()).run(CancellationToken::new()));
     }
     sleep(Duration::from_secs(3)).await;

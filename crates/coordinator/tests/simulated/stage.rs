@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
-use coppice_coordinator::machine::{AnchorStore, WallClock, Workers};
+use coppice_coordinator::machine::{AnchorStore, ThreadPool, WallClock};
 use coppice_coordinator::{Machine, Node, Settings};
 use coppice_market::*;
 use coppice_proof::{
@@ -237,9 +237,9 @@ impl Stage {
             anchor: self.anchors[number].clone(),
             wall_clock: self.clocks[number].clone(),
             heavy_runtime: self.heavy_runtime.clone(),
-            log_workers: Workers::inline(),
-            quick_workers: Workers::inline(),
-            check_workers: Workers::simulated(self.check_time),
+            log_pool: ThreadPool::inline(),
+            quick_pool: ThreadPool::inline(),
+            check_pool: ThreadPool::simulated(self.check_time),
             backends: Default::default(),
         };
         self.boots += 1;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_coordinator::{
-    machine::{Disk, Workers, disk::DiskFailure},
+    machine::{Disk, ThreadPool, disk::DiskFailure},
     storage::{Chapter, Content, Link as Head, Needs, Peers, Settings, Storage},
 };
 use coppice_market::{Blob, Event, LeaseTime, Span};
@@ -82,7 +82,7 @@ impl World {
         };
         let others = (0..self.disks.len()).filter(|other| *other != node).map(address).collect();
         let link = Arc::new(Link { network: self.network.clone(), others });
-        let opened = Storage::open(disk, settings, link, Workers::inline()).await;
+        let opened = Storage::open(disk, settings, link, ThreadPool::inline()).await;
         let (storage, upkeep) = opened.expect("the disk works");
         let (needed, began) = (self.needed.clone(), self.began);
         let needs = move || {

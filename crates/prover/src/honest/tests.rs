@@ -1,4 +1,4 @@
-//! What an honest worker refuses to prove or to deliver.
+//! What an honest executor refuses to prove or to deliver.
 
 use coppice_proof::*;
 

@@ -20,7 +20,7 @@ use coppice_proof::JobId;
 use tokio::time::{Instant, sleep};
 
 use super::{Done, Session};
-use crate::worker::Arrival;
+use crate::executor::Arrival;
 use crate::{Job, Qualm, Step};
 
 /// A download that is quicker needs no renewal. The rest of an offer's 2 s are for that to apply.

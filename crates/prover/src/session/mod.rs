@@ -27,7 +27,7 @@ use crate::prudence::{Audit, Prudence, Statement};
 use crate::retry::until_answered;
 use crate::shelf::Shelf;
 use crate::upkeep::Upkeep;
-use crate::{GaveUp, Job, Observer, Qualm, Step, Worker};
+use crate::{Executor, GaveUp, Job, Observer, Qualm, Step};
 
 /// What a task brings back.
 enum Done {
@@ -44,7 +44,7 @@ enum Done {
 
 pub(crate) struct Session<'a> {
     signer: Signer,
-    worker: Arc<dyn Worker>,
+    executor: Arc<dyn Executor>,
     observer: Option<Arc<dyn Observer>>,
     prudence: Option<Prudence>,
     upkeep: &'a Upkeep,
@@ -77,7 +77,7 @@ pub(crate) struct Session<'a> {
 impl<'a> Session<'a> {
     pub(crate) fn new(
         signer: Signer,
-        worker: Arc<dyn Worker>,
+        executor: Arc<dyn Executor>,
         observer: Option<Arc<dyn Observer>>,
         prudence: Option<Prudence>,
         shelf: Option<Arc<Shelf>>,
@@ -87,7 +87,7 @@ impl<'a> Session<'a> {
         Self {
             work: signer.work(),
             signer,
-            worker,
+            executor,
             observer,
             prudence,
             upkeep,
@@ -138,7 +138,7 @@ impl<'a> Session<'a> {
                     tracing::info!("offers may have lapsed, so another gateway is tried");
                     self.change_gateway();
                 }
-                () = until_any_is_fit(&*self.worker, &self.postponed), if may_retry => {
+                () = until_any_is_fit(&*self.executor, &self.postponed), if may_retry => {
                     let offers = std::mem::take(&mut self.postponed);
                     offers.into_iter().for_each(|offer| self.consider(Box::new(offer)));
                 }
@@ -236,7 +236,7 @@ impl<'a> Session<'a> {
     fn welcome(&mut self, Welcome { now, prover, .. }: Welcome) {
         let tally = prover.as_ref().map(|prover| prover.tally);
         let slashed = |tally: Option<Tally>| tally.map(|tally| tally.slashed);
-        let is_announced = self.upkeep.is_announced(prover.as_ref(), &self.worker.systems());
+        let is_announced = self.upkeep.is_announced(prover.as_ref(), &self.executor.systems());
         if !is_announced || slashed(tally) != slashed(self.tally) {
             self.upkeep.review();
         }
@@ -351,9 +351,9 @@ impl<'a> Session<'a> {
         self.report(lease, step(&assignment));
         self.promises.make(&assignment);
         let job = Arc::new(self.prepare(assignment));
-        let (worker, kept) = (Arc::clone(&self.worker), Arc::clone(&job));
+        let (executor, kept) = (Arc::clone(&self.executor), Arc::clone(&job));
         let task = self.tasks.spawn(async move {
-            let proof = worker.prove(&job).await;
+            let proof = executor.prove(&job).await;
             (lease, Done::Proof(proof, job.proving_time()))
         });
         self.proving.insert(lease, (task, kept));
@@ -414,10 +414,10 @@ async fn until(moment: Option<Instant>) {
     }
 }
 
-async fn until_any_is_fit(worker: &dyn Worker, offers: &[Assignment]) {
-    let mut fit = worker.systems();
+async fn until_any_is_fit(executor: &dyn Executor, offers: &[Assignment]) {
+    let mut fit = executor.systems();
     while !offers.iter().any(|offer| fit.contains(&offer.task.profile.system)) {
-        worker.systems_change_from(&fit).await;
-        fit = worker.systems();
+        executor.systems_change_from(&fit).await;
+        fit = executor.systems();
     }
 }

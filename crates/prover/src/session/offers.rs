@@ -16,7 +16,7 @@ const MOST_SPARE_INPUT_BYTES: u64 = 1 << 30;
 impl Session<'_> {
     /// How many more jobs may be started on one coordinator's word.
     pub(super) fn room(&self) -> usize {
-        let capacity = self.worker.capacity(self.slots);
+        let capacity = self.executor.capacity(self.slots);
         // Requests outlive their leases, so a gateway could pile them up.
         let is_jammed = self.tasks.len() > capacity.saturating_mul(4).saturating_add(SPARE);
         if is_jammed { 0 } else { capacity.saturating_sub(self.proving.len()) }
@@ -42,7 +42,7 @@ impl Session<'_> {
         if must_wait || !self.has_room_for_an_offer() {
             return self.postponed.push(*offer);
         }
-        if !self.worker.systems().contains(&offer.task.profile.system) {
+        if !self.executor.systems().contains(&offer.task.profile.system) {
             self.postponed.push(*offer);
             return self.upkeep.review();
         }

@@ -15,7 +15,7 @@ use coppice_proof::{
 };
 use coppice_protocol::{GenesisFile, Key};
 use coppice_prover::{
-    Caution, Config, Daemon, DaemonError, GaveUp, HonestWorker, Job, Observer, Step, Worker,
+    Caution, Config, Daemon, DaemonError, Executor, GaveUp, HonestExecutor, Job, Observer, Step,
 };
 use coppice_testbed::{Cluster, Links, PATIENCE, eventually};
 use parking_lot::Mutex;
@@ -95,7 +95,7 @@ impl Stage {
         caution: Option<Caution>,
     ) -> Running {
         let (sender, steps) = mpsc::unbounded_channel();
-        let honest = HonestWorker::new(systems);
+        let honest = HonestExecutor::new(systems);
         let hand = Arc::new(Hand {
             honest,
             turns: Semaphore::new(0),
@@ -164,7 +164,7 @@ pub(crate) enum Seen {
 }
 
 impl Running {
-    /// How many jobs its worker has been given.
+    /// How many jobs its executor has been given.
     pub(crate) fn jobs_started(&self) -> usize {
         self.hand.started.load(SeqCst)
     }
@@ -208,7 +208,7 @@ impl Running {
 }
 
 struct Hand {
-    honest: HonestWorker,
+    honest: HonestExecutor,
     turns: Semaphore,
     lie: Mutex<Option<Bytes>>,
     started: AtomicUsize,
@@ -216,7 +216,7 @@ struct Hand {
 }
 
 #[async_trait]
-impl Worker for Hand {
+impl Executor for Hand {
     fn systems(&self) -> Vec<SystemName> {
         self.honest.systems()
     }

@@ -39,7 +39,7 @@ enum Design {
     WatermarkRestoredWithDisk,
     /// These two are weaker against a key that goes back to its first machine.
     NoIncarnations,
-    WitnessWithoutMerge,
+    AttesterWithoutMerge,
     /// These two are weaker partial surveys.
     NoFence,
     NoCheckOfSeenVote,

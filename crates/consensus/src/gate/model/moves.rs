@@ -1,7 +1,7 @@
 //! Keys that move to a spare machine and back, judged by the real rules of [`incarnation`].
 //!
 //! Only a world whose budget has a move keeps incarnations, since they multiply its states. To
-//! announce one is a single step, and so is to ask the witnesses.
+//! announce one is a single step, and so is to ask the attesters.
 //!
 //! [`incarnation`]: crate::gate::incarnation
 
@@ -32,7 +32,7 @@ pub(super) enum MoveStep {
     Leave(usize),
     GoBack(usize),
     Announce { by: usize, to: Nodes },
-    AskWitnesses { by: usize, asked: Nodes },
+    AskAttesters { by: usize, asked: Nodes },
 }
 
 impl World {
@@ -42,7 +42,7 @@ impl World {
             let sets = (0..1 << self.nodes.len()).filter(move |set| set & 1 << by != 0);
             let mut steps: Vec<_> = match node.phase {
                 Phase::Announcing { .. } => sets.map(|to| MoveStep::Announce { by, to }).collect(),
-                Phase::Doubting => sets.map(|asked| MoveStep::AskWitnesses { by, asked }).collect(),
+                Phase::Doubting => sets.map(|asked| MoveStep::AskAttesters { by, asked }).collect(),
                 Phase::Open if node.left.is_none() => vec![MoveStep::Leave(by)],
                 _ => Vec::new(),
             };
@@ -71,7 +71,7 @@ impl World {
                 Some(())
             }
             MoveStep::Announce { by, to } => self.announce(by, to, design),
-            MoveStep::AskWitnesses { by, asked } => {
+            MoveStep::AskAttesters { by, asked } => {
                 let is_vouched_for = is_vouched_for(&self.round_of(asked));
                 self.merge(by, asked);
                 let node = &mut self.nodes[by];
@@ -100,12 +100,12 @@ impl World {
     fn announce(&mut self, by: usize, to: Nodes, design: Design) -> Option<()> {
         let Phase::Announcing { floor } = self.nodes[by].phase else { return None };
         let own = (NodeId(by as u64), false);
-        // Where these are too few witnesses for a barrier, it has surveyed everybody.
-        let are_enough = most_others(&self.round_of(to), own, |it| it.is_witness);
+        // Where these are too few attesters for a barrier, it has surveyed everybody.
+        let are_enough = most_others(&self.round_of(to), own, |it| it.is_attester);
         let kept = self.nodes[by].runs.table;
         self.merge(by, if are_enough { to } else { (1 << self.nodes.len()) - 1 });
         let next = self.nodes[by].runs.table[by] + 1;
-        if design == Design::WitnessWithoutMerge {
+        if design == Design::AttesterWithoutMerge {
             self.nodes[by].runs.table = kept;
         }
         for id in ids(to) {
@@ -128,8 +128,8 @@ impl World {
             for (member, incarnation) in (0..).map(NodeId).zip(node.runs.table) {
                 incarnations.merge(&Incarnations::only(member, incarnation.into(), "".into()));
             }
-            let is_witness = !node.phase.is_silent() || node.phase == Phase::Doubting;
-            Report { incarnations, is_witness, ..node.answer().report(self.shape) }
+            let is_attester = !node.phase.is_silent() || node.phase == Phase::Doubting;
+            Report { incarnations, is_attester, ..node.answer().report(self.shape) }
         };
         let mut round: Round = ids(asked).map(|id| (NodeId(id as u64), report(id))).collect();
         let mut latest = Incarnations::default();
@@ -181,13 +181,13 @@ fn without_incarnations_a_key_that_goes_back_loses_a_committed_entry() {
 }
 
 #[test]
-fn a_wiped_witness_that_merges_nothing_lets_a_key_go_back() {
-    let ask = Step::Move(MoveStep::AskWitnesses { by: 0, asked: 0b011 });
+fn a_wiped_attester_that_merges_nothing_lets_a_key_go_back() {
+    let ask = Step::Move(MoveStep::AskAttesters { by: 0, asked: 0b011 });
     let wipe = vec![Step::Recovery(RecoveryStep::LoseDisk { id: 1, keep: 0 })];
     let go_back = vec![Step::Move(MoveStep::GoBack(0)), ask];
     let steps = [leave(0, &[1, 2]), wipe, rejoin(1, &[0, 2]), write(&[0, 2]), go_back].concat();
     let budget = Budget { lost_disks: 1, ..MOVE };
-    let cluster = Cluster { design: Design::WitnessWithoutMerge, shape: THREE, budget };
+    let cluster = Cluster { design: Design::AttesterWithoutMerge, shape: THREE, budget };
     assert!(cluster.replay([steps.clone(), elect(1, &[0])].concat()).violated);
 
     let cluster = Cluster { design: Design::Real, ..cluster };
@@ -205,11 +205,11 @@ fn incarnations_survive_a_key_that_goes_back() {
 
 /// Node 1's first machine heard of node 0's later run, so node 0's first machine cannot vouch for it.
 #[test]
-fn a_key_that_is_known_to_have_gone_back_is_no_witness() {
+fn a_key_that_is_known_to_have_gone_back_is_no_attester() {
     let go_back = [MoveStep::GoBack(0), MoveStep::GoBack(1)].map(Step::Move);
     let steps = [leave(0, &[1, 2, 3]), leave(1, &[0, 2, 3]), go_back.into()];
     let cluster = Cluster { design: Design::Real, shape: Shape::Fixed(5), budget: TWO_MOVES };
-    let ask = Step::Move(MoveStep::AskWitnesses { by: 1, asked: 0b10011 });
+    let ask = Step::Move(MoveStep::AskAttesters { by: 1, asked: 0b10011 });
     assert_eq!(cluster.next_state(&cluster.replay(steps.concat()), ask), None);
 }
 
@@ -227,6 +227,6 @@ fn two_keys_that_leave_together_cannot_go_back_beside_a_node_that_missed_both() 
     let go_back = [MoveStep::GoBack(0), MoveStep::GoBack(1)].map(Step::Move).into();
     let announced = vec![announce(0, 0b11101), announce(1, 0b01111)];
     let world = cluster.replay([left, announced, write(&[0, 1, 2]), go_back].concat());
-    let ask = Step::Move(MoveStep::AskWitnesses { by: 1, asked: 0b10011 });
+    let ask = Step::Move(MoveStep::AskAttesters { by: 1, asked: 0b10011 });
     assert_eq!(cluster.next_state(&world, ask), None);
 }

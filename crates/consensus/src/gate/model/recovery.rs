@@ -308,7 +308,7 @@ impl Answer {
             leading: self.leading,
             has_lost_data: self.stage.1 == End::default(),
             incarnations: Default::default(),
-            is_witness: false,
+            is_attester: false,
         }
     }
 }

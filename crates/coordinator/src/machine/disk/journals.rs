@@ -20,7 +20,7 @@ use std::{
 use bytes::Buf;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::files::sync_directory;
+use super::sync_directory;
 
 const START: u8 = 1;
 const ITEM: u8 = 2;

@@ -10,10 +10,10 @@ use coppice_proof::{Address, Systems};
 use futures::future::join_all;
 use rand::prelude::*;
 
-use super::ballast::SPARE_BYTES;
 use super::*;
-use crate::machine::Workers;
+use crate::machine::ThreadPool;
 use crate::storage::{Content, Peers, Settings, Storage};
+use coppice_worker::disk::{SPARE_BYTES, SPARE_PAYLOAD_BYTES};
 
 struct Alone;
 
@@ -42,7 +42,7 @@ async fn blobs_go_into_the_ballast_s_own_files_and_are_found_there_after_a_resta
     let folder = tempfile::tempdir().unwrap();
     let storage = async |disk| {
         let settings = Settings { systems: Systems::default(), retention: Span::ZERO };
-        Storage::open(disk, settings, Arc::new(Alone), Workers::inline()).await.unwrap()
+        Storage::open(disk, settings, Arc::new(Alone), ThreadPool::inline()).await.unwrap()
     };
     let (disk, ballast) = open(folder.path());
     let (first, upkeep) = storage(disk.clone()).await;

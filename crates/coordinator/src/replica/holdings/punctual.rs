@@ -79,7 +79,7 @@ impl Punctual {
 
 impl Holding {
     /// Notes that its request is here now, with its `proof` if it has one.
-    pub(super) fn witness<T>(
+    pub(super) fn note_receipt<T>(
         &mut self,
         signed: &Signed<T>,
         lease: LeaseId,
@@ -165,7 +165,8 @@ impl Holdings {
         let taken =
             market.expiry(lease).and_then(|_| self.take_in(&request, Blob::of(&[]), market));
         let held = taken.and_then(|_| self.find_mut(&request));
-        held.map(|held| held.witness(signed, lease, signed.request.kind(), None, market)).is_some()
+        held.map(|held| held.note_receipt(signed, lease, signed.request.kind(), None, market))
+            .is_some()
     }
 
     /// If the request came in time, keeps the blob that `make` makes of its lease, envelope, time

@@ -19,8 +19,8 @@ use super::framing::PREFIX_BYTES;
 use super::intake::{Intake, SMALL_MESSAGE_BYTES};
 use super::outflow::Outflow;
 use super::{health, reflection};
-use crate::server::door::{CALL, CALL_MEMORY, Class};
 use crate::server::service::{Outbox, Service};
+use coppice_admission::{CALL, CALL_MEMORY, Class};
 
 /// The most that a heartbeat needs to name a lease.
 const LEASE_BYTES: usize = 64;

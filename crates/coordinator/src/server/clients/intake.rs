@@ -13,7 +13,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use tonic::Status;
 
 use super::framing::Framing;
-use crate::server::door::{Class, Hold, Visitor};
+use coppice_admission::{Class, Hold, Visitor};
 
 /// Room for any message but a proof, a chunk of a batch or a heartbeat.
 pub(super) const SMALL_MESSAGE_BYTES: usize = 8 << 10;

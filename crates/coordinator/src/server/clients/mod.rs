@@ -23,10 +23,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
 pub(super) use self::certificates::acceptor;
-use super::door::{self, Metered, Visitor};
 use super::service::Service;
 use super::web;
 use crate::{Limits, Node};
+use coppice_admission::{self as admission, Metered, Visitor};
 
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -53,7 +53,7 @@ pub(super) async fn serve(
     probes: Router,
 ) -> Infallible {
     let web = web::router().merge(probes);
-    door::keep(door::arrivals(listener), limits, |visitor, socket| {
+    admission::keep(admission::arrivals(listener), limits, |visitor, socket| {
         attend(Service::new(node.clone(), visitor), web.clone(), tls.clone(), socket)
     })
     .await
@@ -71,7 +71,7 @@ pub async fn serve_connections(
         let connection = Metered::new(connection, visitor.clone());
         converse(Some(http2()), connection, Service::new(node.clone(), visitor), web.clone())
     };
-    door::keep(arrivals, limits, attend).await
+    admission::keep(arrivals, limits, attend).await
 }
 
 /// Anybody may read in cleartext, as probes and browsers do. But gRPC carries what a prover stakes

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame};
 use tonic::Status;
 
-use crate::server::door::{CALL_MEMORY, Debt, Hold, Share};
 use crate::server::service::Service;
+use coppice_admission::{CALL_MEMORY, Debt, Hold, Share};
 
 /// What a message costs apart from its bytes.
 const MESSAGE_COST: u64 = 1 << 10;

@@ -36,8 +36,8 @@ use super::{
 };
 use crate::machine::Unreachable;
 use crate::peers::Topic;
-use crate::server::door::{self, CALL, Visitor};
 use crate::{Limits, Node};
+use coppice_admission::{self as admission, CALL, Visitor};
 
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 const PING_INTERVAL: Duration = Duration::from_secs(30);
@@ -114,7 +114,7 @@ async fn keep_door<Talk: Future<Output = Option<()>> + Send + 'static>(
 ) -> Infallible {
     let thread = runtimes.door.clone();
     let checks = Arc::new(Semaphore::new(1));
-    let keeping = door::keep(door::arrivals(listener), LIMITS, move |visitor, socket| {
+    let keeping = admission::keep(admission::arrivals(listener), LIMITS, move |visitor, socket| {
         let (host, checks) = (host.clone(), checks.clone());
         attend(tls.clone(), runtimes.clone(), host, checks, talk.clone(), visitor, socket)
     });

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::server::door::{CALL, Visitor};
+use coppice_admission::{CALL, Visitor};
 
 pub(super) const NAME: &str = "introduction.coordinator.coppice.invalid";
 /// The anchor of five members after 300 changes.

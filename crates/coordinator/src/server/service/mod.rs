@@ -11,8 +11,8 @@ use coppice_proof::Address;
 use coppice_protocol::{ApiError, SignedRequest};
 
 pub(super) use self::read_costs::Outbox;
-use super::door::{CALL, Class, Visitor};
 use crate::Node;
+use coppice_admission::{CALL, Class, Visitor};
 
 /// What an order or an announcement costs on top of its call, for the work of every coordinator.
 const LOG_COST: u64 = 4 * CALL;

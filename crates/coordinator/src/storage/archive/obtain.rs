@@ -124,7 +124,7 @@ impl Storage {
             return system.assemble(&profile, &parts).map_err(failed);
         }
         let data = self.read(data).await?;
-        let assembled = self.workers.run(move || {
+        let assembled = self.pool.run(move || {
             let proof = system.assemble(&profile, &parts)?;
             let transactions = Transactions::decode(data).map_err(CheckError::rejected)?;
             system.check_final(&profile, batch, record.admission.start, &transactions, &proof)?;

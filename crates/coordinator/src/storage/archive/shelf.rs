@@ -48,7 +48,7 @@ impl Storage {
         let view = &self.history.view().await?;
         let rows = stream::iter(keepsakes).map(|keepsake| async move {
             let bytes = view.kept(keepsake).await?;
-            let digest = self.workers.run(move || Digest::of(&bytes)).await;
+            let digest = self.pool.run(move || Digest::of(&bytes)).await;
             Some((keepsake, Change::Put(Key::Held(keepsake).encode(), encode(&digest))))
         });
         let (held, rows): (Vec<_>, _) =

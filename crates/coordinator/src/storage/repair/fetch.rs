@@ -90,7 +90,7 @@ impl Storage {
             let check = check.clone();
             async move {
                 let bytes = self.peers.ask(peer, request).await?;
-                let checked = self.workers.run(|| check(bytes)).await;
+                let checked = self.pool.run(|| check(bytes)).await;
                 if checked.is_none() {
                     tracing::warn!(%peer, ?request, "a peer sent the wrong bytes");
                 }

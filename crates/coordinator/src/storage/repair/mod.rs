@@ -15,7 +15,7 @@ mod survey;
 use std::{collections::BTreeSet, future::pending, sync::Arc};
 
 use coppice_market::{Blob, LeaseTime};
-use coppice_proof::Digest;
+use coppice_worker::blobs::Needs;
 use futures::{FutureExt, future::BoxFuture};
 use tokio::task::JoinSet;
 
@@ -23,17 +23,6 @@ pub(super) use self::fetch::{DOWNLOAD_BUDGET, MENDING_BUDGET};
 pub use self::health::Health;
 use super::{Storage, keepsake::Keepsake};
 use crate::machine::disk::DiskFailure;
-
-/// What the market needs, read from one and the same state.
-#[derive(Clone, Debug)]
-pub struct Needs {
-    /// The lease clock. No verdict that expired before it can still enter the log.
-    pub now: LeaseTime,
-    /// The data and accepted proofs of open batches, and the inputs of open leases.
-    pub blobs: Vec<Blob>,
-    /// What this node's verdicts vouch for, if they have neither expired nor done their work.
-    pub vouched: Vec<Digest>,
-}
 
 /// How far this node has come since it last lost track of why it holds its blobs.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -69,7 +69,7 @@ impl Storage {
         let request = &Request::Pages(gap.start..link.end());
         let attempt = |peer| async move {
             let (gap, pages) = (gap.clone(), self.peers.ask(peer, request).await?);
-            self.workers.run(move || Excerpt::check(&gap, link, pages)).await
+            self.pool.run(move || Excerpt::check(&gap, link, pages)).await
         };
         self.peers.hedge(self.peers.all(), 0, attempt).await
     }

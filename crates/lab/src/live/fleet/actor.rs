@@ -1,4 +1,4 @@
-//! What the lab plugs into a real daemon: a worker that acts out plans, and an observer.
+//! What the lab plugs into a real daemon: an executor that acts out plans, and an observer.
 
 use std::collections::BTreeSet;
 use std::future::pending;
@@ -11,7 +11,7 @@ use coppice_backend::Purpose;
 use coppice_market::{Assignment, FailureCause, LeaseId};
 use coppice_proof::{Address, Digest, ProofSystem, StandIn, SystemName, Systems};
 use coppice_protocol::JobInputs;
-use coppice_prover::{GaveUp, HonestWorker, Job, Observer, Worker};
+use coppice_prover::{Executor, GaveUp, HonestExecutor, Job, Observer};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -31,7 +31,7 @@ pub(super) struct Actor {
     expects_poison: bool,
     understatement: Option<Understatement>,
     character: Mutex<Character>,
-    honest: HonestWorker,
+    honest: HonestExecutor,
     stand_in: StandIn,
     /// What it runs instead of the stand-in, if anything.
     backend: Option<Arc<dyn ProofSystem>>,
@@ -53,7 +53,7 @@ impl Actor {
             None => Systems::default().with(stand_in),
         };
         let backend = systems.iter().find(|system| system.is_remote()).cloned();
-        let honest = HonestWorker::new(systems);
+        let honest = HonestExecutor::new(systems);
         Self {
             address,
             machine: prover.place(),
@@ -130,7 +130,7 @@ impl Actor {
 }
 
 #[async_trait]
-impl Worker for Actor {
+impl Executor for Actor {
     fn systems(&self) -> Vec<SystemName> {
         self.honest.systems()
     }
@@ -173,7 +173,7 @@ impl Worker for Actor {
         let proof = tokio::select! {
             biased;
             proof = self.make_proof(job, plan, start) => proof?,
-            out_of_time = HonestWorker::run_out_of_time(job), if may_run_out => return Err(out_of_time),
+            out_of_time = HonestExecutor::run_out_of_time(job), if may_run_out => return Err(out_of_time),
         };
         match (plan.delivers_after, plan.silent_after) {
             (Some(delay), _) => clock.sleep_until(start + delay).await,

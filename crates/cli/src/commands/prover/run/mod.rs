@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestWorker, until_answered};
+use coppice_prover::{Caution, Config, Daemon, DaemonError, HonestExecutor, until_answered};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -87,7 +87,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         interval = WATCHED_INTERVAL;
     }
 
-    let worker = Arc::new(HonestWorker::new(settings.systems(&genesis)?));
+    let executor = Arc::new(HonestExecutor::new(settings.systems(&genesis)?));
     let shutdown = CancellationToken::new();
     loop {
         let (machine, network) = (name.machine, genesis.id());
@@ -99,7 +99,7 @@ async fn prove(Arguments { file, work, mut signing }: Arguments, output: Output)
         let signer = signer.clone().on_machine(machine);
         let watch = diary.keep_up(&client, signer.machine(), interval);
         let inputs = format!("inputs/{network}/{account}-{machine}");
-        let daemon = Daemon::new(signer, worker.clone(), Config { slots, stake_target: *stake })
+        let daemon = Daemon::new(signer, executor.clone(), Config { slots, stake_target: *stake })
             .with_caution(Caution { max_at_risk: *max_at_risk, paces: settings.paces.clone() })
             .keeping_inputs_in(home.join(inputs))
             .observed_by(diary.clone());

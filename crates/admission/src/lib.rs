@@ -1,0 +1,177 @@
+//! A port that anybody may connect to.
+//!
+//! Keys are free, and thousands of honest provers may share an address with an attacker, so neither
+//! a signature nor an address sets the two apart. Stake does. Every connection starts as a
+//! *stranger*, and becomes a *regular* once it is seen to act for an account that the market has a
+//! use for. The two classes share nothing that can run out, except the number of connections, and
+//! there a stranger always gives way.
+//!
+//! | what runs out | how it is shared | see |
+//! |---|---|---|
+//! | connections | a newcomer displaces the oldest stranger of the most crowded source | `lobby` |
+//! | handshakes | so many a second for each source, and for the port | [`Visitor::turn_to_shake_hands`] |
+//! | CPU, bandwidth | all is charged to the connection, which is not read while it is in debt | `charges` |
+//! | memory for answers | it is taken before the read, and whoever asks for least goes first | `room` |
+//! | memory | when a class holds too much, those who hold most are dismissed | `lobby` |
+//!
+//! A flood is thus made to wait, not refused: a refusal costs as much as a cheap answer, and invites
+//! the next request at once.
+
+mod bucket;
+mod charges;
+mod limits;
+mod lobby;
+mod metered;
+mod room;
+mod visitor;
+
+use std::convert::Infallible;
+use std::net::{IpAddr, Ipv6Addr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use self::bucket::{Bucket, Rate};
+use self::charges::Purses;
+pub use self::charges::{CALL, CALL_MEMORY, Class};
+pub use self::limits::Limits;
+use self::lobby::Lobby;
+pub use self::metered::Metered;
+use self::room::Room;
+pub use self::room::Share;
+pub use self::visitor::{Debt, Hold, Turn, Visitor};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// How long to leave the listener alone when the process is out of files or memory.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// The bursts let all the provers of a coordinator that has died come at once, from one address.
+const HANDSHAKES: Rate = Rate { per_second: 5_000, burst: 20_000 };
+const HANDSHAKES_PER_SOURCE: Rate = Rate { per_second: 2_000, burst: 10_000 };
+const MAX_LONG_READS_BY_STRANGERS: usize = 32;
+
+/// What the connections of one port share.
+struct Door {
+    lobby: Mutex<Lobby>,
+    commons: Allowance,
+    long_reads: Arc<Semaphore>,
+    /// One for each class.
+    rooms: [Room; 2],
+}
+
+impl Door {
+    fn new(limits: Limits) -> Arc<Door> {
+        Arc::new(Door {
+            lobby: Mutex::new(Lobby::new(limits)),
+            commons: Allowance::of_port(),
+            long_reads: Semaphore::new(MAX_LONG_READS_BY_STRANGERS).into(),
+            rooms: [limits.stranger_memory, limits.regular_memory].map(Room::within),
+        })
+    }
+
+    fn sweep(&self) {
+        let mut lobby = self.lobby.lock();
+        lobby.sweep();
+        for class in [Class::Stranger, Class::Regular] {
+            lobby.clear_room(class, self.rooms[class as usize].shortage());
+        }
+    }
+}
+
+/// What a source, or the whole port, may spend.
+struct Allowance {
+    handshakes: Mutex<Bucket>,
+    /// Those who wait for a handshake. One that is dismissed meanwhile has used none.
+    line: tokio::sync::Mutex<()>,
+    purses: Purses,
+}
+
+impl Allowance {
+    fn of_source() -> Allowance {
+        Allowance {
+            handshakes: Bucket::new(HANDSHAKES_PER_SOURCE).into(),
+            line: Default::default(),
+            purses: Purses::of_source(),
+        }
+    }
+
+    fn of_port() -> Allowance {
+        Allowance {
+            handshakes: Bucket::new(HANDSHAKES).into(),
+            line: Default::default(),
+            purses: Purses::of_port(),
+        }
+    }
+
+    fn has_a_line(&self) -> bool {
+        self.line.try_lock().is_err()
+    }
+
+    /// Those behind go on waiting until the place at the head of the line is dropped.
+    async fn take_handshake(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        let head = self.line.lock().await;
+        while !self.handshakes.lock().take_one(Instant::now()) {
+            let wait = self.handshakes.lock().wait_for(1, Instant::now());
+            sleep(wait).await;
+        }
+        head
+    }
+}
+
+/// Has `attend` see to each connection until it ends or is dismissed. Dropping this ends them all.
+pub async fn keep<Socket, Visit: Future<Output = Option<()>> + Send + 'static>(
+    arrivals: impl Stream<Item = (Socket, IpAddr)>,
+    limits: Limits,
+    attend: impl Fn(Arc<Visitor>, Socket) -> Visit,
+) -> Infallible {
+    let mut arrivals = pin!(arrivals);
+    let door = Door::new(limits);
+    let (mut visits, mut sweeps) = (JoinSet::new(), interval(SWEEP_INTERVAL));
+    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        // A dismissed connection keeps its file until its task has run.
+        let has_files = visits.len() <= limits.connections;
+        tokio::select! {
+                    biased;
+                    _ = sweeps.tick() => door.sweep(),
+                    Some(_) = visits.join_next() => {}
+                    Some((socket, from)) = arrivals.next(), if has_files => {
+                let visitor = door.lobby.lock().enter(&door, source(from));
+                if let Some(visitor) = visitor {
+                    let visit = attend(visitor.clone(), socket);
+                    visits.spawn(visitor.stay(visit));
+                }
+            }
+        }
+    }
+}
+
+/// The connections that come to `listener`, and where from.
+pub fn arrivals(listener: TcpListener) -> impl Stream<Item = (TcpStream, IpAddr)> {
+    stream::unfold(listener, |listener| async {
+        loop {
+            match listener.accept().await {
+                Ok((socket, from)) => {
+                    let _ = socket.set_nodelay(true);
+                    return Some(((socket, from.ip()), listener));
+                }
+                Err(error) => tracing::warn!(%error, "could not accept a connection"),
+            }
+            sleep(ACCEPT_PAUSE).await;
+        }
+    })
+}
+
+/// Whoever has one IPv6 address has 2^64 of them.
+fn source(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}

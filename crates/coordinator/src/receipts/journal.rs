@@ -1,0 +1,200 @@
+//! Makes sure that a majority can vouch for a delivery or a give-back that came in time.
+//!
+//! A delivery reaches every coordinator by being vetted. A give-back needs no vetting, so its gateway
+//! passes it on for this purpose alone. Each coordinator then syncs a *memo* of when it had the
+//! request, beside the proof, and reads its memos back after a restart. The watermark lists them, so a
+//! process that restarts knows whether its disk has lost any.
+//!
+//! A memo may outlast its proof's bytes. So junk that has one gets a *refutation*, which stays until its lease ends.
+
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::{Blob, BootId, LeaseId, LeaseTime, Market, Preview, RequestKind};
+use coppice_proof::Digest;
+use coppice_protocol::log::Request;
+use coppice_protocol::{Opener, SignedRequest, codec};
+use futures::StreamExt;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::log::{Identity, Log};
+use crate::machine::Tasks;
+use crate::peers::{Peers, Topic};
+use crate::replica::{MEMO_BYTES, Memory, Replica};
+use crate::storage::{Content, Storage};
+
+/// How long a peer has to catch up with the gateway, and to answer it.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A memo is padded to a multiple of this prime, so that few other blobs are read to find the memos.
+const MEMO_UNIT_BYTES: usize = 389;
+/// Enough for the longest signed request.
+const LONGEST_MEMO_BYTES: usize = 7 * MEMO_UNIT_BYTES;
+const _: () = assert!((LONGEST_MEMO_BYTES as u64) < MEMO_BYTES);
+
+#[derive(Serialize, Deserialize)]
+struct Memo {
+    lease: LeaseId,
+    envelope: Bytes,
+    received_at: LeaseTime,
+    /// The run that wrote it, and its serial among that run's.
+    number: (BootId, u64),
+}
+
+#[derive(Clone)]
+pub(crate) struct ReceiptJournal {
+    pub(crate) identity: Arc<Identity>,
+    pub(crate) opener: Arc<Opener>,
+    pub(crate) peers: Arc<Peers>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) storage: Arc<Storage>,
+    pub(crate) tasks: Tasks,
+}
+
+impl ReceiptJournal {
+    /// Notes a `request` that this gateway is about to propose, and passes it on, if it gives a lease back.
+    pub(crate) async fn pass_on(&self, sealed: &SignedRequest, request: &Request) {
+        let Some(now) = self.admit_give_back(request).await else { return };
+        let message = self.peers.message(Topic::GiveBack, &(self.replica.applied(), sealed));
+        let (receipts, request) = (self.clone(), request.clone());
+        self.tasks.spawn(async move {
+            let told =
+                receipts.peers.ask_each::<()>(receipts.replica.colleagues(), message, PATIENCE);
+            futures::join!(told, receipts.write_memo(&request, now));
+        });
+    }
+
+    /// Notes a give-back that another gateway has passed on.
+    pub(crate) async fn answer_give_back(&self, encoded: Bytes) -> Option<Bytes> {
+        let (applied, sealed): (u64, SignedRequest) = codec::decode(&encoded)?;
+        let request = Request::open(&sealed, &self.opener).ok()?;
+        timeout(PATIENCE, self.replica.reached(applied)).await.ok()?;
+        if let Some(now) = self.admit_give_back(&request).await {
+            self.write_memo(&request, now).await;
+        }
+        Some(codec::encode(&()))
+    }
+
+    /// Gives the lease clock at which it was held, if it was.
+    async fn admit_give_back(&self, request: &Request) -> Option<LeaseTime> {
+        let Request::GiveBack(signed) = request else { return None };
+        let admit = |market: &Market| {
+            let is_held = self.replica.is_in_service()
+                && is_wanted(request, market)
+                && self.replica.holdings.lock().admit_give_back(signed, market);
+            is_held.then(|| market.lease_time())
+        };
+        self.replica.look(admit).await
+    }
+
+    /// Syncs a memo of a request that was held at `held_at`, if it came in time and there is space.
+    pub(crate) async fn write_memo(&self, request: &Request, held_at: LeaseTime) {
+        let make = |lease, envelope: &Bytes, received_at, serial| {
+            let number = (self.identity.boot, serial);
+            self.encode(&Memo { lease, envelope: envelope.clone(), received_at, number })
+        };
+        let memo = self.replica.holdings.lock().keep_memo(request, make);
+        if let Some((memo, serial)) = memo {
+            let _ = self.storage.put_if_space(memo, held_at).await;
+            self.replica.holdings.lock().note_memo(serial);
+            self.list_memos();
+        }
+    }
+
+    /// Syncs a refutation of each proof that has a memo and has turned out to be junk.
+    pub(crate) async fn refute_junk(&self) {
+        let junk = self.replica.holdings.lock().unrefuted();
+        join_all(junk.into_iter().map(|(lease, proof)| self.refute(lease, proof))).await;
+    }
+
+    async fn refute(&self, lease: LeaseId, proof: Blob) {
+        let refutation = Content::new(self.refutation(lease, proof));
+        let digest = refutation.blob().digest;
+        let keep_until =
+            self.replica.look(|it| it.lease_time() + it.rules().verdict_lifetime).await;
+        if self.storage.put_if_space(refutation, keep_until).await == Ok(true) {
+            self.replica.holdings.lock().refute(lease, proof, digest);
+        }
+    }
+
+    /// It is a stamp and nothing else, so no client can make one.
+    fn refutation(&self, lease: LeaseId, proof: Blob) -> Bytes {
+        let stamp = self.identity.stamp(&codec::encode(&("junk", lease, proof.digest)));
+        Bytes::copy_from_slice(stamp.as_bytes())
+    }
+
+    /// Tells the next run which memos it must find.
+    pub(crate) fn list_memos(&self) {
+        let holdings = self.replica.holdings.lock();
+        if let Some(serials) = holdings.needed_memos() {
+            self.log.consensus.set_footnote([self.identity.boot.0, serials.start, serials.end]);
+        }
+    }
+
+    /// Holds again what came in time during an earlier run, and says whether that is surely all.
+    pub(crate) async fn recall(&self) -> Memory {
+        let may_be_memo =
+            |length: usize| length.is_multiple_of(MEMO_UNIT_BYTES) && length <= LONGEST_MEMO_BYTES;
+        let blobs = self.storage.read_all_of_length(may_be_memo);
+        let memos: Vec<_> = blobs.filter_map(|bytes| ready(self.decode(&bytes))).collect().await;
+        let stamps = self.storage.read_all_of_length(|length| length == size_of::<Digest>());
+        let stamps: BTreeSet<_> = stamps.collect().await;
+        self.replica.until_in_service_is(true).await;
+        let found = BTreeSet::from_iter(memos.iter().map(|memo| memo.number));
+        let mut is_whole = self.log.consensus.last_footnote().map(|[boot, start, end]| {
+            (start..end).all(|serial| found.contains(&(BootId(boot), serial)))
+        });
+        let last_reading = self.replica.market().coordinator(self.replica.own).unwrap_or_default();
+        if last_reading.workload.synced > self.log.consensus.synced_in_this_run().start {
+            is_whole.get_or_insert(false);
+        }
+        let mut recalled = Vec::new();
+        for Memo { lease, envelope, received_at, .. } in memos {
+            let hold = |market: &Market| {
+                market.awaits(lease, RequestKind::Delivery)?;
+                let sealed = SignedRequest::decode(envelope).ok()?;
+                let request = Request::open(&sealed, &self.opener).ok()?;
+                // A give-back that has been applied matters no more.
+                (request.blob().is_some() || market.expiry(lease).is_some()).then_some(())?;
+                let held = self.replica.holdings.lock().recall(&request, received_at, market);
+                is_whole = is_whole.filter(|was| !was || held.is_some());
+                Some((lease, request, market.lease_time()))
+            };
+            recalled.extend(self.replica.look(hold).await);
+        }
+        // They become this run's own.
+        let junk = recalled.iter().filter_map(|(lease, it, _)| Some((*lease, it.blob()?)));
+        let junk = junk.filter(|&(lease, proof)| stamps.contains(&self.refutation(lease, proof)));
+        futures::join!(
+            join_all(junk.map(|(lease, proof)| self.refute(lease, proof))),
+            join_all(recalled.iter().map(|(_, request, now)| self.write_memo(request, *now))),
+        );
+        match is_whole {
+            Some(true) => Memory::Whole,
+            Some(false) => Memory::Partial(self.replica.market().lease_time()),
+            None => Memory::Own,
+        }
+    }
+
+    /// Clients choose the bytes of other blobs, so a memo is stamped.
+    fn encode(&self, memo: &Memo) -> Content {
+        let memo = codec::encode(memo);
+        let mut bytes = codec::encode(&(self.identity.stamp(&memo), memo)).to_vec();
+        bytes.resize(bytes.len().next_multiple_of(MEMO_UNIT_BYTES), 0);
+        Content::new(bytes.into())
+    }
+
+    fn decode(&self, bytes: &[u8]) -> Option<Memo> {
+        let ((stamp, memo), _padding) = postcard::take_from_bytes::<(Digest, &[u8])>(bytes).ok()?;
+        (stamp == self.identity.stamp(memo)).then(|| codec::decode(memo))?
+    }
+}
+
+fn is_wanted(request: &Request, market: &Market) -> bool {
+    matches!(request.preview(market), Ok(Preview::Vet(_)))
+}

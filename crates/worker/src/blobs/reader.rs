@@ -1,0 +1,127 @@
+//! Reading segments: a checked range of one blob, and the index of them all at start-up.
+
+use std::{io, ops::Range};
+
+use bytes::{Buf, Bytes};
+use coppice_proof::Digest;
+use futures::{StreamExt, stream};
+
+use super::{
+    format::{HEADER_BYTES, Header, stored_length},
+    index::{Index, LEAST_HOLE_BYTES, Place},
+};
+use crate::disk::{DiskFailure, SegmentId, Segments, is_damage};
+
+/// Reading past this many unwanted bytes is cheaper than a second trip to the disk.
+const READ_AHEAD_BYTES: usize = 32 << 10;
+/// A scan reads twice as far ahead for as long as it meets only short blobs, up to this.
+const MOST_SCANNED_BYTES: usize = 1 << 20;
+const SEGMENTS_SCANNED_AT_ONCE: usize = 8;
+
+/// The bytes in `range` of the blob at `place`, checked.
+pub(super) async fn read(
+    disk: &dyn Segments,
+    digest: Digest,
+    place: Place,
+    range: &Range<usize>,
+) -> io::Result<Bytes> {
+    let header = Header { digest, length: place.length };
+    let extent = header.extent(range);
+    let fetch = |part: Range<usize>| {
+        disk.read(place.segment, place.offset + part.start as u64..place.offset + part.end as u64)
+    };
+    let checked = if range.len() == place.length as usize {
+        // A rotten header would hide this blob, and those after it, from the next start.
+        let stored = fetch(0..extent.chunks.end).await?;
+        let bytes = header.extract(range, &stored[extent.checksums], &stored.slice(extent.chunks));
+        bytes.filter(|_| Header::decode(&stored) == Some(header))
+    } else if extent.chunks.start - extent.checksums.end <= READ_AHEAD_BYTES {
+        let both = fetch(extent.checksums.start..extent.chunks.end).await?;
+        let chunks = both.slice(both.len() - extent.chunks.len()..);
+        header.extract(range, &both[..extent.checksums.len()], &chunks)
+    } else {
+        let checksums = fetch(extent.checksums).await?;
+        header.extract(range, &checksums, &fetch(extent.chunks).await?)
+    };
+    checked.ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+/// Whether a sweep has punched out the blob at `place`, which leaves nothing but zeros in its hole.
+pub(super) async fn is_punched(disk: &dyn Segments, place: Place) -> bool {
+    let Some(hole) = place.hole() else { return false };
+    let start = disk.read(place.segment, hole.start..hole.start + LEAST_HOLE_BYTES).await;
+    start.is_ok_and(|bytes| bytes.iter().all(|byte| *byte == 0))
+}
+
+/// Rebuilds the index from headers alone. The bytes behind them are checked when first read.
+pub(super) async fn recover(disk: &dyn Segments) -> Result<Index, DiskFailure> {
+    let segments = disk.list().await.map_err(DiskFailure::during("list the blob store"))?;
+    let mut scans = stream::iter(segments)
+        .map(|(segment, length)| async move {
+            // A killed process leaves writes that can be read but would not survive a power cut.
+            disk.sync(segment).await.map_err(DiskFailure::during("sync the blob store"))?;
+            let blobs = scan(disk, segment, length).await;
+            Ok((segment, length, blobs.map_err(DiskFailure::during("read the blob store"))?))
+        })
+        .buffered(SEGMENTS_SCANNED_AT_ONCE);
+
+    let mut index = Index::default();
+    let mut copies = Vec::new();
+    while let Some(scanned) = scans.next().await {
+        let (segment, length, blobs) = scanned?;
+        index.inherit_segment(segment, length);
+        for (digest, place) in blobs {
+            match index.place(&digest) {
+                None => index.inherit(digest, place),
+                Some(_) => copies.push((digest, place)),
+            }
+        }
+    }
+    // A second copy is a repair of a rotten first one, or a torn move of a sound one.
+    for (digest, place) in copies {
+        if read(disk, digest, place, &(0..place.length as usize)).await.is_ok() {
+            index.inherit(digest, place);
+        }
+    }
+    Ok(index)
+}
+
+/// A segment's blobs, up to the first that is cut short or whose header is unsound. Nothing
+/// beyond that can be found again, so it is cut off.
+async fn scan(
+    disk: &dyn Segments,
+    segment: SegmentId,
+    end: u64,
+) -> io::Result<Vec<(Digest, Place)>> {
+    let mut blobs = Vec::new();
+    let (mut offset, mut ahead) = (0, Bytes::new());
+    let mut reach = READ_AHEAD_BYTES;
+    while offset < end {
+        if ahead.len() < HEADER_BYTES {
+            ahead = match disk.read(segment, offset..end.min(offset + reach as u64)).await {
+                // The damage may lie far beyond the next blob.
+                Err(error) if is_damage(&error) && reach > READ_AHEAD_BYTES => {
+                    reach = READ_AHEAD_BYTES;
+                    continue;
+                }
+                Err(error) if is_damage(&error) => Bytes::new(),
+                outcome => outcome?,
+            };
+            reach = MOST_SCANNED_BYTES.min(reach * 2);
+        }
+        let fits = |header: &Header| offset + stored_length(header.length) <= end;
+        let Some(Header { digest, length }) = Header::decode(&ahead).filter(fits) else {
+            tracing::warn!(segment = segment.0, offset, "dropping a segment's torn or corrupt end");
+            // If it stays, that costs only another warning at the next start.
+            let _ = disk.truncate(segment, offset).await;
+            break;
+        };
+        blobs.push((digest, Place { segment, offset, length }));
+        offset += stored_length(length);
+        if length as usize > READ_AHEAD_BYTES {
+            reach = READ_AHEAD_BYTES;
+        }
+        ahead.advance(ahead.len().min(stored_length(length) as usize));
+    }
+    Ok(blobs)
+}

@@ -1,0 +1,204 @@
+//! Runs checks, and measures how many this node can take on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use coppice_market::{Rules, Workload};
+use coppice_telemetry::Scrape;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::ThreadPool;
+
+/// About how many checks the mean looks back over. One that lost its core barely moves it.
+const MEMORY: u32 = 256;
+/// It is not worth risking a delay to spare checks that are cheaper than this.
+const COSTLY: Duration = Duration::from_millis(2);
+/// Handing a check to another thread and back costs a good part of this.
+const TRIVIAL: Duration = Duration::from_micros(100);
+/// A node that has queued no check for this long has time for one more.
+const LULL: Duration = Duration::from_millis(100);
+/// How long a node that stands by waits for those on duty: when all is quick, and at the most.
+const LEAST_STANDBY: Duration = Duration::from_millis(500);
+const MOST_STANDBY: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+/// The threads that check proofs, and a measure of their load.
+pub struct Checker {
+    pool: ThreadPool,
+    meter: Arc<Mutex<Meter>>,
+}
+
+#[derive(Default)]
+struct Meter {
+    /// When each check that waits for a thread was queued, by its ticket.
+    waiting: BTreeMap<u64, Instant>,
+    next_ticket: u64,
+    last_queued: Option<Instant>,
+    /// What a proof costs this node, counting those that it is spared.
+    mean: Duration,
+    samples: u32,
+    checked: u64,
+    spared: u64,
+    abstentions: u64,
+}
+
+impl Checker {
+    /// A checker that runs on `pool`.
+    pub fn new(pool: ThreadPool) -> Checker {
+        Checker { pool, meter: Arc::default() }
+    }
+
+    /// Does `work` when its turn comes, even if the caller has given up by then.
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (meter, ticket) = (self.meter.clone(), self.meter.lock().enqueue());
+        let in_turn = move || {
+            meter.lock().waiting.remove(&ticket);
+            work()
+        };
+        self.pool.run(in_turn).await
+    }
+
+    /// Whether proofs have lately been so quick to check that they need no thread of their own.
+    pub fn has_trivial_checks(&self) -> bool {
+        let meter = self.meter.lock();
+        meter.samples == MEMORY && meter.mean < TRIVIAL
+    }
+
+    /// Does one proof's `check`, and learns from how long it took unless it failed.
+    pub fn time<T, E>(&self, check: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+        let (result, took) = self.pool.time(check);
+        result.inspect(|_| {
+            let mut meter = self.meter.lock();
+            meter.learn(took);
+            meter.checked += 1;
+        })
+    }
+
+    /// Learns that others' checks of a proof were enough.
+    pub fn note_spared(&self) {
+        let mut meter = self.meter.lock();
+        meter.learn(Duration::ZERO);
+        meter.spared += 1;
+    }
+
+    /// Gives those on duty time to have a proof `accepted`, and says whether they did.
+    ///
+    /// To step in whenever they are slow would add to the work just when there is too much of it.
+    /// So the longer its own queue, the longer this node waits. How long earlier proofs took must
+    /// not count: they may have been waiting for this very node.
+    pub async fn stand_by(&self, accepted: &CancellationToken) -> bool {
+        let since = Instant::now();
+        let until = || since + self.meter.lock().standby_patience();
+        while until() > Instant::now() && timeout_at(until(), accepted.cancelled()).await.is_err() {
+        }
+        let is_spared = accepted.is_cancelled();
+        if is_spared {
+            self.note_spared();
+        } else {
+            tracing::debug!("queueing a check in place of a coordinator on duty");
+        }
+        is_spared
+    }
+
+    /// Counts a check that came to no opinion.
+    pub fn note_abstention(&self) {
+        self.meter.lock().abstentions += 1;
+    }
+
+    /// How many checks have ended with no verdict.
+    pub fn abstentions(&self) -> u64 {
+        self.meter.lock().abstentions
+    }
+
+    /// Whether this node is kept busy by costly checks, and would rather leave some to others.
+    pub fn is_pressed(&self) -> bool {
+        self.meter.lock().is_pressed()
+    }
+
+    /// See [`coppice_market::Workload::checks_per_second`].
+    pub fn checks_per_second(&self, rules: &Rules) -> u32 {
+        self.meter.lock().rate(self.pool.threads(), rules.check_backlog_limit().into())
+    }
+
+    /// Adds the metrics of this checker to `scrape`.
+    pub fn measure(&self, rules: &Rules, scrape: &mut Scrape) {
+        let rate = self.checks_per_second(rules).into();
+        scrape.gauge("coppice_check_capacity", "The proofs a second that it can take on", rate);
+        let meter = self.meter.lock();
+        let (backlog, checked, spared) = (meter.backlog(), meter.checked, meter.spared);
+        let help = "How long its oldest check has waited";
+        scrape.gauge("coppice_check_backlog_seconds", help, backlog.as_secs_f64());
+        scrape.counter("coppice_checks", "Proofs that it has checked", checked as f64);
+        scrape.counter("coppice_checks_spared", "Proofs that it left to others", spared as f64);
+    }
+}
+
+impl Meter {
+    fn enqueue(&mut self) -> u64 {
+        self.next_ticket += 1;
+        self.last_queued = Some(Instant::now());
+        self.waiting.insert(self.next_ticket, Instant::now());
+        self.next_ticket
+    }
+
+    fn learn(&mut self, took: Duration) {
+        self.samples = MEMORY.min(self.samples + 1);
+        self.mean = (self.mean * (self.samples - 1) + took) / self.samples;
+    }
+
+    fn is_pressed(&self) -> bool {
+        self.mean >= COSTLY && self.last_queued.is_some_and(|at| at.elapsed() < LULL)
+    }
+
+    /// How long the oldest check has waited for a thread.
+    fn backlog(&self) -> Duration {
+        self.waiting.values().next().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    fn standby_patience(&self) -> Duration {
+        (LEAST_STANDBY + 2 * self.backlog()).min(MOST_STANDBY)
+    }
+
+    fn rate(&self, threads: usize, backlog_limit: Duration) -> u32 {
+        Workload::rate(self.mean / threads as u32, self.backlog(), backlog_limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: Duration = Duration::from_secs(4);
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_stream_of_costly_checks_is_pressing() {
+        let mut meter = Meter::default();
+        meter.enqueue();
+        meter.learn(COSTLY / 2);
+        assert!(!meter.is_pressed());
+        meter.learn(COSTLY * 2);
+        assert!(meter.is_pressed());
+        tokio::time::advance(LULL).await;
+        assert!(!meter.is_pressed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_rate_follows_the_checks_and_falls_to_zero_with_a_backlog() {
+        let mut meter = Meter::default();
+        assert_eq!(meter.rate(8, LIMIT), u32::MAX);
+        [50, 150].map(Duration::from_millis).into_iter().for_each(|took| meter.learn(took));
+        let ticket = meter.enqueue();
+        assert_eq!(meter.rate(8, LIMIT), 100);
+
+        tokio::time::advance(LIMIT * 3 / 4).await;
+        assert_eq!(meter.rate(8, LIMIT), 25);
+        tokio::time::advance(LIMIT).await;
+        assert_eq!(meter.rate(8, LIMIT), 0);
+        meter.waiting.remove(&ticket);
+        meter.learn(Duration::from_secs(3_600));
+        assert_eq!(meter.rate(8, LIMIT), 1);
+    }
+}

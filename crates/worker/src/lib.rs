@@ -1,0 +1,15 @@
+//! A worker: stores and checks proofs for one coordinator.
+//!
+//! A worker has no market, no log and no coordinator's key. It is a store of [`blobs`], a [`Gauge`] of
+//! free space, and [`Checkers`]. It reaches the world only through a [`disk`] and a [`ThreadPool`],
+//! so it also runs in a seeded simulation. One worker is built into every coordinator.
+
+pub mod blobs;
+mod check;
+pub mod disk;
+mod gauge;
+mod thread_pool;
+
+pub use self::check::{Backends, Checker, Checkers};
+pub use self::gauge::{Claim, Duty, Gauge, Watermark};
+pub use self::thread_pool::ThreadPool;

@@ -1,0 +1,359 @@
+//! The machine of one coordinator: its disks, its clock, and a supervisor that restarts it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use coppice_consensus::{SimulatedDisk, SimulatedMemory};
+use coppice_coordinator::machine::{AnchorStore, ThreadPool, WallClock};
+use coppice_coordinator::{Limits, Machine, Node, NodeError, serve_connections};
+use coppice_lab::cast::Draws;
+use coppice_market::{BootId, Span, Timestamp};
+use coppice_protocol::{Anchor, NodeStatus};
+use coppice_testbed::{MemoryDisk, THIEF_TERM};
+use parking_lot::Mutex;
+use rand::Rng;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio_util::sync::CancellationToken;
+
+use crate::network::{Caller, Listener, Network, Place};
+use crate::plot::{Plot, TIMELINE};
+use crate::process::Process;
+
+/// How long the supervisor waits before it restarts a node that has stopped by itself.
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Default)]
+pub(crate) struct Disks {
+    pub(crate) log: SimulatedDisk,
+    pub(crate) storage: MemoryDisk,
+}
+
+/// What stays behind when a key moves to another machine.
+#[derive(Default)]
+pub(crate) struct Hardware {
+    disks: Disks,
+    tmpfs: SimulatedMemory,
+}
+
+/// How much a node has made up for the loss of its disks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Memory {
+    Lost,
+    /// It is through the boot gate, but still repairing.
+    LogOnly,
+    Whole,
+}
+
+/// Faults overlap, so these count the ones that are in force.
+#[derive(Default)]
+pub(crate) struct Ailments {
+    pub(crate) outages: u32,
+    pub(crate) pauses: u32,
+    pub(crate) full_disks: u32,
+    pub(crate) short_disks: u32,
+    pub(crate) sync_delay: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    Spare,
+    Enlisted,
+    /// It has found out that it was removed.
+    Retired,
+}
+
+pub(crate) struct Host {
+    pub(crate) number: usize,
+    pub(crate) duty: Duty,
+    pub(crate) disks: Disks,
+    /// Holds the watermark, until the power is cut.
+    tmpfs: SimulatedMemory,
+    pub(crate) memory: Memory,
+    /// Nothing says when rot has all been found, so such a node is never again counted on.
+    pub(crate) has_rot: bool,
+    /// It has failed for good, and counts towards the minority.
+    pub(crate) is_casualty: bool,
+    /// It was given an old or empty disk, and has not yet made up for that.
+    pub(crate) has_old_disk: bool,
+    /// It has been in service since it last started.
+    has_served: bool,
+    /// It has been in service since the machine last rebooted or was given other disks.
+    pub(crate) has_served_since_reboot: bool,
+    /// It has had a true leader since then, and so has been past its boot gate.
+    pub(crate) has_been_led: bool,
+    /// A write may have failed with no warning since it last started.
+    has_had_full_disk: bool,
+    /// It is on neither of the disks.
+    pub(crate) anchor: Arc<dyn AnchorStore>,
+    ailments: Ailments,
+    /// Added to the wall clock, in milliseconds.
+    skew: Arc<AtomicI64>,
+    plot: Arc<Plot>,
+    network: Network,
+    draws: Draws,
+    process: Option<Process<Result<(), NodeError>>>,
+    /// Asks the process to stop in good order.
+    stop: CancellationToken,
+    has_to_found: bool,
+    reboots: u64,
+    restarts_at: Duration,
+}
+
+impl Host {
+    pub(crate) fn new(number: usize, plot: &Arc<Plot>, network: &Network) -> Self {
+        let is_founder = number < plot.size();
+        let mut host = Self {
+            number,
+            duty: if is_founder { Duty::Enlisted } else { Duty::Spare },
+            disks: Disks::default(),
+            memory: if is_founder { Memory::Whole } else { Memory::Lost },
+            has_rot: false,
+            is_casualty: false,
+            has_old_disk: false,
+            has_served: false,
+            has_served_since_reboot: false,
+            has_been_led: false,
+            tmpfs: SimulatedMemory::default(),
+            has_had_full_disk: false,
+            anchor: Arc::new(Mutex::new(Anchor::of_founders(&plot.genesis))),
+            ailments: Ailments::default(),
+            skew: Arc::default(),
+            plot: plot.clone(),
+            network: network.clone(),
+            draws: plot.seed.draws("host", number as u64),
+            process: None,
+            stop: CancellationToken::new(),
+            has_to_found: is_founder,
+            reboots: 0,
+            restarts_at: Duration::ZERO,
+        };
+        host.ail(|_| {});
+        host
+    }
+
+    pub(crate) fn place(&self) -> Place {
+        Place::Node(self.number)
+    }
+
+    /// The node, if it has started. It may be frozen.
+    pub(crate) fn node(&self) -> Option<Arc<Node>> {
+        self.network.listener(self.place()).map(|listener| listener.node)
+    }
+
+    pub(crate) fn has_everything(&self) -> bool {
+        self.memory == Memory::Whole && !self.has_rot
+    }
+
+    /// Whether it counts towards the majority that has not failed.
+    pub(crate) fn is_reliable(&self) -> bool {
+        self.has_everything() && !self.is_casualty
+    }
+
+    /// Whether its process has started, and is not frozen.
+    pub(crate) fn is_running(&self) -> bool {
+        self.node().is_some() && self.ailments.outages + self.ailments.pauses == 0
+    }
+
+    /// Whether it has passed the boot gate, and nothing is holding it back.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.has_served && self.should_serve()
+    }
+
+    /// The same, or its process has restarted since, and has its watermark to pass the gate by.
+    pub(crate) fn should_serve(&self) -> bool {
+        let Ailments { pauses, full_disks, sync_delay, .. } = self.ailments;
+        self.has_served_since_reboot
+            && self.node().is_some()
+            && !self.stop.is_cancelled()
+            && pauses + full_disks == 0
+            && sync_delay.is_zero()
+    }
+
+    /// Runs for one tick. It is an error for the node to stop without good reason.
+    pub(crate) fn run(&mut self, now: Duration) -> Result<(), NodeError> {
+        if self.ailments.outages + self.ailments.pauses > 0 || now < self.restarts_at {
+            return Ok(());
+        }
+        let mut process = self.process.take().unwrap_or_else(|| self.boot(now));
+        let exit = process.run(now, self.plot.tick);
+        self.process = Some(process);
+        self.note_recovery();
+        let Some(exit) = exit else { return Ok(()) };
+        self.kill();
+        self.restarts_at = now + RESTART_PAUSE;
+        let is_excused = |error: &_| self.has_had_full_disk && is_for_want_of_room(error);
+        exit.or_else(|error| is_excused(&error).then_some(()).ok_or(error))
+    }
+
+    /// Starts or ends a fault.
+    pub(crate) fn ail(&mut self, change: impl FnOnce(&mut Ailments)) {
+        change(&mut self.ailments);
+        let (is_full, Disks { log, storage }) = (self.ailments.full_disks > 0, &self.disks);
+        let sync_time = self.plot.sync_time + self.ailments.sync_delay;
+        log.set_full(is_full);
+        log.set_sync_time(sync_time);
+        storage.with(|disk| (disk.is_full, disk.sync_delay) = (is_full, sync_time));
+        self.has_had_full_disk |= is_full;
+        if self.ailments.short_disks == 0 {
+            storage.with(|disk| disk.size = None);
+        }
+    }
+
+    pub(crate) fn step_clock(&self, milliseconds: i64) {
+        self.skew.fetch_add(milliseconds, Ordering::Relaxed);
+    }
+
+    pub(crate) fn ask_to_stop(&self) {
+        self.stop.cancel();
+    }
+
+    /// Ends the process. The watermark, and unsynced writes to storage, are still in memory.
+    pub(crate) fn kill(&mut self) {
+        self.end_process();
+        self.network.switch_on(self.place());
+    }
+
+    pub(crate) fn cut_power(&mut self) {
+        self.end_process();
+        self.disks.storage.with(|disk| disk.cut_power());
+        (self.reboots, self.has_been_led) = (self.reboots + 1, false);
+        (self.tmpfs, self.has_served_since_reboot) = (SimulatedMemory::default(), false);
+    }
+
+    /// Puts in other disks. Half the time the machine stays up, with the last disk's watermark.
+    pub(crate) fn swap_disks(&mut self, disks: Disks) {
+        let tmpfs = self.tmpfs.clone();
+        self.cut_power();
+        if self.plot.seed.draws("stays up", self.reboots).random() {
+            self.tmpfs = tmpfs;
+        }
+        (self.disks, self.memory, self.has_old_disk) = (disks, Memory::Lost, true);
+        self.ail(|_| {});
+    }
+
+    /// Puts the key on `hardware`, and gives back the machine that it leaves, which stays up.
+    pub(crate) fn move_to(&mut self, hardware: Hardware) -> Hardware {
+        let left = Hardware { disks: self.disks.clone(), tmpfs: self.tmpfs.clone() };
+        self.swap_disks(hardware.disks);
+        self.tmpfs = hardware.tmpfs;
+        left
+    }
+
+    /// Tokio drops tasks in an order that no seed decides, so they get no last words.
+    fn end_process(&mut self) {
+        self.network.switch_off(self.place());
+        self.disks.log.cut_power();
+        (self.process, self.has_served) = (None, false);
+    }
+
+    fn note_recovery(&mut self) {
+        let is_led = |status: NodeStatus| status.leader.is_some() && status.term != THIEF_TERM;
+        self.has_been_led = self.has_been_led || self.node().is_some_and(|it| is_led(it.status()));
+        if (!self.has_served || self.memory != Memory::Whole)
+            && let Some(status) = self.node().map(|node| node.status())
+            && status.ready
+        {
+            (self.has_served, self.has_served_since_reboot) = (true, true);
+            let reached = if status.repairing.is_some() { Memory::LogOnly } else { Memory::Whole };
+            self.memory = self.memory.max(reached);
+            self.has_old_disk &= self.memory != Memory::Whole;
+        }
+    }
+
+    fn boot(&mut self, now: Duration) -> Process<Result<(), NodeError>> {
+        self.network.switch_on(self.place());
+        self.stop = CancellationToken::new();
+        self.has_had_full_disk = self.ailments.full_disks > 0;
+        let (plot, network, place) = (self.plot.clone(), self.network.clone(), self.place());
+        let (key, stop) = (plot.keys[self.number].clone(), self.stop.clone());
+        let (log, storage) = (self.disks.log.clone(), self.disks.storage.clone());
+        let tmpfs = self.tmpfs.clone();
+        let has_to_found = std::mem::take(&mut self.has_to_found);
+        let (time, skew) = (TIMELINE.timestamp(now), self.skew.clone());
+        let anchor = self.anchor.clone();
+        let boot = BootId(self.draws.random());
+        Process::start(now, boot.0, async move {
+            let wall_clock = Arc::new(MachineClock { said: time, at: Instant::now(), skew });
+            if has_to_found {
+                Node::found(&plot.genesis, key.address(), log.open()).await?;
+            }
+            let directory = plot.keys.iter().map(|key| key.address()).collect();
+            let machine = Machine {
+                boot,
+                network: Arc::new(Caller {
+                    network: network.clone(),
+                    place,
+                    address: key.address(),
+                    directory,
+                }),
+                log_disk: log.open_with_watermark(&tmpfs),
+                disk: storage.open(),
+                anchor,
+                wall_clock,
+                heavy_runtime: tokio::runtime::Handle::current(),
+                log_pool: ThreadPool::inline(),
+                quick_pool: ThreadPool::inline(),
+                check_pool: ThreadPool::simulated(plot.check_time),
+                backends: Default::default(),
+            };
+            let node = Node::start(plot.genesis.clone(), key, plot.settings, machine).await?;
+            serve(node, &network, place, stop).await
+        })
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.end_process();
+    }
+}
+
+async fn serve(
+    node: Arc<Node>,
+    network: &Network,
+    place: Place,
+    stop: CancellationToken,
+) -> Result<(), NodeError> {
+    let (connections, incoming) = mpsc::unbounded_channel();
+    tokio::spawn(serve_connections(
+        node.clone(),
+        UnboundedReceiverStream::new(incoming),
+        Limits::default(),
+    ));
+    network.listen(place, Listener { node: node.clone(), runtime: Handle::current(), connections });
+    tokio::select! {
+        biased;
+        failure = node.failed() => return Err(failure),
+        () = stop.cancelled() => node.leave().await,
+    }
+    node.stop().await;
+    Ok(())
+}
+
+fn is_for_want_of_room(error: &NodeError) -> bool {
+    let no_room = io::Error::from(io::ErrorKind::StorageFull).to_string();
+    let is_so = error.to_string().contains(&no_room);
+    if is_so {
+        tracing::info!("stopped by a full disk");
+    }
+    is_so
+}
+
+/// A wall clock, which was set as the machine started.
+struct MachineClock {
+    said: Timestamp,
+    at: Instant,
+    skew: Arc<AtomicI64>,
+}
+
+impl WallClock for MachineClock {
+    fn now(&self) -> Timestamp {
+        let time = self.said + Span::from(self.at.elapsed());
+        Timestamp(time.0.saturating_add_signed(self.skew.load(Ordering::Relaxed)))
+    }
+}
