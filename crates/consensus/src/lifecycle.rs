@@ -66,13 +66,14 @@ async fn save_commit_point(node: &Node) -> Result<Infallible, Fatal> {
     }
 }
 
-/// Runs until Raft stops, and says why it did.
+/// Also keeps Raft from campaigning while it may not. Runs until Raft stops, and says why it did.
 async fn publish_status(node: &Node, raft: &Raft) -> Fatal {
     let mut figures = raft.metrics();
     loop {
         if let Err(error) = publish(node, &figures.borrow_and_update()) {
             return error;
         }
+        raft.runtime_config().elect(node.is_open() && node.peers.transport.may_lead());
         sleep(STATUS_PAUSE).await;
         if let Ok(Err(_)) = timeout(STATUS_REFRESH, figures.changed()).await {
             return Fatal::Raft("its main task ended".into());

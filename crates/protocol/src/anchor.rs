@@ -129,6 +129,10 @@ impl Anchor {
         theirs.map(proposal).eq(self.eras.iter().map(proposal))
     }
 
+    pub(crate) fn network(&self) -> NetworkId {
+        self.network
+    }
+
     /// The same as the market has it.
     pub fn membership(&self) -> Membership {
         Membership { transition: self.promoted.clone(), ..Membership::of_eras(self.eras.clone()) }

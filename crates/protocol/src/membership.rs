@@ -36,7 +36,8 @@ impl GenesisFile {
 }
 
 /// The first change after the era at index `start` for which no majority of the era before it
-/// signed, or that is shown as an era without proof. Serials have no gaps, so a change that was given up cannot be left out.
+/// signed, or that is shown as an era without proof. Serials have gaps only at rollbacks, so a
+/// change that was given up cannot be left out.
 pub(crate) fn first_unsigned(
     membership: &Membership,
     start: usize,
@@ -51,16 +52,16 @@ pub(crate) fn first_unsigned(
     let mut steps = membership.eras.iter().zip(later.chain(under_way)).skip(start);
     steps.find_map(|(before, (given_up, agreement, proof))| {
         let before = &before.agreement.proposal;
-        let is_unsigned = |(after, place): &(&Agreement, u64)| {
-            before.serial.checked_add(*place) != Some(after.proposal.serial)
-                || !follows(before, after, network)
+        let is_unsigned = |(after, last): &(&Agreement, &Proposal)| {
+            !last.may_precede(after.proposal.serial) || !follows(before, after, network)
         };
         let is_unproved = |proof: &Vec<Endorsement>| {
             let is_through =
                 |stage| is_endorsed(before, &agreement.proposal, stage, proof, network);
             !(is_through(Stage::Learning) && is_through(Stage::Joint))
         };
-        let unsigned = given_up.iter().chain([agreement]).zip(1..).find(is_unsigned);
+        let lasts = [before].into_iter().chain(given_up.iter().map(|it| &it.proposal));
+        let unsigned = given_up.iter().chain([agreement]).zip(lasts).find(is_unsigned);
         unsigned
             .map(|(after, _)| after)
             .or_else(|| proof.is_some_and(is_unproved).then_some(agreement))

@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
+use coppice_coordinator::machine::MemoryAnchors;
 use coppice_coordinator::machine::{AnchorStore, ThreadPool, WallClock};
 use coppice_coordinator::{Limits, Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
 use coppice_market::{BootId, Span, Timestamp};
 use coppice_protocol::{Anchor, NodeStatus};
 use coppice_testbed::{MemoryDisk, THIEF_TERM};
-use parking_lot::Mutex;
 use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -120,7 +120,7 @@ impl Host {
             has_been_led: false,
             tmpfs: SimulatedMemory::default(),
             has_had_full_disk: false,
-            anchor: Arc::new(Mutex::new(Anchor::of_founders(&plot.genesis))),
+            anchor: Arc::new(MemoryAnchors::new(Anchor::of_founders(&plot.genesis))),
             ailments: Ailments::default(),
             skew: Arc::default(),
             plot: plot.clone(),

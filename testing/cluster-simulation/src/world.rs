@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coppice_coordinator::NodeError;
+use coppice_coordinator::machine::MemoryAnchors;
 use coppice_market::Quorum;
 use coppice_proof::Address;
-use parking_lot::Mutex;
 
 use crate::clients::administrator::Change;
 use crate::faults::theft;
@@ -193,7 +193,8 @@ impl World {
         let anchor = anchors.max_by_key(|it| it.present().serial).expect("there are members");
         for mut host in change.members.iter().map(|member| self.host(*member)) {
             if host.duty == Duty::Spare {
-                (host.duty, host.anchor) = (Duty::Enlisted, Arc::new(Mutex::new(anchor.clone())));
+                (host.duty, host.anchor) =
+                    (Duty::Enlisted, Arc::new(MemoryAnchors::new(anchor.clone())));
             }
         }
         self.has_changed_members.set(true);

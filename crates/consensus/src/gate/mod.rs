@@ -157,7 +157,7 @@ pub(crate) async fn catch_up(
     node.terms.take_word_for(Members::new());
     *node.log_floor.lock() = None;
     *node.leader_seen.lock() = Instant::now();
-    raft.runtime_config().elect(true);
+    raft.runtime_config().elect(node.peers.transport.may_lead());
     node.set_gate(Gate::Open);
     Ok(())
 }

@@ -63,6 +63,12 @@ pub trait Transport: Send + Sync + 'static {
         true
     }
 
+    /// False while the transport has proof of a change of members that this node has yet to apply.
+    /// The node then votes and takes entries, but does not campaign.
+    fn may_lead(&self) -> bool {
+        true
+    }
+
     /// From now on `members` must be able to call this node, though its log may not name them. They
     /// take the place of any who were admitted before.
     fn take_calls_from(&self, _members: &Members) {}

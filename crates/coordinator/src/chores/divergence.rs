@@ -179,6 +179,7 @@ impl Comparer {
 }
 
 pub(super) async fn until_it_can_testify(log: &Log, replica: &Replica, mark: Mark) -> Option<()> {
+    replica.until_no_change_is_lacked().await;
     match mark {
         Mark::Events(index) => log.remember(index).await.ok(),
         Mark::State(index) => {

@@ -3,10 +3,10 @@
 use std::io;
 
 use async_trait::async_trait;
-use coppice_protocol::Anchor;
+use coppice_protocol::{Anchor, Promotion, Rollback};
 use parking_lot::Mutex;
 
-/// Holds one [`Anchor`].
+/// Holds one [`Anchor`], and beside it at most one [`Promotion`] and one [`Rollback`].
 #[async_trait]
 pub trait AnchorStore: Send + Sync {
     /// The anchor that was saved last.
@@ -14,17 +14,58 @@ pub trait AnchorStore: Send + Sync {
 
     /// Replaces it, atomically and durably.
     async fn save(&self, anchor: &Anchor) -> io::Result<()>;
+
+    /// The promotion that was saved last. The anchor may have passed it since.
+    fn promotion(&self) -> Option<Promotion>;
+
+    /// Replaces it, atomically and durably.
+    async fn save_promotion(&self, promotion: &Promotion) -> io::Result<()>;
+
+    /// The rollback that the node's operator has installed. A majority has signed it.
+    fn rollback(&self) -> Option<Rollback>;
 }
 
 /// A store for simulated machines.
+pub struct MemoryAnchors {
+    anchor: Mutex<Anchor>,
+    promotion: Mutex<Option<Promotion>>,
+    rollback: Option<Rollback>,
+}
+
+impl MemoryAnchors {
+    /// A store that holds only `anchor`.
+    pub fn new(anchor: Anchor) -> Self {
+        Self { anchor: Mutex::new(anchor), promotion: Mutex::default(), rollback: None }
+    }
+
+    /// The same store, with `rollback` installed.
+    pub fn with_rollback(self, rollback: Rollback) -> Self {
+        assert!(rollback.fits(&self.saved()) && rollback.is_agreed());
+        Self { rollback: Some(rollback), ..self }
+    }
+}
+
 #[async_trait]
-impl AnchorStore for Mutex<Anchor> {
+impl AnchorStore for MemoryAnchors {
     fn saved(&self) -> Anchor {
-        self.lock().clone()
+        self.anchor.lock().clone()
     }
 
     async fn save(&self, anchor: &Anchor) -> io::Result<()> {
-        self.lock().clone_from(anchor);
+        self.anchor.lock().clone_from(anchor);
         Ok(())
+    }
+
+    fn promotion(&self) -> Option<Promotion> {
+        self.promotion.lock().clone()
+    }
+
+    async fn save_promotion(&self, promotion: &Promotion) -> io::Result<()> {
+        *self.promotion.lock() = Some(promotion.clone());
+        Ok(())
+    }
+
+    fn rollback(&self) -> Option<Rollback> {
+        self.rollback.clone()
     }
 }

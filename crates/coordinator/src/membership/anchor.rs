@@ -60,7 +60,10 @@ impl Steward {
         let question = self.peers.message(Topic::Standing, &());
         let standing: Standing = self.peers.ask(peer, question, ASKING_INTERVAL).await?;
         // Every membership has the founders' era, and its methods rely on that.
-        (!standing.anchored.eras.is_empty() && !standing.latest.eras.is_empty()).then_some(standing)
+        let has_eras = !standing.anchored.eras.is_empty() && !standing.latest.eras.is_empty();
+        let standing = (has_eras && !self.is_lost(&standing.anchored)).then_some(standing)?;
+        self.hear_chain(&standing.anchored);
+        Some(standing)
     }
 
     /// Saves each era once consensus has dropped those who left. Until then a boot gate may need

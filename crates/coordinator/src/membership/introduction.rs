@@ -1,17 +1,17 @@
-//! How a member that missed an addition finds the newcomers.
+//! How a member that has missed or forgotten a change hears of it.
 //!
-//! It takes no call from a key that it does not know, and all those that it knows may be down. So a
-//! newcomer *introduces* itself to each member whose anchor may lack it. It sends its own, which
-//! proves that it has a vote, and says where it is. The member then asks it like any other.
+//! It takes no call from a key that it does not know, and all those that it knows may be down or
+//! restored too. So each member *introduces* itself to every member whose readings have stopped,
+//! whatever the market has recorded of that member's anchor. It sends its own anchor, which proves a
+//! [later era](super::later_era) and its own vote, and says where it is.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use coppice_market::Member;
 use coppice_proof::Address;
 use coppice_protocol::codec;
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use super::Steward;
@@ -21,43 +21,38 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(3);
 
 impl Steward {
+    /// No attempt waits for an earlier one, since a node that boots listens only for a short time.
+    /// Each ends within four seconds, so at most eight are open for a member.
     pub(super) async fn introduce_self(self: Arc<Self>) {
-        loop {
-            sleep(INTERVAL).await;
-            let (own, anchor) = (self.replica.own, self.peers.trusted());
-            let is_founder = anchor.membership().eras[0].agreement.proposal.includes(own);
-            if is_founder || !anchor.has_vote(own) {
-                continue;
-            }
-            // Whoever has saved the present era's anchor knows all its members.
-            let known = self.replica.membership();
-            let knows_us = |member: &Member| {
-                self.replica.is_in_service()
-                    && anchor.present().includes(own)
-                    && known.anchor_of(member.address) >= anchor.present().serial
-            };
-            let members = anchor.voters().filter(|it| it.address != own && !knows_us(it));
-            let calls = members.map(async |member| {
-                let standing = self.ask_standing_of(member.address).await;
-                if standing.is_none_or(|it| !it.anchored.is_enrolled(own)) {
-                    let _ = timeout(PATIENCE, self.peers.show(member.address, &anchor)).await;
-                }
-            });
-            join_all(calls).await;
+        let ticks = stream::repeat(INTERVAL).then(sleep);
+        let silent = ticks.flat_map(|()| stream::iter(self.silent_members())).boxed();
+        silent.for_each_concurrent(None, |member| self.introduce_to(member)).await;
+    }
+
+    /// None, unless this node has a change to show.
+    fn silent_members(&self) -> Vec<Address> {
+        let (own, anchor) = (self.replica.own, self.peers.trusted());
+        if anchor.latest().serial == 0 || !anchor.has_vote(own) {
+            return Vec::new();
+        }
+        let others = anchor.voters().map(|member| member.address).filter(|it| *it != own);
+        others.filter(|it| !self.replica.is_in_service() || self.replica.lags(*it)).collect()
+    }
+
+    async fn introduce_to(&self, member: Address) {
+        let standing = self.ask_standing_of(member).await;
+        let anchor = self.peers.trusted();
+        if standing.is_none_or(|it| it.anchored.latest().serial < anchor.latest().serial) {
+            let _ = timeout(PATIENCE, self.peers.show(member, &anchor)).await;
         }
     }
 
-    /// The members that a node knows have the first word, and the last if enough of them answer.
-    /// A stranger's proof may be of a branch that removed keys have signed, or that a restore has lost.
-    pub(crate) fn takes_introductions(&self) -> bool {
-        self.is_stranded.load(Ordering::Relaxed)
-    }
-
-    /// `sender` may be anybody.
+    /// `sender` may be anybody, and its chain may be one that removed keys have signed. So beyond
+    /// its first change the members that this node knows have the last word, if enough of them answer.
     pub(crate) fn hear_introduction(&self, sender: Address, message: &[u8]) {
-        if self.takes_introductions()
-            && let Some(shown) = codec::decode(message)
-        {
+        let Some(shown) = codec::decode(message).filter(|it| !self.is_lost(it)) else { return };
+        self.hear_chain(&shown);
+        if self.is_stranded.load(Ordering::Relaxed) {
             self.peers.learn(sender, &shown);
         }
     }

@@ -10,12 +10,15 @@
 //! | a new era | drops those who left, who then stop ([`retirement`]) | |
 //!
 //! Every node then renews its trust [`anchor`], by which one that slept through a change also finds
-//! its way back, if need be after an [`introduction`].
+//! its way back, if need be after an [`introduction`]. One that has forgotten a change is stopped by
+//! proof of the [`later_era`], unless a majority has signed for a [`rollback`].
 
 mod anchor;
 mod introduction;
+mod later_era;
 mod readiness;
 mod retirement;
+mod rollback;
 mod steer;
 
 use std::sync::Arc;
@@ -23,8 +26,11 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use coppice_market::Membership;
+use coppice_protocol::Promotion;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
+pub(crate) use self::later_era::explain_lack;
 use crate::log::{Identity, Log};
 use crate::machine::{AnchorStore, Tasks};
 use crate::peers::Peers;
@@ -44,10 +50,18 @@ pub(crate) struct Steward {
     pub(crate) storage: Arc<Storage>,
     /// It is not ready, and too few of the members that it knows gave it their anchors when last asked.
     pub(crate) is_stranded: AtomicBool,
+    /// The proof of a change that the saved anchor lacks.
+    pub(crate) promotion: Mutex<Option<Promotion>>,
 }
 
 impl Steward {
     pub(crate) fn start(self: &Arc<Self>, tasks: &Tasks) {
+        self.review_promotion(self.anchor.promotion());
+        tasks.spawn_urgent(self.clone().listen_for_later_era());
+        tasks.spawn_urgent(self.clone().mind_promotion());
+        if let Some(rollback) = self.anchor.rollback() {
+            tasks.spawn(self.clone().skip_lost_serials(rollback));
+        }
         tasks.spawn(self.peers.clone().follow_log(self.log.status()));
         // The boot gate waits for this, and the log must never wait behind proofs.
         tasks.spawn_urgent(self.clone().confirm_anchor());

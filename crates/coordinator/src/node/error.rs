@@ -62,6 +62,11 @@ pub enum NodeError {
          present member, and never found a node twice", .0.display()
     )]
     AnchorConflict(PathBuf),
+    #[error(
+        "cannot use {}: {reason}. If the file is damaged, copy another member's. Or delete it, and \
+         fetch the present trust anchor with `coppice coordinator anchor`", path.display()
+    )]
+    UnusableProof { path: PathBuf, reason: String },
     #[error("cannot start threads: {0}; raise the limits on processes and files")]
     Threads(io::Error),
     #[error("cannot serve {certificate} with the key {key}: {1}; give two PEM files that match",
@@ -117,6 +122,7 @@ impl NodeError {
                 | NodeError::NoAnchor(_)
                 | NodeError::UnusableAnchor { .. }
                 | NodeError::AnchorConflict(_)
+                | NodeError::UnusableProof { .. }
                 | NodeError::ForeignData { .. }
                 | NodeError::ForeignLayout(_)
                 | NodeError::Consensus(Fatal::AlreadyFounded)

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use coppice_consensus::{Eras, Members, NodeId, Status};
-use coppice_market::{Member, Membership};
+use coppice_market::{Member, Membership, Proposal};
 use coppice_proof::Address;
 use coppice_protocol::Anchor;
 use tokio::sync::watch;
@@ -43,6 +43,8 @@ pub(super) struct Roster {
     expected: Members,
     /// Those in another voter's log, while this node has no leader.
     reported: Members,
+    /// Those of a change that is proved to come after the saved anchor.
+    successors: Members,
     /// All of the above, but for those removed. It is read for every message.
     admitted: Vec<(NodeId, Address)>,
     pub(super) removed: BTreeSet<Address>,
@@ -62,7 +64,13 @@ impl Roster {
     pub(super) fn eras(&self) -> Eras {
         let removed = self.removed.iter().copied().map(node_id).collect();
         let (present, incoming) = (self.anchored.clone(), self.incoming.clone());
-        Eras { present, incoming, earlier: self.earlier.clone(), removed }
+        let mut eras = Eras { present, incoming, earlier: self.earlier.clone(), removed };
+        // This node may have forgotten promises to the successors, so the boot gate must hear them.
+        if !self.successors.is_empty() {
+            let outdated = std::mem::replace(&mut eras.present, self.successors.clone());
+            eras.earlier.push(outdated.into_keys().collect());
+        }
+        eras
     }
 
     /// Those on their way in and those who have left may only ask where they stand.
@@ -74,8 +82,17 @@ impl Roster {
     pub(super) fn is_voter(&self, id: NodeId) -> bool {
         let counts = |it| self.counted.contains(&it) || self.counted_elsewhere.contains(&it);
         let member = self.admitted().find(|member| member.0 == id);
-        let is_anchored = self.anchored.contains_key(&id) || self.incoming.contains_key(&id);
-        member.is_some_and(|(_, address)| is_anchored || counts(address))
+        let proved = [&self.anchored, &self.incoming, &self.successors];
+        let is_proved = proved.iter().any(|members| members.contains_key(&id));
+        member.is_some_and(|(_, address)| is_proved || counts(address))
+    }
+
+    /// The admitted nodes that are asked who the members are. Successors are not, since they may
+    /// have been removed again, and could show a chain that they have made up.
+    pub(super) fn informants(&self) -> impl Iterator<Item = Address> {
+        let lists = [&self.anchored, &self.incoming, &self.logged, &self.expected, &self.reported];
+        let known = self.admitted().filter(move |it| lists.iter().any(|of| of.contains_key(&it.0)));
+        known.map(|(_, address)| address)
     }
 
     pub(super) fn note(&mut self, membership: &Membership) {
@@ -91,7 +108,7 @@ impl Roster {
         change(self);
         self.admitted.clear();
         let lists = [&self.anchored, &self.incoming, &self.logged, &self.expected, &self.reported];
-        for (id, contact) in lists.into_iter().flatten() {
+        for (id, contact) in lists.into_iter().chain([&self.successors]).flatten() {
             if let Some((address, _)) = read_contact(contact)
                 && !self.removed.contains(&address)
                 && self.admitted.iter().all(|known| known.0 != *id && known.1 != address)
@@ -159,6 +176,18 @@ impl Peers {
             roster.earlier = earlier_members(anchor);
             roster.removed = anchor.removed();
         });
+    }
+
+    /// Admits the members of a proved `change`, until the trusted anchor has an era as recent.
+    pub(crate) fn admit_successors(&self, change: Option<&Proposal>) {
+        let change = change.filter(|it| it.serial > self.trusted.lock().present().serial);
+        let members = || change.iter().flat_map(|it| &it.members);
+        let successors = contacts(members());
+        if self.roster.read().successors != successors {
+            let is_new = |member: &&Member| self.id_of(member.address).is_none();
+            members().filter(is_new).for_each(|member| self.introduce(member));
+            self.roster.write().update(|roster| roster.successors = successors);
+        }
     }
 
     pub(super) fn admit_reported(&self, members: &Members) {

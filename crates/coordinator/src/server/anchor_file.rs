@@ -1,19 +1,25 @@
-//! The trust anchor's file, which is outside the data directory.
+//! The trust anchor's file, which is outside the data directory, and the two files beside it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
-use coppice_protocol::{Anchor, GenesisFile};
+use coppice_protocol::{Anchor, GenesisFile, Malformed, Promotion, Rollback};
 use parking_lot::Mutex;
 
 use crate::machine::AnchorStore;
 use crate::{Config, NodeError};
 
+/// These take the place of the extension in the name of the anchor's file.
+const PROMOTION: &str = "promotion.toml";
+const ROLLBACK: &str = "rollback.toml";
+
 pub(super) struct AnchorFile {
     path: PathBuf,
     saved: Mutex<Anchor>,
+    promotion: Mutex<Option<Promotion>>,
+    rollback: Option<Rollback>,
 }
 
 impl AnchorFile {
@@ -21,11 +27,16 @@ impl AnchorFile {
     pub(super) fn open(config: &Config, genesis: &GenesisFile) -> Result<AnchorFile, NodeError> {
         let path = locate(config)?;
         let anchor = read(&path, genesis)?.ok_or_else(|| NodeError::NoAnchor(path.clone()))?;
+        let promotion = read_beside(&path, PROMOTION, Promotion::from_toml)?.into();
+        let rollback = read_beside(&path, ROLLBACK, |text| {
+            let rollback = Rollback::from_toml(text)?;
+            check_rollback(&rollback, &anchor).map(|()| rollback)
+        })?;
         // A folder that cannot be written is better found now than at the next change of members.
         let draft = draft(&path);
         match File::create(&draft).and_then(|_| fs::remove_file(&draft)) {
             Err(error) if error.kind() != ErrorKind::StorageFull => Err(unusable(&path, error)),
-            _ => Ok(AnchorFile { path, saved: Mutex::new(anchor) }),
+            _ => Ok(AnchorFile { path, saved: Mutex::new(anchor), promotion, rollback }),
         }
     }
 }
@@ -42,6 +53,57 @@ impl AnchorStore for AnchorFile {
         self.saved.lock().clone_from(anchor);
         Ok(())
     }
+
+    fn promotion(&self) -> Option<Promotion> {
+        self.promotion.lock().clone()
+    }
+
+    async fn save_promotion(&self, promotion: &Promotion) -> io::Result<()> {
+        let path = self.path.with_extension(PROMOTION);
+        let text = promotion.to_toml().map_err(io::Error::other)?;
+        tokio::task::spawn_blocking(move || write(&path, &text)).await??;
+        *self.promotion.lock() = Some(promotion.clone());
+        Ok(())
+    }
+
+    fn rollback(&self) -> Option<Rollback> {
+        self.rollback.clone()
+    }
+}
+
+/// The trust anchor of the node with this `config`.
+pub fn saved_anchor(config: &Config) -> Result<Anchor, NodeError> {
+    let (path, genesis) = (locate(config)?, GenesisFile::load(&config.genesis)?);
+    read(&path, &genesis)?.ok_or(NodeError::NoAnchor(path))
+}
+
+/// Installs `rollback` for the next start of the node with this `config`, and says where the file is.
+pub fn set_rollback(config: &Config, rollback: &Rollback) -> Result<PathBuf, NodeError> {
+    let (path, anchor) = (locate(config)?.with_extension(ROLLBACK), saved_anchor(config)?);
+    let refuse = |reason| NodeError::UnusableProof { path: path.clone(), reason };
+    check_rollback(rollback, &anchor).map_err(|flaw| refuse(flaw.to_string()))?;
+    write(&path, &rollback.to_toml()).map_err(|error| refuse(error.to_string()))?;
+    Ok(path)
+}
+
+fn check_rollback(rollback: &Rollback, anchor: &Anchor) -> Result<(), Malformed> {
+    let is_sound = rollback.fits(anchor) && rollback.is_agreed();
+    let flaw = "no majority of an era in the trust anchor has signed it";
+    is_sound.then_some(()).ok_or_else(|| Malformed::new(flaw))
+}
+
+fn read_beside<T>(
+    anchor: &Path,
+    extension: &str,
+    parse: impl FnOnce(&str) -> Result<T, Malformed>,
+) -> Result<Option<T>, NodeError> {
+    let path = anchor.with_extension(extension);
+    let read = match fs::read_to_string(&path) {
+        Ok(text) => parse(&text).map(Some).map_err(|flaw| flaw.to_string()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error.to_string()),
+    };
+    read.map_err(|reason| NodeError::UnusableProof { path, reason })
 }
 
 /// Gives the node with this `config` its trust anchor, and says where the file is. An anchor that

@@ -17,6 +17,7 @@ mod guises;
 mod interruptions;
 mod introductions;
 mod last_report;
+mod later_eras;
 mod lying_gateway;
 mod membership;
 mod network;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use coppice_consensus::{SimulatedDisk, SimulatedMemory};
+use coppice_coordinator::machine::MemoryAnchors;
 use coppice_coordinator::machine::{AnchorStore, ThreadPool, WallClock};
 use coppice_coordinator::{Machine, Node, Settings};
 use coppice_market::*;
@@ -19,7 +20,6 @@ use coppice_protocol::{
 use coppice_testbed::{FUNDS, MemoryDisk, eventually};
 use futures::future::join_all;
 use futures::stream;
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
@@ -174,7 +174,7 @@ impl Stage {
         self.clocks.push(Arc::new(StageClock { noon, skew_ms: AtomicI64::new(0) }));
         self.log_disks.push(log_disk);
         self.memories.push(SimulatedMemory::default());
-        self.anchors.push(Arc::new(Mutex::new(Anchor::of_founders(&self.genesis))));
+        self.anchors.push(Arc::new(MemoryAnchors::new(Anchor::of_founders(&self.genesis))));
         self.disks.push(MemoryDisk::default());
         let node = self.boot(number).await;
         self.nodes.push(node);

@@ -46,7 +46,7 @@ impl Membership {
 
     fn check_proposal(&self, proposal: &Proposal) -> Result<(), Refusal> {
         let latest = self.latest();
-        if proposal.serial != latest.serial + 1 {
+        if !latest.may_precede(proposal.serial) {
             return Err(Refusal::StaleConsent);
         }
         // Consensus may have changed its voters already, so there is no way back.

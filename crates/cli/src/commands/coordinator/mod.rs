@@ -8,6 +8,7 @@ mod init;
 mod list;
 mod remove;
 mod replace;
+mod rollback;
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -39,6 +40,8 @@ pub(crate) enum Command {
     Replace(replace::Arguments),
     /// Consent to giving up a change whose newcomers have yet to catch up
     Cancel(cancel::Arguments),
+    /// Sign, offline, for giving up the changes of members that a restore has lost
+    Rollback(rollback::Arguments),
 }
 
 impl Command {
@@ -50,6 +53,7 @@ impl Command {
             Self::Add(arguments) => add::run(arguments, output).await,
             Self::Remove(arguments) => remove::run(arguments, output).await,
             Self::Replace(arguments) => replace::run(arguments, output).await,
+            Self::Rollback(arguments) => rollback::run(arguments, output),
             Self::Cancel(arguments) => cancel::run(arguments, output).await,
         }
     }

@@ -11,12 +11,16 @@ use coppice_telemetry::{Monitored, Scrape};
 
 use super::{Core, Node};
 use crate::machine::disk::Capacity;
+use crate::membership::explain_lack;
 use crate::replica::{Fitness, spare_bytes};
 
 impl Monitored for Node {
     fn readiness(&self) -> Result<(), String> {
         let fitness = self.core.replica.fitness();
         let Some(lack) = fitness.lack() else { return Ok(()) };
+        if let Some(serial) = self.core.replica.lacked_change() {
+            return Err(explain_lack(serial));
+        }
         match &self.core.log.status().borrow().gate {
             _ if fitness > Fitness::OutOfService => Err(lack.into()),
             Gate::Open => Err("out of touch with the majority, or stopping".into()),

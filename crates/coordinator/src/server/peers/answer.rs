@@ -1,5 +1,5 @@
 //! Answering the other coordinators. A stranger gets no further than the handshake, unless it
-//! brings an [`introduction`] to a node that cannot reach the members that it knows.
+//! brings an [`introduction`].
 //!
 //! Anybody can ask for a handshake, so the door has a thread of its own. Only a connection that has
 //! proved to be a coordinator's is moved to the threads of the log, or to those of proofs.
@@ -71,8 +71,8 @@ pub(in crate::server) async fn serve(
     runtimes: Runtimes,
 ) -> Infallible {
     let host: Arc<dyn Host> = node.clone();
-    let asked = host.clone();
-    let verifier = Verifier::new(move |holder| asked.knows(holder) || asked.takes_introductions());
+    // Any key may bring an introduction, so `attend` is where strangers are turned away.
+    let verifier = Verifier::new(|_| true);
     let tls = tls::server(verifier, Arc::new(SingleCertAndKey::from(own.key())));
     let rooms = Arc::new(Rooms::default());
     let talk = move |stream, sender, visitor| {
@@ -84,17 +84,12 @@ pub(in crate::server) async fn serve(
 /// What the door needs of its node.
 trait Host: Send + Sync {
     fn knows(&self, holder: Address) -> bool;
-    fn takes_introductions(&self) -> bool;
     fn hear_introduction(&self, sender: Address, message: &Bytes);
 }
 
 impl Host for Node {
     fn knows(&self, holder: Address) -> bool {
         self.core.peers.may_connect(holder)
-    }
-
-    fn takes_introductions(&self) -> bool {
-        self.steward.takes_introductions()
     }
 
     fn hear_introduction(&self, sender: Address, message: &Bytes) {
@@ -269,10 +264,6 @@ mod tests {
     impl Host for Open {
         fn knows(&self, _: Address) -> bool {
             true
-        }
-
-        fn takes_introductions(&self) -> bool {
-            self.0.is_some()
         }
 
         fn hear_introduction(&self, _: Address, _: &Bytes) {

@@ -113,7 +113,7 @@ mod tests {
 
     #[test]
     fn every_method_that_only_reads_has_a_path_and_the_documents_give_it() {
-        let writes = ["Send", "SubmitBatch", "Work", "Deliver"];
+        let writes = ["Send", "SubmitBatch", "Work", "Deliver", "ShowPromotion"];
         for method in json::service().methods() {
             let has_path = READS.iter().any(|(_, name, _)| *name == method.name());
             assert_ne!(has_path, writes.contains(&method.name()), "{}", method.name());

@@ -1,0 +1,94 @@
+//! Proof of a later era stops a node.
+//!
+//! A machine that is restored from a backup gets its old anchor back, and cannot tell that the
+//! members have changed since. So a node takes a [`Promotion`] from anybody at any time, and saves it.
+//! Until the node has applied that change it answers nothing, confirms nothing and does not campaign.
+//! It still votes and takes entries, from the change's newcomers too. If its log has diverged,
+//! consensus refuses their entries and reports a fork.
+//!
+//! A promotion counts only while it outdates the *saved* anchor, and is judged again whenever that
+//! is renewed. So removed keys cannot stop a node unless they are a majority of that anchor.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use coppice_market::Membership;
+use coppice_protocol::Promotion;
+use tokio::time::sleep;
+
+use super::anchor::ASKING_INTERVAL;
+use super::{GLANCE, Steward};
+
+/// How long a node whose disk may be old stays behind the boot gate. A member notices its silence
+/// within a second, asks it for a second, and then needs a new connection for the introduction.
+const LISTENING: Duration = Duration::from_secs(3);
+
+/// Why a node that lacks the change `serial` does not serve, and how to go on.
+pub(crate) fn explain_lack(serial: u64) -> String {
+    format!(
+        "waiting for change {serial} of the members, which this coordinator has missed or forgotten. \
+         It catches up once it reaches them. If a restore from backups is meant to undo that \
+         change, use `coppice coordinator rollback`; see \"A restore loses a change of members\" in \
+         the runbook"
+    )
+}
+
+impl Steward {
+    /// Gives the others time to show a later era, unless the watermark vouches for the disk.
+    pub(super) async fn listen_for_later_era(self: Arc<Self>) {
+        if !self.log.consensus.is_disk_current() {
+            sleep(LISTENING).await;
+        }
+        self.peers.has_listened.set(()).expect("a node starts once");
+    }
+
+    /// Takes from anybody's `chain` only the first change after the saved anchor.
+    pub(super) fn hear_chain(&self, chain: &Membership) {
+        if let Some(promotion) = Promotion::after(chain, self.anchor.saved().latest().serial) {
+            self.hear_promotion(promotion);
+        }
+    }
+
+    /// Keeps anybody's `promotion` if it counts, and none that counts is kept already.
+    pub(crate) fn hear_promotion(&self, promotion: Promotion) {
+        if self.counts(&promotion) {
+            self.review_promotion(Some(promotion));
+        }
+    }
+
+    fn counts(&self, promotion: &Promotion) -> bool {
+        self.anchor.rollback().is_none_or(|it| !it.voids(promotion.proposal.serial))
+            && promotion.outdates(&self.anchor.saved())
+    }
+
+    /// Stops the node or lets it go on, by the kept promotion, or else by the `offered` one.
+    pub(super) fn review_promotion(&self, offered: Option<Promotion>) {
+        let mut kept = self.promotion.lock();
+        *kept = kept.take().into_iter().chain(offered).find(|it| self.counts(it));
+        self.peers.admit_successors(kept.as_ref().map(|it| &it.proposal));
+        let lacked = kept.as_ref().filter(|it| !it.is_applied_in(&self.replica.membership()));
+        let lacked = lacked.map(|it| it.proposal.serial);
+        if lacked != self.replica.lacked_change() {
+            self.peers.may_lead.store(lacked.is_none(), Ordering::Relaxed);
+            self.replica.set_lacked_change(lacked);
+            lacked.inspect(|serial| tracing::warn!("{}", explain_lack(*serial)));
+        }
+    }
+
+    /// Saves the kept promotion, unless it is saved. Says whether that went well.
+    async fn save_promotion(&self) -> bool {
+        let kept = self.promotion.lock().clone();
+        let unsaved = kept.filter(|it| self.anchor.promotion().as_ref() != Some(it));
+        let Some(promotion) = unsaved else { return true };
+        let saved = self.anchor.save_promotion(&promotion).await;
+        saved.inspect_err(|error| tracing::error!(%error, "cannot save a promotion")).is_ok()
+    }
+
+    pub(super) async fn mind_promotion(self: Arc<Self>) {
+        loop {
+            self.review_promotion(None);
+            sleep(if self.save_promotion().await { GLANCE } else { ASKING_INTERVAL }).await;
+        }
+    }
+}
