@@ -93,9 +93,11 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
             sleep(ROUND_PAUSE).await;
             continue;
         }
+        let has_listened = node.peers.transport.has_listened();
         let (latest, contacts) = probe(node, &earlier).await;
         let waiting = match conclude(&earlier, &latest, config.trust_disk) {
-            Ok(floor) => return (floor, latest),
+            Ok(floor) if has_listened => return (floor, latest),
+            Ok(_) => Gate::WaitingFor(BTreeSet::new()),
             Err(waiting) => waiting,
         };
         if most_others(&latest, (config.id, counts_itself(node)), |report| report.is_attester)
@@ -103,7 +105,9 @@ async fn ask_the_others(node: &Node, partial: &mut PartialSurvey) -> (Floor, Rou
         {
             return (floor, latest);
         }
-        if let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await {
+        if has_listened
+            && let Some(floor) = partial.attempt(node, (&earlier, &latest), &contacts).await
+        {
             return (floor, latest);
         }
         // One that has begun to answer need only answer again, which is no news and no reason to wait.

@@ -63,6 +63,12 @@ pub trait Transport: Send + Sync + 'static {
         true
     }
 
+    /// Whether members that every disk in reach has forgotten have had time to call. Until then the
+    /// boot gate opens only by a leader, whose majority has been listening for longer.
+    fn has_listened(&self) -> bool {
+        true
+    }
+
     /// False while the transport has proof of a change of members that this node has yet to apply.
     /// The node then votes and takes entries, but does not campaign.
     fn may_lead(&self) -> bool {

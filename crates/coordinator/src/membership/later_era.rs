@@ -20,8 +20,8 @@ use tokio::time::sleep;
 use super::anchor::ASKING_INTERVAL;
 use super::{GLANCE, Steward};
 
-/// How long a node whose disk may be old stays behind the boot gate. A member notices its silence
-/// within a second, asks it for a second, and then needs a new connection for the introduction.
+/// How long a node whose disk may be old waits before it helps to elect a leader. A member notices its
+/// silence within a second, asks it for a second, and then needs a new connection for the introduction.
 const LISTENING: Duration = Duration::from_secs(3);
 
 /// Why a node that lacks the change `serial` does not serve, and how to go on.

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coppice_consensus::LogIndex;
+use coppice_coordinator::machine::MemoryAnchors;
 use coppice_market::Stage::Joint;
 use coppice_protocol::Anchor;
 use futures::FutureExt;
 use itertools::{Itertools, iproduct};
-use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::time::{Instant, sleep};
 
@@ -86,7 +86,7 @@ impl Case {
         let founders = Anchor::of_founders(stage.nodes[0].genesis());
         for anchor in stage.anchors.iter_mut().filter(|_| self.has_slow_anchors) {
             if anchor.saved().present().serial == 0 {
-                *anchor = Arc::new(Mutex::new(founders.clone()));
+                *anchor = Arc::new(MemoryAnchors::new(founders.clone()));
             }
         }
         match self.is_reboot {
