@@ -45,7 +45,7 @@ mod status;
 pub use bundler::Haste;
 pub use config::Config;
 pub use disk::{
-    Disk, Headroom, SimulatedDisk, SimulatedMemory, WatermarkPlace, allocated_ahead,
+    Disk, Headroom, SimulatedDisk, SimulatedMemory, WatermarkPlace, allocated_ahead, read_snapshot,
     sweep_watermarks,
 };
 pub use error::{BoxError, Fatal, Unavailable};

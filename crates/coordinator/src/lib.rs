@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `server` | sockets, TLS and threads: lets connections in, and prices their calls |
 //! | `node` | puts the parts together, starts them and stops them |
+//! | `upgrade` | passes the node from one release to the next |
 //! | `gateway` | the public API: [`Writes`], [`Reads`], and the provers' [`Work`] |
 //! | `chores` | what is done unasked: readings of the clock, hints, comparing digests |
 //! | `membership` | carries out changes of members |
@@ -34,6 +35,7 @@ mod replica;
 mod server;
 pub mod storage;
 mod strain;
+mod upgrade;
 mod vetting;
 
 pub use chores::Divergence;
@@ -43,3 +45,4 @@ pub use machine::Machine;
 pub use node::{Node, NodeError, Settings};
 pub use replica::Letter;
 pub use server::{found, run, serve_connections, set_anchor};
+pub use upgrade::{Releases, inherited_key, trial_handover};

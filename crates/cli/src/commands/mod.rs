@@ -17,6 +17,7 @@ mod rollup;
 mod sim;
 mod stake;
 mod status;
+mod trial_handover;
 mod wallet;
 
 use clap::Subcommand;
@@ -73,6 +74,8 @@ pub(crate) enum Command {
     Bench(bench::Arguments),
     #[command(name = coppice_lab::live::fleet::SUBCOMMAND, hide = true)]
     LabProvers,
+    #[command(hide = true)]
+    TrialHandover(trial_handover::Arguments),
     /// Print a completion script for your shell
     Completions(completions::Arguments),
 }
@@ -87,6 +90,7 @@ impl Command {
             Self::Bench(arguments) => block_on(bench::run(arguments, output)),
             Self::Backend(command) => command.run(output),
             Self::LabProvers => Ok(coppice_lab::live::fleet::host()?),
+            Self::TrialHandover(arguments) => trial_handover::run(arguments),
             Self::Wallet(command) => block_on(command.run(output)),
             Self::Rollup(command) => block_on(command.run(output)),
             Self::Batch(command) => block_on(command.run(output)),

@@ -1,6 +1,8 @@
 //! `coppice node`
 
-use coppice_coordinator::{Config, NodeError};
+use anyhow::Context;
+use coppice_coordinator::{Config, NodeError, Releases, inherited_key};
+use futures::FutureExt;
 
 use crate::failure::Outcome;
 use crate::options::NodeOptions;
@@ -38,14 +40,21 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let (config, key) = arguments.node.load()?;
+    let key = inherited_key().context("cannot take the key from the other release's program")?;
+    let (config, key) = arguments.node.load_with(key)?;
     if arguments.print_config {
         output.print(&config, config.to_toml());
         return Ok(());
     }
     let config = Config { trust_disk: arguments.trust_disk, ..config };
     let mut signals = StopSignals::listen()?;
-    match coppice_coordinator::run(config, key, signals.next()).await {
+    let releases = Releases::find();
+    match coppice_coordinator::run(config, key.clone(), signals.next()).await {
+        Err(NodeError::Superseded) if releases.has_next() => {
+            if signals.next().now_or_never().is_none() {
+                Err(releases.execute_next(&key)).context("cannot start the next release")?;
+            }
+        }
         // That is no failure, and a supervisor should not start the node again.
         Err(removed @ NodeError::Removed(_)) => tracing::warn!("{removed}"),
         ended => ended?,

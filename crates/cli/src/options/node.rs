@@ -62,10 +62,15 @@ pub(crate) struct NodeOptions {
 
 impl NodeOptions {
     pub(crate) fn load(self) -> Outcome<(Config, Key)> {
+        self.load_with(None)
+    }
+
+    /// Asks for no password if the `key` is known.
+    pub(crate) fn load_with(self, key: Option<Key>) -> Outcome<(Config, Key)> {
         let file =
             self.config.as_deref().map(|path| Config::load(&config_file(path))).transpose()?;
         let keystore = self.keystore.path_or(file.as_ref().map(|file| file.key.as_path()))?;
-        let key = self.keystore.unlock_at(&keystore)?;
+        let key = key.map_or_else(|| self.keystore.unlock_at(&keystore), Ok)?;
         let base = match file {
             Some(file) => file,
             None => self.config_from_genesis(&key)?,

@@ -14,6 +14,8 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::snapshot_file::SnapshotFile;
 use super::write_ahead_log::WriteAheadLog;
 use super::{Disk, Headroom, LogStore, Summary, damaged};
@@ -62,6 +64,16 @@ fn open_as_found(directory: &Path, headroom: &Arc<dyn Headroom>) -> io::Result<D
     };
     check_fit(&log, snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id))?;
     Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot, watermark: None })
+}
+
+/// The application's state in the latest snapshot of a replica's `directory`, if there is one.
+/// It takes no lock and changes nothing, so the replica may be running.
+pub fn read_snapshot(directory: &Path) -> io::Result<Option<Bytes>> {
+    let path = directory.join(FORMAT).join("snapshot");
+    match (SnapshotFile { path, headroom: Arc::new(()) }).read() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => Ok(Some(read?.state)),
+    }
 }
 
 /// Checksums cannot show that a whole file is missing, or is older than the rest.

@@ -21,6 +21,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use openraft::{EntryPayload, Membership};
 
+pub use self::directory::read_snapshot;
 pub use self::headroom::{Headroom, allocated_ahead};
 pub use self::simulated::{SimulatedDisk, SimulatedMemory};
 use self::watermark_file::WatermarkFile;

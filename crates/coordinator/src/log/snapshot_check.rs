@@ -7,8 +7,9 @@ use bytes::Bytes;
 use coppice_consensus::{self as consensus, BoxError, Lineup};
 use coppice_protocol::{Anchor, GenesisFile};
 
-use super::applier::decode_snapshot;
+use super::applier::{decode_snapshot, layout_of};
 use super::lineup::is_agreed;
+use crate::layout::LAYOUT;
 use crate::machine::Workers;
 use crate::replica::{Replica, Snapshot};
 
@@ -23,6 +24,9 @@ pub(crate) struct SnapshotCheck {
 #[async_trait]
 impl consensus::SnapshotCheck for SnapshotCheck {
     async fn continues(&self, state: Bytes, lineup: Lineup) -> Result<bool, BoxError> {
+        if layout_of(&state) > Some(LAYOUT) {
+            let _ = self.replica.switch.missed.set(());
+        }
         let (applied, ours) = self.replica.look(|it| (self.replica.applied(), it.clone())).await;
         self.replica.trail.lock().note_offer();
         let (genesis, anchor) = (self.genesis.clone(), (self.trusted)());

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use coppice_consensus::Fatal;
+use coppice_market::VERSION;
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
 use nix::errno::Errno;
@@ -72,6 +73,11 @@ pub enum NodeError {
          diagnosis, check its version and memory, and start it again on an empty one"
     )]
     Diverged(Divergence),
+    #[error(
+        "the coordinators have moved to version {} of the rules, and this program knows only \
+         version {VERSION}; install the next release, and start the node with it", VERSION + 1
+    )]
+    Superseded,
     #[error(transparent)]
     Consensus(#[from] Fatal),
     #[error(transparent)]

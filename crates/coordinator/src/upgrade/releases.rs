@@ -1,0 +1,81 @@
+//! How one release's program becomes another's, with the same process id and arguments.
+//!
+//! Every release reads these two variables and the key, so their form never changes.
+
+use std::env;
+use std::ffi::OsString;
+use std::io::{self, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use coppice_market::VERSION;
+use coppice_protocol::Key;
+
+/// The later programs that wait for their turn, nearest first, written like `PATH`.
+const SUCCESSORS: &str = "COPPICE_SUCCESSORS";
+/// The rules' version of the program that this process was before. The key is then on stdin.
+const EXECUTED_BY: &str = "COPPICE_EXECUTED_BY";
+
+/// The programs of the other releases on this machine.
+pub struct Releases {
+    successors: Vec<PathBuf>,
+}
+
+impl Releases {
+    /// Finds them. A program that was started by hand as `coppice-RELEASE` is followed by the
+    /// `coppice` beside it.
+    pub fn find() -> Releases {
+        let own = env::current_exe().unwrap_or_default();
+        let is_superseded = own.ends_with(concat!("coppice-", env!("CARGO_PKG_VERSION")));
+        let successors = match env::var_os(SUCCESSORS).filter(|list| !list.is_empty()) {
+            Some(list) => env::split_paths(&list).collect(),
+            None => Vec::from_iter(is_superseded.then(|| own.with_file_name("coppice"))),
+        };
+        Releases { successors }
+    }
+
+    /// Whether a later release waits for its turn.
+    pub fn has_next(&self) -> bool {
+        !self.successors.is_empty()
+    }
+
+    /// Becomes the next release. Returns only if that fails.
+    pub fn execute_next(&self, key: &Key) -> io::Error {
+        let Some((next, later)) = self.successors.split_first() else {
+            return io::Error::other("no later release is installed");
+        };
+        // The operator vouched for the disk as it was at the first start.
+        let arguments = env::args_os().skip(1).filter(|argument| argument != "--trust-disk");
+        execute(next, arguments, later, key)
+    }
+}
+
+/// The key goes through a pipe, since nobody is there to type a password at the switch.
+fn execute(
+    program: &Path,
+    arguments: impl Iterator<Item = OsString>,
+    successors: &[PathBuf],
+    key: &Key,
+) -> io::Error {
+    let prepare = || {
+        let (reader, mut writer) = io::pipe()?;
+        writer.write_all(key.secret())?;
+        let mut command = Command::new(program);
+        command.args(arguments).stdin(reader).env(EXECUTED_BY, VERSION.to_string());
+        command.env(SUCCESSORS, env::join_paths(successors).map_err(io::Error::other)?);
+        io::Result::Ok(command)
+    };
+    let cause = prepare().map_or_else(|cause| cause, |mut command| command.exec());
+    io::Error::new(cause.kind(), format!("cannot execute {}: {cause}", program.display()))
+}
+
+/// The node's key, if another release's program has executed this one. Call it at most once.
+pub fn inherited_key() -> io::Result<Option<Key>> {
+    if env::var_os(EXECUTED_BY).is_none() {
+        return Ok(None);
+    }
+    let mut secret = [0; 32];
+    io::stdin().read_exact(&mut secret)?;
+    Key::from_secret(&secret).map(Some).map_err(io::Error::other)
+}
