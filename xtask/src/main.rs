@@ -22,8 +22,8 @@ usage: cargo xtask check   tidiness, formatting, clippy, every test, some simula
                            after a stored type has changed, raises the data directory's layout
                            number, or keeps it if old bytes still mean the same
        cargo xtask rules [--same]
-                           records what the market makes of fixed commands, after its VERSION has
-                           been raised, or after only the fuzzer's moves have changed
+                           records what the market makes of fixed commands, while its VERSION is
+                           unreleased, or after only the fuzzer's moves have changed
        cargo xtask simulate --seeds N [--first SEED] [--trace]
                            whole coordinators under seeded faults (--help says more)
        cargo xtask fuzz --seconds N [TARGET...]

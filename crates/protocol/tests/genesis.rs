@@ -1,7 +1,7 @@
 //! The genesis file, as its author meets it.
 
-use coppice_market::Amount;
-use coppice_protocol::{GenesisFile, Key};
+use coppice_market::{Amount, Proposal, VERSION};
+use coppice_protocol::{Anchor, GenesisFile, Key, Wire, proto};
 
 const SMALLEST: &str = r#"
 version = 1
@@ -37,8 +37,8 @@ fn a_written_file_has_checksums() {
 fn a_bad_file_is_refused_with_the_name_of_its_fault() {
     let coordinator = &SMALLEST[SMALLEST.find("[[").unwrap()..];
     let faults = [
-        (SMALLEST.replace("version = 1", "version = 2"), "version = 1"),
-        (SMALLEST.replace("version = 1", "version = 2\nnovelty = 1"), "version = 1"),
+        (SMALLEST.replace("version = 1", "version = 3"), "version = 1"),
+        (SMALLEST.replace("version = 1", "version = 3\nnovelty = 1"), "version = 1"),
         (SMALLEST.replace("name", "nmae"), "nmae"),
         (SMALLEST.replace("http://", "ftp://"), "rpc_url"),
         (SMALLEST.replace("0x2c7536e", "0x2c7536E"), "checksum"),
@@ -57,4 +57,26 @@ fn a_bad_file_is_refused_with_the_name_of_its_fault() {
         let message = GenesisFile::from_toml(&text).unwrap_err().to_string();
         assert!(message.contains(name), "{message}");
     }
+}
+
+#[test]
+fn the_format_says_under_which_rules_the_log_begins_and_clients_see_no_difference() {
+    let old = GenesisFile::from_toml(SMALLEST).unwrap();
+    let new = GenesisFile { version: GenesisFile::new("", Vec::new()).version, ..old.clone() };
+    let founders = Anchor::of_founders(&old).present().clone();
+    assert_eq!((old.rules_version(&founders), new.rules_version(&founders)), (5, VERSION));
+    assert_eq!(old.rules_version(&Proposal { version: 6, ..founders }), 6);
+    assert_eq!(Anchor::of_founders(&new), Anchor::of_founders(&old));
+
+    let served = |file: &GenesisFile| -> proto::Network { file.clone().to_wire() };
+    assert_eq!(served(&new).genesis, served(&old).genesis);
+    assert_eq!(GenesisFile::from_wire(served(&new)).unwrap(), new);
+    assert_eq!(GenesisFile::from_toml(&new.to_toml()).unwrap(), new);
+    assert_eq!(GenesisFile::from_wire(proto::Network { format: 0, ..served(&old) }).unwrap(), old);
+}
+
+#[test]
+fn a_file_that_leaves_out_every_rule_has_the_id_that_the_first_release_gave_it() {
+    let id = "THEID";
+    assert_eq!(GenesisFile::from_toml(SMALLEST).unwrap().id().to_string(), id);
 }

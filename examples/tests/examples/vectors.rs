@@ -10,7 +10,7 @@ use bytes::Bytes;
 use coppice_market::*;
 use coppice_proof::*;
 use coppice_protocol::json::{self, Spelt};
-use coppice_protocol::log::{Attestation, Finding, Record, Sealed, accusers};
+use coppice_protocol::log::{Accusation, Attestation, Finding, Sealed, accusers};
 use coppice_protocol::tls::Certificate;
 use coppice_protocol::{Action, Key, NetworkId, SignedRequest, SlashReport, Wire, proto};
 use prost::Message;
@@ -142,7 +142,7 @@ fn slash(offer: &Assignment) -> Value {
         corrected_time: None,
         evidence: Evidence::Forgery { delivery: delivery.encode(), task: task.into(), proof },
     };
-    let verdicts = Record::Vetted { findings, attestations: attestations.into() }.encode();
+    let verdicts = Accusation::new(findings, attestations.into()).encode();
     let report = SlashReport { slash, proof: Some(forgery), verdicts: Some(verdicts) };
     json!({
         "report": shown("SlashReport", &encode::<proto::SlashReport>(&report)),

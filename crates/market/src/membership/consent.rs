@@ -3,7 +3,7 @@
 use crate::clock::Clock;
 use crate::{
     Agreement, Consent, Member, Membership, Pledge, Preview, Proposal, Quorum, Receipt, Refusal,
-    Signed, Span, Stage, Transition,
+    Signed, Span, Stage, Transition, VERSION,
 };
 
 /// A consent cannot be taken back from whoever has seen it, so it must not last for ever.
@@ -53,8 +53,8 @@ impl Membership {
         if self.stage() == Some(Stage::Joint) {
             return Err(Refusal::ChangeUnderWay);
         }
-        let versions = u64::from(latest.version);
-        Refusal::check_range("the version", proposal.version.into(), versions, versions + 1)?;
+        let (least, most) = (latest.version.into(), u64::from(latest.version.max(VERSION)) + 1);
+        Refusal::check_range("the version", proposal.version.into(), least, most)?;
         Member::check_list(&proposal.members).map_err(Refusal::BadMembers)?;
         match proposal.members.iter().find(|it| self.is_retired(it.address)) {
             Some(retired) => Err(Refusal::Retired(retired.address)),

@@ -1,5 +1,7 @@
 //! The genesis file: everything that a network's coordinators must agree on before it starts.
 
+mod v1;
+
 use std::{
     collections::BTreeMap,
     fs, io,
@@ -7,22 +9,25 @@ use std::{
 };
 
 use coppice_backend::{Backend, Deadlines, Pin, Programs, Purpose};
-use coppice_market::{Amount, Genesis, Member, Rules};
+use coppice_market::{Amount, FIRST_VERSION, Genesis, Member, Proposal, Rules, VERSION};
 use coppice_proof::{Address, Digest, ProofSystem, StandIn, StandInConfig, SystemName, Systems};
 use serde::{Deserialize, Serialize};
 
+use self::v1::GenesisV1;
 use crate::{MAX_CHUNK_BYTES, MAX_RESPONSE_BYTES, NetworkId, RpcUrl};
 
-const VERSION: u32 = 1;
+/// The format that this program writes. All formats have the same keys. They differ only in the
+/// rules under which the log begins: version 5 for format 1, version 6 for format 2, and so on.
+const FORMAT: u32 = VERSION - FIRST_VERSION + 1;
 
 /// Room in a message for all that is not a proof or a batch's data.
 const OVERHEAD_BYTES: usize = 64 << 10;
 
 /// A network's founding document.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(from = "GenesisV1", into = "GenesisV1")]
 pub struct GenesisFile {
-    /// The version of this format.
+    /// The file's format, which says under which rules the log begins. It is no part of the id.
     pub version: u32,
     /// What people call the network. It also sets apart two that are otherwise alike.
     pub name: String,
@@ -31,21 +36,16 @@ pub struct GenesisFile {
     /// The founding coordinators.
     pub coordinators: Vec<Member>,
     /// The market's constants.
-    #[serde(default)]
     pub rules: Rules,
     /// The stand-in proof system's constants.
-    #[serde(default)]
     pub stand_in: StandInConfig,
     /// Opening balances.
-    #[serde(default)]
     pub balances: BTreeMap<Address, Amount>,
     /// The proof systems besides the stand-in, each of which is a separate program.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub backends: BTreeMap<SystemName, Pin>,
     /// How many coordinators may be on an old or empty disk at once, if fewer than any minority.
     /// For each one fewer, a network whose machines have rebooted resumes without one more member.
     /// If more disks than this are old, acknowledged writes may be lost.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub old_disks: Option<u8>,
 }
 
@@ -74,7 +74,7 @@ impl GenesisFile {
     /// A network with the default rules, no money and no faucet.
     pub fn new(name: impl Into<String>, coordinators: Vec<Member>) -> Self {
         Self {
-            version: VERSION,
+            version: FORMAT,
             name: name.into(),
             faucet: None,
             coordinators,
@@ -120,7 +120,7 @@ impl GenesisFile {
                 None => line.into(),
             }
         };
-        let text = self.to_lower_case_toml();
+        let text = toml::to_string(self).expect("every field has a TOML form");
         // A line of a multi-line string is part of a value, which must not change.
         if text.contains("\"\"\"") || text.contains("'''") {
             return text;
@@ -129,8 +129,8 @@ impl GenesisFile {
     }
 
     /// The text that the API serves, with addresses in lower case as in all its other answers.
-    pub(crate) fn to_lower_case_toml(&self) -> String {
-        toml::to_string(self).expect("every field has a TOML form")
+    pub(crate) fn to_served_toml(&self) -> String {
+        toml::to_string(&GenesisV1::for_clients(self)).expect("every field has a TOML form")
     }
 
     /// Checks that a network could start from this.
@@ -159,7 +159,13 @@ impl GenesisFile {
 
     /// The network's id. It hashes the values, so comments and layout do not change it.
     pub fn id(&self) -> NetworkId {
-        NetworkId(Digest::of_value("genesis", self))
+        NetworkId(Digest::of_value("genesis", &GenesisV1::for_clients(self)))
+    }
+
+    /// The version of the rules that is in force once `agreed` is. A proposal alone does not say,
+    /// since the founders' has [`FIRST_VERSION`] on every network.
+    pub fn rules_version(&self, agreed: &Proposal) -> u32 {
+        agreed.version.max(self.version.saturating_add(FIRST_VERSION - 1))
     }
 
     /// The state in which the market starts.
@@ -209,9 +215,10 @@ impl GenesisFile {
 }
 
 fn check_version(version: u32) -> Result<(), GenesisFileError> {
-    let advice =
-        format!("this program reads only `version = {VERSION}`; run one that reads {version}");
-    if version == VERSION { Ok(()) } else { Err(invalid(advice)) }
+    let advice = format!(
+        "this program reads only `version = 1` to `version = {FORMAT}`; run one that reads {version}"
+    );
+    if (1..=FORMAT).contains(&version) { Ok(()) } else { Err(invalid(advice)) }
 }
 
 fn invalid(reason: impl ToString) -> GenesisFileError {
