@@ -77,6 +77,6 @@ fn the_format_says_under_which_rules_the_log_begins_and_clients_see_no_differenc
 
 #[test]
 fn a_file_that_leaves_out_every_rule_has_the_id_that_the_first_release_gave_it() {
-    let id = "THEID";
+    let id = "0xaa4ba26eef525ae45ddd161eb7ea97aa68e71e1797564b0bfca81e027cb7a524";
     assert_eq!(GenesisFile::from_toml(SMALLEST).unwrap().id().to_string(), id);
 }
