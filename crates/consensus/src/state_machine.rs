@@ -76,6 +76,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Readers must be able to see the effects by the time this returns.
     async fn apply(&mut self, entries: Vec<Committed>) -> Result<Vec<Self::Response>, BoxError>;
 
+    /// Whether a snapshot may stand for the entries so far. Until one may, the log keeps them.
+    fn can_capture(&self) -> bool {
+        true
+    }
+
     /// Captures the present state, quickly: nothing is applied meanwhile.
     ///
     /// The future runs beside later calls to `apply`. It serialises what was captured, and first

@@ -47,5 +47,5 @@ pub use gateway::{Feed, Reads, Work, Writes};
 pub use machine::Machine;
 pub use node::{Node, NodeError, Settings};
 pub use replica::Letter;
-pub use server::{found, run, serve_connections, set_anchor};
-pub use upgrade::{Releases, inherited_key, trial_handover};
+pub use server::{found, run, saved_anchor, serve_connections, set_anchor};
+pub use upgrade::{PREVIOUS, Release, Releases, inherited_key, trial_handover, try_migration};

@@ -50,10 +50,15 @@ pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
     let mut signals = StopSignals::listen()?;
     let releases = Releases::find();
     match coppice_coordinator::run(config, key.clone(), signals.next()).await {
+        // The other program would not hear of a signal that came while the node was stopping.
+        Err(NodeError::Superseded | NodeError::Premature)
+            if signals.next().now_or_never().is_some() => {}
         Err(NodeError::Superseded) if releases.has_next() => {
-            if signals.next().now_or_never().is_none() {
-                Err(releases.execute_next(&key)).context("cannot start the next release")?;
-            }
+            Err(releases.execute_next(&key)).context("cannot start the next release")?;
+        }
+        Err(NodeError::Premature) => {
+            let failure = releases.execute_previous(&releases.previous()?, &key);
+            Err(failure).context("cannot start the previous release")?;
         }
         // That is no failure, and a supervisor should not start the node again.
         Err(removed @ NodeError::Removed(_)) => tracing::warn!("{removed}"),

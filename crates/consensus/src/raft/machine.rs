@@ -31,6 +31,7 @@ type Capture = BoxFuture<'static, Result<Bytes, BoxError>>;
 #[async_trait]
 trait Application: Send + Sync {
     async fn apply(&mut self, bundles: Vec<(LogIndex, Bundle)>) -> Result<(), BoxError>;
+    fn can_capture(&self) -> bool;
     fn capture(&mut self) -> Capture;
     async fn install(&mut self, index: LogIndex, state: Bytes) -> Result<(), BoxError>;
 }
@@ -63,6 +64,10 @@ impl<M: StateMachine> Application for Responding<M> {
             }
         }
         Ok(())
+    }
+
+    fn can_capture(&self) -> bool {
+        self.machine.can_capture()
     }
 
     fn capture(&mut self) -> Capture {
@@ -171,6 +176,11 @@ impl RaftStateMachine<Types> for Machine {
             responders.into_iter().for_each(|responder| responder.send(()));
         }
         Ok(())
+    }
+
+    /// Raft insists only if entries were dropped with no snapshot, and such a disk is never opened.
+    async fn try_create_snapshot_builder(&mut self, _insists: bool) -> Option<Builder> {
+        if self.application.can_capture() { Some(self.get_snapshot_builder().await) } else { None }
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {

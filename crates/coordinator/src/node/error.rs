@@ -16,6 +16,7 @@ use crate::config::TlsFiles;
 use crate::layout::LAYOUT;
 use crate::machine::disk::DiskFailure;
 use crate::storage::Stopped;
+use crate::upgrade::PREVIOUS;
 
 /// The end of a node. Each message says what to do.
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +79,18 @@ pub enum NodeError {
          version {VERSION}; install the next release, and start the node with it", VERSION + 1
     )]
     Superseded,
+    #[error("this node has entries to apply under the rules of release {}; run that first", PREVIOUS.name)]
+    Premature,
+    #[error(
+        "this node needs release {} until the network has been upgraded, and {} is missing; nothing \
+         was changed. Install both programs with `cargo xtask install`", PREVIOUS.name, .0.display()
+    )]
+    NoPreviousRelease(PathBuf),
+    #[error(
+        "cannot migrate the state of release {}: {}. Nothing was changed; report this, and install a \
+         mended release", PREVIOUS.name, .0
+    )]
+    Migration(String),
     #[error(transparent)]
     Consensus(#[from] Fatal),
     #[error(transparent)]
@@ -125,6 +138,7 @@ impl NodeError {
                 | NodeError::AnchorConflict(_)
                 | NodeError::ForeignData { .. }
                 | NodeError::ForeignLayout(_)
+                | NodeError::NoPreviousRelease(_)
                 | NodeError::Consensus(Fatal::AlreadyFounded)
         )
     }

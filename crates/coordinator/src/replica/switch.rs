@@ -4,7 +4,7 @@
 //! next release goes on from its state.
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 
 use super::Snapshot;
 
@@ -24,4 +24,26 @@ pub(crate) struct Switch {
     pub(crate) reached: SetOnce<Handover>,
     /// Set once a leader has offered a later release's snapshot: its log has dropped the switch.
     pub(crate) missed: SetOnce<()>,
+    /// The log began under earlier rules, and the replica has no state from after their end.
+    pub(crate) awaits_state: watch::Sender<bool>,
+    /// The last entry that it has been given meanwhile, or `u64::MAX` for a leader's earlier snapshot.
+    pub(crate) passed_over: watch::Sender<u64>,
+}
+
+impl Switch {
+    /// Whether the next entry is under this release's rules.
+    pub(crate) fn is_under_own_rules(&self) -> bool {
+        !*self.awaits_state.borrow() && !self.reached.initialized()
+    }
+
+    /// Waits until the replica has a state of this release.
+    pub(crate) async fn until_taken_over(&self) {
+        let _ = self.awaits_state.subscribe().wait_for(|awaits| !awaits).await;
+    }
+
+    /// Waits until a leader has sent something that only an earlier release can apply. The entries
+    /// that were `found_on_disk` show nothing, since a snapshot may be about to replace them.
+    pub(crate) async fn until_sent_earlier_rules(&self, found_on_disk: u64) {
+        let _ = self.passed_over.subscribe().wait_for(|last| *last > found_on_disk).await;
+    }
 }

@@ -57,6 +57,12 @@ pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError
     Ok(path)
 }
 
+/// The trust anchor of the node with this `config`.
+pub fn saved_anchor(config: &Config) -> Result<Anchor, NodeError> {
+    let (path, genesis) = (locate(config)?, GenesisFile::load(&config.genesis)?);
+    read(&path, &genesis)?.ok_or(NodeError::NoAnchor(path))
+}
+
 fn locate(config: &Config) -> Result<PathBuf, NodeError> {
     let absolute = |path: &Path| std::path::absolute(path).map_err(|error| unusable(path, error));
     let data_dir: PathBuf = absolute(&config.data_dir)?.components().collect();

@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use coppice_consensus::{Headroom, WatermarkPlace};
 use coppice_proof::{Address, Digest};
-use coppice_protocol::NetworkId;
 use coppice_protocol::tls::Certificate;
+use coppice_protocol::{NetworkId, durable};
 
 use crate::layout::LAYOUT;
 use crate::machine::Disk;
 use crate::machine::disk::Ballast;
-use crate::{Config, NodeError};
+use crate::upgrade::PREVIOUS;
+use crate::{Config, Node, NodeError};
 
 /// Opens the log's part of the directory, which also locks out a second process.
 pub(super) async fn open_log(
@@ -23,14 +24,19 @@ pub(super) async fn open_log(
     coordinator: Address,
     headroom: Arc<dyn Headroom>,
 ) -> Result<coppice_consensus::Disk, NodeError> {
-    let owner = format!("coordinator {coordinator} of network {network}");
+    let owner = owner(coordinator, network);
     let (data_dir, directory) = (&config.data_dir, config.watermark_dir.clone());
     let place = WatermarkPlace { directory, owner: owner.clone(), is_enabled: config.watermark };
-    let layout = format!("layout {LAYOUT}");
-    let note = claim(data_dir, &format!("{owner}\n{layout}")).map_err(NodeError::DataDirectory)?;
+    let claim_as = |layout| claim(data_dir, &format!("{owner}\n{layout}"));
+    let layouts = [LAYOUT, PREVIOUS.layout].map(|number| format!("layout {number}"));
+    // The second claim only mends a damaged note of the previous release.
+    let note = claim_as(&layouts[0]).and_then(|_| claim_as(&layouts[1]));
+    let note = note.map_err(NodeError::DataDirectory)?;
     let mut lines = note.lines();
     match (lines.next().unwrap_or_default(), lines.next().unwrap_or("an unnumbered layout")) {
-        (_, found) if found != layout => Err(NodeError::ForeignLayout(found.into())),
+        (_, found) if !layouts.iter().any(|layout| layout == found) => {
+            Err(NodeError::ForeignLayout(found.into()))
+        }
         (found, _) if found != owner => {
             Err(NodeError::ForeignData { owner: found.into(), genesis: config.genesis.clone() })
         }
@@ -39,6 +45,25 @@ pub(super) async fn open_log(
                 .await?)
         }
     }
+}
+
+fn owner(coordinator: Address, network: NetworkId) -> String {
+    format!("coordinator {coordinator} of network {network}")
+}
+
+/// Notes that the directory of a running `node` has this `layout`. Earlier releases go by that note.
+pub(super) fn relabel(data_dir: &Path, node: &Node, layout: u32) -> io::Result<()> {
+    let text = format!("{}\nlayout {layout}", owner(node.address(), node.genesis().id()));
+    let (note, sound) = (data_dir.join("owner"), with_checksum(&text));
+    if fs::read(&note)? == sound.as_bytes() {
+        Ok(())
+    } else {
+        durable::replace(&note, sound.as_bytes())
+    }
+}
+
+fn with_checksum(text: &str) -> String {
+    format!("{text}\nchecksum {}\n", Digest::of(text.as_bytes()))
 }
 
 pub(super) async fn open_storage(
@@ -72,7 +97,7 @@ pub(super) fn publish(data_dir: &Path, certificate: &Certificate) -> Result<(), 
 fn claim(data_dir: &Path, ours: &str) -> io::Result<String> {
     let note = data_dir.join("owner");
     let (text, checksum) = (format!("{ours}\n"), format!("{}\n", Digest::of(ours.as_bytes())));
-    let sound = format!("{text}checksum {checksum}");
+    let sound = with_checksum(ours);
     let found = match fs::read(&note) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
         found => String::from_utf8_lossy(&found?).into_owned(),
@@ -159,7 +184,7 @@ mod tests {
             Address::from([1; 20]),
             NetworkId(Digest::ZERO)
         );
-        for layout in [LAYOUT - 1, LAYOUT + 1, LAYOUT * 10] {
+        for layout in [PREVIOUS.layout - 1, LAYOUT + 1, LAYOUT * 10] {
             let folder = tempfile::tempdir().unwrap();
             claim(folder.path(), &format!("{owner}\nlayout {layout}")).unwrap();
             let theirs = fs::read(folder.path().join("owner")).unwrap();

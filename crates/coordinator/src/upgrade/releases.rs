@@ -12,6 +12,18 @@ use std::process::Command;
 use coppice_market::VERSION;
 use coppice_protocol::Key;
 
+use crate::NodeError;
+
+/// A published program.
+pub struct Release {
+    /// Its version. The program is installed as `coppice-NAME` once a later one is `coppice`.
+    pub name: &'static str,
+    pub(crate) layout: u32,
+}
+
+/// The release that has the rules before this program's.
+pub const PREVIOUS: Release = Release { name: "0.1.1", layout: 26 };
+
 /// The later programs that wait for their turn, nearest first, written like `PATH`.
 const SUCCESSORS: &str = "COPPICE_SUCCESSORS";
 /// The rules' version of the program that this process was before. The key is then on stdin.
@@ -19,6 +31,7 @@ const EXECUTED_BY: &str = "COPPICE_EXECUTED_BY";
 
 /// The programs of the other releases on this machine.
 pub struct Releases {
+    own: PathBuf,
     successors: Vec<PathBuf>,
 }
 
@@ -32,7 +45,24 @@ impl Releases {
             Some(list) => env::split_paths(&list).collect(),
             None => Vec::from_iter(is_superseded.then(|| own.with_file_name("coppice"))),
         };
-        Releases { successors }
+        Releases { own, successors }
+    }
+
+    /// The previous release's program, which is beside this one.
+    pub fn previous(&self) -> Result<PathBuf, NodeError> {
+        let path = self.own.with_file_name(format!("coppice-{}", PREVIOUS.name));
+        if path.is_file() { Ok(path) } else { Err(NodeError::NoPreviousRelease(path)) }
+    }
+
+    /// Whether the previous release has executed this one, because it could not go on.
+    pub(crate) fn follows_previous() -> bool {
+        env::var(EXECUTED_BY).is_ok_and(|version| version == (VERSION - 1).to_string())
+    }
+
+    /// Becomes the `previous` release, which will execute this one again. Returns only if that fails.
+    pub fn execute_previous(&self, previous: &Path, key: &Key) -> io::Error {
+        let successors = [std::slice::from_ref(&self.own), &self.successors].concat();
+        execute(previous, env::args_os().skip(1), &successors, key)
     }
 
     /// Whether a later release waits for its turn.
@@ -66,6 +96,7 @@ fn execute(
         command.env(SUCCESSORS, env::join_paths(successors).map_err(io::Error::other)?);
         io::Result::Ok(command)
     };
+    tracing::info!(program = %program.display(), "executing another release");
     let cause = prepare().map_or_else(|cause| cause, |mut command| command.exec());
     io::Error::new(cause.kind(), format!("cannot execute {}: {cause}", program.display()))
 }

@@ -12,7 +12,7 @@ use crate::failure::{Exit, Failure, Outcome};
 use crate::options::{KeystoreOptions, NetworkOptions};
 use crate::output::Output;
 
-const POLL: Duration = Duration::from_millis(500);
+pub(super) const POLL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub(super) struct ConsentOptions {
@@ -43,17 +43,27 @@ impl ConsentOptions {
         } else {
             signer.consent(proposal.clone()).await?;
         }
-        let output = output.once_applied();
-        if self.wait {
-            completion(&client, &proposal).await?;
-        }
-        let membership = client.agreed_membership().await?;
-        output.print(&Listing::of(&membership), Listing::of(&membership));
-        if membership.latest().serial < proposal.serial && !output.json {
-            output.note(&(), "Next: other coordinators run this command, each with its own key.");
-        }
-        Ok(())
+        report(&client, &proposal, self.wait, output).await
     }
+}
+
+/// Says how far `proposal` has come, after its completion if the user wants to `wait`.
+pub(super) async fn report(
+    client: &Client,
+    proposal: &Proposal,
+    wait: bool,
+    output: Output,
+) -> Outcome {
+    let output = output.once_applied();
+    if wait {
+        completion(client, proposal).await?;
+    }
+    let membership = client.agreed_membership().await?;
+    output.print(&Listing::of(&membership), Listing::of(&membership));
+    if membership.latest().serial < proposal.serial && !output.json {
+        output.note(&(), "Next: other coordinators run this command, each with its own key.");
+    }
+    Ok(())
 }
 
 fn members_after(

@@ -121,13 +121,17 @@ pub(super) fn progress(membership: &Membership) -> Vec<String> {
     }
     let mut proposed = BTreeMap::<_, Vec<_>>::new();
     for pledge in &membership.pledges {
-        proposed.entry(&pledge.consent.proposal.members).or_default().push(pledge.coordinator);
+        let Proposal { members, version, .. } = &pledge.consent.proposal;
+        proposed.entry((members, *version)).or_default().push(pledge.coordinator);
     }
     let needed = membership.present().members.len() / 2 + 1;
-    for (members, backers) in proposed {
-        let members = list(members.iter().map(|member| member.address));
+    for ((members, version), backers) in proposed {
+        let change = match version > membership.latest().version {
+            true => format!("an upgrade to version {version} of the rules"),
+            false => list(members.iter().map(|member| member.address)),
+        };
         let (count, backers) = (backers.len(), list(backers));
-        lines.push(format!("Proposed: {members}. It has {count} of {needed} consents: {backers}."));
+        lines.push(format!("Proposed: {change}. It has {count} of {needed} consents: {backers}."));
     }
     lines
 }

@@ -8,6 +8,7 @@ mod init;
 mod list;
 mod remove;
 mod replace;
+mod upgrade;
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -39,11 +40,14 @@ pub(crate) enum Command {
     Replace(replace::Arguments),
     /// Consent to giving up a change whose newcomers have yet to catch up
     Cancel(cancel::Arguments),
+    /// Try this release's migration, and consent to its rules
+    Upgrade(upgrade::Arguments),
 }
 
 impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
+            Self::Upgrade(arguments) => upgrade::run(arguments, output).await,
             Self::Init(arguments) => init::run(arguments, output).await,
             Self::Anchor(arguments) => anchor::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,

@@ -1,0 +1,107 @@
+//! Which release runs on a data directory, and what the directory says of that.
+//!
+//! See [`crate::upgrade`] for the protocol. Each step here is one atomic change of one file, and each
+//! start decides afresh from the files, so a crash at any point only repeats some work.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::path::Path;
+
+use coppice_market::VERSION;
+use coppice_protocol::{Anchor, GenesisFile};
+use tokio::task::spawn_blocking;
+
+use super::{data_dir, saved_anchor};
+use crate::layout::LAYOUT;
+use crate::log::layout_of;
+use crate::replica::Handover;
+use crate::upgrade::{PREVIOUS, Releases, handover_file};
+use crate::{Config, Node, NodeError};
+
+/// One start's part in an upgrade.
+pub(super) struct Succession {
+    /// The state that the previous release has left, migrated.
+    pub(super) handover: Option<Handover>,
+    /// Nothing on this machine says that the network has left the previous release.
+    seems_earlier: bool,
+    /// The log has a snapshot by this release, and so needs the hand-over file no longer.
+    has_own_snapshot: bool,
+    releases: Releases,
+}
+
+impl Succession {
+    /// Reads the data directory and the trust anchor, and changes neither.
+    pub(super) async fn read(config: &Config, genesis: &GenesisFile) -> Result<Self, NodeError> {
+        let (config, genesis) = (config.clone(), genesis.clone());
+        let read = spawn_blocking(move || Self::read_blocking(&config, &genesis));
+        read.await.map_err(|panic| NodeError::DataDirectory(panic.into()))?
+    }
+
+    fn read_blocking(config: &Config, genesis: &GenesisFile) -> Result<Self, NodeError> {
+        let is_earlier = |anchor: Anchor| genesis.rules_version(anchor.latest()) < VERSION;
+        let began_earlier = is_earlier(Anchor::of_founders(genesis));
+        let has_own_snapshot = began_earlier && has_own_snapshot(&config.data_dir);
+        let (releases, mut handover, mut seems_earlier) = (Releases::find(), None, false);
+        if began_earlier && !has_own_snapshot {
+            handover = handover_file::load(&config.data_dir)?;
+            seems_earlier = handover.is_none()
+                && !Releases::follows_previous()
+                && is_earlier(saved_anchor(config)?);
+            if seems_earlier {
+                releases.previous()?;
+            }
+        }
+        Ok(Succession { handover, seems_earlier, has_own_snapshot, releases })
+    }
+
+    /// Waits until the `node` cannot go on, and leaves its directory ready for the release that can.
+    pub(super) async fn until_failed(&self, node: &Node, data_dir: &Path) -> NodeError {
+        let failure = tokio::select! {
+            biased;
+            failure = node.failed() => failure,
+            _ = node.core.replica.switch.missed.wait(), if self.releases.has_next() => {
+                NodeError::Superseded
+            }
+            Err(failure) = self.take_over(node, data_dir) => failure,
+        };
+        let left = match failure {
+            NodeError::Superseded => hand_over(node, data_dir).await,
+            NodeError::Premature => data_dir::relabel(data_dir, node, PREVIOUS.layout),
+            _ => Ok(()),
+        };
+        left.map_or_else(NodeError::DataDirectory, |()| failure)
+    }
+
+    /// Makes the directory this release's, unless the previous release has to run first.
+    async fn take_over(&self, node: &Node, data_dir: &Path) -> Result<Infallible, NodeError> {
+        tokio::select! {
+            biased;
+            () = node.core.replica.switch.until_taken_over() => {}
+            () = self.until_previous_is_needed(node) => return Err(NodeError::Premature),
+        }
+        data_dir::relabel(data_dir, node, LAYOUT).map_err(NodeError::DataDirectory)?;
+        if self.has_own_snapshot {
+            handover_file::remove(data_dir).map_err(NodeError::DataDirectory)?;
+        }
+        pending().await
+    }
+
+    async fn until_previous_is_needed(&self, node: &Node) {
+        if !self.seems_earlier {
+            let found_on_disk = node.core.log.consensus.synced_in_this_run().start;
+            node.core.replica.switch.until_sent_earlier_rules(found_on_disk).await;
+        }
+    }
+}
+
+/// A snapshot that cannot be read is dealt with when the log is opened.
+fn has_own_snapshot(data_dir: &Path) -> bool {
+    let state = coppice_consensus::read_snapshot(&data_dir.join("log"));
+    state.ok().flatten().is_some_and(|state| layout_of(&state) == Some(LAYOUT))
+}
+
+async fn hand_over(node: &Node, data_dir: &Path) -> std::io::Result<()> {
+    let Some(handover) = node.handover().await? else { return Ok(()) };
+    tracing::info!(index = handover.snapshot.index, "handing over to the next release");
+    handover_file::save(data_dir, handover)
+}

@@ -1,0 +1,44 @@
+//! Turns the previous release's state into this release's.
+//!
+//! The state is a tree of CBOR values with named fields, so no old type stays in the source. Whoever
+//! changes a type inside [`Handover`] adds a step: a file in this folder, and a line in [`STEPS`].
+//! A step must be a pure function, since every coordinator must come to the same state. The steps
+//! are deleted when the next release begins, as this release then runs them itself.
+
+mod difference;
+
+use ciborium::Value;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::difference::first_difference;
+use crate::replica::Handover;
+
+/// Edits the tree, or says what in it is not as the previous release wrote it.
+type Step = fn(&mut Value) -> Result<(), String>;
+
+/// In the order in which they run. Release 0.2.0 stores the same types as 0.1.1, and so needs none.
+const STEPS: &[Step] = &[];
+
+/// The previous release's state, as this release's.
+pub(super) fn migrate(state: Value) -> Result<Handover, String> {
+    run_steps(state, STEPS)
+}
+
+/// The result must encode to the tree that it came from. So a forgotten step is an error, even where
+/// serde would fill a field in with its default or drop one in silence.
+fn run_steps<T: Serialize + DeserializeOwned>(
+    mut tree: Value,
+    steps: &[Step],
+) -> Result<T, String> {
+    steps.iter().try_for_each(|step| step(&mut tree))?;
+    let state: T = tree.deserialized().map_err(|error| error.to_string())?;
+    let again = Value::serialized(&state).map_err(|error| error.to_string())?;
+    match first_difference(&tree, &again) {
+        None => Ok(state),
+        Some(path) => Err(format!("no step accounts for `state{path}`")),
+    }
+}
+
+#[cfg(test)]
+mod tests;
