@@ -55,7 +55,7 @@ pub struct ProverView {
 }
 
 /// The size of a prover, by which gateways scale their limits for one account.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FarmSize {
     /// How many of its machines could each have been a prover, had the stake been divided.
     pub staked_machines: usize,

@@ -3,13 +3,20 @@
 //! A worker has no market, no log and no coordinator's key. It is a store of [`blobs`], a [`Gauge`] of
 //! free space, and [`Checkers`]. It reaches the world only through a [`disk`] and a [`ThreadPool`],
 //! so it also runs in a seeded simulation. One worker is built into every coordinator.
+//!
+//! The [`link`] carries the calls of [`Worker`] and [`Coordinator`] between two processes.
 
+mod api;
 pub mod blobs;
 mod check;
 pub mod disk;
 mod gauge;
+pub mod link;
 mod thread_pool;
 
+pub use self::api::{
+    Abstention, Admission, Coordinator, Source, Store, Stored, Worker, WorkerStatus,
+};
 pub use self::check::{Backends, Checker, Checkers};
 pub use self::gauge::{Claim, Duty, Gauge, Watermark};
 pub use self::thread_pool::ThreadPool;

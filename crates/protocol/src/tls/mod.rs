@@ -5,6 +5,8 @@
 //! the secp256k1 key's signature over that P-256 key. The handshake proves that the other end holds
 //! the P-256 key, and [`holder`] recovers from the voucher whose it is. A voucher copied into
 //! another certificate recovers to a stranger's address.
+//!
+//! A coordinator vouches for its workers' certificates in the same way, under another purpose.
 
 mod certificate;
 mod verifier;
@@ -18,7 +20,7 @@ use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::SingleCertAndKey;
 use rustls::{ClientConfig, ServerConfig, version::TLS13};
 
-pub use self::certificate::{Certificate, holder};
+pub use self::certificate::{Certificate, holder, worker};
 pub use self::verifier::Verifier;
 
 /// The server name that asks a coordinator for its own certificate, and not an authority's.

@@ -38,7 +38,7 @@ const LONG_QUEUE: usize = 8;
 const BLOBS_MOVED_AT_ONCE: usize = 64;
 
 /// What the market needs, read from one and the same state.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Needs {
     /// The lease clock. No verdict that expired before it can still enter the log.
     pub now: LeaseTime,
@@ -70,7 +70,7 @@ impl Content {
         Self::with_digest(Digest::of(&bytes), bytes)
     }
 
-    fn with_digest(digest: Digest, bytes: Bytes) -> Self {
+    pub(crate) fn with_digest(digest: Digest, bytes: Bytes) -> Self {
         let length = bytes.len().try_into().expect("messages are far shorter than 4 GiB");
         let header = Header { digest, length };
         Self { header, prelude: header.encode(&bytes), bytes }

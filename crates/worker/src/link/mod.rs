@@ -1,0 +1,106 @@
+//! The link between a worker and its coordinator: one stream, which the worker dials.
+//!
+//! The worker sends a [`Greeting`], and the coordinator accepts or refuses it. From then on each
+//! serves its trait to the other ([`rpc`]), in messages that are interleaved by length ([`framing`]).
+//! A link has no memory: when it ends, every call on it fails, and the next starts afresh.
+
+mod coordinator_end;
+mod framing;
+mod rpc;
+mod worker_end;
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use coppice_market::Blob;
+use coppice_protocol::{ApiError, NetworkId, SignedRequest, codec};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tonic::Status;
+
+pub use self::coordinator_end::accept;
+pub use self::worker_end::Uplink;
+use crate::blobs::Needs;
+use crate::{Store, WorkerStatus};
+
+/// The version of the link. Raise it when any type that crosses the link changes.
+const VERSION: u32 = 1;
+
+/// Each end sends a heartbeat this often. The worker's heartbeat carries its status.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A coordinator drops a worker after this much silence. Each end counts silence in its own
+/// heartbeats, so time for which that end was paused, or starved of CPU, does not count.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A worker dials again after this much silence.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for the handshakes of TCP and TLS together.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause after a link has ended, or could not be made.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(250);
+
+// Several heartbeats in a row must be lost.
+const _: () = assert!(WORKER_TIMEOUT.as_millis() >= 8 * HEARTBEAT_INTERVAL.as_millis());
+// A coordinator takes one link for each name, so it must drop a dead link before the worker redials.
+const _: () = assert!(COORDINATOR_TIMEOUT.as_millis() > 2 * WORKER_TIMEOUT.as_millis());
+
+/// A worker's first words, after the version.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    network: NetworkId,
+    status: WorkerStatus,
+}
+
+/// The calls of [`crate::Worker`].
+#[derive(Serialize, Deserialize)]
+enum WorkerCall {
+    /// If `has_content`, the content is the attachment.
+    Store {
+        store: Box<Store>,
+        has_content: bool,
+    },
+    /// The reply says whether its attachment is the bytes.
+    Read(Blob, Range<usize>),
+    Sweep(Needs),
+}
+
+/// The calls of [`crate::Coordinator`].
+#[derive(Serialize, Deserialize)]
+enum CoordinatorCall {
+    Admit(SignedRequest),
+    Received(SignedRequest),
+}
+
+/// An [`ApiError`] as gRPC carries it: a code, a message and details.
+#[derive(Serialize, Deserialize)]
+struct Refused(i32, String, Bytes);
+
+impl From<ApiError> for Refused {
+    fn from(error: ApiError) -> Refused {
+        let status = Status::from(error);
+        Refused(status.code().into(), status.message().into(), status.details().to_vec().into())
+    }
+}
+
+impl From<Refused> for ApiError {
+    fn from(Refused(code, message, details): Refused) -> ApiError {
+        Status::with_details(code.into(), message, details).into()
+    }
+}
+
+/// Sends one message of the handshake, of at most 64 kB.
+async fn say(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
+    let message = codec::encode_after(&VERSION.to_le_bytes(), message);
+    stream.write_u16_le(message.len().try_into().map_err(io::Error::other)?).await?;
+    stream.write_all(&message).await?;
+    stream.flush().await
+}
+
+/// Gives nothing if the message is of another version.
+async fn hear<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<T>> {
+    let mut message = vec![0; stream.read_u16_le().await?.into()];
+    stream.read_exact(&mut message).await?;
+    Ok(codec::decode_after(&VERSION.to_le_bytes(), &message))
+}

@@ -1,0 +1,128 @@
+//! The worker's end of a link: a remote [`Coordinator`], which it dials again whenever it is lost.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use coppice_market::Receipt;
+use coppice_protocol::{ApiError, NetworkId, SignedRequest, codec};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{sleep, timeout};
+
+use super::rpc::{Caller, End, Server};
+use super::{CONNECT_TIMEOUT, COORDINATOR_TIMEOUT, REDIAL_INTERVAL};
+use super::{CoordinatorCall, Greeting, Refused, WorkerCall, hear, say};
+use crate::blobs::Content;
+use crate::{Admission, Coordinator, Worker, WorkerStatus};
+
+/// The link that is up, or why there is none.
+pub struct Uplink(Mutex<Result<Arc<Caller>, String>>);
+
+impl Default for Uplink {
+    fn default() -> Uplink {
+        Uplink(Mutex::new(Err("the worker has only just started".into())))
+    }
+}
+
+impl Uplink {
+    /// Why the link is down, if it is.
+    pub fn outage(&self) -> Option<String> {
+        self.0.lock().as_ref().err().cloned()
+    }
+
+    /// Keeps a link up for `worker`, over the streams that `connect` gives.
+    pub async fn run<Stream, Connecting>(
+        &self,
+        worker: Arc<dyn Worker>,
+        network: NetworkId,
+        mut connect: impl FnMut() -> Connecting,
+    ) -> Infallible
+    where
+        Stream: AsyncRead + AsyncWrite + Unpin,
+        Connecting: Future<Output = io::Result<Stream>>,
+    {
+        loop {
+            let reason = match dial(connect(), &*worker, network).await {
+                Ok(stream) => {
+                    let end = End::new();
+                    *self.0.lock() = Ok(end.caller.clone());
+                    tracing::info!("linked to the coordinator");
+                    end.run(stream, WorkerServer(worker.clone())).await.to_string()
+                }
+                Err(error) => error.to_string(),
+            };
+            if self.outage().as_ref() != Some(&reason) {
+                tracing::warn!(reason, "no link to the coordinator; dialling again");
+            }
+            *self.0.lock() = Err(reason);
+            sleep(REDIAL_INTERVAL).await;
+        }
+    }
+
+    async fn call<T: DeserializeOwned>(&self, call: CoordinatorCall) -> Result<T, ApiError> {
+        let down = || ApiError::unavailable("this worker has no link to its coordinator");
+        let caller = self.0.lock().as_ref().ok().cloned().ok_or_else(down)?;
+        Ok(caller.call(&call, Bytes::new()).await.ok_or_else(down)?.0)
+    }
+}
+
+async fn dial<Stream: AsyncRead + AsyncWrite + Unpin>(
+    connecting: impl Future<Output = io::Result<Stream>>,
+    worker: &dyn Worker,
+    network: NetworkId,
+) -> io::Result<Stream> {
+    let mut stream = timeout(CONNECT_TIMEOUT, connecting).await??;
+    let greet = async {
+        say(&mut stream, &Greeting { network, status: worker.status() }).await?;
+        hear::<Result<(), String>>(&mut stream).await
+    };
+    match timeout(COORDINATOR_TIMEOUT, greet).await?? {
+        Some(Ok(())) => Ok(stream),
+        Some(Err(reason)) => Err(io::Error::other(format!("refused: {reason}"))),
+        None => Err(io::Error::other("the coordinator runs another version of Coppice")),
+    }
+}
+
+#[async_trait]
+impl Coordinator for Uplink {
+    async fn admit(&self, request: SignedRequest) -> Result<Admission, ApiError> {
+        Ok(self.call::<Result<_, Refused>>(CoordinatorCall::Admit(request)).await??)
+    }
+
+    async fn received(&self, request: SignedRequest) -> Result<Receipt, ApiError> {
+        Ok(self.call::<Result<_, Refused>>(CoordinatorCall::Received(request)).await??)
+    }
+}
+
+struct WorkerServer(Arc<dyn Worker>);
+
+impl Server for WorkerServer {
+    const TIMEOUT: Duration = COORDINATOR_TIMEOUT;
+
+    type Call = WorkerCall;
+
+    async fn answer(&self, call: WorkerCall, attachment: Bytes) -> (Bytes, Bytes) {
+        match call {
+            WorkerCall::Store { store, has_content } => {
+                // The coordinator has hashed these bytes, and TLS has guarded them since.
+                let content =
+                    has_content.then(|| Content::with_digest(store.blob.digest, attachment));
+                (codec::encode(&self.0.store(*store, content).await), Bytes::new())
+            }
+            WorkerCall::Read(blob, range) => {
+                let bytes = self.0.read(blob, range).await;
+                (codec::encode(&bytes.is_some()), bytes.unwrap_or_default())
+            }
+            WorkerCall::Sweep(needs) => (codec::encode(&self.0.sweep(needs).await), Bytes::new()),
+        }
+    }
+
+    fn status(&self) -> Option<WorkerStatus> {
+        Some(self.0.status())
+    }
+}
