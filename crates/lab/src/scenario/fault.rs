@@ -51,7 +51,7 @@ pub enum FaultKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(
     untagged,
-    expecting = r#"`target` must be "leader", "follower", "minority", "all" or a list of node numbers"#
+    expecting = r#"`target` must be "leader", "follower", "minority", "all", "worker" or a list of node numbers"#
 )]
 pub enum Target {
     /// Whoever has this role when the fault starts.
@@ -72,6 +72,8 @@ pub enum Role {
     Minority,
     /// Every node.
     All,
+    /// One worker of one coordinator that is up. The coordinator itself is not struck.
+    Worker,
 }
 
 /// A duration that may be negative, written like `1h` or `-90s`.
@@ -91,11 +93,16 @@ impl Fault {
         self.at + self.duration
     }
 
+    /// Whether the target is a single worker.
+    pub(crate) fn strikes_a_worker(&self) -> bool {
+        self.target == Some(Target::Role(Role::Worker))
+    }
+
     /// The numbers of the coordinators that it strikes, given who leads as it starts.
     pub fn nodes(&self, leader: usize, coordinators: usize) -> Vec<usize> {
         let from_leader = (0..coordinators).map(|step| (leader + step) % coordinators);
         match &self.target {
-            None => Vec::new(),
+            None | Some(Target::Role(Role::Worker)) => Vec::new(),
             Some(Target::Nodes(nodes)) => nodes.clone(),
             Some(Target::Role(Role::Leader)) => vec![leader],
             Some(Target::Role(Role::Follower)) => from_leader.skip(1).take(1).collect(),

@@ -66,6 +66,9 @@ pub struct Scenario {
     /// How many coordinators there are.
     #[serde(default = "five")]
     pub coordinators: usize,
+    /// How many worker processes each coordinator has, beside its built-in worker.
+    #[serde(default)]
+    pub workers: u32,
     /// What proving costs.
     pub work: ProvingCosts,
     /// What lies between any two processes.
@@ -105,6 +108,17 @@ pub struct ProvingCosts {
     /// Each check is padded to this much CPU time.
     #[serde(default, with = "humantime_serde")]
     pub check: Duration,
+    /// Each leaf has a witness of this size.
+    #[serde(default)]
+    pub witness_bytes: u32,
+}
+
+impl ProvingCosts {
+    /// How long a prover takes to check its own proof and, for a merge, both children. These checks
+    /// are part of the proving time, so no job at this `level` takes less.
+    pub(crate) fn own_checks(&self, level: u8) -> Duration {
+        self.check * if level == 0 { 1 } else { 3 }
+    }
 }
 
 /// The `[expect]` table.

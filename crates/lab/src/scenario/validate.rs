@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use coppice_market::look_of;
 use coppice_market::{MAX_MACHINES, Rules};
-use coppice_proof::{Depth, Digest, StandIn, SystemName};
+use coppice_proof::{Depth, Digest, MAX_WITNESS_BYTES, StandIn, SystemName};
 use coppice_protocol::GenesisFile;
 
 use super::room::MOST_TRANSACTIONS;
@@ -17,6 +17,7 @@ const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const FACTOR: RangeInclusive<f64> = 0.001..=1000.0;
 const LONGEST: Duration = Duration::from_hours(365 * 24);
 const LONGEST_WINDOW: Duration = Duration::from_hours(30 * 24);
+const MOST_WORKERS: f64 = 64.0;
 const MOST_IN_A_GROUP: f64 = 1e6;
 
 type Checked = Result<(), ScenarioError>;
@@ -62,6 +63,7 @@ impl Scenario {
         let top = Section(String::new());
         top.span("duration", self.duration)?;
         top.require((1..=15).contains(&self.coordinators), "coordinators", "must be from 1 to 15")?;
+        top.within("workers", self.workers, 0.0..=MOST_WORKERS)?;
         top.require(!self.rollups.is_empty(), "rollups", "must have at least one group")?;
         top.require(!self.provers.is_empty(), "provers", "must have at least one group")?;
 
@@ -71,6 +73,7 @@ impl Scenario {
         work.within("spread", self.work.spread, 0.0..=10.0)?;
         work.within("leaf_spread", self.work.leaf_spread, 0.0..=10.0)?;
         work.moment("check", self.work.check)?;
+        work.within("witness_bytes", self.work.witness_bytes, 0.0..=MAX_WITNESS_BYTES.into())?;
 
         let network = Section::named("network");
         network.moment("rtt", self.network.rtt)?;
@@ -88,7 +91,7 @@ impl Scenario {
             provers(&section, group)?;
         }
         for (index, each) in self.faults.iter().enumerate() {
-            fault(&Section::entry("faults", index), each, self.coordinators)?;
+            fault(&Section::entry("faults", index), each, self)?;
         }
 
         let expect = Section::named("expect");
@@ -114,7 +117,7 @@ impl Scenario {
         provers.try_for_each(|group| require("provers", group))
     }
 
-    /// Checks that some genesis file allows its batches and proofs. The simulator moves no bytes,
+    /// Checks that real processes can carry its batches and proofs. The simulator moves no bytes,
     /// and so needs no such check.
     pub fn require_real_sizes(&self) -> Result<(), ScenarioError> {
         let at_most = |section: Section, key, value: u32, most: u64| {
@@ -125,6 +128,9 @@ impl Scenario {
             section.require(u64::from(value) <= most, key, &advice)
         };
         let work = Section::named("work");
+        let is_modelled = "must be 0 on real processes; only `coppice sim` models it";
+        Section(String::new()).require(self.workers == 0, "workers", is_modelled)?;
+        work.require(self.work.witness_bytes == 0, "witness_bytes", is_modelled)?;
         at_most(work, "proof_bytes", self.work.proof_bytes, GenesisFile::MOST_PROOF_BYTES)?;
         self.rollups.iter().enumerate().try_for_each(|(index, group)| {
             let section = Section::entry("rollups", index);
@@ -192,8 +198,9 @@ fn provers(section: &Section, group: &ProverGroup) -> Checked {
     section.within("min_level", group.min_level, 0.0..=group.max_level.into())
 }
 
-fn fault(section: &Section, fault: &Fault, coordinators: usize) -> Checked {
-    use FaultKind::{CutProvers, Partition, Skew};
+fn fault(section: &Section, fault: &Fault, scenario: &Scenario) -> Checked {
+    use FaultKind::{CutProvers, Kill, Partition, Pause, Skew, Wipe};
+    let &Scenario { coordinators, workers, .. } = scenario;
 
     section.moment("at", fault.at)?;
     section.moment("duration", fault.duration)?;
@@ -209,6 +216,11 @@ fn fault(section: &Section, fault: &Fault, coordinators: usize) -> Checked {
     section.require(fault.target.is_none() || fault.kind != CutProvers, "target", &meaningless)?;
 
     section.within("share", fault.share.unwrap_or_default(), SHARE)?;
+    if fault.strikes_a_worker() {
+        section.require(workers > 0, "target", r#"can be "worker" only if `workers` is set"#)?;
+        let requirement = r#"can be "worker" only for `kill`, `pause` and `wipe`"#;
+        section.require(matches!(fault.kind, Kill | Pause | Wipe), "target", requirement)?;
+    }
     if let Some(Target::Nodes(nodes)) = &fault.target {
         let requirement = format!("must list distinct nodes from 0 to {}", coordinators - 1);
         let valid: BTreeSet<_> = nodes.iter().filter(|&&node| node < coordinators).collect();

@@ -37,6 +37,8 @@ struct Affliction {
     kind: FaultKind,
     nodes: Vec<usize>,
     offset: Option<Offset>,
+    /// The node that is one worker short, if the target is a worker.
+    worker_of: Option<usize>,
 }
 
 pub(super) struct Cluster {
@@ -47,12 +49,14 @@ pub(super) struct Cluster {
     pub(super) term: u32,
     leader: Option<usize>,
     last_leader: usize,
+    /// The worker processes of each node.
+    workers: u32,
     afflictions: BTreeMap<usize, Affliction>,
     cuts: Cuts,
 }
 
 impl Cluster {
-    pub(super) fn new(seed: Seed, coordinators: usize) -> Self {
+    pub(super) fn new(seed: Seed, coordinators: usize, workers: u32) -> Self {
         let nodes = (0..coordinators).map(|number| Node {
             address: address(seed, "coordinator", number as u64),
             boot: 0,
@@ -68,6 +72,7 @@ impl Cluster {
             term: 0,
             leader: Some(0),
             last_leader: 0,
+            workers,
             afflictions: BTreeMap::new(),
             cuts: Cuts::default(),
         }
@@ -90,6 +95,19 @@ impl Cluster {
         self.nodes[node].life == Life::Dead
     }
 
+    /// How many workers check at the slowest node of the fastest majority. A node with no worker
+    /// process up checks on its built-in worker.
+    pub(super) fn quorum_workers(&self) -> u32 {
+        let mut counts: Vec<_> = self.serving.iter().map(|&node| self.workers_up(node)).collect();
+        counts.sort_unstable();
+        counts.into_iter().nth_back(self.nodes.len() / 2).unwrap_or(self.workers).max(1)
+    }
+
+    fn workers_up(&self, node: usize) -> u32 {
+        let struck = self.afflictions.values().filter(|it| it.worker_of == Some(node)).count();
+        if self.is_dead(node) { 0 } else { self.workers - struck as u32 }
+    }
+
     /// Puts the scenario's `index`th fault in force, and returns the nodes that it strikes.
     pub(super) fn afflict(&mut self, index: usize, fault: &Fault, provers: &[usize]) -> Vec<usize> {
         let nodes = fault.nodes(self.last_leader, self.nodes.len());
@@ -98,8 +116,10 @@ impl Cluster {
             self.nodes[node].has_empty_disk |= fault.kind == FaultKind::Wipe;
         }
         self.cuts.set(index, Cut::of(fault.kind, &nodes, provers));
+        let mut up = self.serving.iter().copied().chain(0..self.nodes.len());
+        let worker_of = up.find(|&node| fault.strikes_a_worker() && self.workers_up(node) > 0);
         let affliction =
-            Affliction { kind: fault.kind, nodes: nodes.clone(), offset: fault.offset };
+            Affliction { kind: fault.kind, nodes: nodes.clone(), offset: fault.offset, worker_of };
         self.afflictions.insert(index, affliction);
         nodes
     }
@@ -142,12 +162,12 @@ impl Cluster {
 
     /// A node passes the boot gate with the help of a working majority, or else of everyone.
     fn open_gates(&mut self) {
-        let witness = self.majority().map(|majority| majority[0]);
+        let member = self.majority().map(|majority| majority[0]);
         for number in 0..self.nodes.len() {
             let company: Vec<_> = self.company(number).collect();
             let everyone = company.len() == self.nodes.len()
                 && self.nodes.iter().any(|node| !node.has_empty_disk);
-            if everyone || witness.is_some_and(|witness| company.contains(&witness)) {
+            if everyone || member.is_some_and(|member| company.contains(&member)) {
                 (self.nodes[number].life, self.nodes[number].has_empty_disk) = (Life::Up, false);
             }
         }

@@ -227,7 +227,10 @@ impl World<'_> {
     }
 
     fn submit(&mut self, line: Line) {
-        let bytes = self.rollups[line.client.number()].batch_bytes();
+        // No leaf is offered before its witness is safe. Here all the witnesses go with the batch.
+        let rollup = &self.rollups[line.client.number()];
+        let leaves = u64::from(rollup.rollup.group.depth.leaves());
+        let bytes = rollup.batch_bytes() + leaves * u64::from(self.scenario.work.witness_bytes);
         let storing = self.delays.store(bytes, self.cluster.serving.len());
         let delay = self.delays.transfer(bytes) + storing + self.ordering(line.gateway);
         self.after(delay, Happening::Submission(line));

@@ -26,7 +26,9 @@ impl World<'_> {
     pub(super) fn vet(&mut self, lease: LeaseId, storing: Duration) -> Docket {
         *self.dockets.entry(lease).or_insert_with(|| Docket {
             received: self.now + storing,
-            checked: self.now + storing + self.delays.check(self.now),
+            checked: self.now
+                + storing
+                + self.delays.check(self.now, self.cluster.quorum_workers()),
             beats: self.market.assignment(lease).and_then(|held| held.expires_at),
         })
     }
@@ -39,7 +41,11 @@ impl World<'_> {
         let backlog_limit = rules.check_backlog_limit().into();
         Workload {
             cleared_until: expiries.fold(self.market.lease_time(), LeaseTime::min),
-            checks_per_second: self.delays.checks_per_second(self.now, backlog_limit),
+            checks_per_second: self.delays.checks_per_second(
+                self.now,
+                self.cluster.quorum_workers(),
+                backlog_limit,
+            ),
             ..Workload::default()
         }
     }

@@ -21,6 +21,7 @@ use crate::adversary::{Character, Conduct, Forgery, Opportunity, Plan};
 use crate::cast::{Prover, is_poisoned};
 use crate::history::{Fact, Step};
 use crate::live::Recorder;
+use crate::scenario::ProvingCosts;
 
 /// A prover's pace and vices.
 pub(super) struct Actor {
@@ -28,6 +29,7 @@ pub(super) struct Actor {
     machine: u16,
     speed: f64,
     burn: bool,
+    costs: ProvingCosts,
     expects_poison: bool,
     understatement: Option<Understatement>,
     character: Mutex<Character>,
@@ -48,6 +50,7 @@ impl Actor {
         recorder: Recorder,
     ) -> Self {
         let stand_in = StandIn::new(troupe.stand_in);
+        let stand_in = if troupe.burn { stand_in } else { stand_in.without_check_hashes() };
         let systems = match troupe.backends.start(prover.group.system, Purpose::Prove) {
             Some(backend) => Systems::default().with(backend),
             None => Systems::default().with(stand_in),
@@ -59,6 +62,7 @@ impl Actor {
             machine: prover.place(),
             speed: prover.speed,
             burn: troupe.burn,
+            costs: troupe.costs,
             expects_poison: troupe.has_poison,
             understatement: None,
             character: Character::new(prover, &troupe.costs).into(),
@@ -95,7 +99,8 @@ impl Actor {
             Conduct::Forge(forgery) => self.forge(job, forgery).await?,
             _ => self.honest.prove(job).await?,
         };
-        self.keep_busy_until(start + plan.silent_after.unwrap_or(plan.proving)).await;
+        let checking = self.costs.own_checks(job.assignment().lease.job.position.level);
+        self.keep_busy_until(start + plan.silent_after.unwrap_or(plan.proving.max(checking))).await;
         Ok(proof)
     }
 
