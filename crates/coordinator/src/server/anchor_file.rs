@@ -71,12 +71,6 @@ impl AnchorStore for AnchorFile {
     }
 }
 
-/// The trust anchor of the node with this `config`.
-pub fn saved_anchor(config: &Config) -> Result<Anchor, NodeError> {
-    let (path, genesis) = (locate(config)?, GenesisFile::load(&config.genesis)?);
-    read(&path, &genesis)?.ok_or(NodeError::NoAnchor(path))
-}
-
 /// Installs `rollback` for the next start of the node with this `config`, and says where the file is.
 pub fn set_rollback(config: &Config, rollback: &Rollback) -> Result<PathBuf, NodeError> {
     let (path, anchor) = (locate(config)?.with_extension(ROLLBACK), saved_anchor(config)?);
@@ -117,6 +111,12 @@ pub fn set_anchor(config: &Config, anchor: &Anchor) -> Result<PathBuf, NodeError
     }
     write(&path, &text).map_err(|error| unusable(&path, error))?;
     Ok(path)
+}
+
+/// The trust anchor of the node with this `config`.
+pub fn saved_anchor(config: &Config) -> Result<Anchor, NodeError> {
+    let (path, genesis) = (locate(config)?, GenesisFile::load(&config.genesis)?);
+    read(&path, &genesis)?.ok_or(NodeError::NoAnchor(path))
 }
 
 fn locate(config: &Config) -> Result<PathBuf, NodeError> {

@@ -9,6 +9,7 @@ mod list;
 mod remove;
 mod replace;
 mod rollback;
+mod upgrade;
 
 use crate::failure::Outcome;
 use crate::output::Output;
@@ -42,11 +43,14 @@ pub(crate) enum Command {
     Cancel(cancel::Arguments),
     /// Sign, offline, for giving up the changes of members that a restore has lost
     Rollback(rollback::Arguments),
+    /// Try this release's migration, and consent to its rules
+    Upgrade(upgrade::Arguments),
 }
 
 impl Command {
     pub(crate) async fn run(self, output: Output) -> Outcome {
         match self {
+            Self::Upgrade(arguments) => upgrade::run(arguments, output).await,
             Self::Init(arguments) => init::run(arguments, output).await,
             Self::Anchor(arguments) => anchor::run(arguments, output).await,
             Self::List(arguments) => list::run(arguments, output).await,
