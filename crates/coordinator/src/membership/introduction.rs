@@ -5,6 +5,7 @@
 //! whatever the market has recorded of that member's anchor. It sends its own anchor, which proves a
 //! [later era](super::later_era) and its own vote, and says where it is.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -24,19 +25,25 @@ impl Steward {
     /// No attempt waits for an earlier one, since a node that boots listens only for a short time.
     /// Each ends within four seconds, so at most eight are open for a member.
     pub(super) async fn introduce_self(self: Arc<Self>) {
-        let ticks = stream::repeat(INTERVAL).then(sleep);
-        let silent = ticks.flat_map(|()| stream::iter(self.silent_members())).boxed();
+        let (ticks, mut readings) = (stream::repeat(INTERVAL).then(sleep), BTreeMap::new());
+        let silent = ticks.flat_map(|()| stream::iter(self.silent_members(&mut readings))).boxed();
         silent.for_each_concurrent(None, |member| self.introduce_to(member)).await;
     }
 
-    /// None, unless this node has a change to show.
-    fn silent_members(&self) -> Vec<Address> {
+    /// Those with no reading since `readings` were counted, if this node has a change to show. The
+    /// market's clocks cannot tell that, since they stand still while a majority is silent.
+    fn silent_members(&self, readings: &mut BTreeMap<Address, u64>) -> Vec<Address> {
         let (own, anchor) = (self.replica.own, self.peers.trusted());
         if anchor.latest().serial == 0 || !anchor.has_vote(own) {
             return Vec::new();
         }
         let others = anchor.voters().map(|member| member.address).filter(|it| *it != own);
-        others.filter(|it| !self.replica.is_in_service() || self.replica.lags(*it)).collect()
+        let (is_behind, market) = (!self.replica.is_in_service(), self.replica.market());
+        let is_silent = |member: &Address| {
+            let count = market.coordinator(*member).unwrap_or_default().next_serial;
+            readings.insert(*member, count) == Some(count) || is_behind
+        };
+        others.filter(is_silent).collect()
     }
 
     async fn introduce_to(&self, member: Address) {
