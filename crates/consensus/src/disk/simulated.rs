@@ -124,6 +124,13 @@ impl SimulatedDisk {
 #[derive(Clone, Default)]
 pub struct SimulatedMemory(Arc<Mutex<Option<Mark>>>);
 
+impl SimulatedMemory {
+    /// A separate memory with what this one holds now, as in a snapshot of a virtual machine.
+    pub fn backup(&self) -> Self {
+        Self(Arc::new(Mutex::new(*self.0.lock())))
+    }
+}
+
 #[async_trait]
 impl WatermarkStore for SimulatedMemory {
     fn load(&mut self) -> Option<Mark> {

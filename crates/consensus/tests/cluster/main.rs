@@ -13,3 +13,4 @@ mod moves;
 mod old_disks;
 mod replication;
 mod restarts;
+mod restored_memory;

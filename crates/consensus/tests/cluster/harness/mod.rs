@@ -155,6 +155,11 @@ impl Cluster {
         (self.disks.remove(&id).expect("it ran"), self.memories.remove(&id).expect("it ran"))
     }
 
+    /// A copy of the node's machine, with its memory.
+    pub(crate) fn snapshot_machine(&mut self, id: u64) -> (SimulatedDisk, SimulatedMemory) {
+        (self.disk(id).backup(), self.memories[&id].backup())
+    }
+
     /// Stops the node's process, and starts it on this machine.
     pub(crate) async fn move_to(&mut self, id: u64, machine: (SimulatedDisk, SimulatedMemory)) {
         self.kill_process(id);
