@@ -57,6 +57,12 @@ pub enum Fatal {
          one, start it again"
     )]
     Superseded,
+    /// A peer has seen a later moment of this process than the present one.
+    #[error(
+        "this machine has been restored with its memory, and its disk is old; start the node \
+         again, and it catches up"
+    )]
+    Restored,
     /// The application's state machine returned an error.
     #[error("the state machine failed: {0}")]
     StateMachine(String),

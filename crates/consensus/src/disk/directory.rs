@@ -4,6 +4,7 @@
 //! format-1/log/       the vote, the entries, the commit point and the members' incarnations, with checksums
 //! format-1/snapshot   the latest snapshot, with a checksum
 //! watermark-id        ties the directory to its watermark: see `watermark_file`
+//! sightings           the latest moment seen of each peer: see `sightings_file`
 //! damaged/            the last contents that failed their checks, kept for a post-mortem
 //! ```
 //!
@@ -14,6 +15,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
+use super::sightings_file::SightingsFile;
 use super::snapshot_file::SnapshotFile;
 use super::write_ahead_log::WriteAheadLog;
 use super::{Disk, Headroom, LogStore, Summary, damaged};
@@ -61,7 +63,8 @@ fn open_as_found(directory: &Path, headroom: &Arc<dyn Headroom>) -> io::Result<D
         read => Some(read?),
     };
     check_fit(&log, snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id))?;
-    Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot, watermark: None })
+    let sightings = Box::new(SightingsFile::in_directory(directory));
+    Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot, watermark: None, sightings })
 }
 
 /// Checksums cannot show that a whole file is missing, or is older than the rest.

@@ -6,6 +6,7 @@ mod headroom;
 mod log_files;
 #[cfg(test)]
 mod power_cuts;
+mod sightings_file;
 mod simulated;
 mod snapshot_file;
 mod torn_tail;
@@ -39,6 +40,7 @@ pub struct Disk {
     /// The snapshot that was read, and checked, when the disk was opened.
     pub(crate) snapshot: Option<SavedSnapshot>,
     pub(crate) watermark: Option<Box<dyn WatermarkStore>>,
+    pub(crate) sightings: Box<dyn SightingStore>,
 }
 
 impl Disk {
@@ -145,6 +147,14 @@ pub(crate) trait WatermarkStore: Send {
     async fn erase(&mut self, boot: Boot) -> io::Result<()>;
     /// Call it only after an `erase`, or a `load` that found something.
     fn save(&mut self, mark: Mark) -> io::Result<()>;
+}
+
+/// Holds the latest moments that this node has seen of its peers. It may lose them.
+#[async_trait]
+pub(crate) trait SightingStore: Send + Sync {
+    /// Contents that were saved earlier, or none.
+    fn load(&self) -> Vec<u8>;
+    async fn save(&self, contents: Vec<u8>);
 }
 
 #[derive(Clone)]

@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::contents::Contents;
 use super::{
-    Change, Disk, LogStore, SavedSnapshot, SnapshotStore, Summary, Synced, WatermarkStore,
+    Change, Disk, LogStore, SavedSnapshot, SightingStore, SnapshotStore, Summary, Synced,
+    WatermarkStore,
 };
 use crate::LogIndex;
 use crate::gate::{Incarnations, Mark};
@@ -29,6 +30,7 @@ pub struct SimulatedDisk(Arc<Mutex<Device>>);
 struct Device {
     log: Contents,
     snapshot: Option<SavedSnapshot>,
+    sightings: Vec<u8>,
     sync_time: Duration,
     full: bool,
     postpones_snapshots: bool,
@@ -52,6 +54,7 @@ impl SimulatedDisk {
         let log = CachedLog { cache: device.log.clone(), unsynced: Vec::new(), syncs };
         Disk {
             log: Box::new(log),
+            sightings: Box::new(mount.clone()),
             snapshots: Box::new(mount),
             snapshot: device.snapshot.clone(),
             watermark: None,
@@ -207,6 +210,17 @@ impl SnapshotStore for Mount {
 
     async fn load(&self) -> io::Result<SavedSnapshot> {
         self.disk.0.lock().snapshot.clone().ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+}
+
+#[async_trait]
+impl SightingStore for Mount {
+    fn load(&self) -> Vec<u8> {
+        self.disk.0.lock().sightings.clone()
+    }
+
+    async fn save(&self, contents: Vec<u8>) {
+        _ = self.land(|device| device.sightings = contents);
     }
 }
 

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::sleep;
 
 use super::incarnation::{Incarnations, Run, dismiss_superseded, is_announced, is_vouched_for};
 use super::survey::{Report, Round, newest_roster, steady};
 use super::{
     Freshness, PROBE_PATIENCE, ROUND_PAUSE, Roster, contacts_in, counts_itself, probe, round_of,
-    unconfirmed,
+    sightings, unconfirmed,
 };
 use crate::node::Node;
 use crate::peers::wire::{Answer, Refusal, Request};
@@ -19,8 +19,8 @@ use crate::{Fatal, Gate, Member, NodeId};
 /// How often a running node tries the members that have yet to hear of its incarnation.
 const TELLING_PAUSE: Duration = Duration::from_secs(1);
 
-/// Whether the key has not run elsewhere since the watermark was written. If it has, the watermark
-/// is given up.
+/// Whether the key has not run since the watermark was written, elsewhere or on this machine before
+/// a restore. If it has, the watermark is given up.
 ///
 /// It asks for as long as it takes. Those who are no attesters yet get through their own gates with
 /// this node's answers, and then are.
@@ -30,8 +30,9 @@ pub(super) async fn is_latest(node: &Node) -> Result<bool, Fatal> {
         if let Some(awaited) = unconfirmed(node) {
             node.set_gate(Gate::WaitingFor(awaited));
         } else {
-            (round, _) = probe(node, &round).await;
-            if is_superseded(node) {
+            let comparing = sightings::compare(node, contacts_in(node, &round));
+            ((round, _), ()) = join(probe(node, &round), comparing).await;
+            if is_superseded(node) || node.log.watermark().is_restored() {
                 *node.freshness.lock() = Freshness::Old;
                 return node.log.watermark().give_up(node.boot()).await.map(|()| Ok(false))?;
             }

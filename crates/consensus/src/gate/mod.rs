@@ -7,7 +7,8 @@
 //! 1. It stays silent, answering only probes, until it has learnt a [`Floor`]: a vote and a log
 //!    position at least as high as anything it may have promised that could still matter.
 //!    - If the disk reaches the [`Watermark`] in the machine's memory, and the others know of no later
-//!      [`incarnation`] of this node, it has forgotten nothing. Otherwise it takes a new incarnation.
+//!      [`incarnation`] of this node and have no later [`sightings`] of it, it has forgotten nothing.
+//!      Otherwise it takes a new incarnation.
 //!    - If there is a leader, the leader commits a fresh entry. It does so without us, so a
 //!      majority of *others* now stands behind that leader and that entry. They are the floor.
 //!    - If not, the node hears from every member, twice over. See [`survey`]. A cluster that allows
@@ -27,6 +28,7 @@ mod incarnation;
 mod model;
 pub(crate) mod partial;
 mod roster;
+pub(crate) mod sightings;
 mod survey;
 mod watermark;
 
@@ -64,7 +66,7 @@ pub(crate) async fn learn_floor(node: &Node, partial: &mut PartialSurvey) -> Res
                 tracing::info!(node = %id, "the disk is as the last process left it");
                 return Ok(Floor::default());
             }
-            tracing::warn!(node = %id, "the disk is old: its key has run elsewhere since");
+            tracing::warn!(node = %id, "the disk is old: its key has run since its watermark");
         }
         Freshness::Old => tracing::warn!(node = %id, "the disk is behind its watermark"),
         Freshness::Unknown => {}

@@ -9,7 +9,8 @@
 //! find its disk at the watermark erases it, and writes none until the gate is open.
 //!
 //! It speaks only for this machine. So it holds the node's [incarnation](super::incarnation), by
-//! which the others can tell that the key has run elsewhere since.
+//! which the others can tell that the key has run elsewhere since. If it is restored together with the
+//! disk, their [sightings](super::sightings) show that.
 //!
 //! It also holds the last entry that was applied. Raft does not save its commit point, so without
 //! that a restarted node would let a leader overwrite entries which clients have seen: see `fork`.
@@ -23,10 +24,16 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::sightings::Moment;
 use super::{Floor, Incarnation, Report};
+use crate::NodeId;
 use crate::disk::{Summary, WatermarkStore};
 use crate::member::Boot;
 use crate::raft::{LeaderId, LogId};
+
+/// The mark of a restored machine, by which the next process knows that its disk is old.
+const BEYOND_EVERY_DISK: Floor =
+    Floor { vote: Some(LeaderId { term: u64::MAX, node_id: NodeId(u64::MAX) }), log: None };
 
 /// What the watermark said of the disk when the node started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +80,8 @@ struct State {
     store: Option<Box<dyn WatermarkStore>>,
     /// False while the node may have forgotten something.
     is_active: bool,
+    /// A peer has seen a later moment of this incarnation than the present one.
+    is_restored: bool,
     vote: Option<LeaderId>,
     log: Option<LogId>,
     /// A snapshot from the leader is saved, and acknowledged, before the log accounts for it.
@@ -113,6 +122,7 @@ impl Watermark {
         let mut state = State {
             store,
             is_active,
+            is_restored: false,
             vote,
             log,
             snapshot: None,
@@ -130,7 +140,8 @@ impl Watermark {
     /// Call it when the disk turns out to be old after all, and before Raft starts.
     pub(super) async fn give_up(&self, boot: Boot) -> io::Result<()> {
         self.update(|state| {
-            (state.is_active, state.incarnation, state.last_footnote) = (false, 0, None)
+            (state.is_active, state.incarnation, state.last_footnote) = (false, 0, None);
+            state.is_restored = false;
         })?;
         let Some(mut store) = self.0.lock().store.take() else { return Ok(()) };
         store.erase(boot).await?;
@@ -149,6 +160,27 @@ impl Watermark {
     ) -> io::Result<()> {
         let vote = vote.map(|vote| vote.leader_id);
         self.update(|state| (state.vote, state.log, state.attested) = (vote, last, attested))
+    }
+
+    /// The present moment, unless the node may have forgotten something.
+    pub(super) fn moment(&self) -> Option<Moment> {
+        let state = self.0.lock();
+        state.is_active.then(|| state.moment())
+    }
+
+    /// Call it with a moment of this node's that a peer has seen.
+    pub(super) fn note_sighting(&self, sighted: Moment) -> io::Result<()> {
+        let mut state = self.0.lock();
+        if state.moment().has_forgotten(sighted) {
+            state.is_restored = true;
+            state.save()?;
+        }
+        Ok(())
+    }
+
+    /// Whether a sighting has shown that the machine was restored together with its memory.
+    pub(crate) fn is_restored(&self) -> bool {
+        self.0.lock().is_restored
     }
 
     /// Call it before anybody hears of this incarnation.
@@ -210,8 +242,16 @@ impl Watermark {
 }
 
 impl State {
+    fn synced(&self) -> Floor {
+        Floor { vote: self.vote, log: self.log.max(self.snapshot) }
+    }
+
+    fn moment(&self) -> Moment {
+        Moment::new(self.incarnation, self.synced())
+    }
+
     fn save(&mut self) -> io::Result<()> {
-        let synced = Floor { vote: self.vote, log: self.log.max(self.snapshot) };
+        let synced = if self.is_restored { BEYOND_EVERY_DISK } else { self.synced() };
         let Self { applied, incarnation, attested, footnote, .. } = *self;
         let mark = Mark { synced, applied, incarnation, attested, footnote };
         self.store.as_mut().filter(|_| self.is_active).map_or(Ok(()), |store| store.save(mark))

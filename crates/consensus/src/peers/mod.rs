@@ -67,7 +67,8 @@ pub trait Transport: Send + Sync + 'static {
     /// take the place of any who were admitted before.
     fn take_calls_from(&self, _members: &Members) {}
 
-    /// Signs a statement of this node's, which others will pass on.
+    /// Signs a statement of this node's, which others may pass on. The same statement must always
+    /// get the same signature, since the replica derives a secret from one.
     fn sign(&self, _statement: &[u8]) -> Bytes {
         Bytes::new()
     }

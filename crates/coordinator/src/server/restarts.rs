@@ -2,6 +2,8 @@
 //!
 //! Another program can take the last byte just after a writer has found room. Nobody knows what a
 //! failed write has left, so the node starts again. With no space at all, it waits for some.
+//!
+//! A node whose machine was restored with its memory starts again too, to pass the boot gate.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -35,10 +37,15 @@ pub(super) async fn outlast_full_disks<Run: Future<Output = Result<(), NodeError
             let is_full = error.may_be_disk_failure()
                 && (ballast.has_been_short() | error.says_disk_is_full());
             let is_early = !is_first && matches!(error, NodeError::Consensus(Fatal::InUse(_)));
-            if stop.is_cancelled() || !(is_full || is_early) {
+            let is_restored = matches!(error, NodeError::Consensus(Fatal::Restored));
+            if stop.is_cancelled() || !(is_full || is_early || is_restored) {
                 return Err(error);
             }
-            tracing::error!(%error, "the disk is full; starting again as soon as there is any space");
+            if is_full {
+                tracing::error!(%error, "the disk is full; starting again as soon as there is any space");
+            } else {
+                tracing::warn!(%error, "starting again");
+            }
             let wait = async {
                 sleep(PAUSE).await;
                 while !ballast.has_any_space() {

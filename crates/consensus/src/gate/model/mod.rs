@@ -33,10 +33,13 @@ enum Design {
     OneRound,
     /// A survey waits for no learner, whether or not it is next to vote.
     NoMarkOnNewcomer,
-    /// These three are weaker watermarks. The last is a machine that is restored with its memory.
+    /// These three are weaker watermarks. The last is a machine that is restored with its memory,
+    /// while no peer that has seen it since is in reach.
     WatermarkWithoutVote,
     WatermarkWhileRecovering,
     WatermarkRestoredWithDisk,
+    /// The real gate, on machines that are restored with their memory while those peers are in reach.
+    RestoredInSight,
     /// These two are weaker against a key that goes back to its first machine.
     NoIncarnations,
     AttesterWithoutMerge,
@@ -123,6 +126,9 @@ impl Model for Cluster {
             Step::Raft(step) => next.take_raft_step(step, self.design)?,
             Step::Recovery(step) => next.take_recovery_step(step, self.design)?,
             Step::Move(step) => next.take_move_step(step, self.design)?,
+        }
+        if self.design == Design::RestoredInSight {
+            next.note_sightings(step);
         }
         next.hold_back(world);
         next.open_gates();

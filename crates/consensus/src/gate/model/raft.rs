@@ -101,6 +101,8 @@ pub(super) struct Node {
     /// It has lost data, and not passed the gate since.
     pub(super) damaged: bool,
     pub(super) runs: Runs,
+    /// Its vote and synced log at the latest moment that a peer has seen of this incarnation.
+    pub(super) sighted: Option<(Ballot, End)>,
     /// The machine that its key has left, and may go back to.
     pub(super) left: Option<Box<Machine>>,
 }
@@ -171,6 +173,7 @@ impl World {
             boots: 0,
             damaged: false,
             runs: Runs::default(),
+            sighted: None,
             left: None,
         };
         let mut nodes = vec![node; shape.membership(0).members.count_ones() as usize];

@@ -1,11 +1,47 @@
-//! Processes that restart on machines that stay up, judged by the real [`Freshness::of`].
+//! Processes that restart on machines that stay up, judged by the real [`Freshness::of`], and
+//! machines that are restored with their memory, judged by the real [`Moment`].
 
-use super::raft::{Node, RaftStep, World};
+use super::raft::{Ballot, End, Node, RaftStep, Role, World};
 use super::recovery::{Phase, RecoveryStep, leader_id, log_id};
 use super::{Budget, Cluster, Design, LOST_DISK, Model, REPLACING, Shape, Step, THREE, explore};
+use crate::gate::sightings::Moment;
 use crate::gate::{Floor, Freshness};
 
+fn moment((vote, end): (Ballot, End)) -> Moment {
+    Moment::new(1, Floor { vote: Some(leader_id(vote)), log: log_id(end) })
+}
+
+impl Node {
+    fn synced(&self) -> (Ballot, End) {
+        let Role::Leader { matched, .. } = self.role else { return (self.vote, self.end()) };
+        let length = matched[usize::from(self.vote.1)];
+        (self.vote, (self.log[usize::from(length) - 1].leader, length))
+    }
+
+    fn has_forgotten_a_sighting(&self) -> bool {
+        self.sighted.is_some_and(|it| moment(self.synced()).has_forgotten(moment(it)))
+    }
+}
+
 impl World {
+    /// Both ends of a call see each other's moments. A node that has lost nothing must never seem to.
+    pub(super) fn note_sightings(&mut self, step: Step) {
+        let ends = match step {
+            Step::Raft(RaftStep::Vote { by, candidate }) => vec![by, candidate],
+            Step::Raft(RaftStep::Replicate { leader, to }) => vec![leader, to],
+            _ => Vec::new(),
+        };
+        for (id, node) in self.nodes.iter_mut().enumerate() {
+            if node.phase != Phase::Open {
+                node.sighted = None;
+            } else if node.has_forgotten_a_sighting() {
+                self.violated = true;
+            } else if ends.contains(&id) || node.sighted.is_none() {
+                node.sighted = Some(node.synced());
+            }
+        }
+    }
+
     pub(super) fn restart_process(
         &mut self,
         id: usize,
@@ -20,13 +56,20 @@ impl World {
         let is_active =
             self.nodes[id].phase == Phase::Open || design == Design::WatermarkWhileRecovering;
         self.restart(id, design);
+        if design == Design::RestoredInSight && is_active {
+            // A snapshot that has a watermark is from after the gate opened.
+            let node = &mut self.nodes[id];
+            node.sighted = node.sighted.or(Some(node.synced()));
+        }
         let mut watermark = position(&self.nodes[id]);
         let runs = self.nodes[id].runs;
         if let Some(keep) = keep {
             self.lose_disk(id, keep, design)?;
         }
         let disk = position(&self.nodes[id]);
-        if design == Design::WatermarkRestoredWithDisk {
+        let is_unnoticed =
+            design == Design::RestoredInSight && !self.nodes[id].has_forgotten_a_sighting();
+        if design == Design::WatermarkRestoredWithDisk || is_unnoticed {
             watermark = disk;
         }
         if Freshness::of(disk, is_active.then_some(watermark)) == Freshness::Current
@@ -49,6 +92,13 @@ fn each_weaker_watermark_loses_a_committed_entry() {
         Design::WatermarkRestoredWithDisk,
     ] {
         assert!(explore(design, THREE, RESTART).is_some(), "{design:?}");
+    }
+}
+
+#[test]
+fn sightings_catch_every_restore_that_matters_and_no_plain_restart() {
+    for budget in [RESTART, Budget { campaigns: 2, restarts: 2, ..RESTART }] {
+        assert_eq!(explore(Design::RestoredInSight, THREE, budget), None);
     }
 }
 

@@ -1,0 +1,166 @@
+//! Sightings: how a node learns that its machine was restored together with its memory.
+//!
+//! Such a restore takes back the disk, the [watermark](super::watermark) and the incarnation, and
+//! perhaps the running process. Nothing on the machine shows the loss, so the peers remember for it.
+//!
+//! - **A [`Moment`] never falls** within one incarnation, unless the machine is restored.
+//! - **Each node keeps the latest moment that it has seen of each peer,** and shows it to that peer
+//!   with every request and answer. Peers that have nothing else to say compare moments regularly.
+//! - **A node that is shown a moment later than its present one has been restored.** It takes no
+//!   further part in Raft, and passes the gate as a node with an old disk does. Only the node itself
+//!   can judge: to a peer, an earlier moment looks like a delayed message.
+//! - **A node seals its moments,** so no peer can stop it with a moment that never was.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::{Floor, Incarnation, PROBE_PATIENCE, Watermark};
+use crate::disk::SightingStore;
+use crate::node::Node;
+use crate::peers::wire::Request;
+use crate::raft::{LeaderId, LogId};
+use crate::{Fatal, Member, Members, NodeId, Transport};
+
+/// Far more peers than a cluster has in its life.
+const MAX_PEERS: usize = 1 << 10;
+/// A crash forgets the sightings of about this long. Snapshots of machines are much older.
+const SAVING_PAUSE: Duration = Duration::from_secs(1);
+/// The node's signature of this statement is the secret behind its seals, and is never sent.
+const SECRET_STATEMENT: &[u8] = b"the secret that seals this node's moments";
+
+/// How far one incarnation of a node has come in its promises. Moments are ordered as they happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    incarnation: Incarnation,
+    vote: Option<LeaderId>,
+    /// The last synced entry, if it is from the leader that has the vote. That leader may truncate
+    /// an earlier leader's entries, and commits none of those except by one of its own.
+    entry: Option<LogId>,
+}
+
+impl Moment {
+    pub(super) fn new(incarnation: Incarnation, Floor { vote, log }: Floor) -> Self {
+        Self { incarnation, vote, entry: log.filter(|last| Some(last.leader_id) >= vote) }
+    }
+
+    /// Whether a node that is at this moment has forgotten the `sighted` one.
+    pub(super) fn has_forgotten(self, sighted: Self) -> bool {
+        self.incarnation == sighted.incarnation && self < sighted
+    }
+}
+
+/// A moment, with a keyed hash that only its node can make or check.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct SealedMoment {
+    moment: Moment,
+    seal: [u8; 16],
+}
+
+/// What one end of a call tells the other.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Moments {
+    /// The sender's present moment. A node has none until it has caught up.
+    own: Option<SealedMoment>,
+    /// The latest moment that the sender has seen of the receiver.
+    sighted: Option<SealedMoment>,
+}
+
+impl Moments {
+    /// Whether the receiver has ever sent a moment. Release 0.1 sends none, and is sent none.
+    pub(crate) fn are_understood(&self) -> bool {
+        self.sighted.is_some()
+    }
+}
+
+/// The latest moment that this node has seen of each peer.
+pub(crate) struct Sightings {
+    latest: Mutex<BTreeMap<NodeId, SealedMoment>>,
+    store: Box<dyn SightingStore>,
+    watermark: Watermark,
+    secret: [u8; blake3::KEY_LEN],
+}
+
+impl Sightings {
+    pub(crate) fn new(
+        store: Box<dyn SightingStore>,
+        watermark: Watermark,
+        transport: &dyn Transport,
+    ) -> Self {
+        let latest = Mutex::new(postcard::from_bytes(&store.load()).unwrap_or_default());
+        let secret = blake3::derive_key("coppice moment 1", &transport.sign(SECRET_STATEMENT));
+        Self { latest, store, watermark, secret }
+    }
+
+    pub(crate) fn tell(&self, peer: NodeId) -> Moments {
+        let own = self.watermark.moment().map(|moment| self.seal(moment));
+        Moments { own, sighted: self.latest.lock().get(&peer).copied() }
+    }
+
+    pub(crate) fn hear(&self, peer: NodeId, told: Moments) -> io::Result<()> {
+        if let Some(theirs) = told.own {
+            let mut latest = self.latest.lock();
+            let has_room = latest.len() < MAX_PEERS;
+            if latest.get(&peer).map_or(has_room, |known| known.moment < theirs.moment) {
+                latest.insert(peer, theirs);
+            }
+        }
+        let genuine = told.sighted.filter(|it| self.seal(it.moment).seal == it.seal);
+        genuine.map_or(Ok(()), |it| self.watermark.note_sighting(it.moment))
+    }
+
+    fn seal(&self, moment: Moment) -> SealedMoment {
+        let encoded = postcard::to_extend(&moment, Vec::new()).expect("a moment serialises");
+        let hash = blake3::keyed_hash(&self.secret, &encoded);
+        SealedMoment { moment, seal: *hash.as_bytes().first_chunk().expect("a hash is longer") }
+    }
+
+    /// Keeps the sightings for this node's next process.
+    pub(crate) async fn keep_saving(&self) -> Infallible {
+        let mut saved = Vec::new();
+        loop {
+            sleep(SAVING_PAUSE).await;
+            let latest = postcard::to_extend(&*self.latest.lock(), Vec::new());
+            let latest = latest.expect("moments serialise");
+            if latest != saved {
+                self.store.save(latest.clone()).await;
+                saved = latest;
+            }
+        }
+    }
+}
+
+/// Compares moments with those of `peers` that answer in time.
+pub(super) async fn compare(node: &Node, peers: Members) {
+    let others = peers.iter().filter(|(id, _)| **id != node.config.id);
+    let calls = others.map(async |(&id, contact)| {
+        let request = Request::Compare(node.peers.sightings.tell(id));
+        if let Ok(told) = node.peers.ask(&Member::new(id, contact), &request, PROBE_PATIENCE).await
+        {
+            _ = node.peers.sightings.hear(id, told).map_err(|error| node.alarm.raise(error));
+        }
+    });
+    join_all(calls).await;
+}
+
+/// Compares moments with every member, until this node turns out to have been restored.
+///
+/// A round begins every election timeout, whether or not the last has ended. So a resumed process
+/// has asked everybody before it gives up on the leader that it remembers.
+pub(crate) async fn keep_comparing(node: &Node) -> Fatal {
+    let rounds = stream::repeat(()).then(|()| sleep(node.config.election_timeout));
+    let rounds = rounds.take_while(|()| std::future::ready(!node.log.watermark().is_restored()));
+    let members = || {
+        let status = node.status.borrow();
+        status.voters.clone().into_iter().chain(status.learners.clone()).collect()
+    };
+    rounds.for_each_concurrent(None, |()| compare(node, members())).await;
+    Fatal::Restored
+}
