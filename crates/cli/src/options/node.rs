@@ -39,7 +39,7 @@ pub(crate) struct NodeOptions {
     #[arg(value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
     /// Whether to keep the latest vote and log position in memory, so that a restart needs only a
-    /// majority. Turn it off if the machine may be restored with its memory [default: true]
+    /// majority. If it is off, every start counts as a reboot [default: true]
     #[arg(long, env = "COPPICE_WATERMARK", value_name = "BOOL")]
     watermark: Option<bool>,
     /// A directory on tmpfs for the watermark, which outlasts the process [default: /dev/shm]
