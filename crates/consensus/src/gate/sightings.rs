@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use super::{Floor, Incarnation, PROBE_PATIENCE, Watermark};
 use crate::disk::SightingStore;
 use crate::node::Node;
-use crate::peers::wire::Request;
+use crate::peers::wire::{Answer, Refusal, Request};
 use crate::raft::{LeaderId, LogId};
 use crate::{Fatal, Member, Members, NodeId, Transport};
 
@@ -135,6 +135,13 @@ impl Sightings {
             }
         }
     }
+}
+
+/// Answers a peer that compares moments.
+pub(crate) fn answer(node: &Node, from: NodeId, told: Moments) -> Answer<Moments> {
+    let sightings = &node.peers.sightings;
+    sightings.hear(from, told).or(Err(Refusal::Stopped))?;
+    Ok(sightings.tell(from))
 }
 
 /// Compares moments with those of `peers` that answer in time.
