@@ -1,6 +1,8 @@
 //! `coppice node`
 
-use coppice_coordinator::{Config, NodeError};
+use anyhow::Context;
+use coppice_coordinator::{Config, NodeError, Releases, inherited_key};
+use futures::FutureExt;
 
 use crate::failure::Outcome;
 use crate::options::NodeOptions;
@@ -38,14 +40,26 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments, output: Output) -> Outcome {
-    let (config, key) = arguments.node.load()?;
+    let key = inherited_key().context("cannot take the key from the other release's program")?;
+    let (config, key) = arguments.node.load_with(key)?;
     if arguments.print_config {
         output.print(&config, config.to_toml());
         return Ok(());
     }
     let config = Config { trust_disk: arguments.trust_disk, ..config };
     let mut signals = StopSignals::listen()?;
-    match coppice_coordinator::run(config, key, signals.next()).await {
+    let releases = Releases::find();
+    match coppice_coordinator::run(config, key.clone(), signals.next()).await {
+        // The other program would not hear of a signal that came while the node was stopping.
+        Err(NodeError::Superseded | NodeError::Premature)
+            if signals.next().now_or_never().is_some() => {}
+        Err(NodeError::Superseded) if releases.has_next() => {
+            Err(releases.execute_next(&key)).context("cannot start the next release")?;
+        }
+        Err(NodeError::Premature) => {
+            let failure = releases.execute_previous(&releases.previous()?, &key);
+            Err(failure).context("cannot start the previous release")?;
+        }
         // That is no failure, and a supervisor should not start the node again.
         Err(removed @ NodeError::Removed(_)) => tracing::warn!("{removed}"),
         ended => ended?,
