@@ -15,9 +15,9 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-use super::sightings_file::SightingsFile;
 use bytes::Bytes;
 
+use super::sightings_file::SightingsFile;
 use super::snapshot_file::SnapshotFile;
 use super::write_ahead_log::WriteAheadLog;
 use super::{Disk, Headroom, LogStore, Summary, damaged};
