@@ -77,3 +77,47 @@ pub fn trial_handover(data_dir: &Path) -> io::Result<Option<Vec<u8>>> {
     let snapshot = decode_snapshot(&state).map_err(io::Error::other)?;
     Ok(Some(encode(&Handover { uncaptured: snapshot.index + 1, snapshot })))
 }
+
+#[cfg(test)]
+mod tests {
+    use coppice_market::Amount;
+
+    use super::*;
+
+    /// The previous release's program wrote this under load, after a slash.
+    const PREVIOUS_FILE: &[u8] = include_bytes!("migration/previous.handover");
+
+    fn load_from(file: &[u8]) -> Result<Option<Handover>, NodeError> {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(path(folder.path(), VERSION), file).unwrap();
+        load(folder.path())
+    }
+
+    #[test]
+    fn the_previous_release_s_state_migrates_with_its_money_and_its_open_work() {
+        let advice = "a stored type has changed: add a step to the migration";
+        let market = load_from(PREVIOUS_FILE).expect(advice).unwrap().snapshot.market;
+        let supply = market.supply();
+        assert_eq!(market.membership().latest().version, VERSION);
+        assert_eq!(supply.minted, supply.held + supply.escrowed + supply.burnt);
+        assert!(supply.escrowed > Amount(0) && market.open_blobs().count() > 1);
+    }
+
+    #[test]
+    fn a_file_that_is_torn_or_damaged_counts_as_none() {
+        for place in (0..PREVIOUS_FILE.len()).step_by(997) {
+            let mut flipped = PREVIOUS_FILE.to_vec();
+            flipped[place] ^= 1 << (place % 8);
+            assert!(load_from(&flipped).unwrap().is_none());
+            assert!(load_from(&PREVIOUS_FILE[..place]).unwrap().is_none());
+        }
+    }
+
+    #[test]
+    fn a_sound_file_that_does_not_migrate_stops_the_node_and_the_consent() {
+        let empty_map = [0xa0];
+        let file = [Digest::of(&empty_map).as_bytes(), &empty_map[..]].concat();
+        assert!(matches!(load_from(&file), Err(NodeError::Migration(_))));
+        assert!(matches!(try_migration(&file), Err(NodeError::Migration(_))));
+    }
+}
