@@ -121,7 +121,8 @@ mod tests {
         let recorded = fs::read_to_string(crate::root().join(FILE)).unwrap();
         assert!(
             recorded.contains(&fingerprint(crate::root()).unwrap()),
-            "a type that is stored on disk has changed: run `cargo xtask layout` and commit"
+            "a type that is stored on disk has changed: run `cargo xtask layout`, and add a step to the migration in \
+             crates/coordinator/src/upgrade/migration"
         );
     }
 

@@ -26,11 +26,19 @@ const PINNED_RUNS: u64 = 128;
 
 pub(crate) fn commands(input: &[u8]) {
     let mut clients = play(&mut Dice(input));
+    check_handover(clients.market());
     let rules = clients.market().rules();
     // Wild rules may rightly stop all work, with leases that last for ever or proofs of no bytes.
     if *rules == (Rules { policy: rules.policy, ..Rules::default() }) {
         clients.finish_every_batch();
     }
+}
+
+/// The next release gets a market as a tree of CBOR values, which cannot tell `Some(None)` from `None`.
+fn check_handover(market: &Market) {
+    let tree = ciborium::Value::serialized(market).expect("a market can be handed over");
+    let taken_over: Market = tree.deserialized().expect("and taken over");
+    assert!(taken_over == *market, "a hand-over lost something");
 }
 
 pub(crate) fn seeds() -> Vec<Vec<u8>> {
