@@ -2,21 +2,25 @@
 //!
 //! ```text
 //! format-1/log/       the vote, the entries, the commit point and the members' incarnations, with checksums
+//! format-1/log.cut/   the torn ends that were cut off the log
 //! format-1/snapshot   the latest snapshot, with a checksum
 //! watermark-id        ties the directory to its watermark: see `watermark_file`
-//! damaged/            the last contents that failed their checks, kept for a post-mortem
+//! damaged/N/          contents that failed their checks
 //! ```
 //!
 //! The version is in a name rather than a file, so that damage cannot pass for another version.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
+use coppice_disk::{Trouble, damaged, is_damage, rewrite, set_aside, sync_directory, unknown_format};
+
 use super::snapshot_file::SnapshotFile;
+use super::torn_tail::LockedLog;
 use super::write_ahead_log::WriteAheadLog;
-use super::{Disk, Headroom, LogStore, Summary, damaged};
+use super::{Disk, Headroom, LogStore, Summary};
 use crate::Fatal;
 use crate::raft::LogId;
 
@@ -24,20 +28,38 @@ const FORMAT_PREFIX: &str = "format-";
 const FORMAT: &str = "format-1";
 
 pub(super) fn open(directory: &Path, headroom: &Arc<dyn Headroom>) -> Result<Disk, Fatal> {
-    let fatal = |error: io::Error| match error.kind() {
-        ErrorKind::WouldBlock => Fatal::InUse(directory.display().to_string()),
-        ErrorKind::Unsupported => Fatal::UnknownFormat(directory.display().to_string()),
-        _ => Fatal::Disk(format!("{}: {error}", directory.display())),
-    };
-    match open_as_found(directory, headroom) {
-        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
+    let opened = match open_as_found(directory, headroom) {
+        Err(error) if is_damage(&error) => {
             tracing::error!(
                 "{} is damaged ({error}); setting it aside and starting with an empty disk",
                 directory.display()
             );
-            set_aside(directory).and_then(|()| open_as_found(directory, headroom)).map_err(fatal)
+            set_aside(&directory.join(FORMAT), |number| directory.join(format!("damaged/{number}")))
+                .and_then(|()| open_as_found(directory, headroom))
         }
-        opened => opened.map_err(fatal),
+        opened => opened,
+    };
+    opened.map_err(|error| fatal(directory, &error))
+}
+
+pub(super) fn rewrite_all(directory: &Path) -> Result<Option<LockedLog>, Fatal> {
+    let folder = directory.join(FORMAT).join("log");
+    let rewrite_each = || {
+        if !folder.try_exists()? {
+            return Ok(None);
+        }
+        let log = LockedLog::at(&folder)?;
+        log.files.iter().try_for_each(|file| rewrite(file)).map(|()| Some(log))
+    };
+    rewrite_each().map_err(|error| fatal(directory, &error))
+}
+
+fn fatal(directory: &Path, error: &io::Error) -> Fatal {
+    let directory = directory.display().to_string();
+    match Trouble::of(error) {
+        _ if error.kind() == ErrorKind::WouldBlock => Fatal::InUse(directory),
+        Trouble::UnknownFormat => Fatal::UnknownFormat(directory),
+        Trouble::Damage | Trouble::Failure => Fatal::Disk(format!("{directory}: {error}")),
     }
 }
 
@@ -46,7 +68,7 @@ fn open_as_found(directory: &Path, headroom: &Arc<dyn Headroom>) -> io::Result<D
     for entry in fs::read_dir(directory)? {
         let name = entry?.file_name();
         if name.to_string_lossy().starts_with(FORMAT_PREFIX) && name != FORMAT {
-            return Err(ErrorKind::Unsupported.into());
+            return Err(unknown_format(name.display()));
         }
     }
     let contents = directory.join(FORMAT);
@@ -82,17 +104,4 @@ fn check_fit(log: &WriteAheadLog, snapshot: Option<LogId>) -> io::Result<()> {
         return Err(damaged("the log contradicts the snapshot"));
     }
     Ok(())
-}
-
-fn set_aside(directory: &Path) -> io::Result<()> {
-    let aside = directory.join("damaged");
-    if aside.exists() {
-        fs::remove_dir_all(&aside)?;
-    }
-    fs::rename(directory.join(FORMAT), aside)?;
-    sync_directory(directory)
-}
-
-pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
 }

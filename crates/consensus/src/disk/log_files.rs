@@ -11,6 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
+use coppice_disk::damaged;
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::codeq::{Decode, Encode, Span};
 use raft_log::{ChunkId, RaftLog, RaftLogRecord};
@@ -18,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::contents::Contents;
-use super::{Change, Headroom, Summary, Synced, allocated_ahead, damaged, torn_tail};
+use super::{Change, Headroom, Summary, Synced, allocated_ahead, torn_tail};
 use crate::MAX_MESSAGE_BYTES;
 use crate::gate::Incarnations;
 use crate::raft::{Entry, LogId, Vote};
@@ -44,6 +45,7 @@ pub(super) struct LogFiles {
 
 impl LogFiles {
     pub(super) fn open(directory: &Path) -> io::Result<Self> {
+        torn_tail::recover(directory)?;
         let mut files = Self { log: None, directory: directory.into(), end: 0, end_of_spare: None };
         files.reopen()?;
         Ok(files)
@@ -59,17 +61,9 @@ impl LogFiles {
         config.wal.read_buffer_size = Some(FILE_BYTES);
         // Our own writer has gathered all that can share a sync.
         config.wal.flush_batch_wait = Some(Duration::ZERO);
-        let config = Arc::new(config);
-        let log = match RaftLog::open(config.clone()) {
-            Err(error)
-                if error.kind() == io::ErrorKind::InvalidData && torn_tail::cut(&config)? =>
-            {
-                RaftLog::open(config)
-            }
-            // It begins a file after cutting one short, and needs none the next time.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => RaftLog::open(config),
-            opened => opened,
-        }?;
+        // raft-log would keep no copy of what it cuts off.
+        config.wal.truncate_incomplete_record = Some(false);
+        let log = RaftLog::open(Arc::new(config))?;
         self.end = log.stat().open_chunk.global_end;
         self.log = Some(log);
         Ok(())

@@ -68,6 +68,13 @@ impl Disk {
         Ok(Self { watermark: Some(Box::new(watermark)), ..disk })
     }
 
+    /// [Rewrites](coppice_disk::rewrite) every file of the log in `directory`, where opening
+    /// rewrites only the newest. No replica can open the directory until the result is dropped.
+    /// This blocks.
+    pub fn rewrite_all(directory: &Path) -> Result<impl Sized + use<>, Fatal> {
+        directory::rewrite_all(directory)
+    }
+
     /// Makes this the disk of a founder of a new cluster. Do it once on every founder, each time
     /// with the same `founders`; the cluster starts when all of them are running.
     pub async fn found(self, founders: &Members) -> Result<(), Fatal> {
@@ -161,8 +168,4 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
         // The runtime is shutting down, and takes our caller with it.
         Err(Err(_)) => std::future::pending().await,
     }
-}
-
-fn damaged(what: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, what.to_string())
 }

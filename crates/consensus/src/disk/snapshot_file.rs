@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use coppice_disk::{damaged, sync_directory, unknown_format};
 
-use super::directory::sync_directory;
-use super::{Headroom, SavedSnapshot, SnapshotStore, blocking, damaged};
+use super::{Headroom, SavedSnapshot, SnapshotStore, blocking};
 
 const VERSION: u8 = 1;
 /// Syncing as we go keeps the log's own syncs from queueing behind one enormous write.
@@ -28,7 +28,7 @@ impl SnapshotFile {
         let checked = bytes.split_first_chunk().filter(|(hash, rest)| blake3::hash(rest) == **hash);
         let (_, contents) = checked.ok_or_else(|| damaged("the snapshot fails its checksum"))?;
         let Some((&VERSION, contents)) = contents.split_first() else {
-            return Err(io::ErrorKind::Unsupported.into());
+            return Err(unknown_format(self.path.display()));
         };
         let ((meta, lineage), state) = postcard::take_from_bytes(contents).map_err(damaged)?;
         Ok(SavedSnapshot { meta, lineage, state: bytes.slice_ref(state) })

@@ -50,11 +50,14 @@ impl Header {
 
     /// The header at the start of `bytes`, if it is sound.
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
-        let (fields, checksum) = bytes.get(..HEADER_BYTES)?.split_last_chunk()?;
-        let (length, digest) = fields.strip_prefix(&MAGIC)?.split_first_chunk()?;
+        let (length, digest) = checked_fields(bytes)?.strip_prefix(&MAGIC)?.split_first_chunk()?;
         let digest = Digest::from(<[u8; 32]>::try_from(digest).ok()?);
-        (xxh3_64(fields) == u64::from_le_bytes(*checksum))
-            .then_some(Self { digest, length: u32::from_le_bytes(*length) })
+        Some(Self { digest, length: u32::from_le_bytes(*length) })
+    }
+
+    /// Whether `bytes` start with a sound header of another version of the format.
+    pub(super) fn is_of_another_version(bytes: &[u8]) -> bool {
+        checked_fields(bytes).is_some_and(|fields| !fields.starts_with(&MAGIC))
     }
 
     /// The whole chunks that hold `range`, which must lie within the blob.
@@ -91,6 +94,12 @@ impl Header {
         let seed = xxh3_64_with_seed(self.digest.as_bytes(), number as u64);
         xxh3_64_with_seed(chunk, seed).to_le_bytes()
     }
+}
+
+/// The fields of the header at the start of `bytes`, if they pass their checksum.
+fn checked_fields(bytes: &[u8]) -> Option<&[u8]> {
+    let (fields, checksum) = bytes.get(..HEADER_BYTES)?.split_last_chunk()?;
+    (xxh3_64(fields) == u64::from_le_bytes(*checksum)).then_some(fields)
 }
 
 /// The room that a blob of this length takes in a segment.

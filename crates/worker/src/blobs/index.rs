@@ -46,7 +46,8 @@ struct Entry {
     keep_until: LeaseTime,
     /// This node has lost track of why it holds the blob, by restarting or by skipping history.
     is_inherited: bool,
-    /// Written or read back since this node started. Any other blob may be torn.
+    /// Written or read back since this node started, and no read has failed since then. Any other
+    /// blob may be torn, or on a dead sector.
     is_verified: bool,
 }
 
@@ -120,9 +121,9 @@ impl Index {
         self.entries.get(digest).is_some_and(|entry| entry.is_verified)
     }
 
-    pub(super) fn mark_verified(&mut self, digest: &Digest, place: Place) {
+    pub(super) fn set_verified(&mut self, digest: &Digest, place: Place, is_verified: bool) {
         if let Some(entry) = self.entries.get_mut(digest).filter(|entry| entry.place == place) {
-            entry.is_verified = true;
+            entry.is_verified = is_verified;
         }
     }
 

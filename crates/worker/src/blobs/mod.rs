@@ -16,6 +16,7 @@ mod writer;
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use coppice_disk::is_damage;
 use coppice_market::{Blob, LeaseTime, Span};
 use coppice_proof::Digest;
 use futures::{StreamExt, stream};
@@ -28,7 +29,7 @@ use self::{
     index::{Index, Place},
     writer::{Append, Writer},
 };
-use crate::disk::{DiskFailure, Segments, is_damage};
+use crate::disk::{DiskFailure, Segments};
 use crate::{Gauge, Watermark};
 
 /// Longer blobs have a writer of their own, so that no proof waits for a batch to reach the disk.
@@ -168,14 +169,16 @@ impl Blobs {
             match reader::read(&*self.disk, digest, place, &range).await {
                 Ok(bytes) => {
                     if bytes.len() == place.length as usize {
-                        self.index.lock().mark_verified(&digest, place);
+                        self.index.lock().set_verified(&digest, place, true);
                     }
                     return Some(bytes);
                 }
                 // The next turn finds the blob gone, or at the place to which it was just moved.
                 Err(error) if is_damage(&error) => self.condemn(digest, place).await,
+                // The blob stays, but counts as missing until it is read or saved again.
                 Err(error) => {
                     tracing::warn!(%digest, %error, "could not read a blob");
+                    self.index.lock().set_verified(&digest, place, false);
                     return None;
                 }
             }

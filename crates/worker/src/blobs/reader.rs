@@ -3,6 +3,7 @@
 use std::{io, ops::Range};
 
 use bytes::{Buf, Bytes};
+use coppice_disk::{is_damage, unknown_format};
 use coppice_proof::Digest;
 use futures::{StreamExt, stream};
 
@@ -10,7 +11,7 @@ use super::{
     format::{HEADER_BYTES, Header, stored_length},
     index::{Index, LEAST_HOLE_BYTES, Place},
 };
-use crate::disk::{DiskFailure, SegmentId, Segments, is_damage};
+use crate::disk::{DiskFailure, SegmentId, Segments};
 
 /// Reading past this many unwanted bytes is cheaper than a second trip to the disk.
 const READ_AHEAD_BYTES: usize = 32 << 10;
@@ -58,8 +59,10 @@ pub(super) async fn recover(disk: &dyn Segments) -> Result<Index, DiskFailure> {
     let segments = disk.list().await.map_err(DiskFailure::during("list the blob store"))?;
     let mut scans = stream::iter(segments)
         .map(|(segment, length)| async move {
-            // A killed process leaves writes that can be read but would not survive a power cut.
+            // A kill or a failed sync leaves bytes that can be read but would not survive a power cut.
+            disk.rewrite(segment).await.map_err(DiskFailure::during("rewrite a segment"))?;
             disk.sync(segment).await.map_err(DiskFailure::during("sync the blob store"))?;
+            disk.seal(segment).await;
             let blobs = scan(disk, segment, length).await;
             Ok((segment, length, blobs.map_err(DiskFailure::during("read the blob store"))?))
         })
@@ -69,6 +72,10 @@ pub(super) async fn recover(disk: &dyn Segments) -> Result<Index, DiskFailure> {
     let mut copies = Vec::new();
     while let Some(scanned) = scans.next().await {
         let (segment, length, blobs) = scanned?;
+        let sound = blobs.last().map_or(0, |(_, last)| last.offset + stored_length(last.length));
+        if sound < length {
+            disk.truncate(segment, sound).await.map_err(DiskFailure::during("cut a segment"))?;
+        }
         index.inherit_segment(segment, length);
         for (digest, place) in blobs {
             match index.place(&digest) {
@@ -79,15 +86,17 @@ pub(super) async fn recover(disk: &dyn Segments) -> Result<Index, DiskFailure> {
     }
     // A second copy is a repair of a rotten first one, or a torn move of a sound one.
     for (digest, place) in copies {
-        if read(disk, digest, place, &(0..place.length as usize)).await.is_ok() {
-            index.inherit(digest, place);
+        match read(disk, digest, place, &(0..place.length as usize)).await {
+            Ok(_) => index.inherit(digest, place),
+            Err(error) if is_damage(&error) => {}
+            Err(error) => return Err(DiskFailure::during("read the blob store")(error)),
         }
     }
     Ok(index)
 }
 
 /// A segment's blobs, up to the first that is cut short or whose header is unsound. Nothing
-/// beyond that can be found again, so it is cut off.
+/// beyond that can be found again.
 async fn scan(
     disk: &dyn Segments,
     segment: SegmentId,
@@ -98,22 +107,14 @@ async fn scan(
     let mut reach = READ_AHEAD_BYTES;
     while offset < end {
         if ahead.len() < HEADER_BYTES {
-            ahead = match disk.read(segment, offset..end.min(offset + reach as u64)).await {
-                // The damage may lie far beyond the next blob.
-                Err(error) if is_damage(&error) && reach > READ_AHEAD_BYTES => {
-                    reach = READ_AHEAD_BYTES;
-                    continue;
-                }
-                Err(error) if is_damage(&error) => Bytes::new(),
-                outcome => outcome?,
-            };
+            ahead = disk.read(segment, offset..end.min(offset + reach as u64)).await?;
             reach = MOST_SCANNED_BYTES.min(reach * 2);
         }
         let fits = |header: &Header| offset + stored_length(header.length) <= end;
         let Some(Header { digest, length }) = Header::decode(&ahead).filter(fits) else {
-            tracing::warn!(segment = segment.0, offset, "dropping a segment's torn or corrupt end");
-            // If it stays, that costs only another warning at the next start.
-            let _ = disk.truncate(segment, offset).await;
+            if Header::is_of_another_version(&ahead) {
+                return Err(unknown_format(format!("segment {}", segment.0)));
+            }
             break;
         };
         blobs.push((digest, Place { segment, offset, length }));

@@ -68,6 +68,7 @@ impl Writer {
                     break;
                 }
             }
+            self.disk.seal(segment).await;
             self.index.lock().seal(segment);
         }
         Ok(())

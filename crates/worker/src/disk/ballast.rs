@@ -135,14 +135,11 @@ impl Ballast {
 
     /// A copy from a backup has no space behind it, and a power cut may have left anything.
     fn stock(&self) -> MutexGuard<'_, Stock> {
-        let is_sound = |it: fs::Metadata| {
-            it.len() == 0 && it.nlink() == 1 && allocated_ahead(&it) > SPARE_PAYLOAD_BYTES
-        };
         let take_stock = || {
             let mut stock = Stock::default();
             for entry in fs::read_dir(self.folder()).into_iter().flatten().flatten() {
                 match entry.file_name().to_string_lossy().parse() {
-                    Ok(spare) if entry.metadata().is_ok_and(is_sound) => stock.spares.push(spare),
+                    Ok(spare) if entry.metadata().is_ok_and(is_spare) => stock.spares.push(spare),
                     _ => _ = fs::remove_file(entry.path()),
                 }
             }
@@ -189,7 +186,7 @@ impl Ballast {
                     file => break file?,
                 }
             };
-            allocate(&file).inspect_err(|_| _ = fs::remove_file(self.path(spare)))?;
+            make_spare(&file).inspect_err(|_| _ = fs::remove_file(self.path(spare)))?;
             let mut stock = self.stock();
             stock.spares.push(spare);
             stock.gift = None;
@@ -276,6 +273,16 @@ impl Headroom for Ballast {
 /// What is `held` is not given up because the disk is filling, since it is held for just that.
 fn most_shared_bytes(held: u64, unused: u64) -> u64 {
     (unused / UNUSED_PER_SHARED_BYTE).max(LEAST_SHARED_BYTES).max(held)
+}
+
+/// Only allocated blocks count. ZFS reports that it has allocated ahead, and reserves nothing.
+fn is_spare(file: fs::Metadata) -> bool {
+    file.len() == 0 && file.nlink() == 1 && allocated_ahead(&file) > SPARE_PAYLOAD_BYTES
+}
+
+fn make_spare(file: &File) -> io::Result<()> {
+    allocate(file)?;
+    if is_spare(file.metadata()?) { Ok(()) } else { Err(ErrorKind::Unsupported.into()) }
 }
 
 #[cfg(target_os = "linux")]

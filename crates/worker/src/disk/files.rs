@@ -13,6 +13,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use coppice_consensus::{Headroom, allocated_ahead};
+use coppice_disk::{cut, rewrite, seal, sync_directory};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -46,8 +47,14 @@ impl SegmentFiles {
         Ok(Self { directory, ballast, open: Mutex::new(LruCache::new(OPEN_SEGMENTS)) })
     }
 
+    /// Rewrites and seals every segment in a `directory` that nobody has open. This blocks.
+    pub fn rewrite_all(directory: &Path) -> io::Result<()> {
+        let mut paths = list(directory)?.into_iter().map(|(segment, _)| path(directory, segment));
+        paths.try_for_each(|path| rewrite(&path).map(|()| seal(&path)))
+    }
+
     fn path(&self, segment: SegmentId) -> PathBuf {
-        self.directory.join(format!("{:012}{SUFFIX}", segment.0))
+        path(&self.directory, segment)
     }
 
     async fn with_open(
@@ -85,20 +92,7 @@ impl SegmentFiles {
 impl Segments for SegmentFiles {
     async fn list(&self) -> io::Result<Vec<(SegmentId, u64)>> {
         let directory = self.directory.clone();
-        blocking(move || {
-            let mut segments = Vec::new();
-            for entry in fs::read_dir(directory)? {
-                let entry = entry?;
-                let name = entry.file_name();
-                let number = name.to_str().and_then(|name| name.strip_suffix(SUFFIX)?.parse().ok());
-                if let Some(number) = number {
-                    segments.push((SegmentId(number), entry.metadata()?.len()));
-                }
-            }
-            segments.sort_unstable();
-            Ok(segments)
-        })
-        .await
+        blocking(move || list(&directory)).await
     }
 
     async fn capacity(&self) -> io::Result<Capacity> {
@@ -137,6 +131,16 @@ impl Segments for SegmentFiles {
         .await
     }
 
+    async fn rewrite(&self, segment: SegmentId) -> io::Result<()> {
+        let path = self.path(segment);
+        blocking(move || rewrite(&path)).await
+    }
+
+    async fn seal(&self, segment: SegmentId) {
+        let path = self.path(segment);
+        _ = tokio::task::spawn_blocking(move || seal(&path)).await;
+    }
+
     async fn read(&self, segment: SegmentId, range: Range<u64>) -> io::Result<Bytes> {
         let path = self.path(segment);
         blocking(move || {
@@ -157,7 +161,8 @@ impl Segments for SegmentFiles {
     }
 
     async fn truncate(&self, segment: SegmentId, length: u64) -> io::Result<()> {
-        self.with_open(segment, 0, move |open| open.file.set_len(length)).await
+        let path = self.path(segment);
+        blocking(move || cut(&path, length)).await
     }
 
     async fn remove(&self, segment: SegmentId) -> io::Result<()> {
@@ -169,6 +174,24 @@ impl Segments for SegmentFiles {
         })
         .await
     }
+}
+
+fn path(directory: &Path, segment: SegmentId) -> PathBuf {
+    directory.join(format!("{:012}{SUFFIX}", segment.0))
+}
+
+fn list(directory: &Path) -> io::Result<Vec<(SegmentId, u64)>> {
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let number = name.to_str().and_then(|name| name.strip_suffix(SUFFIX)?.parse().ok());
+        if let Some(number) = number {
+            segments.push((SegmentId(number), entry.metadata()?.len()));
+        }
+    }
+    segments.sort_unstable();
+    Ok(segments)
 }
 
 /// Whether the segment at `path` has space of its own for `bytes`. One that does not exist yet is given some.
@@ -199,8 +222,3 @@ fn uncache(file: &File) {
 
 #[cfg(not(target_os = "linux"))]
 fn uncache(_: &File) {}
-
-/// Makes the names in `directory` survive a power cut.
-pub fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
-}

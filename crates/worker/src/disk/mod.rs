@@ -11,9 +11,10 @@ use std::{io, ops::Range};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use coppice_disk::Trouble;
 
 pub use self::ballast::{Ballast, SPARE_BYTES};
-pub use self::files::{SegmentFiles, sync_directory};
+pub use self::files::SegmentFiles;
 
 /// A new segment takes so many bytes of blobs even on a full disk, while there is ballast. It is the
 /// longest proof under the usual rules, and the longest entry of the log.
@@ -57,8 +58,15 @@ pub trait Segments: Send + Sync {
         false
     }
 
-    /// Makes a segment's name and all of its bytes survive a power cut.
+    /// Makes a segment's name, and the bytes written since its last sync, survive a power cut. If
+    /// that fails, the bytes stay readable, and no later sync saves them.
     async fn sync(&self, segment: SegmentId) -> io::Result<()>;
+
+    /// Writes all of a segment again, unless it is sealed, so that the next sync saves every byte.
+    async fn rewrite(&self, segment: SegmentId) -> io::Result<()>;
+
+    /// Notes that all of a segment is synced, and that nothing will be added to it.
+    async fn seal(&self, segment: SegmentId);
 
     /// Reads exactly `range`, or fails.
     async fn read(&self, segment: SegmentId, range: Range<u64>) -> io::Result<Bytes>;
@@ -66,19 +74,16 @@ pub trait Segments: Send + Sync {
     /// Gives back the space of `holes`, if the file system can, after which they may read as zeros.
     async fn punch(&self, segment: SegmentId, holes: Vec<Range<u64>>) -> io::Result<()>;
 
-    /// Drops all of a segment after its first `length` bytes. A power cut may undo this.
+    /// [Cuts off](coppice_disk::cut) all of a segment after its first `length` bytes.
     async fn truncate(&self, segment: SegmentId, length: u64) -> io::Result<()>;
 
     /// Gives a segment's space back. A power cut may undo this.
     async fn remove(&self, segment: SegmentId) -> io::Result<()>;
 }
 
-/// The disk refused a write or a sync. Nobody knows what it holds now, so the node must stop.
+/// A store could not be opened, written or synced, so the node must stop.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "could not {action}: {cause}. This node has stopped rather than confirm data that it may not \
-     have saved; free some space or replace the disk, then start it again"
-)]
+#[error("could not {action}: {cause}. {}", self.advice())]
 pub struct DiskFailure {
     action: &'static str,
     cause: io::Error,
@@ -89,15 +94,21 @@ impl DiskFailure {
     pub fn during(action: &'static str) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self { action, cause }
     }
-}
 
-/// Whether a failed read means that the data is gone, and not merely that descriptors or memory ran
-/// short. Mistaking one for the other would throw sound data away.
-pub fn is_damage(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    const UNREADABLE_SECTOR: i32 = 5;
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-        || error.raw_os_error() == Some(UNREADABLE_SECTOR)
+    /// Whether another version wrote the store, so that starting again cannot help.
+    pub fn is_unknown_format(&self) -> bool {
+        Trouble::of(&self.cause) == Trouble::UnknownFormat
+    }
+
+    fn advice(&self) -> &'static str {
+        if self.is_unknown_format() {
+            "It was left as it is; run the version that wrote it. If no other version has run here, \
+             the disk is damaged: start this node on an empty data directory"
+        } else {
+            "This node has stopped rather than confirm data that it may not have saved; free some \
+             space or replace the disk, then start it again"
+        }
+    }
 }
 
 /// Runs `work` on a thread that may block.

@@ -18,9 +18,9 @@ use std::{
 };
 
 use bytes::Buf;
+use coppice_disk::{cut, sync_directory};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::sync_directory;
 
 const START: u8 = 1;
 const ITEM: u8 = 2;
@@ -30,7 +30,16 @@ const TRAILER: &[u8] = b"FJL\x03";
 const ABSURD_NUMBER: u64 = 1 << 56;
 const BUFFER_BYTES: usize = 64 << 10;
 
-/// Drops everything from the first write that is unsound, and counts the writes that are left.
+/// Makes all that can be read from the journals survive a power cut.
+pub(super) fn rewrite(directory: &Path) -> io::Result<()> {
+    list(directory)?.iter().try_for_each(|journal| match coppice_disk::rewrite(journal) {
+        // An open store deletes a journal once all of its writes are in synced tables.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    })
+}
+
+/// Cuts off everything from the first write that is unsound, and counts the writes that are left.
 /// Nobody may be using the directory.
 pub(super) fn cut_to_sound_prefix(directory: &Path) -> io::Result<u64> {
     let journals = list(directory)?;
@@ -50,7 +59,6 @@ pub(super) fn cut_to_sound_prefix(directory: &Path) -> io::Result<u64> {
         // A journal is made at its full length, so a sound one may end in zeros.
         journal.seek(SeekFrom::Start(sound_bytes))?;
         if !has_only_zeros(journal)? {
-            tracing::warn!(path = %path.display(), sound_bytes, "dropping a journal's torn or corrupt end");
             // Newest first, so that a crash meanwhile leaves no hole.
             journals[place + 1..].iter().rev().try_for_each(|later| cut(later, 0))?;
             cut(path, sound_bytes)?;
@@ -112,10 +120,4 @@ fn each_piece(mut bytes: impl BufRead, mut see: impl FnMut(&[u8])) -> io::Result
         bytes.consume(length);
     }
     Ok(())
-}
-
-fn cut(path: &Path, length: u64) -> io::Result<()> {
-    let file = File::options().write(true).open(path)?;
-    file.set_len(length)?;
-    file.sync_all()
 }

@@ -4,9 +4,8 @@
 //! numbers. fjall's own numbers have gaps, so they cannot show that an older journal is gone, or that
 //! a write was skipped as if a table had it. Such a hole lies before or among the journals' writes.
 
-use std::io;
-
 use bytes::Buf;
+use coppice_disk::damaged;
 use fjall::Keyspace;
 
 /// It sorts after every key of the table's users.
@@ -25,7 +24,7 @@ pub(super) fn check(rows: &Keyspace, journalled: u64) -> fjall::Result<u64> {
     let mut stubs = rows.range(key(first)..key(u64::MAX));
     let found = stubs.try_fold(0, |found, row| row.key().map(|_| found + 1))?;
     if next < journalled || found < next - first {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "some writes are missing").into());
+        return Err(damaged("some writes are missing").into());
     }
     Ok(next)
 }
