@@ -45,4 +45,4 @@ pub use gateway::{Feed, Reads, Work, Writes};
 pub use machine::Machine;
 pub use node::{Node, NodeError, Settings};
 pub use replica::Letter;
-pub use server::{found, run, serve_connections, set_anchor};
+pub use server::{found, rewrite_data_dir, run, serve_connections, set_anchor};

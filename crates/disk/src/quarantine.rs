@@ -106,7 +106,8 @@ mod tests {
     #[test]
     fn a_store_that_is_set_aside_replaces_no_earlier_one() {
         let home = tempfile::tempdir().unwrap();
-        let (store, place) = (home.path().join("store"), |it| home.path().join(format!("bad/{it}")));
+        let (store, place) =
+            (home.path().join("store"), |it| home.path().join(format!("bad/{it}")));
         for name in ["first", "second"] {
             fs::create_dir_all(store.join(name)).unwrap();
             set_aside(&store, place).unwrap();

@@ -56,7 +56,10 @@ fn is_hole(file: &File, offset: u64, block: &[u8]) -> bool {
 /// A seal that is lost costs only a needless [`rewrite`], so no failure is reported.
 pub fn seal(path: &Path) {
     if let Ok(metadata) = fs::metadata(path) {
-        _ = fs::set_permissions(path, Permissions::from_mode(metadata.permissions().mode() | SEALED));
+        _ = fs::set_permissions(
+            path,
+            Permissions::from_mode(metadata.permissions().mode() | SEALED),
+        );
     }
 }
 

@@ -11,7 +11,7 @@ use coppice_coordinator::{Limits, Machine, Node, NodeError, serve_connections};
 use coppice_lab::cast::Draws;
 use coppice_market::{BootId, Span, Timestamp};
 use coppice_protocol::{Anchor, NodeStatus};
-use coppice_testbed::{MemoryDisk, THIEF_TERM};
+use coppice_testbed::{EIO, MemoryDisk, THIEF_TERM};
 use parking_lot::Mutex;
 use rand::Rng;
 use tokio::runtime::Handle;
@@ -57,6 +57,17 @@ pub(crate) struct Ailments {
     pub(crate) full_disks: u32,
     pub(crate) short_disks: u32,
     pub(crate) sync_delay: Duration,
+    pub(crate) failing_syncs: ByStore,
+    pub(crate) failing_reads: ByStore,
+}
+
+/// A count for each of the log, the blobs and the history.
+pub(crate) type ByStore = [u32; 3];
+
+impl Ailments {
+    fn has_failing_disk(&self) -> bool {
+        [self.failing_syncs, self.failing_reads] != [ByStore::default(); 2]
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,6 +99,8 @@ pub(crate) struct Host {
     pub(crate) has_been_led: bool,
     /// A write may have failed with no warning since it last started.
     has_had_full_disk: bool,
+    /// A read or a sync may have failed since it last started.
+    pub(crate) has_had_failing_disk: bool,
     /// It is on neither of the disks.
     pub(crate) anchor: Arc<dyn AnchorStore>,
     ailments: Ailments,
@@ -120,6 +133,7 @@ impl Host {
             has_been_led: false,
             tmpfs: SimulatedMemory::default(),
             has_had_full_disk: false,
+            has_had_failing_disk: false,
             anchor: Arc::new(Mutex::new(Anchor::of_founders(&plot.genesis))),
             ailments: Ailments::default(),
             skew: Arc::default(),
@@ -172,6 +186,7 @@ impl Host {
             && !self.stop.is_cancelled()
             && pauses + full_disks == 0
             && sync_delay.is_zero()
+            && !self.ailments.has_failing_disk()
     }
 
     /// Runs for one tick. It is an error for the node to stop without good reason.
@@ -186,7 +201,12 @@ impl Host {
         let Some(exit) = exit else { return Ok(()) };
         self.kill();
         self.restarts_at = now + RESTART_PAUSE;
-        let is_excused = |error: &_| self.has_had_full_disk && is_for_want_of_room(error);
+        let is_excused = |error: &_| {
+            self.has_had_full_disk
+                && is_caused_by(error, "a full disk", io::ErrorKind::StorageFull.into())
+                || self.has_had_failing_disk
+                    && is_caused_by(error, "a failing disk", io::Error::from_raw_os_error(EIO))
+        };
         exit.or_else(|error| is_excused(&error).then_some(()).ok_or(error))
     }
 
@@ -199,6 +219,15 @@ impl Host {
         log.set_sync_time(sync_time);
         storage.with(|disk| (disk.is_full, disk.sync_delay) = (is_full, sync_time));
         self.has_had_full_disk |= is_full;
+        let [log_syncs, blob_syncs, row_syncs] = self.ailments.failing_syncs.map(|it| it > 0);
+        let [log_reads, blob_reads, row_reads] = self.ailments.failing_reads.map(|it| it > 0);
+        log.fail_syncs(log_syncs);
+        log.fail_reads(log_reads);
+        storage.with(|disk| {
+            (disk.fails_to_sync, disk.fails_to_sync_rows) = (blob_syncs, row_syncs);
+            (disk.fails_to_read, disk.fails_to_read_rows) = (blob_reads, row_reads);
+        });
+        self.has_had_failing_disk |= self.ailments.has_failing_disk();
         if self.ailments.short_disks == 0 {
             storage.with(|disk| disk.size = None);
         }
@@ -220,6 +249,7 @@ impl Host {
 
     pub(crate) fn cut_power(&mut self) {
         self.end_process();
+        self.disks.log.cut_power();
         self.disks.storage.with(|disk| disk.cut_power());
         (self.reboots, self.has_been_led) = (self.reboots + 1, false);
         (self.tmpfs, self.has_served_since_reboot) = (SimulatedMemory::default(), false);
@@ -247,7 +277,7 @@ impl Host {
     /// Tokio drops tasks in an order that no seed decides, so they get no last words.
     fn end_process(&mut self) {
         self.network.switch_off(self.place());
-        self.disks.log.cut_power();
+        self.disks.log.end_process();
         (self.process, self.has_served) = (None, false);
     }
 
@@ -269,6 +299,7 @@ impl Host {
         self.network.switch_on(self.place());
         self.stop = CancellationToken::new();
         self.has_had_full_disk = self.ailments.full_disks > 0;
+        self.has_had_failing_disk = self.ailments.has_failing_disk();
         let (plot, network, place) = (self.plot.clone(), self.network.clone(), self.place());
         let (key, stop) = (plot.keys[self.number].clone(), self.stop.clone());
         let (log, storage) = (self.disks.log.clone(), self.disks.storage.clone());
@@ -335,11 +366,11 @@ async fn serve(
     Ok(())
 }
 
-fn is_for_want_of_room(error: &NodeError) -> bool {
-    let no_room = io::Error::from(io::ErrorKind::StorageFull).to_string();
-    let is_so = error.to_string().contains(&no_room);
+/// Whether `error` quotes the `cause` that this `fault` gives.
+fn is_caused_by(error: &NodeError, fault: &str, cause: io::Error) -> bool {
+    let is_so = error.to_string().contains(&cause.to_string());
     if is_so {
-        tracing::info!("stopped by a full disk");
+        tracing::info!("stopped by {fault}");
     }
     is_so
 }

@@ -29,6 +29,8 @@ const WIDE_SEEDS: Range<u64> = 8_000_000..20_000_000;
 const AIMED_SEEDS: Range<u64> = 8_100_000..WIDE_SEEDS.end;
 /// These add a censoring leader and misdeclared work, and check who loses stake.
 const HOSTILE_SEEDS: Range<u64> = 20_000_000..30_000_000;
+/// These add disks that fail reads and syncs for a while.
+const FAILING_DISK_SEEDS: Range<u64> = 40_000_000..50_000_000;
 
 /// What a wide seed adds to the usual run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -108,6 +110,10 @@ impl Plot {
             tracing::info!(size, ?wide, old_disks = ?genesis.old_disks, "a wide seed");
         }
         Self { wide, seed, stage, genesis, keys, settings, tick, jitter, sync_time, check_time }
+    }
+
+    pub(crate) fn has_failing_disks(&self) -> bool {
+        FAILING_DISK_SEEDS.contains(&self.seed.0)
     }
 
     pub(crate) fn is_wide(&self) -> bool {

@@ -20,7 +20,7 @@ pub use self::cluster::{Builder, Cluster, FUNDS};
 pub use self::flood::{Attack, Flood, JUNK};
 pub use self::liar::{Lie, Road};
 pub use self::links::{Links, Way};
-pub use self::memory_disk::{MemoryDisk, Platter};
+pub use self::memory_disk::{EIO, MemoryDisk, Platter};
 pub use self::power_cut::tear;
 pub use self::process::{run_within, wait_within};
 pub use self::proxies::{Call, Proxies, Reply};

@@ -1,4 +1,7 @@
-//! A disk in memory that can lose power, fill up and rot.
+//! A disk in memory that can lose power, fill up, rot, and fail reads and syncs.
+//!
+//! A sync fails as on Linux. Its bytes are *stranded*: they stay readable, later syncs succeed
+//! without them, and a power cut loses them, unless they have been written again.
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 
@@ -8,6 +11,8 @@ use coppice_coordinator::machine::disk::{Capacity, Change, Disk, Row, SegmentId,
 use parking_lot::Mutex;
 
 const SYNC_TAKES: Duration = Duration::from_millis(1);
+/// The number of the error that a failing read or sync gives.
+pub const EIO: i32 = 5;
 
 /// Holds blobs and history. Clones share their contents, which outlive any one node.
 #[derive(Clone, Default)]
@@ -19,6 +24,8 @@ pub struct Platter {
     segments: BTreeMap<SegmentId, Segment>,
     rows: BTreeMap<Vec<u8>, Bytes>,
     synced_rows: BTreeMap<Vec<u8>, Bytes>,
+    /// Some rows are stranded. A table keeps a prefix of its writes, so no later row is safe either.
+    has_stranded_rows: bool,
     /// How much longer than usual a sync takes.
     pub sync_delay: Duration,
     /// Its size, if it has a limit. A write that does not fit fails.
@@ -29,12 +36,16 @@ pub struct Platter {
     ballast: u64,
     /// Every write fails, with no warning from the free space.
     pub is_full: bool,
-    /// Every sync fails.
+    /// Every sync of a segment fails.
     pub fails_to_sync: bool,
+    /// Every sync of the table fails.
+    pub fails_to_sync_rows: bool,
     /// The table's writes wait in memory, and it puts off every sync.
     pub postpones_rows: bool,
     /// Every read of a segment fails, though nothing is damaged.
-    pub is_out_of_descriptors: bool,
+    pub fails_to_read: bool,
+    /// Every read of the table fails, though nothing is damaged.
+    pub fails_to_read_rows: bool,
     /// The table fails its checksums.
     pub has_rotten_table: bool,
     /// How often a segment has been synced.
@@ -49,6 +60,9 @@ pub struct Platter {
 struct Segment {
     bytes: Vec<u8>,
     synced: usize,
+    /// The parts of the first `synced` bytes whose sync failed, in order.
+    stranded: Vec<Range<usize>>,
+    is_sealed: bool,
     /// The length of each, by its start.
     holes: BTreeMap<u64, usize>,
 }
@@ -74,16 +88,20 @@ impl MemoryDisk {
     fn read_rows<T>(&self, read: impl FnOnce(&BTreeMap<Vec<u8>, Bytes>) -> T) -> io::Result<T> {
         self.with(|disk| {
             disk.table_reads += 1;
+            break_if(disk.fails_to_read_rows)?;
             fail_if(disk.has_rotten_table, io::ErrorKind::InvalidData).map(|()| read(&disk.rows))
         })
     }
 }
 
 impl Platter {
-    /// Unsynced rows vanish. Of a segment's unsynced end, the second half turns to zeros.
+    /// Unsynced rows vanish. Stranded bytes turn to zeros, and so does the second half of a
+    /// segment's unsynced end.
     pub fn cut_power(&mut self) {
         self.rows = self.synced_rows.clone();
-        for Segment { bytes, synced, .. } in self.segments.values_mut() {
+        self.has_stranded_rows = false;
+        for Segment { bytes, synced, stranded, .. } in self.segments.values_mut() {
+            stranded.drain(..).for_each(|lost| bytes[lost].fill(0));
             let torn_from = synced.midpoint(bytes.len());
             bytes[torn_from..].fill(0);
             *synced = bytes.len();
@@ -112,9 +130,15 @@ impl Platter {
         self.segments.values().any(|segment| segment.synced < segment.bytes.len())
     }
 
-    /// The part of each segment that has been synced.
+    /// Whether a failed sync has left anything that a power cut would lose.
+    pub fn has_stranded_writes(&self) -> bool {
+        self.has_stranded_rows || self.segments.values().any(|it| !it.stranded.is_empty())
+    }
+
+    /// The start of each segment, as far as a power cut would leave it whole.
     pub fn synced_segments(&self) -> impl Iterator<Item = &[u8]> {
-        self.segments.values().map(|segment| &segment.bytes[..segment.synced])
+        let end = |it: &Segment| it.stranded.first().map_or(it.synced, |lost| lost.start);
+        self.segments.values().map(move |segment| &segment.bytes[..end(segment)])
     }
 
     /// The room that segments take.
@@ -159,6 +183,10 @@ fn fail_if(fault: bool, kind: io::ErrorKind) -> io::Result<()> {
     if fault { Err(kind.into()) } else { Ok(()) }
 }
 
+fn break_if(fault: bool) -> io::Result<()> {
+    if fault { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
+}
+
 fn row((key, value): (&Vec<u8>, &Bytes)) -> Row {
     (key.clone(), value.clone())
 }
@@ -192,16 +220,34 @@ impl Segments for MemoryDisk {
         });
         tokio::time::sleep(SYNC_TAKES + delay).await;
         let mut disk = self.0.lock();
-        fail_if(disk.fails_to_sync, io::ErrorKind::Other)?;
+        let fails = disk.fails_to_sync;
         disk.segment_syncs += 1;
         let segment = disk.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
+        if fails && segment.synced < written {
+            segment.stranded.push(segment.synced..written);
+        }
         segment.synced = segment.synced.max(written);
+        break_if(fails)
+    }
+
+    async fn rewrite(&self, segment: SegmentId) -> io::Result<()> {
+        let mut disk = self.0.lock();
+        let segment = disk.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
+        if !segment.is_sealed
+            && let Some(first) = segment.stranded.drain(..).next()
+        {
+            segment.synced = first.start;
+        }
         Ok(())
+    }
+
+    async fn seal(&self, segment: SegmentId) {
+        self.0.lock().segments.entry(segment).and_modify(|it| it.is_sealed = true);
     }
 
     async fn read(&self, segment: SegmentId, range: Range<u64>) -> io::Result<Bytes> {
         let mut disk = self.0.lock();
-        fail_if(disk.is_out_of_descriptors, io::ErrorKind::Other)?;
+        break_if(disk.fails_to_read)?;
         disk.bytes_read += range.end - range.start;
         let segment = disk.segments.get(&segment).ok_or(io::ErrorKind::NotFound)?;
         let bytes = segment.bytes.get(range.start as usize..range.end as usize);
@@ -223,6 +269,10 @@ impl Segments for MemoryDisk {
         let segment = disk.segments.get_mut(&segment).ok_or(io::ErrorKind::NotFound)?;
         segment.bytes.truncate(length as usize);
         segment.synced = segment.synced.min(length as usize);
+        segment.stranded.retain_mut(|lost| {
+            lost.end = lost.end.min(length as usize);
+            lost.start < lost.end
+        });
         segment.holes.retain(|start, _| *start < length);
         Ok(())
     }
@@ -252,9 +302,16 @@ impl Table for MemoryDisk {
         let (written, delay) = self.with(|disk| (disk.rows.clone(), disk.sync_delay));
         tokio::time::sleep(delay).await;
         let mut disk = self.0.lock();
-        fail_if(disk.fails_to_sync, io::ErrorKind::Other)?;
         fail_if(disk.postpones_rows, io::ErrorKind::WouldBlock)?;
-        disk.synced_rows = written;
+        disk.has_stranded_rows |= disk.fails_to_sync_rows && written != disk.synced_rows;
+        if !disk.has_stranded_rows {
+            disk.synced_rows = written;
+        }
+        break_if(disk.fails_to_sync_rows)
+    }
+
+    async fn rewrite(&self) -> io::Result<()> {
+        self.0.lock().has_stranded_rows = false;
         Ok(())
     }
 

@@ -15,7 +15,9 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-use coppice_disk::{Trouble, damaged, is_damage, rewrite, set_aside, sync_directory, unknown_format};
+use coppice_disk::{
+    Trouble, damaged, is_damage, rewrite, set_aside, sync_directory, unknown_format,
+};
 
 use super::snapshot_file::SnapshotFile;
 use super::torn_tail::LockedLog;

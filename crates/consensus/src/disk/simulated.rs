@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use openraft::EntryPayload;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -31,8 +32,12 @@ struct Device {
     snapshot: Option<SavedSnapshot>,
     sync_time: Duration,
     full: bool,
+    fails_to_sync: bool,
+    fails_to_read: bool,
+    /// The changes of a sync that failed. They can be read until the power is cut.
+    stranded: Vec<Change>,
     postpones_snapshots: bool,
-    /// Counts power cuts. A write begun before one never lands.
+    /// Counts the ends of processes. A write begun before one never lands.
     cuts: u64,
 }
 
@@ -42,14 +47,17 @@ impl SimulatedDisk {
         Self(Arc::new(Mutex::new(Device { sync_time, ..Device::default() })))
     }
 
-    /// Cuts the power to whichever replica had the disk, and opens it for the next.
+    /// Takes the disk from whichever replica had it, and opens it for the next. As in a real
+    /// directory, the changes of a failed sync are found, and are written again.
     pub fn open(&self) -> Disk {
-        self.cut_power();
+        self.end_process();
         let device = self.0.lock();
         let mount = Mount { disk: self.clone(), cuts: device.cuts };
         let (syncs, begun) = mpsc::unbounded_channel();
         tokio::spawn(mount.clone().finish_syncs(begun));
-        let log = CachedLog { cache: device.log.clone(), unsynced: Vec::new(), syncs };
+        let (mut cache, unsynced) = (device.log.clone(), device.stranded.clone());
+        unsynced.iter().for_each(|change| cache.apply(change.clone()));
+        let log = CachedLog { disk: self.clone(), cache, unsynced, syncs };
         Disk {
             log: Box::new(log),
             snapshots: Box::new(mount),
@@ -65,6 +73,12 @@ impl SimulatedDisk {
 
     /// Loses whatever has not been synced. The replica's syncs never finish from now on.
     pub fn cut_power(&self) {
+        self.end_process();
+        self.0.lock().stranded.clear();
+    }
+
+    /// The same, but the machine's memory keeps the changes of a sync that failed.
+    pub fn end_process(&self) {
         self.0.lock().cuts += 1;
     }
 
@@ -107,6 +121,20 @@ impl SimulatedDisk {
     /// While the disk is full, every sync fails.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// While it does, every sync fails with `EIO`, and leaves its changes readable.
+    pub fn fail_syncs(&self, fails: bool) {
+        self.0.lock().fails_to_sync = fails;
+    }
+
+    /// While it does, every read of an entry or of the snapshot fails with `EIO`.
+    pub fn fail_reads(&self, fails: bool) {
+        self.0.lock().fails_to_read = fails;
+    }
+
+    fn check_readable(&self) -> io::Result<()> {
+        if self.0.lock().fails_to_read { Err(Errno::IO.into()) } else { Ok(()) }
     }
 
     /// While it does, the log has space of its own, and a snapshot has to wait for room.
@@ -168,19 +196,30 @@ impl Mount {
         if device.full {
             return Some(Err(io::ErrorKind::StorageFull.into()));
         }
+        if device.fails_to_sync {
+            return Some(Err(Errno::IO.into()));
+        }
         write(&mut device);
         Some(Ok(()))
     }
 
     /// Nothing lands after a failed sync, since it would leave a hole in the log.
     async fn finish_syncs(self, mut syncs: mpsc::UnboundedReceiver<Sync>) {
-        while let Some(Sync { begun, changes, done }) = syncs.recv().await {
+        while let Some(Sync { begun, mut changes, done }) = syncs.recv().await {
             sleep_until(begun + self.sync_time()).await;
-            let landed =
-                self.land(|device| changes.into_iter().for_each(|change| device.log.apply(change)));
+            let landed = self.land(|device| {
+                device.stranded.clear();
+                changes.drain(..).for_each(|change| device.log.apply(change));
+            });
             match landed {
                 Some(Ok(())) => done(Ok(())),
-                Some(failure) => return done(failure),
+                Some(Err(error)) => {
+                    // A full disk refuses the write itself.
+                    if error.kind() != io::ErrorKind::StorageFull {
+                        self.disk.0.lock().stranded = changes;
+                    }
+                    return done(Err(error));
+                }
                 None => return,
             }
         }
@@ -199,11 +238,13 @@ impl SnapshotStore for Mount {
     }
 
     async fn load(&self) -> io::Result<SavedSnapshot> {
+        self.disk.check_readable()?;
         self.disk.0.lock().snapshot.clone().ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 }
 
 struct CachedLog {
+    disk: SimulatedDisk,
     cache: Contents,
     unsynced: Vec<Change>,
     /// Raft keeps few appends in flight, which bounds this queue.
@@ -220,7 +261,8 @@ impl LogStore for CachedLog {
     }
 
     fn read(&self, indexes: Range<u64>) -> Box<dyn Iterator<Item = io::Result<Entry>> + '_> {
-        Box::new(self.cache.entries.range(indexes).map(|(_, entry)| Ok(entry.clone())))
+        let read = |(_, entry): (_, &Entry)| self.disk.check_readable().map(|()| entry.clone());
+        Box::new(self.cache.entries.range(indexes).map(read))
     }
 
     fn write(&mut self, change: Change) -> io::Result<()> {

@@ -22,9 +22,9 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
+use coppice_disk::sync_directory;
 use rustix::fs::OFlags;
 
-use super::directory::sync_directory;
 use super::{WatermarkStore, blocking};
 use crate::gate::Mark;
 use crate::member::Boot;

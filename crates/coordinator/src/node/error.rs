@@ -107,6 +107,9 @@ impl NodeError {
 
     /// Whether the config, the key or the genesis file is at fault, rather than the machine.
     pub fn is_bad_input(&self) -> bool {
+        if let NodeError::Storage(failure) = self {
+            return failure.is_unknown_format();
+        }
         matches!(
             self,
             NodeError::Genesis(_)
@@ -119,7 +122,7 @@ impl NodeError {
                 | NodeError::AnchorConflict(_)
                 | NodeError::ForeignData { .. }
                 | NodeError::ForeignLayout(_)
-                | NodeError::Consensus(Fatal::AlreadyFounded)
+                | NodeError::Consensus(Fatal::AlreadyFounded | Fatal::UnknownFormat(_))
         )
     }
 }

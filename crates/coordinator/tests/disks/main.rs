@@ -1,9 +1,11 @@
-//! Real coordinators, whose real files are torn by power cuts or damaged behind their backs.
+//! Real coordinators, whose real files are torn by power cuts, fail to sync, or are damaged.
 
 #![cfg(test)]
 
 mod damage;
+mod failed_syncs;
 mod mains;
+mod page_cache;
 mod power_cuts;
 #[expect(dead_code, reason = "the cluster's tests use the rest")]
 #[path = "../cluster/world.rs"]

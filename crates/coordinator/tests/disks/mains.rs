@@ -11,7 +11,7 @@ use nix::errno::Errno;
 use parking_lot::Mutex;
 use rand::Rng;
 
-use crate::files_in;
+use crate::{files_in, page_cache};
 
 struct Mains {
     /// By inode, which a file keeps when it is renamed.
@@ -31,6 +31,11 @@ extern "C" fn fsync(descriptor: c_int) -> c_int {
     if mains.dark.iter().any(|folder| path.starts_with(folder)) {
         drop(mains);
         Errno::EROFS.set();
+        return -1;
+    }
+    if !page_cache::write_back(&path, file.len()) {
+        drop(mains);
+        Errno::EIO.set();
         return -1;
     }
     mains.synced_bytes.insert(file.ino(), file.len());

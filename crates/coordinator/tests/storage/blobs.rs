@@ -95,14 +95,14 @@ async fn a_full_disk_stops_the_node() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_that_fails_for_want_of_descriptors_discards_nothing() {
+async fn a_read_that_fails_discards_nothing() {
     let mut world = World::of(1).await;
     let blob = world.vet(&[0], &noise(0, 300)).await;
     world.restart(0).await;
 
-    world.disks[0].with(|disk| disk.is_out_of_descriptors = true);
+    world.disks[0].with(|disk| disk.fails_to_read = true);
     assert!(world.node(0).read(blob).await.is_err());
-    world.disks[0].with(|disk| disk.is_out_of_descriptors = false);
+    world.disks[0].with(|disk| disk.fails_to_read = false);
     assert_eq!(world.node(0).read(blob).await, Ok(noise(0, 300)));
 }
 

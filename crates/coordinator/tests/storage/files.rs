@@ -1,6 +1,7 @@
 //! The real disk, with its files damaged behind its back.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::ErrorKind,
     os::unix::fs::FileExt,
@@ -179,5 +180,36 @@ fn a_flipped_bit_in_a_manifest_is_noticed_and_a_sound_one_is_left_alone() {
         bytes[offset] ^= 1;
         fs::write(&manifest, bytes).unwrap();
         assert!(is_set_aside_on_opening(), "a flip at {offset} went unnoticed");
+    }
+}
+
+#[test]
+fn history_of_another_format_is_refused_and_left_untouched() {
+    for format in [1, 2, 4, 0x83] {
+        let directory = TempDir::new().unwrap();
+        (0..2).for_each(|_| drop(Disk::open(directory.path()).unwrap()));
+        fs::write(directory.path().join("history/version"), [b'F', b'J', b'L', format]).unwrap();
+        fs::write(directory.path().join("history/0.jnl"), "a journal in that format").unwrap();
+        let contents = || {
+            let files = files_in(directory.path()).into_iter();
+            BTreeSet::from_iter(files.map(|path| (fs::read(&path).unwrap(), path)))
+        };
+        let before = contents();
+
+        assert!(Disk::open(directory.path()).is_err_and(|refusal| refusal.is_unknown_format()));
+        assert!(contents() == before);
+    }
+}
+
+#[tokio::test]
+async fn what_is_cut_off_a_journal_or_a_segment_is_kept() {
+    let (directory, mut world) = (TempDir::new().unwrap(), World::stopped(1));
+    drop(Disk::open(directory.path()).unwrap());
+    for file in ["history/0.jnl", "blobs/000000000000.segment"] {
+        fs::write(directory.path().join(file), noise(0, 300)).unwrap();
+    }
+    start_in(&mut world, directory.path()).await;
+    for copy in ["history.cut/1-0.jnl.from-0", "blobs.cut/1-000000000000.segment.from-0"] {
+        assert_eq!(fs::read(directory.path().join(copy)).unwrap(), noise(0, 300));
     }
 }

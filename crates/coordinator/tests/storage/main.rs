@@ -4,6 +4,7 @@
 
 mod archive;
 mod blobs;
+mod failing;
 mod files;
 mod full;
 mod hearsay;

@@ -76,6 +76,14 @@ impl World {
     }
 
     pub(crate) async fn start_on(&mut self, node: usize, disk: Disk) {
+        self.try_start_on(node, disk).await.expect("the disk works");
+    }
+
+    pub(crate) async fn try_start_on(
+        &mut self,
+        node: usize,
+        disk: Disk,
+    ) -> Result<(), DiskFailure> {
         let settings = Settings {
             systems: Systems::default().with(StandIn::default()),
             retention: Span::seconds(RETENTION),
@@ -83,7 +91,7 @@ impl World {
         let others = (0..self.disks.len()).filter(|other| *other != node).map(address).collect();
         let link = Arc::new(Link { network: self.network.clone(), others });
         let opened = Storage::open(disk, settings, link, ThreadPool::inline()).await;
-        let (storage, upkeep) = opened.expect("the disk works");
+        let (storage, upkeep) = opened?;
         let (needed, began) = (self.needed.clone(), self.began);
         let needs = move || {
             Some(Needs {
@@ -94,6 +102,7 @@ impl World {
         };
         self.upkeeps.insert(node, tokio::spawn(upkeep.run(needs)));
         self.network.lock().insert(address(node), (storage, Conduct::Answers));
+        Ok(())
     }
 
     pub(crate) async fn cut_power(&mut self, node: usize) {

@@ -172,6 +172,10 @@ impl Ballast {
 
     /// Only one thread may call it at a time.
     pub fn resize(&self, bytes: u64) -> io::Result<()> {
+        self.resize_with(bytes, allocate)
+    }
+
+    fn resize_with(&self, bytes: u64, allocate: fn(&File) -> io::Result<()>) -> io::Result<()> {
         let wanted = bytes.min(self.most_bytes()).div_ceil(SPARE_BYTES) as usize;
         while self.stock().spares.len() > wanted {
             self.give_up_one();
@@ -186,7 +190,7 @@ impl Ballast {
                     file => break file?,
                 }
             };
-            make_spare(&file).inspect_err(|_| _ = fs::remove_file(self.path(spare)))?;
+            make_spare(&file, allocate).inspect_err(|_| _ = fs::remove_file(self.path(spare)))?;
             let mut stock = self.stock();
             stock.spares.push(spare);
             stock.gift = None;
@@ -280,7 +284,7 @@ fn is_spare(file: fs::Metadata) -> bool {
     file.len() == 0 && file.nlink() == 1 && allocated_ahead(&file) > SPARE_PAYLOAD_BYTES
 }
 
-fn make_spare(file: &File) -> io::Result<()> {
+fn make_spare(file: &File, allocate: fn(&File) -> io::Result<()>) -> io::Result<()> {
     allocate(file)?;
     if is_spare(file.metadata()?) { Ok(()) } else { Err(ErrorKind::Unsupported.into()) }
 }
@@ -313,6 +317,15 @@ mod tests {
         ballast.most_unused.store(1 << 20, Relaxed);
         assert!(ballast.make(1 << 20).is_none());
         assert_eq!(held(), 4 * SPARE_BYTES);
+    }
+
+    #[test]
+    fn where_allocating_ahead_reserves_nothing_no_ballast_is_counted() {
+        let folder = tempfile::tempdir().unwrap();
+        let ballast = Ballast::of(folder.path(), true);
+        assert!(ballast.resize_with(6 * SPARE_BYTES, |_| Ok(())).is_err());
+        assert_eq!(ballast.capacity().unwrap().ballast, 0);
+        assert_eq!(fs::read_dir(ballast.folder()).unwrap().count(), 0);
     }
 
     #[test]

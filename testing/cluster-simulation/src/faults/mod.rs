@@ -15,6 +15,8 @@ mod casualty;
 mod censor;
 mod churn;
 mod crash;
+mod failed_read;
+mod failed_sync;
 mod full_disk;
 mod half_disk;
 mod loss;
@@ -60,6 +62,9 @@ const FAULTS: [(&str, Fault); 19] = faults![
     restart, rollback, rollback, rot, short_disk, skew, slow_disk, wipe, wipe
 ];
 
+/// Those that a seed with failing disks adds.
+const DISK_FAULTS: [(&str, Fault); 3] = faults![failed_read, failed_sync, failed_sync];
+
 /// Those that a wide seed may add.
 const WIDE_FAULTS: [(&str, Fault); 4] = faults![casualty, churn, half_disk, relocation];
 
@@ -82,6 +87,9 @@ impl<'a> Faults<'a> {
         kinds.extend(added.filter_map(|(fault, is_added)| is_added.then_some(fault)));
         if ambushes {
             kinds.extend([&WIDE_FAULTS[1]; 2]);
+        }
+        if world.plot.has_failing_disks() {
+            kinds.extend(&DISK_FAULTS);
         }
         if world.plot.is_hostile() {
             kinds.extend(&HOSTILE_FAULTS);

@@ -9,7 +9,7 @@ use coppice_lab::scenario::{Fault, FaultKind};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use crate::host::{Host, Memory};
+use crate::host::{Ailments, ByStore, Host, Memory};
 use crate::network::{Impairment, Link};
 use crate::world::World;
 
@@ -103,6 +103,25 @@ impl Strike<'_> {
         self.each(nodes, |host| host.ail(|ailments| ailments.outages += 1));
         self.last(kind, nodes).await;
         self.each(nodes, |host| host.ail(|ailments| ailments.outages -= 1));
+    }
+
+    /// Makes some of each node's stores, and at least one, fail their `calls` for the fault's length.
+    pub(super) async fn fail_stores(
+        &mut self,
+        nodes: &[usize],
+        calls: fn(&mut Ailments) -> &mut ByStore,
+    ) {
+        let chosen: u32 = self.draws.random_range(0b001..=0b111);
+        let adjust = |host: &mut Host, by: fn(u32, u32) -> u32| {
+            host.ail(|ailments| {
+                for (store, count) in calls(ailments).iter_mut().enumerate() {
+                    *count = by(*count, chosen >> store & 1);
+                }
+            });
+        };
+        self.each(nodes, |host| adjust(host, u32::strict_add));
+        self.last(DISTURBANCE, nodes).await;
+        self.each(nodes, |host| adjust(host, u32::strict_sub));
     }
 
     /// Impairs the links that are `chosen` for the fault's length.

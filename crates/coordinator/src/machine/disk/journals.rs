@@ -21,7 +21,6 @@ use bytes::Buf;
 use coppice_disk::{cut, sync_directory};
 use xxhash_rust::xxh3::Xxh3;
 
-
 const START: u8 = 1;
 const ITEM: u8 = 2;
 const END: u8 = 3;

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::journals;
 
-/// The format that fjall reads. Its file `version` holds "FJL" and this byte.
+/// The format that fjall reads. Its file `version` holds "FJL" and this byte. No format is zero.
 const FORMAT: u8 = 3;
 
 /// Checks what fjall would take on trust, and counts the writes in its journals.
@@ -34,7 +34,7 @@ pub(super) fn rewrite(directory: &Path) -> io::Result<()> {
 /// Says whether there is a table, and fails if the table names another format.
 pub(super) fn check_format(directory: &Path) -> io::Result<bool> {
     match fs::read(directory.join("version")) {
-        Ok(marker) if matches!(marker[..], [b'F', b'J', b'L', format, ..] if format != FORMAT) => {
+        Ok(marker) if matches!(marker[..], [b'F', b'J', b'L', format @ (1..), ..] if format != FORMAT) => {
             Err(unknown_format(directory.display()))
         }
         Ok(_) => Ok(true),
@@ -45,7 +45,10 @@ pub(super) fn check_format(directory: &Path) -> io::Result<bool> {
 
 /// Does `work` if there is a table, of the known format. It holds fjall's own lock, so that no
 /// journal is changed while another process writes to it.
-fn while_locked<T: Default>(directory: &Path, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+fn while_locked<T: Default>(
+    directory: &Path,
+    work: impl FnOnce() -> io::Result<T>,
+) -> io::Result<T> {
     if !check_format(directory)? {
         return Ok(T::default());
     }

@@ -9,6 +9,8 @@ pub struct Health {
     pub is_reconciling: bool,
     /// Part of its history failed a checksum, and has not been replaced yet.
     pub is_damaged: bool,
+    /// The disk fails to read part of its history.
+    pub is_unreadable: bool,
     /// Blobs that open work needs.
     pub missing_blobs: usize,
     /// Log entries whose history it has yet to copy.
@@ -20,7 +22,8 @@ pub struct Health {
 impl Health {
     /// Whether this node has its own copy of everything.
     pub fn is_whole(&self) -> bool {
-        !self.is_reconciling && !self.is_damaged && self.missing_blobs + self.missing_keepsakes == 0
+        !(self.is_reconciling || self.is_damaged || self.is_unreadable)
+            && self.missing_blobs + self.missing_keepsakes == 0
     }
 }
 
@@ -29,6 +32,7 @@ impl fmt::Display for Health {
         let Health { missing_blobs, missing_chapters, missing_keepsakes, .. } = *self;
         let lacks = [
             (self.is_damaged, "damaged history".into()),
+            (self.is_unreadable, "history that the disk cannot read".into()),
             (missing_chapters > 0, format!("the history of {missing_chapters} log entries")),
             (missing_blobs > 0, format!("{missing_blobs} blobs of open batches")),
             (missing_keepsakes > 0, format!("{missing_keepsakes} recent final proofs")),

@@ -46,6 +46,8 @@ pub(super) struct Progress {
     missing_blobs: Vec<Blob>,
     missing_keepsakes: usize,
     missing_chapters: u64,
+    /// The latest read of the history's scrub failed.
+    is_unreadable: bool,
 }
 
 impl Storage {
@@ -55,6 +57,7 @@ impl Storage {
         Health {
             is_reconciling: repair.stage == Stage::Reconciling || repair.absences.is_none(),
             is_damaged: self.history.is_damaged(),
+            is_unreadable: repair.is_unreadable,
             missing_blobs: repair.missing_blobs.len(),
             missing_chapters: repair.missing_chapters,
             missing_keepsakes: repair.missing_keepsakes,

@@ -1,0 +1,59 @@
+//! Disks that fail reads though nothing is damaged, and segments of another version.
+
+use coppice_coordinator::machine::disk::SegmentId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    history::check_ledger,
+    story::{commit_payments, noise},
+    world::{Conduct, World, wait},
+};
+
+#[tokio::test(start_paused = true)]
+async fn a_start_that_cannot_read_stops_and_deletes_nothing() {
+    let mut world = World::of(1).await;
+    let blob = world.vet(&[0], &noise(0, 300)).await;
+    world.need(&[blob]);
+    commit_payments(&mut world, 0..5);
+    world.node(0).flush().await.unwrap();
+    world.cut_power(0).await;
+
+    world.disks[0].with(|disk| disk.fails_to_read = true);
+    assert!(world.try_start_on(0, world.disks[0].open()).await.is_err());
+    world.disks[0].with(|disk| (disk.fails_to_read, disk.fails_to_read_rows) = (false, true));
+    world.start(0).await;
+    assert!(world.failure(0).await.starts_with("could not read the history"));
+
+    world.disks[0].with(|disk| disk.fails_to_read_rows = false);
+    world.start(0).await;
+    world.install_snapshot(0);
+    assert_eq!(world.node(0).read(blob).await, Ok(noise(0, 300)));
+    check_ledger(&world, 0, 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_not_whole_while_its_history_cannot_be_read_and_keeps_that_history() {
+    let mut world = World::of(3).await;
+    commit_payments(&mut world, 0..5);
+    world.until_whole(0).await;
+    world.disks[0].with(|disk| disk.fails_to_read_rows = true);
+    wait(610).await;
+    assert_eq!(world.node(0).health().to_string(), "history that the disk cannot read");
+
+    world.set_conduct(&[1, 2], Conduct::Unreachable);
+    world.disks[0].with(|disk| disk.fails_to_read_rows = false);
+    world.until_whole(0).await;
+    check_ledger(&world, 0, 5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_of_another_version_stops_the_start_and_is_left_untouched() {
+    let mut world = World::stopped(1);
+    let fields = [&b"cpb2"[..], &[0; 36]].concat();
+    let header = [&fields[..], &xxh3_64(&fields).to_le_bytes()].concat();
+    let disk = world.disks[0].open();
+    disk.segments.append(SegmentId(0), vec![header.into()]).await.unwrap();
+
+    assert!(world.try_start_on(0, disk).await.unwrap_err().is_unknown_format());
+    assert_eq!(world.blob_bytes(0), 48);
+}
