@@ -6,6 +6,7 @@
 //! format-1/snapshot   the latest snapshot, with a checksum
 //! watermark-id        ties the directory to its watermark: see `watermark_file`
 //! damaged/N/          contents that failed their checks
+//! sightings           the latest moment seen of each peer: see `sightings_file`
 //! ```
 //!
 //! The version is in a name rather than a file, so that damage cannot pass for another version.
@@ -15,10 +16,12 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use coppice_disk::{
     Trouble, damaged, is_damage, rewrite, set_aside, sync_directory, unknown_format,
 };
 
+use super::sightings_file::SightingsFile;
 use super::snapshot_file::SnapshotFile;
 use super::torn_tail::LockedLog;
 use super::write_ahead_log::WriteAheadLog;
@@ -85,7 +88,18 @@ fn open_as_found(directory: &Path, headroom: &Arc<dyn Headroom>) -> io::Result<D
         read => Some(read?),
     };
     check_fit(&log, snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id))?;
-    Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot, watermark: None })
+    let sightings = Box::new(SightingsFile::in_directory(directory));
+    Ok(Disk { log: Box::new(log), snapshots: Box::new(file), snapshot, watermark: None, sightings })
+}
+
+/// The application's state in the latest snapshot of a replica's `directory`, if there is one.
+/// It takes no lock and changes nothing, so the replica may be running.
+pub fn read_snapshot(directory: &Path) -> io::Result<Option<Bytes>> {
+    let path = directory.join(FORMAT).join("snapshot");
+    match (SnapshotFile { path, headroom: Arc::new(()) }).read() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => Ok(Some(read?.state)),
+    }
 }
 
 /// Checksums cannot show that a whole file is missing, or is older than the rest.

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use coppice_consensus::Fatal;
+use coppice_market::VERSION;
 use coppice_proof::Address;
 use coppice_protocol::{GenesisFileError, UnlistedBackend};
 use nix::errno::Errno;
@@ -15,6 +16,7 @@ use crate::config::TlsFiles;
 use crate::layout::LAYOUT;
 use crate::machine::disk::DiskFailure;
 use crate::storage::Stopped;
+use crate::upgrade::PREVIOUS;
 
 /// The end of a node. Each message says what to do.
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +74,23 @@ pub enum NodeError {
          diagnosis, check its version and memory, and start it again on an empty one"
     )]
     Diverged(Divergence),
+    #[error(
+        "the coordinators have moved to version {} of the rules, and this program knows only \
+         version {VERSION}; install the next release, and start the node with it", VERSION + 1
+    )]
+    Superseded,
+    #[error("this node has entries to apply under the rules of release {}; run that first", PREVIOUS.name)]
+    Premature,
+    #[error(
+        "this node needs release {} until the network has been upgraded, and {} is missing; nothing \
+         was changed. Install both programs with `cargo xtask install`", PREVIOUS.name, .0.display()
+    )]
+    NoPreviousRelease(PathBuf),
+    #[error(
+        "cannot migrate the state of release {}: {}. Nothing was changed; report this, and install a \
+         mended release", PREVIOUS.name, .0
+    )]
+    Migration(String),
     #[error(transparent)]
     Consensus(#[from] Fatal),
     #[error(transparent)]
@@ -123,6 +142,7 @@ impl NodeError {
                 | NodeError::ForeignData { .. }
                 | NodeError::ForeignLayout(_)
                 | NodeError::Consensus(Fatal::AlreadyFounded | Fatal::UnknownFormat(_))
+                | NodeError::NoPreviousRelease(_)
         )
     }
 }

@@ -1,0 +1,49 @@
+//! The switch: the entry of the log at which a majority raises the version of the rules.
+//!
+//! An entry is only ever applied under its own rules. So a replica stops at the switch, and the
+//! next release goes on from its state.
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::{SetOnce, watch};
+
+use super::Snapshot;
+
+/// What one release leaves to the next.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Handover {
+    /// The replica after the switch.
+    pub(crate) snapshot: Snapshot,
+    /// The first entry whose history is not known to be on a majority's disks.
+    pub(crate) uncaptured: u64,
+}
+
+/// What a replica has learnt about rules other than its own.
+#[derive(Default)]
+pub(crate) struct Switch {
+    /// Set once the replica has applied the switch.
+    pub(crate) reached: SetOnce<Handover>,
+    /// Set once a leader has offered a later release's snapshot: its log has dropped the switch.
+    pub(crate) missed: SetOnce<()>,
+    /// The log began under earlier rules, and the replica has no state from after their end.
+    pub(crate) awaits_state: watch::Sender<bool>,
+    /// The last entry that it has been given meanwhile, or `u64::MAX` for a leader's earlier snapshot.
+    pub(crate) passed_over: watch::Sender<u64>,
+}
+
+impl Switch {
+    /// Whether the next entry is under this release's rules.
+    pub(crate) fn is_under_own_rules(&self) -> bool {
+        !*self.awaits_state.borrow() && !self.reached.initialized()
+    }
+
+    /// Waits until the replica has a state of this release.
+    pub(crate) async fn until_taken_over(&self) {
+        let _ = self.awaits_state.subscribe().wait_for(|awaits| !awaits).await;
+    }
+
+    /// Waits until a leader has sent something that only an earlier release can apply. The entries
+    /// that were `found_on_disk` show nothing, since a snapshot may be about to replace them.
+    pub(crate) async fn until_sent_earlier_rules(&self, found_on_disk: u64) {
+        let _ = self.passed_over.subscribe().wait_for(|last| *last > found_on_disk).await;
+    }
+}
