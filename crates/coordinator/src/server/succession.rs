@@ -11,7 +11,7 @@ use coppice_market::VERSION;
 use coppice_protocol::{Anchor, GenesisFile};
 use tokio::task::spawn_blocking;
 
-use super::{data_dir, saved_anchor};
+use super::{data_dir, rewrite_data_dir, saved_anchor};
 use crate::layout::LAYOUT;
 use crate::log::layout_of;
 use crate::replica::Handover;
@@ -30,7 +30,7 @@ pub(super) struct Succession {
 }
 
 impl Succession {
-    /// Reads the data directory and the trust anchor, and changes neither.
+    /// Reads the data directory and the trust anchor, and changes the contents of neither.
     pub(super) async fn read(config: &Config, genesis: &GenesisFile) -> Result<Self, NodeError> {
         let (config, genesis) = (config.clone(), genesis.clone());
         let read = spawn_blocking(move || Self::read_blocking(&config, &genesis));
@@ -50,6 +50,7 @@ impl Succession {
             if seems_earlier {
                 releases.previous()?;
             }
+            rewrite_data_dir(&config.data_dir)?;
         }
         Ok(Succession { handover, seems_earlier, has_own_snapshot, releases })
     }
