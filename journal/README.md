@@ -47,6 +47,7 @@ The commit beside an entry is where its code, or the chief part of it, came in. 
 
 ## Coordinators
 
+- [An entry is only ever applied under its own rules](upgrades.md) · `a65e6da`
 - [The boot gate asks everybody twice](boot-gate.md) · `f20e3ec`
 - [A restart need not wait for everybody](watermark.md)
 - [Batching, pipelining and failover in the replicated log](consensus-speed.md) · `f20e3ec`

@@ -1,0 +1,72 @@
+# An entry is only ever applied under its own rules
+
+**The problem.** A new layout or new rules meant founding a new network. An offline converter cannot mend that. A clean stop takes no
+snapshot, and five nodes of release 0.1.0 stop at five different entries, hundreds past their snapshots. Only the old rules can apply that
+tail, and no single directory knows how much of it is committed.
+
+| option | for | against |
+|---|---|---|
+| Convert the snapshot offline | One program | Loses the acknowledged writes in the tail |
+| Keep the old rules in the new program, behind flags | No pause | Two schedulers and two markets in one source, for good. Nothing here replays from the genesis, so that would buy nothing else |
+| **Ship the old program, and change programs at one entry** | Main holds one set of rules. The same code serves every later release | Two programs to install, and a restart of every node at once |
+
+Only the last was built. The halt at an agreed entry is Cosmos's idea, and the old program that executes the new one is TigerBeetle's.
+Release 0.1.0 already stopped at that entry, the *switch*, but did not save its state there. Release 0.1.1 is 0.1.0 with that added.
+`crates/coordinator/src/upgrade/mod.rs` has the protocol.
+
+## The state crosses as CBOR
+
+Postcard has no field names, so reading it needs every old type. CBOR names its fields, and a migration is then small steps over a tree.
+A market with open batches of 128 leaves took 193 kB. Release 0.2.0 needs no step, since it changed no type in the state.
+
+`Rules` and `Params` have `serde(default)`, and serde ignores unknown fields elsewhere. Either would hide a forgotten step. Banning the
+attribute would not catch the second. So the migrated state is encoded again, and must give the tree that it came from.
+
+## The newest program always starts first
+
+A member that was down at the switch is offered a snapshot that its old program cannot read.
+
+| option | against |
+|---|---|
+| Set its log aside, and treat it as a lost disk | It forgets its votes, and counts as an old disk. Done on a wrong guess by a majority, it loses data |
+| Ask the peers once at the start, and then choose a program | The peers may be down then. And a node that is cut off during the switch does not start again |
+| **Each program executes the other when it is sent something that only the other can apply** | A laggard may change programs two or three times |
+
+So a release can run as a full member of consensus with no market at all. It keeps its log, vote and watermark, passes over entries, and
+takes no snapshot. A wiped node, a restored one and an absent one are then one case, and no file records a decision that a crash could
+leave half made. That start also rewrites what a failed sync may have left in the page cache, and listens for a later era. Release 0.1.1 does neither.
+
+The entries that a node finds on its own disk do not send it back to the old program. If they did, the two programs would execute each
+other for as long as the leader offered a snapshot.
+
+## Smaller decisions
+
+- **The key crosses on a pipe.** The next program would otherwise ask for the keystore's password again, on every node at once, with nobody there to type it.
+- **`--trust-disk` does not cross.** The operator vouched for the disk at one start, perhaps months before.
+- **The file is kept until a start finds a snapshot of the new layout.** A file that fails its checksum counts as none: the log still has the switch, so the old program writes it again.
+- **The consent checks its own node.** A node that still runs 0.1.0 exits at the switch. If each consent vouches for one node, a majority goes on.
+- **No prompt snapshot after the switch.** A laggard that is sent old entries just runs the old program first, so nothing depends on when the log lets go of them.
+
+## Measured
+
+Five nodes of 0.1.0 and two of its provers, under light load, with unoptimised builds of the later releases on four cores that also ran a compiler. One run, with one node down at the switch:
+
+| | seconds |
+|---|--:|
+| The longest gap between acknowledged writes, none of which was lost | 2.0 |
+| Until the absent node is whole, while the log still has the switch | 5.5 |
+| The same for a wiped node | 7.3 |
+| Until a restored node is whole, after the log has dropped the switch | 3.8 |
+| The same for a wiped node | 3.8 |
+
+## What remains
+
+- Without a watermark, the switch is a reboot of every node, and needs every member. The command refuses if its own node has none and a member is down.
+- Release 0.1.1 seals no blob segment, so the take-over writes its segments once more. The pause grows with the open batches' bytes.
+- While 0.1.1 runs, a node has that release's faults. In particular it hears of a later era only at its start.
+
+## A wrong guess
+
+A replica that must not be captured first returned a snapshot that never completed. That is sound in 0.1.1, which is about to end. But Raft builds
+one snapshot at a time, so a node that later took up a peer's state would never have taken another. Reading showed that before any run did, and
+the state machine now says whether it can be captured.
