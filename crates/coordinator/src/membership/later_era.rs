@@ -57,9 +57,12 @@ impl Steward {
         }
     }
 
+    /// A newcomer is never stopped: its word counts for nothing, and it must serve to be promoted.
     fn counts(&self, promotion: &Promotion) -> bool {
-        self.anchor.rollback().is_none_or(|it| !it.voids(promotion.proposal.serial))
-            && promotion.outdates(&self.anchor.saved())
+        let saved = self.anchor.saved();
+        saved.has_vote(self.replica.own)
+            && self.anchor.rollback().is_none_or(|it| !it.voids(promotion.proposal.serial))
+            && promotion.outdates(&saved)
     }
 
     /// Stops the node or lets it go on, by the kept promotion, or else by the `offered` one.
